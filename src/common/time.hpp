@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+
+namespace pomona {
+
+using namespace std::chrono_literals;
+
+// Local monotonic time. State machines receive it as `now` and never read a clock.
+using Clock = std::chrono::steady_clock;
+using TimePoint = Clock::time_point;
+using Duration = Clock::duration;
+
+// Time since the group started with an empty table. It continues across takeovers.
+using GroupTime = std::chrono::microseconds;
+
+// Converts local time to group time. The active defines the origin; followers track it through heartbeats.
+struct GroupClock {
+  TimePoint origin;
+
+  GroupTime to_group_time(TimePoint now) const { return std::chrono::duration_cast<GroupTime>(now - origin); }
+  bool operator==(const GroupClock&) const = default;
+};
+
+constexpr double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+}  // namespace pomona

@@ -1,0 +1,155 @@
+// Messages between the control state machine and the data plane. Commands take effect in the order sent.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "common/address.hpp"
+#include "common/encoded_mapping.hpp"
+#include "common/time.hpp"
+
+namespace pomona::dataplane {
+
+// Creates or changes a leg. A change keeps the leg's mapping and statistics.
+struct SetLeg {
+  LegSlot slot{};
+  // Slot of the call's first leg. It selects the tunnel port at the engine, so that one queue gets all of a call.
+  LegSlot first_slot{};
+  std::uint8_t leg_index = 0;
+  // Unspecified while the leg is detached or not yet signaled: nothing is accepted from or sent to the SBC side.
+  Endpoint remote;
+  Endpoint remote_rtcp;
+  bool rtcp_mux = false;
+  // False while the SBC has asked not to receive RTP. RTCP still flows.
+  bool sends_rtp_to_remote = true;
+  Ssrc ssrc{};
+  std::uint32_t clock_rate = 8000;
+  std::uint16_t ptime_ms = 20;
+  // 0 if RFC 4733 was not negotiated.
+  std::uint8_t dtmf_payload_type = 0;
+  // PinToken::none while the call is unpinned.
+  PinToken pin_token = PinToken::none;
+  EngineIndex engine{};
+  std::uint32_t idle_timeout_s = 60;
+};
+
+struct ClearLeg {
+  LegSlot slot{};
+};
+
+// Installs a committed mapping, on standbys too. It follows the leg's SetLeg.
+struct SetMapping {
+  LegSlot slot{};
+  EncodedMapping mapping;
+};
+
+// Removes every leg and engine, before a snapshot is installed.
+struct ClearAll {};
+
+// Sets an engine's tunnel address; address 0 removes the engine.
+struct SetEngine {
+  EngineIndex engine{};
+  Ipv4Address address{};
+};
+
+struct SetRole {
+  // An active announces the virtual IPs and forwards. Other nodes stay silent on the virtual IPs.
+  bool is_active = false;
+  Epoch epoch{};
+  // Set on the previous active during a switchover: the media address of the relay to pass received frames to.
+  std::optional<Ipv4Address> successor;
+
+  bool operator==(const SetRole&) const = default;
+};
+
+struct SetGroupClock {
+  GroupClock clock;
+};
+
+// Answered by BarrierReached once no worker can transmit another packet under the state before this command.
+struct Barrier {
+  std::uint64_t sequence_number = 0;
+};
+
+// Sends one health probe to every engine.
+struct SendProbes {
+  std::uint64_t sequence_number = 0;
+};
+
+// Always answered by LegStatisticsReply.
+struct QueryLegStatistics {
+  std::uint64_t query_id = 0;
+  LegSlot slot{};
+};
+
+// A UDP payload on the ng port of a virtual IP: reassembled when received, fragmented when sent.
+struct ControlDatagram {
+  Endpoint local;
+  Endpoint remote;
+  std::string payload;
+};
+
+using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, SetRole, SetGroupClock, Barrier,
+                             SendProbes, QueryLegStatistics, ControlDatagram>;
+
+// Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
+// is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.
+struct MappingProposal {
+  Epoch epoch{};
+  LegSlot slot{};
+  Ssrc ssrc{};
+  PinToken pin_token{};
+  EncodedMapping mapping;
+};
+
+struct BarrierReached {
+  std::uint64_t sequence_number = 0;
+};
+
+// An engine's authenticated answer to SendProbes. The counters are cumulative; only their changes have meaning.
+struct ProbeReply {
+  EngineIndex engine{};
+  Incarnation incarnation{};
+  std::uint64_t sequence_number = 0;
+  // Highest epoch that the engine has seen for this group.
+  Epoch epoch{};
+  // Media packets that this relay has sent to the engine.
+  std::uint64_t forwarded_packet_count = 0;
+  // Media packets of this group that the engine has processed.
+  std::uint64_t consumed_packet_count = 0;
+};
+
+// Reported by the active at least once per kIdleReportInterval for each leg whose SBC side has sent nothing for
+// idle_timeout_s. Becoming active, and a SetLeg that changes `remote` or idle_timeout_s, restart the timer.
+struct LegIdle {
+  LegSlot slot{};
+  Ssrc ssrc{};
+};
+inline constexpr Duration kIdleReportInterval = 2s;
+
+struct LegStatistics {
+  // RTP from the SBC, as seen by this relay since it became active.
+  std::uint64_t received_packet_count = 0;
+  std::uint64_t received_byte_count = 0;
+  std::uint64_t lost_packet_count = 0;
+  double jitter_ms = 0;
+  // RTP to the SBC.
+  std::uint64_t sent_packet_count = 0;
+};
+
+struct LegStatisticsReply {
+  std::uint64_t query_id = 0;
+  LegSlot slot{};
+  LegStatistics statistics;
+};
+
+// An authenticated announcement named an epoch above that of the last SetRole.
+struct HigherEpochSeen {
+  Epoch epoch{};
+};
+
+using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, LegStatisticsReply, HigherEpochSeen,
+                           ControlDatagram>;
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,108 @@
+// Requests that the HTTP and ng front ends make of the control state machine, and their responses.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/dataplane_messages.hpp"
+#include "proto/call.pb.h"
+
+namespace pomona::control {
+
+// Identifies one request of a protocol that reuses call identifiers (ng). The group remembers the fingerprints of
+// applied requests for the tombstone time, across takeovers, and answers a repeat with Outcome::duplicate.
+enum class Fingerprint : std::uint64_t { none = 0 };
+
+// `call` has passed the front end's validation: 1 or 2 legs, and a non-zero cost, clock rate and ptime.
+// Repeating it for an existing call with the same description yields Outcome::ok; another description, conflict.
+struct CreateCall {
+  proto::Call call;
+  Fingerprint fingerprint = Fingerprint::none;
+};
+
+// Replaces the description of a call. Its leg count, virtual endpoints and SSRCs do not change.
+struct UpdateCall {
+  proto::Call call;
+  std::uint32_t expected_version = 0;
+  Fingerprint fingerprint = Fingerprint::none;
+};
+
+// Without a fingerprint, leaves a tombstone for `id` even if the call is unknown (Outcome::not_found).
+struct DeleteCall {
+  std::string id;
+  Fingerprint fingerprint = Fingerprint::none;
+};
+
+struct GetCall {
+  std::string id;
+  bool includes_statistics = false;
+};
+
+// A call that exists during a whole listing appears exactly once, also across a takeover.
+struct ListCalls {
+  std::uint32_t cursor = 0;
+  std::uint32_t limit = 100;
+};
+
+struct SetEngineDraining {
+  std::string name;
+  bool is_draining = true;
+};
+
+using Request = std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCalls, SetEngineDraining>;
+
+enum class Outcome : std::uint8_t {
+  ok,
+  // The fingerprint was applied before. `calls` holds the call if it still exists.
+  duplicate,
+  not_found,
+  invalid,
+  // The call exists with another description, or a newer call holds one of its endpoints.
+  conflict,
+  // The call identifier has a tombstone.
+  deleted,
+  version_mismatch,
+  // A remote address is outside this group's prefixes. `owner_group` is set if another group has it.
+  wrong_group,
+  // This relay is not the active; the request may or may not have taken effect. `active_relay` is set if known.
+  not_active,
+  // Refusals, which the client may retry later.
+  no_standby,
+  no_capacity,
+  no_ports,
+  overloaded,
+};
+
+struct LegRecord {
+  Endpoint local;
+  Ssrc ssrc{};
+  bool is_detached = false;
+  std::optional<dataplane::LegStatistics> statistics;
+};
+
+struct CallRecord {
+  // A serialized proto::Call. The front end parses it, off the control thread, if it needs the description.
+  std::string description;
+  std::string id;
+  // Starts at 1 and increases with every UpdateCall.
+  std::uint32_t version = 0;
+  // Empty while the call is unpinned.
+  std::string engine_name;
+  Duration age{};
+  boost::container::static_vector<LegRecord, kMaxLegCount> legs;
+};
+
+struct Response {
+  Outcome outcome = Outcome::ok;
+  // The cause, unless the outcome is ok.
+  std::string message;
+  std::vector<CallRecord> calls;
+  std::optional<std::uint32_t> next_cursor;
+  std::optional<RelayId> active_relay;
+  std::optional<GroupId> owner_group;
+};
+
+}  // namespace pomona::control

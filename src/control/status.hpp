@@ -1,0 +1,73 @@
+// What the control state machine reports to operators.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/address.hpp"
+#include "common/time.hpp"
+
+namespace pomona::control {
+
+struct EngineStatus {
+  std::string name;
+  std::string failure_domain;
+  Ipv4Address media_address{};
+  bool is_up = false;
+  bool is_connected = false;
+  bool is_draining = false;
+  std::uint32_t capacity = 0;
+  std::uint32_t quota = 0;
+  std::uint32_t load = 0;
+  std::uint32_t call_count = 0;
+};
+
+// Totals since this process started.
+struct Counters {
+  std::uint64_t created_call_count = 0;
+  std::uint64_t deleted_call_count = 0;
+  std::uint64_t refused_call_count = 0;
+  std::uint64_t reaped_call_count = 0;
+  std::uint64_t detached_leg_count = 0;
+  std::uint64_t repinned_call_count = 0;
+  std::uint64_t engine_failure_count = 0;
+  std::uint64_t mapping_commit_count = 0;
+  std::uint64_t takeover_count = 0;
+};
+
+struct Status {
+  // True on an active that has committed its first entry and forwards.
+  bool is_serving = false;
+  std::uint64_t call_count = 0;
+  std::uint64_t unpinned_call_count = 0;
+  std::uint64_t free_slot_count = 0;
+  // Cost units that admission would still give to calls of normal priority.
+  std::uint64_t admissible_cost = 0;
+  std::vector<EngineStatus> engines;
+  Counters counters;
+};
+
+struct Event {
+  enum class Type : std::uint8_t {
+    takeover,
+    step_down,
+    engine_up,
+    engine_down,
+    repin,
+    call_reaped,
+    call_detached,
+    call_unpinned,
+  };
+
+  Type type{};
+  Epoch epoch{};
+  // The call identifier or engine name.
+  std::string subject;
+  std::string cause;
+  std::uint64_t call_count = 0;
+  // For a takeover or re-pin: from the last sign of life of the failed node to the commit.
+  Duration duration{};
+};
+
+}  // namespace pomona::control

@@ -1,0 +1,53 @@
+// A multi-queue attachment to an Ethernet segment.
+#pragma once
+
+#include <span>
+
+#include "common/address.hpp"
+#include "common/bytes.hpp"
+#include "common/time.hpp"
+
+namespace pomona::port {
+
+// Ethernet header, VLAN tag and 1,500 bytes of IPv4.
+inline constexpr std::size_t kMaxFrameSize = 1518;
+
+// One receive and transmit queue. One thread uses it; only wake() may be called from others.
+//
+// An unfragmented UDP frame arrives on queue `get_steering_bucket(destination_port) % queue_count`, and every other
+// frame on queue 0.
+class Queue {
+ public:
+  virtual ~Queue() = default;
+
+  // Returns a batch of frames without blocking. They stay valid and writable until the next call.
+  virtual std::span<const MutableBytes> receive_frames() = 0;
+
+  // Appends a frame of `size` bytes, at most kMaxFrameSize, to the transmit batch and returns its buffer. Returns
+  // nullptr when the batch is full. It never transmits, so the caller can check its lease before every transmission.
+  virtual std::uint8_t* allocate_frame(std::size_t size) = 0;
+
+  // Transmits the batch and empties it.
+  virtual void transmit_frames() = 0;
+
+  // Empties the batch without transmitting.
+  virtual void discard_frames() = 0;
+
+  // Blocks until a frame arrives, wake() is called or `timeout` passes. A wake() before the call is not lost.
+  virtual void wait_for_frames(Duration timeout) = 0;
+  virtual void wake() = 0;
+
+  // Returns a descriptor that polls readable while frames are pending, for a thread that serves several ports.
+  virtual int get_descriptor() const = 0;
+};
+
+class Port {
+ public:
+  virtual ~Port() = default;
+
+  virtual MacAddress get_mac_address() const = 0;
+  virtual std::size_t get_queue_count() const = 0;
+  virtual Queue& get_queue(std::size_t index) = 0;
+};
+
+}  // namespace pomona::port

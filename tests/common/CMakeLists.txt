@@ -1,0 +1,1 @@
+pomona_add_test(common_test pomona_common)
