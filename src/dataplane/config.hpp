@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/time.hpp"
+#include "common/virtual_endpoint_space.hpp"
+
+namespace pomona::dataplane {
+
+struct DataplaneConfig {
+  GroupId group{};
+  std::string cluster_secret;
+  VirtualEndpointSpace endpoint_space;
+
+  // This relay's own address on the media network.
+  Ipv4Address media_address{};
+  // The media addresses of the group's other relays: possible successors, and targets of the link check.
+  std::vector<Ipv4Address> peer_media_addresses;
+  // Addresses outside `on_link_prefix` are reached through `gateway`. Without a gateway, every address is on-link.
+  Ipv4Prefix on_link_prefix;
+  std::optional<Ipv4Address> gateway;
+  // 0 for untagged frames.
+  std::uint16_t vlan_id = 0;
+  // False only on the segment port, whose outer datagrams already have a checksum.
+  bool emits_udp_checksums = true;
+
+  // UDP ports of the first virtual IP that carry ControlDatagram (ng), and the sources that may use them.
+  std::vector<std::uint16_t> control_ports;
+  std::vector<Ipv4Prefix> control_sources;
+
+  // Lets an active without a lease keep forwarding while engines answer its probes under its epoch, so that calls
+  // survive the loss of a standby and etcd together. Off by default because only a guard then stops the previous
+  // active's packets after a takeover; turn it on if every relay's switch port has one. See journal/data-plane.md.
+  bool is_behind_guard = false;
+
+  // The media link counts as down when no ARP request or probe has been answered for this long.
+  Duration media_link_timeout = 120ms;
+};
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,61 @@
+// The relay's packet path: a flow table and one worker per queue of a port. It starts no threads.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "control/dataplane_messages.hpp"
+#include "dataplane/config.hpp"
+#include "dataplane/counters.hpp"
+#include "port/port.hpp"
+
+namespace pomona::dataplane {
+
+class Dataplane {
+ public:
+  // Workers call both functions, concurrently. `wake_control_thread` must not block, and must cause a later call of
+  // poll_events(); it is not called again before that. `port` must outlive this object.
+  Dataplane(DataplaneConfig config, port::Port& port, std::function<TimePoint()> read_clock,
+            std::function<void()> wake_control_thread);
+  ~Dataplane();
+
+  // The next three are for the control thread. They never block.
+
+  // Queues `command`. A sleeping worker sees it only after flush_commands().
+  void submit_command(Command command);
+  // Wakes the workers that have commands. Call it once after each batch of submit_command().
+  void flush_commands();
+  // Appends the pending events to `events`, and passes on commands that did not fit in a worker's queue earlier.
+  void poll_events(std::vector<Event>& events);
+
+  // The next two are for the thread of worker `worker_index`.
+
+  // Polls and sleeps until a stop is requested: the whole body of a std::jthread.
+  void run_worker(std::size_t worker_index, const std::stop_token& stop_token);
+  // Handles one bounded batch of commands, frames and timers without blocking. Returns how long the worker may sleep
+  // unless a frame or command arrives; zero if it must be polled again at once.
+  Duration poll_worker(std::size_t worker_index);
+
+  // The rest are for any thread.
+
+  std::size_t get_worker_count() const;
+  // Permits transmission from the virtual IPs until `deadline`, while the last SetRole is active under `epoch`.
+  // Replaces the previous lease. TimePoint::max() suits an active with no standby. Calls must not overlap.
+  void set_lease(Epoch epoch, TimePoint deadline);
+  // Returns the earliest of the workers' latest poll times. An idle worker polls every kMaxWorkerSleep.
+  TimePoint get_progress_time() const;
+  // Returns whether a round trip over the media link completed within media_link_timeout. Time during which the
+  // workers were stalled does not count.
+  bool is_media_link_up() const;
+  Counters get_counters() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+inline constexpr Duration kMaxWorkerSleep = 10ms;
+
+}  // namespace pomona::dataplane
