@@ -1,0 +1,67 @@
+// What the HTTP and ng front ends need from the relay. Every method may be called from any thread and must not block.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/requests.hpp"
+#include "control/status.hpp"
+
+namespace pomona::api {
+
+// Called exactly once, on any thread, possibly before the submitting call returns. It only enqueues the response.
+using ResponseHandler = std::function<void(control::Response)>;
+
+class CallBackend {
+ public:
+  virtual ~CallBackend() = default;
+
+  // Requests submitted by one thread reach the control state machine in the order submitted.
+  virtual void submit_request(control::Request request, ResponseHandler handler) = 0;
+};
+
+enum class Role : std::uint8_t {
+  // Not listed in the view: starting or catching up.
+  joining,
+  standby,
+  active,
+  // No running relay holds the rule table; see Backend::recover_group.
+  table_lost,
+};
+
+struct TimedEvent {
+  std::chrono::system_clock::time_point time;
+  control::Event event;
+};
+
+struct RelayStatus {
+  std::string name;
+  GroupId group{};
+  Role role = Role::joining;
+  Epoch epoch{};
+  // Relay names. `active` is empty if unknown; `standbys` is in the order of the view.
+  std::string active;
+  std::vector<std::string> standbys;
+  std::vector<std::string> joining;
+  bool is_arbiter_reachable = false;
+  control::Status control;
+};
+
+class Backend : public CallBackend {
+ public:
+  // Returns a recent copy; it must not wait for the control thread.
+  virtual RelayStatus get_status() = 0;
+  // Returns the Prometheus text exposition format.
+  virtual std::string collect_metrics() = 0;
+
+  // Hands the active role to `successor`, or to the first standby. Outcomes: ok once this relay is no longer the
+  // active, not_active, no_standby, or invalid if `successor` is not a listed standby.
+  virtual void request_switchover(std::optional<RelayId> successor, ResponseHandler handler) = 0;
+  // Starts the group with an empty table under a higher epoch. Outcomes: ok, or conflict if a relay holds the table.
+  virtual void recover_group(ResponseHandler handler) = 0;
+};
+
+}  // namespace pomona::api

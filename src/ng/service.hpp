@@ -1,0 +1,44 @@
+// Runs the ng front end on its own thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "api/backend.hpp"
+
+namespace pomona::ng {
+
+struct ServiceConfig {
+  // Datagrams from other sources get no reply.
+  std::vector<Ipv4Prefix> allowed_sources;
+  // Keys the request fingerprints; the same on every relay of the group.
+  std::string cluster_secret;
+};
+
+struct Counters {
+  std::uint64_t request_count = 0;
+  std::uint64_t error_count = 0;
+  // Datagrams without a reply: a source that is not allowed, no cookie, a full queue, or this relay is not active.
+  std::uint64_t dropped_count = 0;
+};
+
+using DatagramSender = std::function<void(dataplane::ControlDatagram)>;
+
+class Service {
+ public:
+  // `send_datagram` is called on the service's thread.
+  Service(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram);
+  // Stops the thread. `backend` may still call or destroy the handlers that it holds.
+  ~Service();
+
+  // Thread-safe; only enqueues `datagram`.
+  void receive_datagram(dataplane::ControlDatagram datagram);
+  Counters get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace pomona::ng
