@@ -1,0 +1,1 @@
+pomona_add_library(lab_node lab_scenario)

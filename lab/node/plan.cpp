@@ -1,0 +1,18 @@
+#include "lab/node/plan.hpp"
+
+namespace pomona::lab {
+
+std::vector<const NodePlan*> ClusterPlan::list_nodes() const {
+  std::vector<const NodePlan*> nodes;
+  const auto append_nodes = [&](const auto& plans) {
+    for (const NodePlan& node : plans) nodes.push_back(&node);
+  };
+  append_nodes(arbiters);
+  for (const GroupPlan& group : groups) nodes.push_back(&group.segment);
+  for (const GroupPlan& group : groups) append_nodes(group.relays);
+  append_nodes(engines);
+  append_nodes(borders);
+  return nodes;
+}
+
+}  // namespace pomona::lab

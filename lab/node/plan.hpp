@@ -1,0 +1,130 @@
+// Every node of a lab with its addresses: a pure function of the scenario and the lab's settings.
+//
+// Media addresses lie in kMediaNetwork, are all on-link and exist only on the segments. Every Endpoint except
+// `ng_endpoint` is a real socket address.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/virtual_endpoint_space.hpp"
+#include "lab/scenario/scenario.hpp"
+
+namespace pomona::lab {
+
+inline constexpr Ipv4Prefix kMediaNetwork{Ipv4Address{0xC6120000}, 15};  // 198.18.0.0/15
+inline constexpr Ipv4Address kClientAddress = kMediaNetwork.address + 10;
+
+enum class NetworkType : std::uint8_t { segment, xdp };
+enum class NodeType : std::uint8_t { arbiter, segment, relay, engine, border };
+
+// What the command line and the machine contribute to the plan.
+struct LabSettings {
+  // Replaces the scenario file's seed.
+  std::uint64_t seed = 1;
+  NetworkType network = NetworkType::segment;
+  // One address per machine. A lab on one machine has a loopback address of its own.
+  std::vector<Ipv4Address> hosts;
+  // Per machine.
+  std::uint32_t core_count = 1;
+  // Under `up`: traffic continues past duration_s until the lab stops, and nobody collects records.
+  bool is_interactive = false;
+  // If not empty, the segment of group 0 creates a TAP interface of this name before it answers commands. The
+  // orchestrator then moves it into the client namespace and gives it kClientAddress.
+  std::string tap_name;
+  std::string cluster_secret;
+  std::string api_token;
+};
+
+struct NodePlan {
+  NodeType type{};
+  // Position among all nodes of this type.
+  std::uint32_t index = 0;
+  // TYPE-INDEX, such as "engine-3".
+  std::string name;
+  std::uint32_t host_index = 0;
+  // Where a segment, engine or border serves lab commands.
+  Endpoint control_endpoint;
+  // Threads that move media, and so the number of port queues.
+  std::uint32_t thread_count = 1;
+  // The groups on whose segments the node is: several for an engine, none for an arbiter, otherwise one.
+  std::vector<std::uint32_t> groups;
+  // Of a relay, engine or border; the same on every segment.
+  MacAddress mac_address{};
+  Ipv4Address media_address{};
+  // With NetworkType::xdp: the veth, with `mac_address` and `thread_count` queues, on the bridge that all groups share.
+  std::string interface_name;
+};
+
+struct ArbiterPlan : NodePlan {
+  Endpoint client_endpoint;
+  Endpoint peer_endpoint;
+};
+
+struct SegmentPlan : NodePlan {
+  static constexpr std::uint16_t kPortCount = 128;
+  // The first of kPortCount consecutive UDP ports that belong to the segment.
+  Endpoint endpoint;
+};
+
+struct RelayPlan : NodePlan {
+  RelayId id{};
+  Endpoint heartbeat_endpoint;
+  Endpoint replication_endpoint;
+  Endpoint engine_endpoint;
+  Endpoint api_endpoint;
+};
+
+struct EnginePlan : NodePlan {
+  std::uint32_t capacity = 0;
+};
+
+// One process, in one group. A border controller has several only if there are more groups than controllers.
+struct BorderPlan : NodePlan {
+  std::uint32_t controller_index = 0;
+  // Consecutive addresses from `media_address`, at 24,000 legs each enough for twice the expected peak.
+  std::uint32_t address_count = 1;
+  // This process's share of traffic.setups_per_s and of the bursts. The shares sum to 1.
+  double traffic_share = 0;
+  // These sum to traffic.calls.
+  std::uint32_t initial_call_count = 0;
+};
+
+struct GroupPlan {
+  // Equal to the position in ClusterPlan::groups.
+  GroupId id{};
+  VirtualEndpointSpace virtual_endpoints;
+  Endpoint ng_endpoint;
+  std::vector<Ipv4Prefix> border_prefixes;
+  SegmentPlan segment;
+  std::vector<RelayPlan> relays;
+};
+
+struct ClusterPlan {
+  Scenario scenario;
+  LabSettings settings;
+  std::filesystem::path state_directory;
+  std::vector<ArbiterPlan> arbiters;
+  std::vector<GroupPlan> groups;
+  std::vector<EnginePlan> engines;
+  std::vector<BorderPlan> borders;
+  // Control links that pass through the fault proxy: (source node name, destination) to the proxy's endpoint.
+  std::map<std::pair<std::string, Endpoint>, Endpoint> proxy_routes;
+
+  // Returns the endpoint that `source` must connect to in order to reach `destination`, which is a relay's or
+  // arbiter's endpoint in this plan. The Location of an HTTP redirect needs this translation too.
+  Endpoint get_route(const NodePlan& source, Endpoint destination) const {
+    const auto route = proxy_routes.find({source.name, destination});
+    return route == proxy_routes.end() ? destination : route->second;
+  }
+
+  std::filesystem::path get_prompt_directory() const { return state_directory / "prompts"; }
+  std::filesystem::path get_recording_directory() const { return state_directory / "recordings"; }
+
+  // Returns all nodes, in NodeType order.
+  std::vector<const NodePlan*> list_nodes() const;
+};
+
+}  // namespace pomona::lab

@@ -1,0 +1,37 @@
+// What the orchestrator did and collected during a run: the input of the verdict. All times are lab times.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lab/node/plan.hpp"
+
+namespace pomona::lab {
+
+struct AppliedFault {
+  Fault fault;
+  // What `fault.target` and, for cut_link, `fault.peer` resolved to. They point into the ClusterPlan.
+  std::vector<const NodePlan*> targets;
+  std::vector<const NodePlan*> peers;
+  // Read just before the fault was applied.
+  TimePoint start_time;
+  // Read just after it was undone (for a restart: when the new process was started).
+  TimePoint end_time = TimePoint::max();
+};
+
+// The result of Node::get_records() of one process. A restarted node has several.
+struct NodeRecords {
+  const NodePlan* node = nullptr;
+  TimePoint collection_time;
+  std::string records;
+};
+
+struct RunLog {
+  TimePoint start_time;
+  TimePoint end_time;
+  // In the order of Scenario::faults.
+  std::vector<AppliedFault> faults;
+  std::vector<NodeRecords> records;
+};
+
+}  // namespace pomona::lab

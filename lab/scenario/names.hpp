@@ -1,0 +1,17 @@
+// The scenario file's spellings, in the order of the enumerators.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+namespace pomona::lab {
+
+inline constexpr auto kActionNames =
+    std::to_array<std::string_view>({"kill", "restart", "pause", "isolate", "cut_link", "drop_announcements",
+                                     "stall_media", "impair", "drain", "switchover"});
+
+inline constexpr auto kTargetNames =
+    std::to_array<std::string_view>({"active", "standby", "spare", "engine:N", "engine:busiest", "engine:random",
+                                     "arbiter:leader", "arbiter:all", "segment", "border_controller:N"});
+
+}  // namespace pomona::lab

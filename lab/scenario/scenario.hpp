@@ -1,0 +1,153 @@
+// A scenario file's content. Members have the names, units and defaults of the file's keys (see docs/lab.md).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/time.hpp"
+
+namespace pomona::lab {
+
+enum class HoldTimeDistribution : std::uint8_t { lognormal, exponential };
+enum class EndpointReuse : std::uint8_t { lifo, fifo };
+enum class Priority : std::uint8_t { normal, emergency };
+enum class EngineType : std::uint8_t { reference, rtpengine };
+
+struct ClusterSize {
+  std::uint32_t groups = 1;
+  std::uint32_t relays = 3;
+  std::uint32_t arbiters = 3;
+  std::uint32_t engines = 20;
+  // One entry per engine.
+  std::vector<std::uint32_t> engine_capacity = std::vector<std::uint32_t>(20, 7000);
+  std::uint32_t border_controllers = 4;
+  EngineType engine_type = EngineType::reference;
+};
+
+struct TrafficMix {
+  double weight = 1;
+  // PCMU, PCMA, G722, G729, AMR-WB or opus.
+  std::string codec = "PCMU";
+  std::uint32_t ptime_ms = 20;
+  std::uint32_t legs = 1;
+  std::uint32_t cost = 1;
+  Priority priority = Priority::normal;
+  double silence_fraction = 0;
+  double dtmf_per_minute = 0;
+  double source_changes_per_minute = 0;
+  bool start_near_wrap = false;
+};
+
+struct Traffic {
+  std::uint32_t calls = 120'000;
+  double setups_per_s = 2000;
+  HoldTimeDistribution hold_time = HoldTimeDistribution::lognormal;
+  double border_controller_skew = 1;
+  double packet_rate_scale = 1;
+  std::uint32_t full_rate_calls = 2000;
+  EndpointReuse endpoint_reuse = EndpointReuse::lifo;
+  double lost_teardown_fraction = 0;
+  double duplicate_request_fraction = 0;
+  double duplicate_request_delay_ms = 0;
+  double late_media_ms = 0;
+  // Never empty.
+  std::vector<TrafficMix> mix{TrafficMix{}};
+};
+
+struct Burst {
+  double at_s = 0;
+  double duration_s = 0;
+  double setups_per_s = 0;
+  // Unset: the base mean.
+  std::optional<double> mean_hold_time_s;
+  double teardown_fraction = 0;
+};
+
+enum class FaultAction : std::uint8_t {
+  kill,
+  restart,
+  pause,
+  isolate,
+  cut_link,
+  drop_announcements,
+  stall_media,
+  impair,
+  drain,
+  switchover,
+};
+
+enum class TargetType : std::uint8_t {
+  active,
+  standby,
+  spare,
+  engine,
+  busiest_engine,
+  random_engine,
+  arbiter_leader,
+  all_arbiters,
+  segment,
+  border_controller,
+};
+
+struct FaultTarget {
+  TargetType type = TargetType::active;
+  // The N of engine:N and border_controller:N.
+  std::uint32_t index = 0;
+
+  bool is_relay() const { return type <= TargetType::spare; }
+  bool is_engine() const { return type >= TargetType::engine && type <= TargetType::random_engine; }
+  bool is_arbiter() const { return type == TargetType::arbiter_leader || type == TargetType::all_arbiters; }
+  bool operator==(const FaultTarget&) const = default;
+};
+
+enum class LinkDirection : std::uint8_t { both, to_peer };
+
+// Probabilities per packet, and a fixed delay.
+struct Impairment {
+  double loss = 0;
+  double duplicate = 0;
+  double reorder = 0;
+  double delay_ms = 0;
+};
+
+struct Fault {
+  double at_s = 0;
+  FaultAction action = FaultAction::kill;
+  FaultTarget target;
+  std::uint32_t group = 0;
+  // 0: a restart is immediate, and any other fault lasts until the end of the run.
+  double duration_s = 0;
+  FaultTarget peer{TargetType::standby};
+  LinkDirection direction = LinkDirection::both;
+  Impairment impairment;
+  // The reader fills in the default for the target.
+  double max_recovery_ms = 500;
+  // Something outside the lab applies the fault; the lab only resolves its target and judges its effect.
+  bool external = false;
+};
+
+struct Scenario {
+  std::uint64_t seed = 1;
+  double duration_s = 30;
+  ClusterSize cluster;
+  Traffic traffic;
+  std::vector<Burst> bursts;
+  // In file order.
+  std::vector<Fault> faults;
+  std::vector<std::pair<double, double>> refusal_windows_s;
+};
+
+// These return the spelling of the scenario file.
+std::string to_string(FaultAction action);
+std::string to_string(const FaultTarget& target);
+
+constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace pomona::lab
