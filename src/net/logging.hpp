@@ -1,0 +1,28 @@
+// Structured logging in logfmt. Log through spdlog's default logger, with key=value pairs that start with `event`,
+// and format text from outside the process with {:?}, which quotes and escapes it:
+//
+//   spdlog::info("event=engine_up engine={:?} capacity={}", name, capacity);
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "common/result.hpp"
+
+namespace pomona::net {
+
+// Parses debug, info, warning or error.
+Result<spdlog::level::level_enum> parse_log_level(std::string_view text);
+
+// While it exists, the default logger writes "time=... level=... MESSAGE" lines to standard error from a background
+// thread. If standard error blocks, the oldest queued lines are dropped; a thread that logs never waits for it.
+class LoggingScope {
+ public:
+  explicit LoggingScope(spdlog::level::level_enum level = spdlog::level::info);
+  ~LoggingScope();
+  LoggingScope(const LoggingScope&) = delete;
+  LoggingScope& operator=(const LoggingScope&) = delete;
+};
+
+std::size_t get_dropped_log_line_count();
+
+}  // namespace pomona::net
