@@ -1,0 +1,94 @@
+// The values that the heartbeat thread and the control thread exchange. Each direction must preserve order; safety
+// does not depend on the delay.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/address.hpp"
+#include "common/time.hpp"
+#include "failover/view.hpp"
+
+namespace pomona::failover {
+
+enum class Role : std::uint8_t {
+  joining,  // not in the view; follows the active, if one is known
+  standby,  // listed in the view
+  active,
+};
+
+enum class FollowerStage : std::uint8_t {
+  catching_up,  // receives the log; nothing waits for it
+  required,     // commits and the lease wait for it, but the view may not list it yet
+  listed,       // required, and a standby in the view
+};
+
+enum class SwitchoverPhase : std::uint8_t {
+  none,
+  // On the successor, while still a standby: hold frames for the virtual IPs, then report is_switchover_ready.
+  receiving,
+  // On the active: stop taking commands, wait until the log is committed, make the data plane pass frames on to the
+  // successor, then report is_switchover_ready. A return to `none` in the active role cancels the switchover.
+  draining,
+  // On the previous active, after the epoch has moved: keep passing frames on.
+  passing_on,
+};
+
+std::string_view to_string(Role role);
+std::string_view to_string(FollowerStage stage);
+
+struct Follower {
+  Member member;
+  FollowerStage stage = FollowerStage::catching_up;
+
+  bool operator==(const Follower&) const = default;
+};
+
+// What the control thread has to be. A relay can be active in two successive epochs (EpochCause::epoch_repair).
+struct Assignment {
+  // Increases by one with every change.
+  std::uint64_t version = 0;
+  Role role = Role::joining;
+  Epoch epoch{};
+  // Empty while no view is known, or the known one is superseded.
+  std::optional<Member> active;
+  // Only in the active role. Ordered by relay.
+  std::vector<Follower> followers;
+  // Only in the active role: the table is discarded when this epoch begins. Constant within an epoch.
+  bool starts_empty = false;
+  GroupClock clock;
+  SwitchoverPhase switchover_phase = SwitchoverPhase::none;
+  // Valid in the phases `draining` and `passing_on`.
+  RelayId successor{};
+  MacAddress successor_mac{};
+  EpochCause cause = EpochCause::unknown;
+  // Only in the active role: when the previous active was last heard, or the start of the epoch if it never was.
+  TimePoint previous_active_heard_at;
+
+  bool operator==(const Assignment&) const = default;
+};
+
+struct FollowerProgress {
+  Member member;
+  // Close enough to the end of the log that commits may wait for it.
+  bool is_caught_up = false;
+  // Commits wait for it, it holds every committed entry, and all that it has applied is committed.
+  bool is_confirmed = false;
+  // Age of the oldest entry that it has not confirmed, without the control thread's own stalls.
+  Duration lag{};
+
+  bool operator==(const FollowerProgress&) const = default;
+};
+
+// The control thread's state after it has handled the assignment `assignment_version`.
+struct Progress {
+  std::uint64_t assignment_version = 0;
+  std::vector<FollowerProgress> followers;
+  bool is_switchover_ready = false;
+
+  bool operator==(const Progress&) const = default;
+};
+
+}  // namespace pomona::failover

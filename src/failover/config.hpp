@@ -1,0 +1,72 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/address.hpp"
+#include "common/time.hpp"
+#include "failover/view.hpp"
+
+namespace pomona::failover {
+
+inline constexpr std::size_t kMaxApiUrlSize = 256;
+
+// The relays of a group may use different values: the active names the lease duration in each heartbeat.
+struct Timers {
+  Duration heartbeat_interval = 3ms;
+  // A standby takes over after this much silence.
+  Duration lease_duration = 30ms;
+  // The active evicts a standby after this much silence. Less than lease_duration.
+  Duration eviction_timeout = 24ms;
+  // After this much silence a standby reads the view store, so that the answer is there when its grant expires.
+  Duration suspicion_timeout = 12ms;
+  // The lease is extended by the measured round trip to the standby, up to this limit.
+  Duration max_round_trip = 200ms;
+  // The active evicts a standby that leaves a log entry unconfirmed for this long.
+  Duration log_lag_timeout = 250ms;
+  // The active stops sending the log to an unlisted relay after this much silence.
+  Duration follower_timeout = 1s;
+  // Standbys stop granting to an active that reports no lease for this long.
+  Duration missing_lease_timeout = 100ms;
+  // An active hands over to a standby that has been healthier for this long.
+  Duration handover_delay = 50ms;
+  // A relay waits this much longer before it evicts or replaces a healthier one, which therefore acts first.
+  Duration unhealthy_delay = 150ms;
+  // The delay before an evicted relay is listed again doubles between these limits while it flaps.
+  Duration min_rejoin_backoff = 50ms;
+  Duration max_rejoin_backoff = 2s;
+  // An eviction counts as flapping if it follows the previous one within this time.
+  Duration flap_interval = 5s;
+  // A switchover that has not reached its compare-and-swap after this long is cancelled.
+  Duration switchover_timeout = 500ms;
+  // How long the previous active passes frames on after a switchover.
+  Duration pass_on_duration = 1s;
+  Duration store_poll_interval = 100ms;
+  // An unanswered request is repeated after store_timeout, a failed one after store_retry_interval.
+  Duration store_timeout = 50ms;
+  Duration store_retry_interval = 10ms;
+  // A relay without a lease waits this long before it repairs a view store that went back. More than
+  // store_poll_interval, so that an active with a lease repairs it first.
+  Duration repair_delay = 300ms;
+  // How long a new process listens for a live group before it may start an empty one.
+  Duration bootstrap_delay = 1s;
+};
+
+// Returns the defaults, with eviction_timeout and suspicion_timeout in proportion to `lease_duration`.
+Timers make_timers(Duration heartbeat_interval, Duration lease_duration);
+
+struct Config {
+  GroupId group{};
+  Member self;
+  // The other relays of the group.
+  std::vector<RelayId> peers;
+  std::string cluster_secret;
+  // Heartbeats carry these two to the peers, for Assignment::successor_mac and Status::active_api_url.
+  MacAddress media_mac{};
+  std::string api_url;
+  Timers timers;
+};
+
+Result<> validate_config(const Config& config);
+
+}  // namespace pomona::failover

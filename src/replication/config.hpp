@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/time.hpp"
+#include "failover/view.hpp"
+
+namespace pomona::replication {
+
+// Sizes are in bytes, and include a fixed overhead per entry.
+struct Config {
+  GroupId group{};
+  failover::Member self;
+  // Sent to one follower and not yet confirmed. One message may exceed it.
+  std::size_t window_size = std::size_t{2} << 20;
+  // Entries are combined into messages of about this size.
+  std::size_t message_size = std::size_t{256} << 10;
+  // Replica::is_backlogged holds above this size of uncommitted entries.
+  std::size_t backlog_size = std::size_t{16} << 20;
+  // Committed entries kept so that a returning follower needs no snapshot.
+  std::size_t retention_size = std::size_t{16} << 20;
+  // The log may grow to this size while a follower that is catching up still needs its oldest entry.
+  std::size_t catch_up_retention_size = std::size_t{128} << 20;
+  // A follower is caught up when its lag is at most this. The round trip to it must be shorter.
+  Duration caught_up_lag = 10ms;
+  // A longer interval between two calls that pass `now` is a stall of this thread, and does not count as lag.
+  Duration stall_threshold = 20ms;
+};
+
+}  // namespace pomona::replication
