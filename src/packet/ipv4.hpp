@@ -1,0 +1,82 @@
+// IPv4 (RFC 791).
+#pragma once
+
+#include "packet/byte_order.hpp"
+#include "packet/checksum.hpp"
+#include "packet/parse_error.hpp"
+
+namespace pomona::packet {
+
+enum class IpProtocol : std::uint8_t { icmp = 1, udp = 17 };
+
+inline constexpr std::size_t kIpv4HeaderSize = 20;
+inline constexpr std::uint8_t kDscpExpeditedForwarding = 46;
+
+struct Ipv4Header {
+  Ipv4Address source{};
+  Ipv4Address destination{};
+  IpProtocol protocol = IpProtocol::udp;
+  std::uint8_t dscp = 0;
+  std::uint16_t identification = 0;
+  // In bytes; a multiple of 8.
+  std::uint16_t fragment_offset = 0;
+  bool more_fragments = false;
+
+  bool is_fragment() const { return more_fragments || fragment_offset != 0; }
+  bool operator==(const Ipv4Header&) const = default;
+};
+
+struct Ipv4Packet {
+  Ipv4Header header;
+  // Excludes IPv4 options and Ethernet padding.
+  Bytes payload;
+};
+
+// Returns the Identification that the guard requires of unfragmented packets from a virtual IP.
+constexpr std::uint16_t to_identification(Epoch epoch) { return static_cast<std::uint16_t>(epoch); }
+
+// Verifies the lengths and the header checksum.
+[[gnu::always_inline]] inline Parsed<Ipv4Packet> parse_ipv4(Bytes bytes) {
+  if (bytes.size() < kIpv4HeaderSize) return tl::unexpected(ParseError::truncated_ipv4);
+  const std::size_t header_size = (bytes[0] & 0x0fU) * 4;
+  const std::size_t total_size = load_big_endian<std::uint16_t>(&bytes[2]);
+  if (bytes[0] >> 4 != 4 || header_size < kIpv4HeaderSize || total_size < header_size) {
+    return tl::unexpected(ParseError::invalid_ipv4_header);
+  }
+  if (total_size > bytes.size()) return tl::unexpected(ParseError::truncated_ipv4);
+  // The constant size lets the compiler unroll the common case.
+  const std::uint16_t sum =
+      header_size == kIpv4HeaderSize ? sum_words(bytes.first(kIpv4HeaderSize)) : sum_words(bytes.first(header_size));
+  if (sum != 0xffff) return tl::unexpected(ParseError::invalid_ipv4_checksum);
+  const auto fragment_field = load_big_endian<std::uint16_t>(&bytes[6]);
+  return Ipv4Packet{{.source = load_big_endian<Ipv4Address>(&bytes[12]),
+                     .destination = load_big_endian<Ipv4Address>(&bytes[16]),
+                     .protocol = IpProtocol{bytes[9]},
+                     .dscp = static_cast<std::uint8_t>(bytes[1] >> 2),
+                     .identification = load_big_endian<std::uint16_t>(&bytes[4]),
+                     .fragment_offset = static_cast<std::uint16_t>(fragment_field << 3),
+                     .more_fragments = (fragment_field & 0x2000) != 0},
+                    bytes.subspan(header_size, total_size - header_size)};
+}
+
+// Writes kIpv4HeaderSize bytes, with the checksum, a TTL of 64 and, unless the packet is a fragment, DF. Returns the
+// address of the payload.
+[[gnu::always_inline]] inline std::uint8_t* write_ipv4_header(std::uint8_t* output, Ipv4Header header,
+                                                              std::size_t payload_size) {
+  const std::uint32_t fragment_field =
+      header.is_fragment() ? (header.more_fragments ? 0x2000U : 0U) | header.fragment_offset / 8U : 0x4000U;
+  const auto length_word =
+      static_cast<std::uint32_t>(0x45U << 24 | header.dscp << 18 | (kIpv4HeaderSize + payload_size));
+  const std::uint32_t fragment_word = std::uint32_t{header.identification} << 16 | fragment_field;
+  const std::uint32_t protocol_word = 64U << 24 | to_underlying(header.protocol) << 16;
+  const std::uint16_t checksum = ~fold_sum(std::uint64_t{length_word} + fragment_word + protocol_word +
+                                           to_underlying(header.source) + to_underlying(header.destination));
+  store_big_endian(output, length_word);
+  store_big_endian(output + 4, fragment_word);
+  store_big_endian(output + 8, protocol_word | checksum);
+  store_big_endian(output + 12, header.source);
+  store_big_endian(output + 16, header.destination);
+  return output + kIpv4HeaderSize;
+}
+
+}  // namespace pomona::packet
