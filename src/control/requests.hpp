@@ -34,6 +34,8 @@ struct UpdateCall {
 struct DeleteCall {
   std::string id;
   Fingerprint fingerprint = Fingerprint::none;
+  // If false, the response may overtake the call's last packets. A setup that names one of its endpoints still waits.
+  bool waits_for_drain = true;
 };
 
 struct GetCall {

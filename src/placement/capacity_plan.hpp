@@ -1,0 +1,59 @@
+// Admission and re-pin planning against the engines' quotas.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "rules/rule.hpp"
+
+namespace pomona::placement {
+
+// The failure that admission keeps free capacity for.
+enum class ReservePolicy : std::uint8_t {
+  largest_engine,
+  // An engine that names no domain is a domain of its own.
+  largest_failure_domain,
+};
+
+// Returns the cost units to keep free. A failure that would leave no engine cannot be absorbed, so nothing is reserved
+// for it: a single domain is treated as its engines, and a single engine has no reserve.
+std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy);
+
+// The free capacity of the engines that accept calls, from which one or many calls are assigned.
+class CapacityPlan {
+ public:
+  explicit CapacityPlan(std::span<const rules::Engine> engines);
+
+  // Takes `cost` from the least utilized engine that has room for it.
+  std::optional<EngineIndex> assign_cost(std::uint32_t cost);
+
+  std::uint64_t get_total_quota() const { return total_quota_; }
+  std::uint64_t get_free_cost() const { return free_cost_; }
+  // Cost of calls that are pinned to engines that do not accept calls, and so need room elsewhere.
+  std::uint64_t get_displaced_cost() const { return displaced_cost_; }
+  std::size_t get_engine_count() const { return candidates_.size(); }
+
+ private:
+  struct Candidate {
+    EngineIndex engine;
+    std::uint32_t free_cost;
+    float inverse_quota;
+  };
+
+  absl::InlinedVector<Candidate, 64> candidates_;
+  std::uint64_t total_quota_ = 0;
+  std::uint64_t free_cost_ = 0;
+  std::uint64_t displaced_cost_ = 0;
+};
+
+struct Move {
+  const rules::Rule* rule = nullptr;
+  // Unset if the call fits nowhere.
+  std::optional<EngineIndex> engine;
+};
+
+// Assigns all `calls` at once: emergency calls first, then the most costly, which are the hardest to fit.
+std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan);
+
+}  // namespace pomona::placement

@@ -1,0 +1,77 @@
+#include "rules/rule.hpp"
+
+namespace pomona::rules {
+namespace {
+
+void decode_leg(const proto::LegState& state, const proto::Leg& description, Leg& leg) {
+  leg.slot = LegSlot{state.slot()};
+  leg.ssrc = Ssrc{state.ssrc()};
+  leg.is_detached = state.is_detached();
+  leg.shares_endpoint = description.shares_endpoint();
+  leg.rtcp_mux = description.rtcp_mux();
+  leg.dtmf_payload_type = description.dtmf_payload_type();
+  leg.ptime_ms = description.ptime_ms();
+  leg.clock_rate = description.codec().clock_rate();
+  leg.direction = description.direction();
+  leg.remote = decode_endpoint(description.remote());
+  leg.remote_rtcp = leg.remote;
+  if (description.has_remote_rtcp()) {
+    leg.remote_rtcp = decode_endpoint(description.remote_rtcp());
+  } else if (!leg.rtcp_mux) {
+    ++leg.remote_rtcp.port;
+  }
+}
+
+}  // namespace
+
+void CallSet::add_rule(Rule& rule) {
+  rule.call_set_index = rules.size();
+  rules.push_back(&rule);
+  load += rule.cost;
+}
+
+void CallSet::remove_rule(const Rule& rule) {
+  const std::uint32_t index = rule.call_set_index;
+  rules[index] = rules.back();
+  rules[index]->call_set_index = index;
+  rules.pop_back();
+  load -= rule.cost;
+}
+
+void decode_rule(const proto::PutRule& command, const proto::Call& call, Rule& rule) {
+  rule.pin = {static_cast<EngineIndex>(command.engine()), PinToken{command.pin_token()}};
+  rule.cost = call.cost();
+  rule.is_emergency = call.is_emergency();
+  rule.version = command.version();
+  rule.creation_time = GroupTime(command.creation_time_us());
+  rule.service_start_time = GroupTime(command.service_start_time_us());
+  rule.request_order = call.has_request_order() ? std::optional(call.request_order()) : std::nullopt;
+  rule.id = call.id();
+  rule.description = command.call();
+  rule.legs.resize(command.legs_size());
+  for (int index = 0; index < command.legs_size(); ++index) {
+    decode_leg(command.legs(index), call.legs(index), rule.legs[index]);
+  }
+}
+
+void encode_rule(const Rule& rule, proto::PutRule& command) {
+  command.set_call(rule.description);
+  command.set_version(rule.version);
+  command.set_creation_time_us(rule.creation_time.count());
+  command.set_service_start_time_us(rule.service_start_time.count());
+  command.set_engine(to_underlying(rule.pin.engine));
+  command.set_pin_token(to_underlying(rule.pin.token));
+  for (const Leg& leg : rule.legs) {
+    proto::LegState& state = *command.add_legs();
+    state.set_slot(to_underlying(leg.slot));
+    state.set_ssrc(to_underlying(leg.ssrc));
+    state.set_is_detached(leg.is_detached);
+  }
+}
+
+void encode_mapping(LegSlot slot, const EncodedMapping& mapping, proto::SetMapping& command) {
+  command.set_slot(to_underlying(slot));
+  command.set_mapping(mapping.data(), mapping.size());
+}
+
+}  // namespace pomona::rules

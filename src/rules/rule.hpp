@@ -1,0 +1,96 @@
+// The replicated state of a call and of an engine.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/address.hpp"
+#include "common/encoded_mapping.hpp"
+#include "common/time.hpp"
+#include "proto/call.pb.h"
+#include "proto/rules.pb.h"
+
+namespace pomona::rules {
+
+struct Pin {
+  EngineIndex engine{};
+  PinToken token = PinToken::none;
+
+  bool is_set() const { return token != PinToken::none; }
+  bool operator==(const Pin&) const = default;
+};
+
+struct Leg {
+  LegSlot slot{};
+  Ssrc ssrc{};
+  bool is_detached = false;
+
+  // Decoded from Rule::description, so that a re-pin parses nothing.
+  bool shares_endpoint = false;
+  bool rtcp_mux = false;
+  std::uint8_t dtmf_payload_type = 0;
+  std::uint16_t ptime_ms = 0;
+  std::uint32_t clock_rate = 0;
+  proto::Direction direction = proto::SENDRECV;
+  Endpoint remote;
+  Endpoint remote_rtcp;
+
+  EncodedMapping mapping;
+
+  bool holds_endpoint() const { return remote.is_specified() && !is_detached; }
+};
+
+struct Rule {
+  Pin pin;
+  std::uint32_t cost = 0;
+  bool is_emergency = false;
+  // Position in the CallSet of its engine, or in that of the unpinned calls.
+  std::uint32_t call_set_index = 0;
+  std::uint32_t version = 0;
+  GroupTime creation_time{};
+  GroupTime service_start_time{};
+  std::optional<std::uint64_t> request_order;
+  std::string id;
+  // A serialized proto::Call.
+  std::string description;
+  absl::InlinedVector<Leg, 1> legs;
+
+  // The slot that names the rule in commands.
+  LegSlot get_first_slot() const { return legs[0].slot; }
+  const Leg& get_leg(LegSlot slot) const { return legs[slot == legs[0].slot ? 0 : 1]; }
+  Leg& get_leg(LegSlot slot) { return legs[slot == legs[0].slot ? 0 : 1]; }
+};
+
+// Calls with the same engine, and the sum of their costs.
+struct CallSet {
+  std::vector<Rule*> rules;
+  std::uint64_t load = 0;
+
+  void add_rule(Rule& rule);
+  void remove_rule(const Rule& rule);
+};
+
+struct Engine {
+  // Has incarnation 0 if the index is free.
+  proto::EngineRecord record;
+  CallSet calls;
+
+  EngineIndex get_index() const { return static_cast<EngineIndex>(record.index()); }
+  bool is_present() const { return record.incarnation() != 0; }
+  bool is_emptying() const { return record.is_draining() || record.is_leaving(); }
+  bool accepts_calls() const { return record.is_up() && !is_emptying(); }
+};
+
+inline Endpoint decode_endpoint(const proto::Endpoint& endpoint) {
+  return {Ipv4Address{endpoint.address()}, static_cast<std::uint16_t>(endpoint.port())};
+}
+
+// Sets every field of `rule` except call_set_index and the mappings. `call` is `command.call()`, parsed.
+void decode_rule(const proto::PutRule& command, const proto::Call& call, Rule& rule);
+void encode_rule(const Rule& rule, proto::PutRule& command);
+void encode_mapping(LegSlot slot, const EncodedMapping& mapping, proto::SetMapping& command);
+
+}  // namespace pomona::rules

@@ -1,0 +1,190 @@
+#include "rules/rule_table.hpp"
+
+#include <algorithm>
+
+#include "rules/snapshot.hpp"
+
+namespace pomona::rules {
+
+RuleTable::RuleTable(const TableConfig& config)
+    : config_(config), rules_by_slot_(config.slot_count), slots_{.slot_count = config.slot_count} {}
+
+RuleTable::~RuleTable() { check_invariant(snapshots_.empty(), "a rule table outlives its snapshots"); }
+
+void RuleTable::apply_command(const proto::Command& command, GroupTime now, TableObserver& observer) {
+  expire_tombstones(now);
+  switch (command.body_case()) {
+    case proto::Command::kPutRule:
+      return put_rule(command.put_rule(), observer);
+    case proto::Command::kEraseRule:
+      return erase_rule(LegSlot{command.erase_rule()}, now, observer);
+    case proto::Command::kSetPins:
+      return set_pins(command.set_pins(), observer);
+    case proto::Command::kSetMapping:
+      return set_mapping(command.set_mapping(), observer);
+    case proto::Command::kDetachLeg:
+      return detach_leg(LegSlot{command.detach_leg()}, observer);
+    case proto::Command::kAddTombstone:
+      return add_tombstone(command.add_tombstone(), now);
+    case proto::Command::kPutEngine:
+      return put_engine(command.put_engine(), observer);
+    case proto::Command::kEraseEngine: {
+      check_invariant(engines_.at(command.erase_engine()).calls.rules.empty(), "an erased engine has no calls");
+      proto::EngineRecord free_record;
+      free_record.set_index(command.erase_engine());
+      return put_engine(free_record, observer);
+    }
+    case proto::Command::kRestoreFirstUnusedSlot:
+      slots_.first_unused_slot = command.restore_first_unused_slot();
+      return;
+    case proto::Command::kRestoreFreeSlots:
+      return slots_.released_slots.restore_values(command.restore_free_slots());
+    case proto::Command::kRestoreTombstones:
+      for (const std::uint64_t key : command.restore_tombstones().values()) tombstones_.get_shard(key).insert(key);
+      return tombstone_queue_.restore_values(command.restore_tombstones());
+    case proto::Command::BODY_NOT_SET:
+      return;
+  }
+}
+
+const Rule* RuleTable::find_rule(std::string_view id) const {
+  const auto& shard = rules_by_id_.get_shard(id);
+  const auto entry = shard.find(id);
+  return entry == shard.end() ? nullptr : entry->second;
+}
+
+std::span<const LegSlot> RuleTable::find_endpoint_holders(Endpoint remote) const {
+  const auto& shard = endpoint_holders_.get_shard(remote);
+  const auto entry = shard.find(remote);
+  if (entry == shard.end()) return {};
+  return entry->second;
+}
+
+void RuleTable::put_rule(const proto::PutRule& command, TableObserver& observer) {
+  check_invariant(parsed_call_.ParseFromString(command.call()), "PutRule holds a serialized Call");
+  const LegSlot first_slot{command.legs(0).slot()};
+  std::array<Endpoint, kMaxLegCount> previous_remotes{};
+  if (find_rule(first_slot) == nullptr) {
+    for (Snapshot* snapshot : snapshots_) snapshot->save_slot(first_slot);
+    const auto new_rule = std::make_shared<Rule>();
+    for (const proto::LegState& leg : command.legs()) {
+      check_invariant(rules_by_slot_.at(leg.slot()) == nullptr, "a new rule has free slots");
+      rules_by_slot_[leg.slot()] = new_rule;
+      slots_.claim_slot(LegSlot{leg.slot()});
+    }
+    ++call_count_;
+  } else {
+    const Rule& previous = modify_rule(first_slot);
+    remove_from_indexes(previous);
+    for (std::size_t index = 0; index < previous.legs.size(); ++index) {
+      if (previous.legs[index].holds_endpoint()) previous_remotes[index] = previous.legs[index].remote;
+    }
+  }
+
+  Rule& rule = *rules_by_slot_[to_underlying(first_slot)];
+  const Pin previous_pin = rule.pin;
+  decode_rule(command, parsed_call_, rule);
+  add_to_indexes(rule);
+  observer.handle_rule_change(rule, previous_pin);
+  for (std::size_t index = 0; index < rule.legs.size(); ++index) {
+    const Endpoint remote = previous_remotes[index];
+    if (remote.is_specified() && remote != rule.legs[index].remote) observer.handle_endpoint_release(remote);
+  }
+}
+
+void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer) {
+  remove_from_indexes(modify_rule(first_slot));
+  const std::shared_ptr<const Rule> rule = rules_by_slot_[to_underlying(first_slot)];
+  observer.handle_rule_erasure(*rule);
+  for (const Leg& leg : rule->legs) {
+    if (leg.holds_endpoint()) observer.handle_endpoint_release(leg.remote);
+    slots_.released_slots.push_value(leg.slot, now + config_.port_quarantine);
+    rules_by_slot_[to_underlying(leg.slot)].reset();
+  }
+  --call_count_;
+}
+
+void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer) {
+  for (int index = 0; index < command.slots_size(); ++index) {
+    Rule& rule = modify_rule(LegSlot{command.slots(index)});
+    const Pin previous_pin = rule.pin;
+    get_call_set(previous_pin).remove_rule(rule);
+    rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
+    get_call_set(rule.pin).add_rule(rule);
+    observer.handle_rule_change(rule, previous_pin);
+  }
+}
+
+void RuleTable::set_mapping(const proto::SetMapping& command, TableObserver& observer) {
+  const LegSlot slot{command.slot()};
+  Leg& leg = modify_rule(slot).get_leg(slot);
+  leg.mapping.assign(command.mapping().begin(), command.mapping().end());
+  observer.handle_mapping_change(leg);
+}
+
+void RuleTable::detach_leg(LegSlot slot, TableObserver& observer) {
+  Rule& rule = modify_rule(slot);
+  remove_from_indexes(rule);
+  rule.get_leg(slot).is_detached = true;
+  add_to_indexes(rule);
+  observer.handle_rule_change(rule, rule.pin);
+  observer.handle_endpoint_release(rule.get_leg(slot).remote);
+}
+
+void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {
+  if (tombstones_.get_shard(key).insert(key).second) tombstone_queue_.push_value(key, now + config_.tombstone_lifetime);
+}
+
+void RuleTable::expire_tombstones(GroupTime now) {
+  // A command adds at most one tombstone, so a bounded amount of work per command keeps up.
+  constexpr int kMaxExpiryCount = 64;
+  for (int count = 0; count < kMaxExpiryCount && tombstone_queue_.is_due(0, now); ++count) {
+    const std::uint64_t key = tombstone_queue_.get_value(0);
+    tombstones_.get_shard(key).erase(key);
+    tombstone_queue_.pop_value();
+  }
+}
+
+void RuleTable::put_engine(const proto::EngineRecord& record, TableObserver& observer) {
+  while (engines_.size() <= record.index()) {
+    const std::uint32_t index = engines_.size();
+    engines_.emplace_back().record.set_index(index);
+  }
+  Engine& engine = engines_[record.index()];
+  const bool changes_address = engine.record.media_address() != record.media_address();
+  engine.record = record;
+  if (changes_address) observer.handle_engine_address_change(engine.get_index(), Ipv4Address{record.media_address()});
+}
+
+Rule& RuleTable::modify_rule(LegSlot slot) {
+  Rule* rule = rules_by_slot_.at(to_underlying(slot)).get();
+  check_invariant(rule != nullptr, "a command names a slot that is in use");
+  for (Snapshot* snapshot : snapshots_) snapshot->save_slot(rule->get_first_slot());
+  return *rule;
+}
+
+void RuleTable::add_to_indexes(Rule& rule) {
+  rules_by_id_.get_shard(rule.id).emplace(rule.id, &rule);
+  get_call_set(rule.pin).add_rule(rule);
+  for (const Leg& leg : rule.legs) {
+    if (leg.holds_endpoint()) endpoint_holders_.get_shard(leg.remote)[leg.remote].push_back(leg.slot);
+  }
+}
+
+void RuleTable::remove_from_indexes(const Rule& rule) {
+  rules_by_id_.get_shard(rule.id).erase(rule.id);
+  get_call_set(rule.pin).remove_rule(rule);
+  for (const Leg& leg : rule.legs) {
+    if (!leg.holds_endpoint()) continue;
+    auto& shard = endpoint_holders_.get_shard(leg.remote);
+    const auto entry = shard.find(leg.remote);
+    entry->second.erase(std::ranges::find(entry->second, leg.slot));
+    if (entry->second.empty()) shard.erase(entry);
+  }
+}
+
+CallSet& RuleTable::get_call_set(Pin pin) {
+  return pin.is_set() ? engines_.at(to_underlying(pin.engine)).calls : unpinned_calls_;
+}
+
+}  // namespace pomona::rules

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "rules/rule.hpp"
+#include "rules/sharded.hpp"
+#include "rules/slot_allocator.hpp"
+
+namespace pomona::rules {
+
+class Snapshot;
+
+struct TableConfig {
+  std::uint32_t slot_count = 0;
+  std::chrono::seconds port_quarantine{};
+  std::chrono::seconds tombstone_lifetime{};
+};
+
+// Learns what a command changed.
+class TableObserver {
+ public:
+  virtual ~TableObserver() = default;
+
+  // `previous_pin` is unset for a new rule.
+  virtual void handle_rule_change(const Rule& rule, Pin previous_pin) = 0;
+  virtual void handle_rule_erasure(const Rule& rule) = 0;
+  virtual void handle_mapping_change(const Leg& leg) = 0;
+  // A leg no longer sends to `remote`.
+  virtual void handle_endpoint_release(Endpoint remote) = 0;
+  // `media_address` is 0 if the engine was erased.
+  virtual void handle_engine_address_change(EngineIndex engine, Ipv4Address media_address) = 0;
+};
+
+// The group's replicated state. It changes only by commands, which the active has checked against the same state, so
+// every replica that applies the same commands holds the same table.
+class RuleTable {
+ public:
+  explicit RuleTable(const TableConfig& config);
+  RuleTable(const RuleTable&) = delete;
+  RuleTable& operator=(const RuleTable&) = delete;
+  ~RuleTable();
+
+  void apply_command(const proto::Command& command, GroupTime now, TableObserver& observer);
+
+  // Returns the rule that has a leg in `slot`.
+  const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
+  const Rule* find_rule(std::string_view id) const;
+  // Returns the legs that send to `remote`: more than one only if all of them share it.
+  std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const;
+  bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
+
+  std::size_t get_call_count() const { return call_count_; }
+  const SlotAllocator& get_slots() const { return slots_; }
+  const CallSet& get_unpinned_calls() const { return unpinned_calls_; }
+  // Indexed by EngineIndex. Includes entries that are not present.
+  std::span<const Engine> get_engines() const { return engines_; }
+  const Engine& get_engine(EngineIndex index) const { return engines_[to_underlying(index)]; }
+
+ private:
+  friend class Snapshot;
+
+  void put_rule(const proto::PutRule& command, TableObserver& observer);
+  void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
+  void set_pins(const proto::SetPins& command, TableObserver& observer);
+  void set_mapping(const proto::SetMapping& command, TableObserver& observer);
+  void detach_leg(LegSlot slot, TableObserver& observer);
+  void add_tombstone(std::uint64_t key, GroupTime now);
+  void expire_tombstones(GroupTime now);
+  void put_engine(const proto::EngineRecord& record, TableObserver& observer);
+
+  // Lets running snapshots save the rule in `slot`, and returns it for modification.
+  Rule& modify_rule(LegSlot slot);
+  void add_to_indexes(Rule& rule);
+  void remove_from_indexes(const Rule& rule);
+  CallSet& get_call_set(Pin pin);
+
+  TableConfig config_;
+  // Both legs of a call point to the same rule.
+  std::vector<std::shared_ptr<Rule>> rules_by_slot_;
+  Sharded<absl::flat_hash_map<std::string_view, const Rule*>> rules_by_id_;
+  Sharded<absl::flat_hash_map<Endpoint, absl::InlinedVector<LegSlot, 1>>> endpoint_holders_;
+  std::size_t call_count_ = 0;
+  SlotAllocator slots_;
+  Sharded<absl::flat_hash_set<std::uint64_t>> tombstones_;
+  TimedQueue<std::uint64_t> tombstone_queue_;
+  std::vector<Engine> engines_;
+  CallSet unpinned_calls_;
+  std::vector<Snapshot*> snapshots_;
+  // Reused by put_rule, so that parsing allocates less.
+  proto::Call parsed_call_;
+};
+
+}  // namespace pomona::rules

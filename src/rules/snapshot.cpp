@@ -1,0 +1,62 @@
+#include "rules/snapshot.hpp"
+
+#include <utility>
+
+namespace pomona::rules {
+namespace {
+
+// Each bounds the time that one chunk takes from the control thread to well under a millisecond.
+constexpr std::size_t kChunkSize = 64 * 1024;
+constexpr std::size_t kValuesPerChunk = 4096;
+
+}  // namespace
+
+Snapshot::Snapshot(RuleTable& table)
+    : table_(table),
+      released_slots_(table.slots_.released_slots),
+      tombstones_(table.tombstone_queue_),
+      is_slot_saved_(table.slots_.first_unused_slot) {
+  proto::CommandBatch batch;
+  batch.add_commands()->set_restore_first_unused_slot(table.slots_.first_unused_slot);
+  for (const Engine& engine : table.engines_) *batch.add_commands()->mutable_put_engine() = engine.record;
+  header_chunk_ = batch.SerializeAsString();
+  table_.snapshots_.push_back(this);
+}
+
+Snapshot::~Snapshot() { std::erase(table_.snapshots_, this); }
+
+std::optional<std::string> Snapshot::read_chunk() {
+  if (header_chunk_) return std::exchange(header_chunk_, std::nullopt);
+
+  if (released_slots_.get_size() > 0 || tombstones_.get_size() > 0) {
+    proto::CommandBatch batch;
+    released_slots_.extract_values(kValuesPerChunk, *batch.add_commands()->mutable_restore_free_slots());
+    tombstones_.extract_values(kValuesPerChunk, *batch.add_commands()->mutable_restore_tombstones());
+    return batch.SerializeAsString();
+  }
+
+  while (rule_chunks_.size() < 2 && next_slot_ < is_slot_saved_.size()) save_slot(LegSlot{next_slot_++});
+  if (rule_chunks_.empty()) return std::nullopt;
+  std::string chunk = std::move(rule_chunks_.front());
+  rule_chunks_.pop_front();
+  return chunk;
+}
+
+void Snapshot::save_slot(LegSlot slot) {
+  // Slots past the end had never been used when the snapshot started.
+  if (to_underlying(slot) >= is_slot_saved_.size() || is_slot_saved_[to_underlying(slot)]) return;
+  is_slot_saved_[to_underlying(slot)] = true;
+  const Rule* rule = table_.find_rule(slot);
+  if (rule == nullptr || rule->get_first_slot() != slot) return;
+
+  proto::CommandBatch batch;
+  encode_rule(*rule, *batch.add_commands()->mutable_put_rule());
+  for (const Leg& leg : rule->legs) {
+    if (!leg.mapping.empty()) encode_mapping(leg.slot, leg.mapping, *batch.add_commands()->mutable_set_mapping());
+  }
+  if (rule_chunks_.empty() || rule_chunks_.back().size() >= kChunkSize) rule_chunks_.emplace_back();
+  // Concatenated protobuf messages parse as one message with the repeated fields joined.
+  batch.AppendToString(&rule_chunks_.back());
+}
+
+}  // namespace pomona::rules

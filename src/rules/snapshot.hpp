@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rules/rule_table.hpp"
+
+namespace pomona::rules {
+
+// The state of a table at one instant, read in chunks while the table keeps changing. Starting one copies no rule:
+// the table calls save_slot before it changes a rule, and the snapshot encodes the old state then.
+class Snapshot {
+ public:
+  explicit Snapshot(RuleTable& table);
+  Snapshot(const Snapshot&) = delete;
+  Snapshot& operator=(const Snapshot&) = delete;
+  ~Snapshot();
+
+  // Returns a serialized proto::CommandBatch, or nothing at the end. Applied in order to an empty table, the chunks
+  // rebuild the state.
+  std::optional<std::string> read_chunk();
+
+  // Encodes the rule whose first slot is `slot`, if there is one and the slot has not been saved yet.
+  void save_slot(LegSlot slot);
+
+ private:
+  RuleTable& table_;
+  // Engines and the allocator's position, which precede everything else.
+  std::optional<std::string> header_chunk_;
+  TimedQueue<LegSlot> released_slots_;
+  TimedQueue<std::uint64_t> tombstones_;
+  std::vector<bool> is_slot_saved_;
+  std::uint32_t next_slot_ = 0;
+  std::deque<std::string> rule_chunks_;
+};
+
+}  // namespace pomona::rules
