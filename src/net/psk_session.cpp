@@ -1,0 +1,89 @@
+#include "net/psk_session.hpp"
+
+#include <openssl/err.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+
+namespace pomona::net {
+namespace {
+
+const PskContext& get_context(const SSL* session) {
+  return *static_cast<const PskContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+}
+
+tl::unexpected<std::string> take_tls_error() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return make_error("TLS: {}", reason != nullptr ? reason : "closed by the peer");
+}
+
+}  // namespace
+
+PskContext::PskContext(std::string_view secret, std::string identity)
+    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), identity_(std::move(identity)) {
+  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(identity_).data(), identity_.size(),
+       key_.data(), nullptr);
+  check_invariant(context_ && SSL_CTX_set_min_proto_version(context_.get(), TLS1_3_VERSION) == 1 &&
+                      SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1,
+                  "OpenSSL supports TLS 1.3");
+  SSL_CTX_set_app_data(context_.get(), this);
+  SSL_CTX_set_num_tickets(context_.get(), 0);
+  SSL_CTX_set_session_cache_mode(context_.get(), SSL_SESS_CACHE_OFF);
+  // The trust store is empty, so a server that offers a certificate instead of using the key is refused.
+  SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_psk_client_callback(context_.get(), get_client_key);
+  SSL_CTX_set_psk_server_callback(context_.get(), get_server_key);
+}
+
+unsigned PskContext::get_client_key(SSL* session, const char* /*hint*/, char* identity, unsigned max_identity_size,
+                                    std::uint8_t* key, unsigned max_key_size) {
+  OPENSSL_strlcpy(identity, get_context(session).identity_.c_str(), max_identity_size);
+  return get_server_key(session, identity, key, max_key_size);
+}
+
+unsigned PskContext::get_server_key(SSL* session, const char* identity, std::uint8_t* key, unsigned max_key_size) {
+  const PskContext& context = get_context(session);
+  if (identity == nullptr || identity != context.identity_ || max_key_size < context.key_.size()) return 0;
+  std::ranges::copy(context.key_, key);
+  return context.key_.size();
+}
+
+PskSession::PskSession(const PskContext& context, bool is_client) : session_(SSL_new(context.get_handle()), SSL_free) {
+  check_invariant(session_ != nullptr, "SSL_new succeeds");
+  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  if (is_client) {
+    SSL_connect(session_.get());
+  } else {
+    SSL_set_accept_state(session_.get());
+  }
+}
+
+bool PskSession::is_authenticated() const {
+  return SSL_is_init_finished(session_.get()) == 1 && SSL_session_reused(session_.get()) == 1;
+}
+
+Result<> PskSession::decrypt_bytes(Bytes ciphertext, std::string& plaintext) {
+  // SSL_get_error requires an empty error queue, which this thread shares with other users of OpenSSL.
+  ERR_clear_error();
+  BIO_write(SSL_get_rbio(session_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  int size = 0;
+  while ((size = SSL_read(session_.get(), record.data(), record.size())) > 0) plaintext.append(record.data(), size);
+  if (SSL_get_error(session_.get(), size) != SSL_ERROR_WANT_READ) return take_tls_error();
+  return {};
+}
+
+Result<> PskSession::encrypt_bytes(std::string_view plaintext) {
+  if (SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) return take_tls_error();
+  return {};
+}
+
+void PskSession::take_ciphertext(std::string& ciphertext) {
+  BIO* output = SSL_get_wbio(session_.get());
+  const std::size_t offset = ciphertext.size();
+  ciphertext.resize(offset + BIO_ctrl_pending(output));
+  BIO_read(output, ciphertext.data() + offset, static_cast<int>(ciphertext.size() - offset));
+}
+
+}  // namespace pomona::net

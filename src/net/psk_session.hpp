@@ -1,0 +1,52 @@
+// TLS 1.3 with a pre-shared key, on memory buffers. Unlike an Asio TLS stream, it lets the caller send many records in
+// one system call, and at once.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "common/bytes.hpp"
+#include "common/result.hpp"
+
+namespace pomona::net {
+
+class PskContext {
+ public:
+  PskContext(std::string_view secret, std::string identity);
+  PskContext(const PskContext&) = delete;
+  PskContext& operator=(const PskContext&) = delete;
+
+  SSL_CTX* get_handle() const { return context_.get(); }
+
+ private:
+  static unsigned get_client_key(SSL* session, const char* hint, char* identity, unsigned max_identity_size,
+                                 std::uint8_t* key, unsigned max_key_size);
+  static unsigned get_server_key(SSL* session, const char* identity, std::uint8_t* key, unsigned max_key_size);
+
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_;
+  std::string identity_;
+  std::array<std::uint8_t, 32> key_{};
+};
+
+class PskSession {
+ public:
+  // `context` must exist during every call. A client's first handshake message is ready on return.
+  PskSession(const PskContext& context, bool is_client);
+
+  bool is_authenticated() const;
+
+  // Advances the handshake and appends the plaintext that `ciphertext` completes.
+  Result<> decrypt_bytes(Bytes ciphertext, std::string& plaintext);
+  // Requires is_authenticated().
+  Result<> encrypt_bytes(std::string_view plaintext);
+  // Appends the bytes that are ready to be sent to `ciphertext`.
+  void take_ciphertext(std::string& ciphertext);
+
+ private:
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+};
+
+}  // namespace pomona::net
