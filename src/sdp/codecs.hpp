@@ -29,6 +29,9 @@ inline constexpr std::uint32_t kDefaultPtimeMs = 20;
 inline constexpr std::uint32_t kMinPtimeMs = 5;
 inline constexpr std::uint32_t kMaxPtimeMs = 120;
 
+// Indexed by proto::Direction.
+inline constexpr std::array<std::string_view, 4> kDirectionNames = {"sendrecv", "sendonly", "recvonly", "inactive"};
+
 inline constexpr std::array<CodecInfo, 6> kCodecs = {{
     {"PCMU", 0, 8000, 0, 160},
     {"PCMA", 8, 8000, 0, 160},

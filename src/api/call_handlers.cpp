@@ -1,0 +1,114 @@
+// The operations under /v1/calls.
+#include <absl/strings/numbers.h>
+
+#include "api/call_json.hpp"
+#include "api/pending_response.hpp"
+#include "api/proto_conversion.hpp"
+#include "api/status_json.hpp"
+
+namespace pomona::api {
+namespace {
+
+constexpr std::uint32_t kMaxPageSize = 1000;
+
+template <boost::json::object (*format_record)(const control::CallRecord&)>
+HttpResponse format_call_response(const control::Response& result) {
+  const control::CallRecord& record = result.calls.at(0);
+  HttpResponse response = make_json_response(format_record(record));
+  response.add_header("ETag", fmt::format("\"{}\"", record.version));
+  return response;
+}
+
+HttpResponse format_page(const control::Response& result) {
+  boost::json::object body;
+  body["calls"] = format_array(result.calls, format_call);
+  body["next_cursor"] = result.next_cursor ? boost::json::value(*result.next_cursor) : boost::json::value();
+  return make_json_response(body);
+}
+
+struct Patch {
+  std::string body;
+  // Absent for "If-Match: *".
+  std::optional<std::uint32_t> expected_version;
+};
+
+Result<std::optional<std::uint32_t>> parse_if_match(std::string_view text) {
+  if (text == "*") return std::nullopt;
+  const bool is_quoted = text.size() > 2 && text.starts_with('"') && text.ends_with('"');
+  std::uint32_t version = 0;
+  if (absl::SimpleAtoi(std::string(is_quoted ? text.substr(1, text.size() - 2) : text), &version)) return version;
+  return make_error("If-Match: {:?} is not * or the ETag of a call", text);
+}
+
+void apply_patch(const Patch& patch, const control::Response& current, PendingResponse pending) {
+  if (current.outcome != control::Outcome::ok) return pending.send_failure(current);
+  const control::CallRecord& record = current.calls.at(0);
+  Result<proto::Call> call = patch_call(parse_description(record), patch.body);
+  if (!call) return pending.send_response(make_invalid_response(call.error()));
+
+  // A retry whose first attempt took effect succeeds (RFC 9110, section 13.1.1).
+  const bool is_retry = patch.expected_version == record.version - 1 && call->SerializeAsString() == record.description;
+  if (is_retry) return pending.send_response(format_call_response<format_call>(current));
+  if (patch.expected_version.value_or(record.version) != record.version) {
+    return pending.send_failure(
+        {control::Outcome::version_mismatch,
+         fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, record.version)});
+  }
+  Backend& backend = pending.get_context().backend;
+  backend.submit_request(control::UpdateCall{std::move(*call), record.version},
+                         std::move(pending).make_handler(format_call_response<format_call>));
+}
+
+Result<control::ListCalls> parse_page_parameters(const boost::urls::url_view& url) {
+  control::ListCalls request;
+  for (const auto& parameter : url.params()) {
+    if (parameter.key == "cursor" && !absl::SimpleAtoi(parameter.value, &request.cursor)) {
+      return make_error("cursor: {:?} is not the next_cursor of a page", parameter.value);
+    }
+    if (parameter.key == "limit" &&
+        (!absl::SimpleAtoi(parameter.value, &request.limit) || request.limit == 0 || request.limit > kMaxPageSize)) {
+      return make_error("limit: {:?} is not an integer from 1 to {}", parameter.value, kMaxPageSize);
+    }
+  }
+  return request;
+}
+
+}  // namespace
+
+void put_call(Exchange& exchange) {
+  Result<proto::Call> call = parse_call(exchange.path_parameter, exchange.request.body());
+  if (!call) return exchange.send_response(make_invalid_response(call.error()));
+  forward_request(exchange, control::CreateCall{std::move(*call)}, format_call_response<format_call_summary>);
+}
+
+void update_call(Exchange& exchange) {
+  const std::string_view if_match = exchange.request[http::field::if_match];
+  if (if_match.empty()) {
+    return exchange.send_response(make_error_response(http::status::precondition_required, "invalid",
+                                                      "If-Match: required header is missing; send the call's ETag"));
+  }
+  const auto expected_version = parse_if_match(if_match);
+  if (!expected_version) return exchange.send_response(make_invalid_response(expected_version.error()));
+  auto handler = [patch = Patch{exchange.request.body(), *expected_version}, pending = PendingResponse(exchange)](
+                     const control::Response& current) mutable { apply_patch(patch, current, std::move(pending)); };
+  exchange.context.backend.submit_request(control::GetCall{exchange.path_parameter},
+                                          exchange.context.loop.bind_handler(std::move(handler)));
+}
+
+void get_call(Exchange& exchange) {
+  forward_request(exchange, control::GetCall{.id = exchange.path_parameter, .includes_statistics = true},
+                  format_call_response<format_call>);
+}
+
+void delete_call(Exchange& exchange) {
+  forward_request(exchange, control::DeleteCall{exchange.path_parameter},
+                  [](const control::Response&) { return HttpResponse{http::status::no_content}; });
+}
+
+void list_calls(Exchange& exchange) {
+  const Result<control::ListCalls> request = parse_page_parameters(exchange.url);
+  if (!request) return exchange.send_response(make_invalid_response(request.error()));
+  forward_request(exchange, *request, format_page);
+}
+
+}  // namespace pomona::api

@@ -1,0 +1,275 @@
+#include "api/call_json.hpp"
+
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <span>
+
+#include "api/call_validation.hpp"
+#include "api/proto_conversion.hpp"
+#include "sdp/codecs.hpp"
+
+namespace pomona::api {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMaxJsonDepth = 8;
+constexpr std::size_t kMaxQuotedLength = 100;
+constexpr std::size_t kMaxPromptLength = 255;
+constexpr std::size_t kMaxEngineParametersLength = 1024;
+constexpr std::uint64_t kMaxCost = 1'000'000;
+
+// Indexed by the values of the corresponding fields.
+constexpr std::array<std::string_view, 3> kServiceNames = {"echo", "bridge", "prompt"};
+constexpr std::array<std::string_view, 2> kPriorityNames = {"normal", "emergency"};
+
+// A JSON value and its path. A read of an invalid value records the first error and returns a valid default, so that
+// the caller checks once, at the end.
+class Field {
+ public:
+  Field(const json::value& value, std::string& error) : value_(value), error_(error) {}
+
+  bool is_null() const { return value_.is_null(); }
+
+  void reject_value(std::string_view expectation) const {
+    report_error(fmt::format("{:.{}} is not {}", json::serialize(value_), kMaxQuotedLength, expectation));
+  }
+
+  void report_error(std::string_view message) const {
+    if (error_.empty()) error_ = fmt::format("{}: {}", format_path(), message);
+  }
+
+  // Checks that the value is an object that has no keys other than `known_keys`.
+  void check_keys(std::initializer_list<std::string_view> known_keys) const {
+    if (!value_.is_object()) return reject_value("an object");
+    for (const auto& [key, value] : value_.get_object()) {
+      if (std::ranges::find(known_keys, std::string_view(key)) != known_keys.end()) continue;
+      Field(*this, value, key).report_error(fmt::format("unknown field; expected {}", fmt::join(known_keys, ", ")));
+      return;
+    }
+  }
+
+  std::optional<Field> find_member(std::string_view key, bool is_required = false) const {
+    const json::value* member = value_.is_object() ? value_.get_object().if_contains(key) : nullptr;
+    if (member != nullptr) return Field(*this, *member, key);
+    if (is_required) Field(*this, value_, key).report_error("required field is missing");
+    return std::nullopt;
+  }
+
+  int read_array_size(std::size_t max_size) const {
+    const json::array* array = value_.if_array();
+    if (array != nullptr && !array->empty() && array->size() <= max_size) return static_cast<int>(array->size());
+    reject_value(fmt::format("an array of 1 to {} elements", max_size));
+    return 0;
+  }
+
+  Field get_element(int index) const { return {*this, value_.get_array()[index], {}, index}; }
+
+  bool read_boolean() const {
+    if (!value_.is_bool()) reject_value("true or false");
+    return value_.is_bool() && value_.get_bool();
+  }
+
+  std::uint64_t read_integer(std::uint64_t minimum, std::uint64_t maximum) const {
+    json::error_code error;
+    const auto number = value_.to_number<std::uint64_t>(error);
+    if (!error && number >= minimum && number <= maximum) return number;
+    reject_value(fmt::format("an integer from {} to {}", minimum, maximum));
+    return minimum;
+  }
+
+  std::string read_string(std::size_t max_length) const {
+    if (value_.is_string() && get_text().size() <= max_length) return std::string(get_text());
+    reject_value(fmt::format("a string of at most {} bytes", max_length));
+    return {};
+  }
+
+  // Returns the index of the value in `names`.
+  int read_choice(std::span<const std::string_view> names) const {
+    const auto match = std::ranges::find(names, get_text());
+    if (match != names.end()) return static_cast<int>(match - names.begin());
+    reject_value(fmt::format("one of {}", fmt::join(names, ", ")));
+    return 0;
+  }
+
+  const sdp::CodecInfo& read_codec() const {
+    if (const sdp::CodecInfo* codec = sdp::find_codec(get_text())) return *codec;
+    std::array<std::string_view, sdp::kCodecs.size()> names;
+    std::ranges::transform(sdp::kCodecs, names.begin(), &sdp::CodecInfo::name);
+    return sdp::kCodecs[read_choice(names)];
+  }
+
+  Endpoint read_remote() const {
+    const Result<Endpoint> remote = parse_endpoint(get_text());
+    if (!remote) {
+      reject_value("IPV4_ADDRESS:PORT with a port of 1 to 65535");
+    } else if (const Result<> validity = validate_remote(*remote); !validity) {
+      report_error(validity.error());
+    }
+    return remote.value_or(Endpoint{});
+  }
+
+ private:
+  Field(const Field& parent, const json::value& value, std::string_view key, std::optional<int> index = {})
+      : value_(value), error_(parent.error_), parent_(&parent), key_(key), index_(index) {}
+
+  std::string_view get_text() const { return value_.is_string() ? std::string_view(value_.get_string()) : ""; }
+
+  std::string format_path() const {
+    if (parent_ == nullptr) return "body";
+    if (index_) return fmt::format("{}[{}]", parent_->format_path(), *index_);
+    return parent_->parent_ == nullptr ? std::string(key_) : fmt::format("{}.{}", parent_->format_path(), key_);
+  }
+
+  const json::value& value_;
+  std::string& error_;
+  const Field* parent_ = nullptr;
+  std::string_view key_;
+  std::optional<int> index_;
+};
+
+void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
+  object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "ptime_ms", "direction",
+                     "rtcp_mux", "shares_endpoint"});
+  if (is_new) {
+    leg.set_ptime_ms(sdp::kDefaultPtimeMs);
+    leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
+  }
+  if (const auto field = object.find_member("remote", is_new)) {
+    const Endpoint remote = field->read_remote();
+    // The previous RTCP endpoint is released together with the previous RTP endpoint.
+    if (remote != to_endpoint(leg.remote())) leg.clear_remote_rtcp();
+    set_endpoint(*leg.mutable_remote(), remote);
+  }
+  if (const auto field = object.find_member("remote_rtcp")) {
+    if (field->is_null()) {
+      leg.clear_remote_rtcp();
+    } else {
+      set_endpoint(*leg.mutable_remote_rtcp(), field->read_remote());
+    }
+  }
+  if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = to_proto(field->read_codec());
+  if (const auto field = object.find_member("payload_type")) {
+    leg.mutable_codec()->set_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
+  }
+  if (const auto field = object.find_member("dtmf_payload_type")) {
+    leg.set_dtmf_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
+  }
+  if (const auto field = object.find_member("ptime_ms")) {
+    leg.set_ptime_ms(field->read_integer(sdp::kMinPtimeMs, sdp::kMaxPtimeMs));
+  }
+  if (const auto field = object.find_member("direction")) {
+    leg.set_direction(static_cast<proto::Direction>(field->read_choice(sdp::kDirectionNames)));
+  }
+  if (const auto field = object.find_member("rtcp_mux")) leg.set_rtcp_mux(field->read_boolean());
+  if (const auto field = object.find_member("shares_endpoint")) leg.set_shares_endpoint(field->read_boolean());
+}
+
+void read_service(const Field& object, bool is_new, proto::Service& service) {
+  object.check_keys({"type", "prompt", "loop", "record", "engine_parameters"});
+  if (const auto field = object.find_member("type", is_new)) {
+    service.set_type(static_cast<proto::Service::Type>(field->read_choice(kServiceNames)));
+    if (service.type() != proto::Service::TYPE_PROMPT) service.clear_prompt();
+  }
+  if (const auto field = object.find_member("prompt")) service.set_prompt(field->read_string(kMaxPromptLength));
+  if (const auto field = object.find_member("loop")) service.set_loop(field->read_boolean());
+  if (const auto field = object.find_member("record")) service.set_record(field->read_boolean());
+  if (const auto field = object.find_member("engine_parameters")) {
+    service.set_engine_parameters(field->read_string(kMaxEngineParametersLength));
+  }
+}
+
+void read_call(const Field& object, proto::Call& call) {
+  const bool is_new = call.legs().empty();
+  object.check_keys({"legs", "service", "cost", "priority", "request_order"});
+  if (const auto field = object.find_member("legs", is_new)) {
+    const int leg_count = field->read_array_size(is_new ? kMaxLegCount : call.legs_size());
+    for (int index = 0; index < leg_count; ++index) {
+      read_leg(field->get_element(index), is_new, is_new ? *call.add_legs() : *call.mutable_legs(index));
+    }
+  }
+  if (const auto field = object.find_member("service", is_new)) read_service(*field, is_new, *call.mutable_service());
+  if (const auto field = object.find_member("cost")) call.set_cost(field->read_integer(1, kMaxCost));
+  if (const auto field = object.find_member("priority")) call.set_is_emergency(field->read_choice(kPriorityNames) == 1);
+  if (const auto field = object.find_member("request_order")) {
+    call.set_request_order(field->read_integer(0, UINT64_MAX));
+  }
+}
+
+json::value format_endpoint(const proto::Endpoint& endpoint) {
+  return endpoint.port() == 0 ? json::value() : json::value(to_string(to_endpoint(endpoint)));
+}
+
+void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, json::object& object) {
+  object["remote"] = format_endpoint(leg.remote());
+  object["remote_rtcp"] = format_endpoint(leg.remote_rtcp());
+  object["codec"] = leg.codec().name();
+  object["payload_type"] = leg.codec().payload_type();
+  object["dtmf_payload_type"] = leg.dtmf_payload_type();
+  object["ptime_ms"] = leg.ptime_ms();
+  object["direction"] = sdp::kDirectionNames.at(leg.direction());
+  object["rtcp_mux"] = leg.rtcp_mux();
+  object["shares_endpoint"] = leg.shares_endpoint();
+  object["detached"] = record.is_detached;
+  if (const auto& statistics = record.statistics) {
+    object["statistics"] = {{"received_packet_count", statistics->received_packet_count},
+                            {"received_byte_count", statistics->received_byte_count},
+                            {"lost_packet_count", statistics->lost_packet_count},
+                            {"jitter_ms", statistics->jitter_ms},
+                            {"sent_packet_count", statistics->sent_packet_count}};
+  }
+}
+
+}  // namespace
+
+Result<proto::Call> parse_call(std::string_view id, std::string_view body) {
+  proto::Call call;
+  call.set_id(id.data(), id.size());
+  call.set_cost(1);
+  return patch_call(std::move(call), body);
+}
+
+Result<proto::Call> patch_call(proto::Call call, std::string_view body) {
+  std::array<unsigned char, 2048> buffer;
+  json::monotonic_resource memory(buffer.data(), buffer.size());
+  json::error_code syntax_error;
+  const json::value document = json::parse(body, syntax_error, &memory, {.max_depth = kMaxJsonDepth});
+  if (syntax_error) return make_error("body: invalid JSON: {}", syntax_error.message());
+  std::string error;
+  read_call(Field(document, error), call);
+  if (!error.empty()) return tl::make_unexpected(std::move(error));
+  return validate_call(call).map([&] { return std::move(call); });
+}
+
+json::object format_call_summary(const control::CallRecord& record) {
+  json::object object(4);
+  object["id"] = record.id;
+  object["version"] = record.version;
+  object["engine"] = record.engine_name.empty() ? json::value() : json::value(record.engine_name);
+  json::array& legs = object["legs"].emplace_array();
+  for (const control::LegRecord& leg : record.legs) {
+    legs.push_back({{"local", to_string(leg.local)}, {"ssrc", to_underlying(leg.ssrc)}});
+  }
+  return object;
+}
+
+json::object format_call(const control::CallRecord& record) {
+  const proto::Call call = parse_description(record);
+  json::object object = format_call_summary(record);
+  for (int index = 0; index < call.legs_size(); ++index) {
+    add_leg_fields(call.legs(index), record.legs[index], object["legs"].get_array()[index].get_object());
+  }
+  object["service"] = {{"type", kServiceNames.at(call.service().type())},
+                       {"prompt", call.service().prompt()},
+                       {"loop", call.service().loop()},
+                       {"record", call.service().record()},
+                       {"engine_parameters", call.service().engine_parameters()}};
+  object["cost"] = call.cost();
+  object["priority"] = kPriorityNames[call.is_emergency() ? 1 : 0];
+  if (call.has_request_order()) object["request_order"] = call.request_order();
+  object["age_ms"] = record.age / 1ms;
+  return object;
+}
+
+}  // namespace pomona::api

@@ -1,0 +1,71 @@
+#include "api/call_validation.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "api/proto_conversion.hpp"
+
+namespace pomona::api {
+namespace {
+
+Result<> validate_leg(const proto::Leg& leg, int index) {
+  if (leg.remote().port() == UINT16_MAX && !leg.rtcp_mux() && !leg.has_remote_rtcp()) {
+    return make_error("legs[{}].remote: port 65535 leaves no port for RTCP", index);
+  }
+  if (leg.dtmf_payload_type() != 0 && leg.dtmf_payload_type() == leg.codec().payload_type()) {
+    return make_error("legs[{}].dtmf_payload_type: {} is also the codec's payload type", index,
+                      leg.dtmf_payload_type());
+  }
+  return {};
+}
+
+Result<> validate_service(const proto::Service& service, int leg_count) {
+  if (leg_count != (service.type() == proto::Service::TYPE_BRIDGE ? 2 : 1)) {
+    return make_error("legs: the leg count is {}, but service.type bridge takes 2, and echo and prompt take 1",
+                      leg_count);
+  }
+  const std::string& prompt = service.prompt();
+  if (service.type() != proto::Service::TYPE_PROMPT) {
+    if (!prompt.empty()) return make_error("service.prompt: {:?} requires service.type prompt", prompt);
+  } else if (prompt.empty() || prompt.starts_with('.') || prompt.find('/') != std::string::npos ||
+             std::ranges::any_of(prompt, absl::ascii_iscntrl)) {
+    return make_error("service.prompt: {:?} is not the name of a file in the engines' prompt directory", prompt);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> validate_identifier(std::string_view field_name, std::string_view identifier) {
+  if (identifier.empty() || identifier.size() > kMaxIdentifierLength ||
+      !std::ranges::all_of(identifier, absl::ascii_isprint)) {
+    return make_error("{}: {:?} is not 1 to {} printable ASCII characters", field_name,
+                      identifier.substr(0, kMaxIdentifierLength + 1), kMaxIdentifierLength);
+  }
+  return {};
+}
+
+Result<> validate_remote(Endpoint remote) {
+  const std::uint32_t first_octet = to_underlying(remote.address) >> 24;
+  if (first_octet == 0 || first_octet == 127 || first_octet >= 224 || remote.port == 0) {
+    return make_error("{:?} is not a unicast endpoint of another host", to_string(remote));
+  }
+  return {};
+}
+
+Result<> validate_call(const proto::Call& call) {
+  if (auto result = validate_service(call.service(), call.legs_size()); !result) return result;
+  for (int index = 0; index < call.legs_size(); ++index) {
+    if (auto result = validate_leg(call.legs(index), index); !result) return result;
+  }
+  if (call.legs_size() == 2 && call.legs(0).has_remote() &&
+      to_endpoint(call.legs(0).remote()) == to_endpoint(call.legs(1).remote()) &&
+      !(call.legs(0).shares_endpoint() && call.legs(1).shares_endpoint())) {
+    return make_error("legs[1].remote: {:?} is also the remote of legs[0], and the legs do not set shares_endpoint",
+                      to_string(to_endpoint(call.legs(1).remote())));
+  }
+  return {};
+}
+
+}  // namespace pomona::api

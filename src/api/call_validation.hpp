@@ -1,0 +1,20 @@
+// Checks that the HTTP and ng front ends share.
+#pragma once
+
+#include "common/address.hpp"
+#include "proto/call.pb.h"
+
+namespace pomona::api {
+
+inline constexpr std::size_t kMaxIdentifierLength = 256;
+
+// Accepts 1 to kMaxIdentifierLength printable ASCII characters. `field_name` starts the error message.
+Result<> validate_identifier(std::string_view field_name, std::string_view identifier);
+
+// Rejects the addresses to which a relay must never send media: 0.0.0.0/8, loopback, multicast and reserved.
+Result<> validate_remote(Endpoint remote);
+
+// Checks the constraints between the fields of `call`.
+Result<> validate_call(const proto::Call& call);
+
+}  // namespace pomona::api

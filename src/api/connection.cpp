@@ -1,0 +1,160 @@
+#include "api/connection.hpp"
+
+#include <boost/asio/write.hpp>
+
+namespace pomona::api {
+namespace {
+
+namespace asio = boost::asio;
+using ErrorCode = boost::system::error_code;
+
+// A DELETE waits for the drain interval, so 50,000 teardowns per second keep about 5,000 requests in flight.
+constexpr std::size_t kMaxRequestsInFlight = 8192;
+// No request is dispatched while this many bytes wait to be written.
+constexpr std::size_t kMaxQueuedOutputSize = 64 << 10;
+constexpr std::size_t kMaxQueuedEventSize = 2 << 20;
+// Comments at this interval keep proxies from closing an idle event stream.
+constexpr Duration kEventKeepAliveInterval = 15s;
+
+}  // namespace
+
+Connection::Connection(Socket socket, asio::ssl::context* tls_context, const Router& router, const ServerConfig& config)
+    : socket_(std::move(socket)), router_(router), config_(config) {
+  if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
+}
+
+void Connection::start() {
+  ErrorCode ignored_error;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
+  if (!tls_stream_) return advance_state();
+  tls_stream_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](ErrorCode error) {
+    error ? self->close() : self->advance_state();
+  });
+}
+
+void Connection::close() {
+  ErrorCode ignored_error;
+  socket_.close(ignored_error);
+}
+
+void Connection::check_timeouts(TimePoint now) {
+  if (!active_output_.empty()) {
+    if (now - write_start_time_ > config_.transfer_timeout) close();
+  } else if (state_ == State::streaming_events) {
+    if (now - write_start_time_ > kEventKeepAliveInterval) send_events(": keep-alive\n\n");
+  } else if (slots_.empty()) {
+    const bool may_idle = is_authenticated_ && state_ == State::serving && !reader_.has_partial_request();
+    const Duration timeout = may_idle ? config_.idle_timeout : config_.transfer_timeout;
+    if (now - std::max(read_start_time_, write_start_time_) > timeout) close();
+  }
+}
+
+void Connection::send_events(std::string_view text) {
+  if (state_ != State::streaming_events) return;
+  if (queued_output_.size() > kMaxQueuedEventSize) return close();
+  queued_output_ += text;
+  advance_state();
+}
+
+Connection::Concurrency Connection::classify_request(const HttpRequest& request) {
+  if (!request.target().starts_with("/v1/calls/")) return Concurrency::exclusive;
+  if (request.method() == http::verb::put || request.method() == http::verb::delete_) return Concurrency::call_write;
+  return request.method() == http::verb::get ? Concurrency::call_read : Concurrency::exclusive;
+}
+
+void Connection::advance_state() {
+  if (!is_open()) return;
+  is_advance_pending_ = true;
+  do {
+    serialize_responses();
+  } while (dispatch_request());
+  is_advance_pending_ = false;
+
+  start_write();
+  if (state_ != State::serving && slots_.empty() && active_output_.empty()) {
+    if (has_input_ended_) return close();
+    // Closing with unread input would reset the connection and could discard the last response. So the client closes.
+    ErrorCode ignored_error;
+    if (state_ == State::closing) socket_.shutdown(Socket::shutdown_send, ignored_error);
+  }
+  start_read();
+}
+
+// Returns true if it added a slot.
+bool Connection::dispatch_request() {
+  if (state_ != State::serving) return false;
+  if (std::optional<HttpResponse> error = is_reading_ ? std::nullopt : reader_.parse_input()) {
+    slots_.push_back({.response = std::move(error)});
+    state_ = State::closing;
+    return true;
+  }
+  const HttpRequest* request = reader_.get_request();
+  if (request == nullptr) {
+    if (has_input_ended_) state_ = State::closing;
+    if (slots_.empty() && reader_.take_continue_expectation()) queued_output_ += "HTTP/1.1 100 Continue\r\n\r\n";
+    return false;
+  }
+  const Concurrency concurrency = classify_request(*request);
+  const bool may_overlap = concurrency == concurrency_ && concurrency != Concurrency::exclusive;
+  if (slots_.size() >= (may_overlap ? kMaxRequestsInFlight : 1) || queued_output_.size() >= kMaxQueuedOutputSize) {
+    return false;
+  }
+  concurrency_ = concurrency;
+  const std::uint64_t sequence_number = first_sequence_number_ + slots_.size();
+  slots_.push_back({.keeps_alive = request->keep_alive(), .omits_body = request->method() == http::verb::head});
+  if (!slots_.back().keeps_alive) state_ = State::closing;
+  const Access access = router_.route_request(
+      *request, std::bind_front(&Connection::store_response, shared_from_this(), sequence_number));
+  is_authenticated_ |= access != Access::anonymous;
+  reader_.start_request();
+  return true;
+}
+
+void Connection::store_response(std::uint64_t sequence_number, HttpResponse response) {
+  slots_[sequence_number - first_sequence_number_].response = std::move(response);
+  // Posting lets the rest of the backend's batch arrive before the write.
+  if (sequence_number == first_sequence_number_ && !std::exchange(is_advance_pending_, true)) {
+    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->advance_state(); });
+  }
+}
+
+void Connection::serialize_responses() {
+  for (; !slots_.empty() && slots_.front().response; slots_.pop_front(), ++first_sequence_number_) {
+    const ResponseSlot& slot = slots_.front();
+    const HttpResponse& response = *slot.response;
+    serialize_response(response, slot.keeps_alive && !response.is_event_stream, queued_output_);
+    if (slot.omits_body) queued_output_.resize(queued_output_.size() - response.body.size());
+    if (response.is_event_stream) state_ = slot.omits_body ? State::closing : State::streaming_events;
+  }
+}
+
+// Reads only while no complete request is buffered, so TCP flow control holds back a client that is too fast.
+void Connection::start_read() {
+  if (is_reading_ || has_input_ended_ || reader_.get_request() != nullptr) return;
+  is_reading_ = true;
+  auto handler = [this, self = shared_from_this()](ErrorCode error, std::size_t size) {
+    is_reading_ = false;
+    has_input_ended_ = error.failed();
+    if (state_ == State::serving) {
+      if (!reader_.has_partial_request()) read_start_time_ = Clock::now();
+      reader_.commit_input(size);
+    }
+    advance_state();
+  };
+  if (tls_stream_) return tls_stream_->async_read_some(reader_.prepare_input(), std::move(handler));
+  socket_.async_read_some(reader_.prepare_input(), std::move(handler));
+}
+
+void Connection::start_write() {
+  if (!active_output_.empty() || queued_output_.empty()) return;
+  active_output_.swap(queued_output_);
+  write_start_time_ = Clock::now();
+  auto handler = [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
+    self->active_output_.clear();
+    error ? self->close() : self->advance_state();
+  };
+  if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(active_output_), std::move(handler));
+  asio::async_write(socket_, asio::buffer(active_output_), std::move(handler));
+}
+
+}  // namespace pomona::api

@@ -1,0 +1,47 @@
+#include "api/event_loop.hpp"
+
+#include <pthread.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+
+namespace pomona::api {
+
+// The queue needs no capacity of its own: the front ends bound their requests in flight.
+EventLoop::EventLoop()
+    : completions_(std::make_shared<BatchQueue<Completion>>(context_, SIZE_MAX,
+                                                            std::bind_front(&EventLoop::run_handlers, this))) {}
+
+EventLoop::~EventLoop() { stop_thread(); }
+
+void EventLoop::start_thread(const char* name) {
+  thread_ = std::thread([this, name] {
+    pthread_setname_np(pthread_self(), name);
+    const auto work_guard = boost::asio::make_work_guard(context_);
+    context_.run();
+  });
+}
+
+void EventLoop::stop_thread() {
+  completions_->close();
+  context_.stop();
+  if (thread_.joinable()) thread_.join();
+  handlers_.clear();
+}
+
+ResponseHandler EventLoop::bind_handler(ResponseHandler handler) {
+  const std::uint64_t handler_id = next_handler_id_++;
+  handlers_.emplace(handler_id, std::move(handler));
+  return [completions = completions_, handler_id](control::Response response) {
+    completions->push({handler_id, std::move(response)});
+  };
+}
+
+void EventLoop::run_handlers(std::vector<Completion>& completions) {
+  for (Completion& completion : completions) {
+    auto node = handlers_.extract(completion.handler_id);
+    check_invariant(!node.empty(), "the backend calls each response handler once");
+    node.mapped()(std::move(completion.response));
+  }
+}
+
+}  // namespace pomona::api

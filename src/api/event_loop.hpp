@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+#include <thread>
+
+#include "api/backend.hpp"
+#include "api/batch_queue.hpp"
+
+namespace pomona::api {
+
+// One thread of a front end. It receives the backend's responses in batches.
+class EventLoop {
+ public:
+  EventLoop();
+  ~EventLoop();
+
+  void start_thread(const char* name);
+  // Joins the thread and destroys the handlers that still wait for a response.
+  void stop_thread();
+
+  boost::asio::io_context& get_context() { return context_; }
+
+  // Returns a handler that may be called on any thread, even after stop_thread, and that runs `handler` on this
+  // loop's thread. Call bind_handler on this loop's thread.
+  ResponseHandler bind_handler(ResponseHandler handler);
+
+ private:
+  struct Completion {
+    std::uint64_t handler_id = 0;
+    control::Response response;
+  };
+
+  void run_handlers(std::vector<Completion>& completions);
+
+  boost::asio::io_context context_{1};
+  std::shared_ptr<BatchQueue<Completion>> completions_;
+  absl::flat_hash_map<std::uint64_t, ResponseHandler> handlers_;
+  std::uint64_t next_handler_id_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace pomona::api

@@ -1,0 +1,97 @@
+// The operations that monitor and administer a group.
+#include "api/pending_response.hpp"
+#include "api/status_json.hpp"
+#include "api/status_page.hpp"
+
+namespace pomona::api {
+namespace {
+
+HttpResponse format_completion(const control::Response& /*response*/) { return make_json_response({{"result", "ok"}}); }
+
+std::optional<std::string> find_query_parameter(const Exchange& exchange, std::string_view key) {
+  const auto parameters = exchange.url.params();
+  const auto match = parameters.find(key);
+  return match == parameters.end() ? std::nullopt : std::optional((*match).value);
+}
+
+}  // namespace
+
+void list_engines(Exchange& exchange) {
+  const RelayStatus status = exchange.context.backend.get_status();
+  exchange.send_response(make_json_response({{"engines", format_array(status.control.engines, format_engine)}}));
+}
+
+void drain_engine(Exchange& exchange) {
+  forward_request(exchange, control::SetEngineDraining{exchange.path_parameter, true}, format_completion);
+}
+
+void resume_engine(Exchange& exchange) {
+  forward_request(exchange, control::SetEngineDraining{exchange.path_parameter, false}, format_completion);
+}
+
+void request_switchover(Exchange& exchange) {
+  std::optional<RelayId> successor;
+  if (const auto name = find_query_parameter(exchange, "to")) {
+    const auto& relays = exchange.context.config.relays;
+    const auto relay = std::ranges::find(relays, *name, &RelayDescription::name);
+    if (relay == relays.end()) {
+      return exchange.send_response(make_invalid_response(fmt::format("to: {:?} is not a relay of this group", *name)));
+    }
+    successor = relay->id;
+  }
+  exchange.context.backend.request_switchover(successor, PendingResponse(exchange).make_handler(format_completion));
+}
+
+void recover_group(Exchange& exchange) {
+  exchange.context.backend.recover_group(PendingResponse(exchange).make_handler(format_completion));
+}
+
+void list_groups(Exchange& exchange) {
+  std::vector<GroupDescription> groups = exchange.context.config.groups;
+  if (const auto text = find_query_parameter(exchange, "address")) {
+    const Result<Ipv4Address> address = parse_ipv4_address(*text);
+    if (!address) return exchange.send_response(make_invalid_response("address: " + address.error()));
+    std::erase_if(groups, [&](const GroupDescription& group) {
+      return std::ranges::none_of(group.prefixes, [&](const Ipv4Prefix& prefix) { return prefix.contains(*address); });
+    });
+  }
+  exchange.send_response(make_json_response({{"groups", format_array(groups, format_group)}}));
+}
+
+void get_status(Exchange& exchange) {
+  const HandlerContext& context = exchange.context;
+  exchange.send_response(
+      make_json_response(format_status(context.backend.get_status(), context.failovers.get_events())));
+}
+
+void stream_events(Exchange& exchange) {
+  HttpResponse response{.body = ": subscribed\n\n", .content_type = "text/event-stream", .is_event_stream = true};
+  response.add_header("Cache-Control", "no-store");
+  exchange.send_response(std::move(response));
+}
+
+void get_metrics(Exchange& exchange) {
+  exchange.send_response(
+      {.body = exchange.context.backend.collect_metrics(), .content_type = "text/plain; version=0.0.4; charset=utf-8"});
+}
+
+void get_health(Exchange& exchange) {
+  const RelayStatus status = exchange.context.backend.get_status();
+  const bool is_healthy = status.role == Role::standby || (status.role == Role::active && status.control.is_serving);
+  exchange.send_response(make_json_response({{"healthy", is_healthy}, {"role", get_role_name(status.role)}},
+                                            is_healthy ? http::status::ok : http::status::service_unavailable));
+}
+
+void get_status_page(Exchange& exchange) {
+  HttpResponse response{.body = std::string(kStatusPageHtml), .content_type = "text/html; charset=utf-8"};
+  response.add_header("Content-Security-Policy",
+                      "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; "
+                      "img-src data:; form-action 'none'; frame-ancestors 'none'");
+  exchange.send_response(std::move(response));
+}
+
+void get_status_script(Exchange& exchange) {
+  exchange.send_response({.body = std::string(kStatusPageScript), .content_type = "text/javascript; charset=utf-8"});
+}
+
+}  // namespace pomona::api

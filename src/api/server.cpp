@@ -1,0 +1,188 @@
+#include "api/server.hpp"
+
+#include <sodium.h>
+
+#include <atomic>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "api/connection.hpp"
+#include "api/status_json.hpp"
+
+namespace pomona::api {
+namespace {
+
+namespace asio = boost::asio;
+using ErrorCode = boost::system::error_code;
+
+constexpr Duration kTimeoutCheckInterval = 250ms;
+constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr std::size_t kMaxQueuedEventCount = 16384;
+
+struct SharedState {
+  ServerConfig config;
+  Backend& backend;
+  std::unique_ptr<asio::ssl::context> tls_context;
+  FailoverHistory failovers;
+  std::atomic<std::size_t> connection_count = 0;
+};
+
+std::unique_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config) {
+  if (config.tls_certificate_file.empty() && config.tls_key_file.empty()) return nullptr;
+  auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  ErrorCode error;
+  context->use_certificate_chain_file(config.tls_certificate_file, error);
+  if (!error) context->use_private_key_file(config.tls_key_file, asio::ssl::context::pem, error);
+  if (error) {
+    throw std::runtime_error(fmt::format("cannot load the API's TLS certificate {:?} with key {:?}: {}",
+                                         config.tls_certificate_file, config.tls_key_file, error.message()));
+  }
+  return context;
+}
+
+// One thread and its connections.
+class ServerThread {
+ public:
+  explicit ServerThread(SharedState& shared)
+      : shared_(shared), router_({shared.config, shared.backend, loop_, shared.failovers}) {
+    schedule_timeout_check();
+  }
+
+  EventLoop& get_loop() { return loop_; }
+  asio::io_context& get_context() { return loop_.get_context(); }
+
+  // At the connection limit, closes the oldest connection that has shown no token, so that anonymous clients cannot
+  // lock out the others. That is the new connection if all others are authenticated.
+  void add_connection(Socket socket) {
+    remove_closed_connections();
+    const auto connection = connections_.emplace_back(
+        std::make_shared<Connection>(std::move(socket), shared_.tls_context.get(), router_, shared_.config));
+    connection->start();
+    if (++shared_.connection_count > shared_.config.max_connection_count) {
+      (*std::ranges::find_if_not(connections_, &Connection::is_authenticated))->close();
+      remove_closed_connections();
+    }
+  }
+
+  void send_events(std::string_view text) {
+    for (const auto& connection : connections_) connection->send_events(text);
+  }
+
+ private:
+  void remove_closed_connections() {
+    shared_.connection_count -= std::erase_if(connections_, std::not_fn(&Connection::is_open));
+  }
+
+  // One periodic scan costs less than a timer operation per request.
+  void schedule_timeout_check() {
+    timer_.expires_after(kTimeoutCheckInterval);
+    timer_.async_wait([this](ErrorCode /*error*/) {
+      const TimePoint now = Clock::now();
+      for (const auto& connection : connections_) connection->check_timeouts(now);
+      remove_closed_connections();
+      schedule_timeout_check();
+    });
+  }
+
+  SharedState& shared_;
+  EventLoop loop_;
+  Router router_;
+  asio::steady_timer timer_{loop_.get_context()};
+  // In the order accepted.
+  std::vector<std::shared_ptr<Connection>> connections_;
+};
+
+std::deque<ServerThread> make_threads(SharedState& shared) {
+  if (shared.config.token.empty()) throw std::runtime_error("the API token is empty");
+  if (shared.config.thread_count == 0) throw std::runtime_error("the API thread count is 0");
+  check_invariant(sodium_init() >= 0, "libsodium initializes");
+  std::deque<ServerThread> threads;
+  while (threads.size() < shared.config.thread_count) threads.emplace_back(shared);
+  return threads;
+}
+
+asio::ip::tcp::acceptor open_acceptor(asio::io_context& context, Endpoint endpoint) {
+  try {
+    return {context, {asio::ip::address_v4(to_underlying(endpoint.address)), endpoint.port}};
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(
+        fmt::format("the API cannot listen on {}: {}", to_string(endpoint), error.code().message()));
+  }
+}
+
+}  // namespace
+
+class Server::Implementation {
+ public:
+  Implementation(ServerConfig config, Backend& backend) : shared_{std::move(config), backend} {
+    shared_.tls_context = make_tls_context(shared_.config);
+    accept_connection();
+    loop_.start_thread("api-accept");
+    for (ServerThread& thread : threads_) thread.get_loop().start_thread("api");
+  }
+
+  ~Implementation() {
+    loop_.stop_thread();
+    for (ServerThread& thread : threads_) thread.get_loop().stop_thread();
+  }
+
+  std::uint16_t get_port() const { return port_; }
+
+  void publish_event(control::Event event) {
+    TimedEvent timed_event{std::chrono::system_clock::now(), std::move(event)};
+    shared_.failovers.record_event(timed_event);
+    if (!events_.push(std::move(timed_event))) ++dropped_event_count_;
+  }
+
+ private:
+  void accept_connection() {
+    ServerThread& thread = threads_[accept_count_++ % threads_.size()];
+    acceptor_.async_accept(thread.get_context().get_executor(), [this, &thread](ErrorCode error, Socket socket) {
+      if (error) {
+        accept_timer_.expires_after(kAcceptRetryDelay);
+        return accept_timer_.async_wait([this](ErrorCode /*error*/) { accept_connection(); });
+      }
+      asio::post(thread.get_context(),
+                 [&thread, socket = std::move(socket)]() mutable { thread.add_connection(std::move(socket)); });
+      accept_connection();
+    });
+  }
+
+  void broadcast_events(const std::vector<TimedEvent>& events) {
+    const auto text = std::make_shared<std::string>();
+    for (const TimedEvent& timed_event : events) {
+      *text += fmt::format("event: {}\ndata: {}\n\n", get_event_type_name(timed_event.event.type),
+                           boost::json::serialize(format_event(timed_event)));
+    }
+    if (const std::uint64_t count = dropped_event_count_.exchange(0)) {
+      *text += fmt::format("event: overflow\ndata: {{\"dropped_event_count\":{}}}\n\n", count);
+    }
+    for (ServerThread& thread : threads_) {
+      asio::post(thread.get_context(), [&thread, text] { thread.send_events(*text); });
+    }
+  }
+
+  SharedState shared_;
+  std::deque<ServerThread> threads_ = make_threads(shared_);
+  // Accepts connections and formats events. Destroyed before threads_, whose socket its pending accept owns.
+  EventLoop loop_;
+  asio::ip::tcp::acceptor acceptor_ = open_acceptor(loop_.get_context(), shared_.config.listen);
+  std::uint16_t port_ = acceptor_.local_endpoint().port();
+  asio::steady_timer accept_timer_{loop_.get_context()};
+  std::size_t accept_count_ = 0;
+  BatchQueue<TimedEvent> events_{loop_.get_context(), kMaxQueuedEventCount,
+                                 std::bind_front(&Implementation::broadcast_events, this)};
+  std::atomic<std::uint64_t> dropped_event_count_ = 0;
+};
+
+Server::Server(ServerConfig config, Backend& backend)
+    : implementation_(std::make_unique<Implementation>(std::move(config), backend)) {}
+
+Server::~Server() = default;
+
+std::uint16_t Server::get_port() const { return implementation_->get_port(); }
+
+void Server::publish_event(control::Event event) { implementation_->publish_event(std::move(event)); }
+
+}  // namespace pomona::api

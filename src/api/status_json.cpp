@@ -1,0 +1,116 @@
+#include "api/status_json.hpp"
+
+#include <fmt/chrono.h>
+
+#include <boost/json/value.hpp>
+
+namespace pomona::api {
+namespace {
+
+namespace json = boost::json;
+
+std::string format_time(std::chrono::system_clock::time_point time) {
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(time), time.time_since_epoch() / 1ms % 1000);
+}
+
+json::object format_counters(const control::Counters& counters) {
+  return {{"created_call_count", counters.created_call_count},
+          {"deleted_call_count", counters.deleted_call_count},
+          {"refused_call_count", counters.refused_call_count},
+          {"reaped_call_count", counters.reaped_call_count},
+          {"detached_leg_count", counters.detached_leg_count},
+          {"repinned_call_count", counters.repinned_call_count},
+          {"engine_failure_count", counters.engine_failure_count},
+          {"mapping_commit_count", counters.mapping_commit_count},
+          {"takeover_count", counters.takeover_count}};
+}
+
+}  // namespace
+
+std::string_view get_role_name(Role role) {
+  switch (role) {
+    case Role::joining:
+      return "joining";
+    case Role::standby:
+      return "standby";
+    case Role::active:
+      return "active";
+    case Role::table_lost:
+      return "table_lost";
+  }
+  std::abort();
+}
+
+std::string_view get_event_type_name(control::Event::Type type) {
+  using enum control::Event::Type;
+  switch (type) {
+    case takeover:
+      return "takeover";
+    case step_down:
+      return "step_down";
+    case engine_up:
+      return "engine_up";
+    case engine_down:
+      return "engine_down";
+    case repin:
+      return "repin";
+    case call_reaped:
+      return "call_reaped";
+    case call_detached:
+      return "call_detached";
+    case call_unpinned:
+      return "call_unpinned";
+  }
+  std::abort();
+}
+
+json::object format_engine(const control::EngineStatus& engine) {
+  return {{"name", engine.name},
+          {"failure_domain", engine.failure_domain},
+          {"media_address", to_string(engine.media_address)},
+          {"up", engine.is_up},
+          {"connected", engine.is_connected},
+          {"draining", engine.is_draining},
+          {"capacity", engine.capacity},
+          {"quota", engine.quota},
+          {"load", engine.load},
+          {"call_count", engine.call_count}};
+}
+
+json::object format_event(const TimedEvent& timed_event) {
+  const control::Event& event = timed_event.event;
+  return {{"type", get_event_type_name(event.type)},
+          {"time", format_time(timed_event.time)},
+          {"epoch", to_underlying(event.epoch)},
+          {"subject", event.subject},
+          {"cause", event.cause},
+          {"call_count", event.call_count},
+          {"duration_ms", std::chrono::ceil<std::chrono::milliseconds>(event.duration).count()}};
+}
+
+json::object format_group(const GroupDescription& group) {
+  return {{"group", to_underlying(group.id)},
+          {"prefixes", format_array(group.prefixes, [](const Ipv4Prefix& prefix) { return to_string(prefix); })},
+          {"api_urls", format_array(group.api_urls, std::identity())}};
+}
+
+json::object format_status(const RelayStatus& status, const std::vector<TimedEvent>& failovers) {
+  return {{"name", status.name},
+          {"group", to_underlying(status.group)},
+          {"role", get_role_name(status.role)},
+          {"epoch", to_underlying(status.epoch)},
+          {"serving", status.control.is_serving},
+          {"call_count", status.control.call_count},
+          {"unpinned_call_count", status.control.unpinned_call_count},
+          {"free_slot_count", status.control.free_slot_count},
+          {"admissible_cost", status.control.admissible_cost},
+          {"active", status.active.empty() ? json::value() : json::value(status.active)},
+          {"standbys", format_array(status.standbys, std::identity())},
+          {"joining", format_array(status.joining, std::identity())},
+          {"arbiter_reachable", status.is_arbiter_reachable},
+          {"engines", format_array(status.control.engines, format_engine)},
+          {"counters", format_counters(status.control.counters)},
+          {"failovers", format_array(failovers, format_event)}};
+}
+
+}  // namespace pomona::api

@@ -1,0 +1,152 @@
+// Polls /v1/status and renders it. Values reach the document only as text nodes.
+"use strict";
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+const HIGH_LOAD_FRACTION = 0.95;
+const STATE_CLASSES = {
+  active: "good", standby: "info", joining: "warning", table_lost: "bad",
+  up: "good", draining: "warning", disconnected: "warning", down: "bad",
+};
+const EVENT_LABELS = {takeover: "Takeover", step_down: "Step-down", repin: "Re-pin"};
+const COUNTER_LABELS = {
+  created_call_count: "Calls created", deleted_call_count: "Calls deleted", refused_call_count: "Calls refused",
+  reaped_call_count: "Calls reaped", repinned_call_count: "Calls re-pinned", detached_leg_count: "Legs detached",
+  engine_failure_count: "Engine failures", takeover_count: "Takeovers",
+};
+
+let previousSample = null;
+
+const getElement = id => document.getElementById(id);
+const formatNumber = value => value.toLocaleString("en-US");
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+const createBadge = state => createElement("span", `badge ${STATE_CLASSES[state]}`, state.replace("_", " "));
+
+function createLoadBar(engine) {
+  const fraction = engine.quota > 0 ? Math.min(1, engine.load / engine.quota) : 0;
+  const fill = createElement("div", fraction >= HIGH_LOAD_FRACTION ? "warning" : "info");
+  fill.style.width = `${100 * fraction}%`;
+  return createElement("div", "bar", fill);
+}
+
+function getEngineState(engine) {
+  if (!engine.up) return "down";
+  if (!engine.connected) return "disconnected";
+  return engine.draining ? "draining" : "up";
+}
+
+// Columns that hold numbers are right-aligned.
+function renderTable(id, headings, rows) {
+  if (rows.length === 0) return getElement(id).replaceChildren(createElement("caption", "muted", "None"));
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell, index) => createElement(
+    tag, typeof rows[0][index] === "number" ? "number" : "", typeof cell === "number" ? formatNumber(cell) : cell)));
+  getElement(id).replaceChildren(createRow("th", headings), ...rows.map(row => createRow("td", row)));
+}
+
+function renderAlerts(alerts) {
+  getElement("alerts").replaceChildren(
+    ...alerts.map(([severity, text]) => createElement("p", `alert ${severity}`, text)));
+}
+
+function listAlerts(status) {
+  return [
+    status.role === "table_lost" && ["bad", "No running relay holds the call table. See: pomona ctl recover --help"],
+    status.role === "active" && status.standbys.length === 0 && ["bad", "No confirmed standby: new calls are refused."],
+    status.unpinned_call_count > 0 && ["bad", `${formatNumber(status.unpinned_call_count)} calls have no engine.`],
+    !status.arbiter_reachable && ["warning", "etcd is unreachable: no takeover is possible."],
+  ].filter(Boolean);
+}
+
+function measureSetupRate(status) {
+  const previous = previousSample;
+  previousSample = {time: performance.now(), count: status.counters.created_call_count};
+  if (previous === null || previousSample.count < previous.count) return null;
+  return Math.round(1000 * (previousSample.count - previous.count) / (previousSample.time - previous.time));
+}
+
+function renderTiles(status) {
+  const liveEngines = status.engines.filter(engine => engine.up);
+  const sumField = field => liveEngines.reduce((sum, engine) => sum + engine[field], 0);
+  const setupRate = measureSetupRate(status);
+  const tiles = [
+    ["Calls", formatNumber(status.call_count), `${formatNumber(status.free_slot_count)} free port pairs`],
+    ["Setups", setupRate === null ? "\u2013" : formatNumber(setupRate), "per second"],
+    ["Engines up", `${liveEngines.length} of ${status.engines.length}`,
+      `${status.engines.filter(engine => engine.draining).length} draining`],
+    ["Engine load", `${Math.round(100 * sumField("load") / Math.max(1, sumField("quota")))}%`,
+      `${formatNumber(status.admissible_cost)} units admissible`],
+    ["Epoch", String(status.epoch), `confirmed standbys: ${status.standbys.length}`],
+  ];
+  getElement("tiles").replaceChildren(...tiles.map(([title, value, detail]) => createElement("section", "",
+    createElement("h2", "", title), createElement("strong", "", value), createElement("span", "muted", detail))));
+}
+
+function renderStatus(status) {
+  document.title = `${status.name}: ${status.role} | Pomona`;
+  getElement("name").textContent = `Pomona ${status.name}`;
+  getElement("role").replaceChildren(createBadge(status.role));
+  getElement("group").textContent = `group ${status.group}`;
+  getElement("updated").textContent = `Updated ${new Date().toISOString().slice(11, 19)} UTC`;
+  renderAlerts(listAlerts(status));
+  renderTiles(status);
+  const relays = {active: status.active ? [status.active] : [], standby: status.standbys, joining: status.joining};
+  renderTable("relays", ["Name", "Role"], Object.entries(relays).flatMap(([role, names]) =>
+    names.map(name => [name === status.name ? `${name} (this relay)` : name, createBadge(role)])));
+  status.engines.sort((left, right) => left.name.localeCompare(right.name, "en", {numeric: true}));
+  renderTable("engines", ["Name", "State", "Calls", "Load", "Quota", ""], status.engines.map(engine => [
+    engine.name, createBadge(getEngineState(engine)), engine.call_count, engine.load, engine.quota,
+    createLoadBar(engine)]));
+  renderTable("failovers", ["Time (UTC)", "Event", "Calls", "ms"], status.failovers.map(event => [
+    event.time.slice(0, 19).replace("T", " "),
+    createElement("div", "", `${EVENT_LABELS[event.type]} ${event.subject}`, createElement("div", "muted", event.cause)),
+    event.call_count, event.duration_ms]));
+  renderTable("counters", [], Object.entries(COUNTER_LABELS).map(([key, label]) => [label, status.counters[key]]));
+}
+
+async function refreshStatus() {
+  const token = sessionStorage.getItem("token");
+  const main = getElement("status");
+  getElement("login").hidden = token !== null;
+  if (token === null) return;
+  try {
+    const response = await fetch("v1/status", {
+      headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    if (response.status === 401) {
+      sessionStorage.removeItem("token");
+      main.hidden = true;
+      renderAlerts([["bad", "The relay rejected the token."]]);
+      return refreshStatus();
+    }
+    renderStatus(await response.json());
+    main.hidden = false;
+    main.classList.remove("stale");
+  } catch (error) {
+    main.classList.add("stale");
+    renderAlerts([["bad", `The relay does not answer (${error.message}). The values below are out of date.`]]);
+  }
+}
+
+async function pollStatus() {
+  await refreshStatus();
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+getElement("login").addEventListener("submit", event => {
+  event.preventDefault();
+  sessionStorage.setItem("token", getElement("token").value.trim());
+  refreshStatus();
+});
+
+// A fragment is never sent to a server, so "/#token=TOKEN" keeps the token out of access logs.
+if (location.hash.startsWith("#token=")) {
+  sessionStorage.setItem("token", decodeURIComponent(location.hash.slice("#token=".length)));
+  history.replaceState(null, "", location.pathname);
+}
+pollStatus();
