@@ -1,0 +1,1 @@
+pomona_add_library(lab_traffic pomona_common pomona_packet)

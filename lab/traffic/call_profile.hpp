@@ -1,0 +1,43 @@
+// What both ends of a load call must know in order to generate and check its streams.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/time.hpp"
+#include "lab/traffic/payload_tag.hpp"
+
+namespace pomona::lab {
+
+struct CallProfile {
+  CallNumber call{};
+  // Selects the talkspurts and digits.
+  std::uint32_t seed = 0;
+  // Index into sdp::kCodecs.
+  std::uint32_t codec_index = 0;
+  std::uint32_t ptime_ms = 20;
+  // Time between audio packets: ptime / packet_rate_scale, or the ptime for a full-rate call.
+  std::uint32_t interval_us = 20'000;
+  std::uint32_t leg_count = 1;
+  std::uint32_t cost = 1;
+  // How long each sender continues after the call has ended.
+  std::uint32_t late_media_us = 0;
+  float silence_fraction = 0;
+  float dtmf_per_minute = 0;
+  float source_changes_per_minute = 0;
+  // If not 0, a lab time: a source's counters wrap 1 to 35 s after it, or after the source starts if that is later.
+  std::int64_t wrap_origin_ms = 0;
+
+  Duration get_ptime() const { return std::chrono::milliseconds(ptime_ms); }
+  Duration get_interval() const { return std::chrono::microseconds(interval_us); }
+  bool is_full_rate() const { return get_interval() == get_ptime(); }
+  bool operator==(const CallProfile&) const = default;
+};
+
+// Returns the call's `service.engine_parameters`.
+std::string format_call_profile(const CallProfile& profile);
+
+// Returns nullopt unless `engine_parameters` describes a valid load call.
+std::optional<CallProfile> parse_call_profile(std::string_view engine_parameters);
+
+}  // namespace pomona::lab

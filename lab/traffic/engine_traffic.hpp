@@ -1,0 +1,53 @@
+// The engine side of load calls: generates and checks their streams. One thread uses it. All times are lab times.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "lab/traffic/call_profile.hpp"
+#include "lab/traffic/record_store.hpp"
+#include "packet/tunnel.hpp"
+
+namespace pomona::lab {
+
+class LegTable;
+enum class LegHandle : std::uint32_t;
+
+struct LoadSession {
+  std::array<LegHandle, kMaxLegCount> legs{};
+  std::uint8_t leg_count = 0;
+};
+
+class EngineTraffic {
+ public:
+  // Returns the buffer for an RTP or RTCP packet of `size` bytes, to be sent under `header` with the epoch filled in,
+  // or nullptr if there is no route to the group yet. The session may already be closed (late media).
+  using PacketAllocator = std::function<std::uint8_t*(const packet::TunnelHeader& header, std::size_t size)>;
+
+  EngineTraffic(std::uint32_t engine_index, std::uint64_t seed, RecordStore& store, PacketAllocator allocate_packet);
+  ~EngineTraffic();
+
+  // `slots` has one entry per leg. The first packets are due at once. Call it once per pin token, not for updates.
+  LoadSession open_session(const CallProfile& profile, GroupId group, PinToken pin_token,
+                           std::span<const LegSlot> slots, TimePoint now);
+  void close_session(const LoadSession& session, TimePoint now);
+  // Records that the relay sent a session which the engine refused for lack of capacity.
+  void record_refused_session(const CallProfile& profile, TimePoint now);
+
+  // Optional. Call it several packets ahead of receive_packet.
+  void prefetch_leg(const LoadSession& session, std::uint8_t leg_index) const;
+  void receive_packet(const LoadSession& session, const packet::TunnelPacket& packet, TimePoint now);
+  // For a packet whose pin token names no session. It is harmless if it only raced with its session's start or end.
+  void receive_unmatched_packet(const packet::TunnelPacket& packet, TimePoint now);
+
+  // Generates the packets that are due and returns when the next ones are, which is at most 100 ms ahead. It stops
+  // after a few hundred packets and then returns `now`, so that reception is not starved.
+  TimePoint send_due_packets(TimePoint now);
+
+ private:
+  std::unique_ptr<LegTable> legs_;
+  // The highest epoch received, by group.
+  std::vector<Epoch> epochs_;
+};
+
+}  // namespace pomona::lab
