@@ -1,0 +1,193 @@
+#include "continuity/stream.hpp"
+
+#include <utility>
+
+namespace pomona::continuity {
+namespace {
+
+// A packet is taken for a reordered one only if it is at most this late.
+constexpr StreamTime kMaxReorderDelay = 500ms;
+// After a source change, packets of the previous source are taken for reordered ones for this long.
+constexpr StreamTime kSourceOverlap = 200ms;
+// The second packet of a restarted source may follow the first by this many sequence numbers.
+constexpr std::uint16_t kMaxConfirmationStep = 8;
+// No RTP payload type has this value.
+constexpr std::uint8_t kNoPayloadType = 0xff;
+
+}  // namespace
+
+void Stream::set_parameters(const StreamParameters& parameters) {
+  if (parameters.pin_token != parameters_.pin_token) {
+    local_.proposal.reset();
+    local_.is_blocked = false;
+    hot_.has_unsent_proposal = false;
+  }
+  check_invariant(parameters.clock_rate != 0 && parameters.ptime_ms != 0, "clock_rate and ptime_ms are positive");
+  parameters_ = parameters;
+  hot_.event_payload_type = parameters.dtmf_payload_type != 0 ? parameters.dtmf_payload_type : kNoPayloadType;
+  disable_fast_path();
+}
+
+void Stream::install_mapping(const Mapping& mapping) {
+  if (mapping == local_.proposal) {
+    local_.proposal.reset();
+    local_.is_blocked = false;
+    hot_.has_unsent_proposal = false;
+  } else if (!local_.proposal && (!mapping_ || local_.is_position_inherited)) {
+    // This relay has sent nothing, so the position must be derived from `mapping`.
+    local_.epoch = Epoch{};
+  }
+  if (!mapping_ || mapping_->anchor.first_sequence != mapping.anchor.first_sequence ||
+      mapping_->anchor.pin_token != mapping.anchor.pin_token || mapping_->anchor.time != mapping.anchor.time) {
+    hot_.sequence_offset = mapping.anchor.sequence_offset;
+  }
+  mapping_ = mapping;
+  disable_fast_path();
+}
+
+std::optional<Mapping> Stream::take_proposal(const Context& context) {
+  enter_epoch(context);
+  return std::exchange(hot_.has_unsent_proposal, false) ? local_.proposal : std::nullopt;
+}
+
+std::optional<SourceView> Stream::find_source(const Context& context) {
+  enter_epoch(context);
+  if (!is_anchored()) return std::nullopt;
+  const Anchor& anchor = mapping_->anchor;
+  const bool has_counts = !local_.is_position_inherited;
+  return SourceView{.ssrc = anchor.source_ssrc,
+                    .sequence_offset = hot_.sequence_offset,
+                    .timestamp_offset = anchor.timestamp_offset,
+                    .first_sequence = anchor.first_sequence,
+                    .highest_sequence = hot_.highest_sequence,
+                    .is_first_source = anchor.first_sequence == mapping_->initial_sequence,
+                    .packet_count = has_counts ? hot_.highest_sequence + 1 - mapping_->initial_sequence : 0,
+                    .octet_count = has_counts ? hot_.octet_count : 0};
+}
+
+Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payload, const Context& context) {
+  enter_epoch(context);
+  if (local_.is_blocked) return Verdict::hold;
+  if (is_previous_source(header.ssrc) && context.now - mapping_->anchor.time < kSourceOverlap) {
+    return Verdict::late_or_duplicate;
+  }
+  if (!mapping_) {
+    // The output starts with the first source's own values.
+    hot_.highest_sequence = header.sequence_number - 1U;
+    set_audio_position(header.timestamp - to_ticks(StreamTime{parameters_.ptime_ms}, parameters_.clock_rate),
+                       context.now);
+  } else if (local_.is_position_inherited) {
+    // Earlier actives' octet count is not replicated, so estimate it.
+    hot_.octet_count =
+        (mapping_->checkpoint.predict_sequence(context.now) - mapping_->initial_sequence) * payload.size();
+  }
+  const Verdict verdict = header.payload_type == hot_.event_payload_type
+                              ? translate_event(header, payload, context)
+                              : translate_audio(header, payload.size(), context.now);
+  local_.is_blocked = verdict == Verdict::hold;
+  disable_fast_path();
+  if (is_anchored() && !local_.proposal && !local_.is_position_inherited && !local_.needs_marker) {
+    enable_fast_path(context.now);
+  }
+  return verdict;
+}
+
+Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_size, StreamTime now) {
+  const auto restart_if_confirmed = [&] {
+    return confirm_source(header) ? propose_anchor(header, now) : Verdict::unconfirmed_source;
+  };
+  if (is_previous_source(header.ssrc)) return restart_if_confirmed();
+  if (!is_current_source(header.ssrc)) return propose_anchor(header, now);
+
+  const std::uint32_t sequence = map_sequence(header);
+  const std::uint32_t timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
+  if (!resume_position(sequence, timestamp, now)) return restart_if_confirmed();
+
+  const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
+  const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(timestamp, now);
+  if (step <= 0 && step > -kMaxMisorder && std::chrono::abs(lead) <= kMaxReorderDelay) {
+    return Verdict::late_or_duplicate;
+  }
+  if (step <= 0 || step > kMaxSequenceStep) return restart_if_confirmed();
+  if (subtract_serial(timestamp, hot_.highest_timestamp) <= 0 || lead > kMaxTimestampLead) {
+    // The next sequence number shows that this is no stray packet.
+    return step == 1 ? propose_anchor(header, now) : restart_if_confirmed();
+  }
+  if (!admit_to_band(sequence, timestamp, now)) return Verdict::hold;
+
+  header.marker |= std::exchange(local_.needs_marker, false);
+  set_audio_position(timestamp, now);
+  emit_packet(header, sequence, timestamp, payload_size);
+  return Verdict::forward;
+}
+
+bool Stream::is_anchored() const {
+  return mapping_ && parameters_.pin_token != PinToken::none && mapping_->anchor.pin_token == parameters_.pin_token &&
+         mapping_->checkpoint.clock_rate == parameters_.clock_rate;
+}
+
+bool Stream::is_current_source(Ssrc ssrc) const { return is_anchored() && ssrc == mapping_->anchor.source_ssrc; }
+
+bool Stream::is_previous_source(Ssrc ssrc) const {
+  return is_anchored() && ssrc != mapping_->anchor.source_ssrc && ssrc == mapping_->anchor.previous_ssrc;
+}
+
+// Returns whether `header` follows the previous packet that did not fit, with nothing sent in between.
+bool Stream::confirm_source(const packet::RtpHeader& header) {
+  const Candidate current{header.sequence_number, static_cast<std::uint16_t>(hot_.highest_sequence)};
+  if (local_.candidate && local_.candidate->output_sequence == current.output_sequence) {
+    const std::uint16_t step = current.input_sequence - local_.candidate->input_sequence;
+    if (step >= 1 && step <= kMaxConfirmationStep) return true;
+  }
+  local_.candidate = current;
+  return false;
+}
+
+std::uint32_t Stream::map_sequence(const packet::RtpHeader& header) const {
+  return extend_sequence(header.sequence_number + hot_.sequence_offset, hot_.highest_sequence);
+}
+
+// Returns the timestamp for a packet that starts a source at `now`. Elapsed time counts at the previous clock rate
+// (RFC 7160 section 4.2).
+std::uint32_t Stream::get_next_timestamp(StreamTime now) const {
+  const std::uint32_t clock_rate = mapping_ ? mapping_->checkpoint.clock_rate : parameters_.clock_rate;
+  const StreamTime ptime{parameters_.ptime_ms};
+  // A step of 2^31 or more would read as a step back.
+  const StreamTime elapsed_time = std::min(get_elapsed_time(hot_.audio_time, now), to_stream_time(1 << 30, clock_rate));
+  const std::uint32_t timestamp = hot_.highest_timestamp + to_ticks(std::max(elapsed_time, ptime), clock_rate);
+  if (!local_.digit || get_elapsed_time(local_.digit->time, now) > kMaxTimestampLead) return timestamp;
+  return get_later_serial(timestamp, local_.digit->anchor.output_timestamp + to_ticks(ptime, clock_rate));
+}
+
+Verdict Stream::propose_anchor(const packet::RtpHeader& header, StreamTime now) {
+  if (local_.proposal) return Verdict::hold;
+  const std::uint32_t sequence = hot_.highest_sequence + 1;
+  const std::uint32_t timestamp = get_next_timestamp(now);
+  Mapping mapping = copy_mapping();
+  mapping.anchor = {.pin_token = parameters_.pin_token,
+                    .time = now,
+                    .source_ssrc = header.ssrc,
+                    .previous_ssrc = is_anchored() ? mapping_->anchor.source_ssrc : header.ssrc,
+                    .first_sequence = sequence,
+                    .timestamp_offset = timestamp - header.timestamp,
+                    .sequence_offset = static_cast<std::uint16_t>(sequence - header.sequence_number)};
+  mapping.checkpoint = make_checkpoint(sequence, timestamp, now);
+  mapping.checkpoint.clock_rate = parameters_.clock_rate;
+  propose_mapping(mapping, now);
+  local_.is_position_inherited = false;
+  local_.needs_marker = true;
+  return Verdict::hold;
+}
+
+Mapping Stream::copy_mapping() const {
+  return mapping_.value_or(Mapping{.initial_sequence = hot_.highest_sequence + 1});
+}
+
+void Stream::propose_mapping(const Mapping& mapping, StreamTime now) {
+  local_.proposal = mapping;
+  local_.proposal_time = truncate_time(now);
+  hot_.has_unsent_proposal = true;
+  disable_fast_path();
+}
+
+}  // namespace pomona::continuity

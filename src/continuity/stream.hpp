@@ -1,0 +1,208 @@
+// Rewrites the RTP of successive engine sources into one stream that only moves forward. See docs/media.md.
+#pragma once
+
+#include "continuity/mapping.hpp"
+#include "packet/rtp.hpp"
+
+namespace pomona::continuity {
+
+struct StreamParameters {
+  PinToken pin_token = PinToken::none;
+  std::uint32_t clock_rate = 8000;
+  std::uint16_t ptime_ms = 20;
+  // 0 if RFC 4733 was not negotiated.
+  std::uint8_t dtmf_payload_type = 0;
+  // Any value that differs between streams, so that their checkpoints do not fall due together.
+  std::uint8_t stagger = 0;
+};
+
+// What all streams of the active relay have in common.
+struct Context {
+  StreamTime now{};
+  Epoch epoch{};
+  // When this relay became active. Earlier actives sent nothing after it.
+  StreamTime activation_time{};
+};
+
+enum class Verdict : std::uint8_t {
+  forward,
+  // Offer the packet again, in arrival order, after the next install_mapping() or set_parameters().
+  hold,
+  late_or_duplicate,
+  // The packet does not fit the stream. If the next one follows it, that one starts a new anchor.
+  unconfirmed_source,
+  // The rest of a digit whose start an earlier active may have sent under another timestamp.
+  repeated_digit,
+  malformed_event,
+};
+
+// The current source, as RTCP translation needs it. Sequence numbers are those of the output.
+struct SourceView {
+  Ssrc ssrc{};
+  std::uint16_t sequence_offset = 0;
+  std::uint32_t timestamp_offset = 0;
+  std::uint32_t first_sequence = 0;
+  std::uint32_t highest_sequence = 0;
+  bool is_first_source = false;
+  // Totals over all sources. Both are 0 until this relay has forwarded a packet.
+  std::uint32_t packet_count = 0;
+  std::uint32_t octet_count = 0;
+};
+
+class Stream {
+ public:
+  // translate_packet() touches only this many leading bytes for a packet of a steady stream.
+  static constexpr std::size_t kHotSize = 40;
+  static constexpr StreamTime kProposalRetryInterval = 1s;
+
+  // A new pin token cancels the pending proposal.
+  void set_parameters(const StreamParameters& parameters);
+  // Installs a committed mapping, whichever relay proposed it.
+  void install_mapping(const Mapping& mapping);
+
+  // On Verdict::forward, `header` has the output's sequence number, timestamp and marker, and counts as sent.
+  Verdict translate_packet(packet::RtpHeader& header, Bytes payload, const Context& context) {
+    const std::uint16_t sequence_step = header.sequence_number + hot_.sequence_offset - hot_.highest_sequence;
+    const std::uint16_t sequence_window = hot_.sequence_limit - hot_.highest_sequence;
+    const std::uint32_t timestamp = header.timestamp + hot_.timestamp_offset;
+    const std::int32_t timestamp_step = subtract_serial(timestamp, hot_.highest_timestamp);
+    const std::uint32_t timestamp_limit = hot_.timestamp_limit_origin + to_ticks(context.now, hot_.clock_rate);
+    if (header.ssrc != hot_.source_ssrc || header.payload_type == hot_.event_payload_type ||
+        static_cast<std::uint16_t>(context.epoch) != hot_.epoch || sequence_step == 0 ||
+        sequence_step > sequence_window || timestamp_step <= 0 ||
+        timestamp_step > subtract_serial(timestamp_limit, hot_.highest_timestamp)) [[unlikely]] {
+      return translate_irregular_packet(header, payload, context);
+    }
+    set_audio_position(timestamp, context.now);
+    emit_packet(header, hot_.highest_sequence + sequence_step, timestamp, payload.size());
+    return Verdict::forward;
+  }
+
+  // Proposes a checkpoint for a stream that has fallen behind its band, and repeats an unanswered proposal. The active
+  // calls it about once per second.
+  void check_band(const Context& context);
+
+  // May become true in translate_packet() and check_band().
+  bool has_unsent_proposal() const { return hot_.has_unsent_proposal; }
+  // Returns the mapping to commit, once. At most one is pending at a time.
+  std::optional<Mapping> take_proposal(const Context& context);
+  // Returns whether packets wait for the pending proposal.
+  bool is_blocked() const { return local_.is_blocked; }
+
+  std::optional<SourceView> find_source(const Context& context);
+
+ private:
+  struct HotState {
+    Ssrc source_ssrc{};
+    std::uint32_t timestamp_offset = 0;
+    std::uint32_t clock_rate = 0;
+    // The timestamp at which a checkpoint falls due, at group time 0.
+    std::uint32_t timestamp_limit_origin = 0;
+    std::uint32_t highest_sequence = 0;
+    // The latest audio packet's timestamp, and the low 32 bits of its time.
+    std::uint32_t highest_timestamp = 0;
+    std::uint32_t audio_time = 0;
+    std::uint32_t octet_count = 0;
+    std::uint16_t sequence_offset = 0;
+    // The last sequence number that needs no further check. Equal to highest_sequence if every packet needs one.
+    std::uint16_t sequence_limit = 0;
+    std::uint16_t epoch = 0;
+    std::uint8_t event_payload_type = 0;
+    bool has_unsent_proposal = false;
+  };
+  static_assert(sizeof(HotState) == kHotSize);
+
+  // The latest RFC 4733 packet sent.
+  struct SentDigit {
+    DigitAnchor anchor;
+    std::uint32_t time = 0;
+    packet::TelephoneEvent event;
+    std::uint16_t input_sequence = 0;
+  };
+
+  // The latest packet that did not fit, and the output position when it arrived.
+  struct Candidate {
+    std::uint16_t input_sequence = 0;
+    std::uint16_t output_sequence = 0;
+  };
+
+  // Unreplicated state that is valid for one epoch.
+  struct LocalState {
+    Epoch epoch{};
+    std::uint32_t proposal_time = 0;
+    std::optional<Mapping> proposal;
+    std::optional<SentDigit> digit;
+    std::optional<Candidate> candidate;
+    // Output position at the previous check_band(), if the timestamps were then behind the band.
+    std::optional<std::uint16_t> lagging_sequence;
+    // An earlier active may have sent packets of this stream.
+    bool has_predecessor = false;
+    // The position is the top of an earlier active's band, not that of a packet.
+    bool is_position_inherited = false;
+    bool is_blocked = false;
+    bool needs_marker = false;
+  };
+
+  // A source may skip this many sequence numbers, or lead its checkpoint by this long, and keep its anchor.
+  static constexpr std::int32_t kMaxSequenceStep = 1000;
+  static constexpr StreamTime kMaxTimestampLead = 400ms;
+  // MAX_MISORDER of RFC 3550.
+  static constexpr std::int32_t kMaxMisorder = 100;
+
+  static std::uint32_t truncate_time(StreamTime time) { return static_cast<std::uint32_t>(time.count()); }
+  static StreamTime get_elapsed_time(std::uint32_t truncated_time, StreamTime now) {
+    return StreamTime{subtract_serial(truncate_time(now), truncated_time)};
+  }
+
+  void set_audio_position(std::uint32_t timestamp, StreamTime time) {
+    hot_.highest_timestamp = timestamp;
+    hot_.audio_time = truncate_time(time);
+  }
+
+  void emit_packet(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
+                   std::size_t payload_size) {
+    hot_.highest_sequence = sequence;
+    hot_.octet_count += payload_size;
+    header.sequence_number = static_cast<std::uint16_t>(sequence);
+    header.timestamp = timestamp;
+  }
+
+  // stream.cpp: sources and anchors.
+  Verdict translate_irregular_packet(packet::RtpHeader& header, Bytes payload, const Context& context);
+  Verdict translate_audio(packet::RtpHeader& header, std::size_t payload_size, StreamTime now);
+  bool is_anchored() const;
+  bool is_current_source(Ssrc ssrc) const;
+  bool is_previous_source(Ssrc ssrc) const;
+  bool confirm_source(const packet::RtpHeader& header);
+  std::uint32_t map_sequence(const packet::RtpHeader& header) const;
+  std::uint32_t get_next_timestamp(StreamTime now) const;
+  Verdict propose_anchor(const packet::RtpHeader& header, StreamTime now);
+  Mapping copy_mapping() const;
+  void propose_mapping(const Mapping& mapping, StreamTime now);
+
+  // stream_band.cpp: checkpoints, and the position after a takeover.
+  void enter_epoch(const Context& context);
+  bool resume_position(std::uint32_t sequence, std::uint32_t timestamp, StreamTime time);
+  bool admit_to_band(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
+  Checkpoint make_checkpoint(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const;
+  void propose_checkpoint(const Checkpoint& checkpoint);
+  std::int32_t get_sequence_threshold() const;
+  void enable_fast_path(StreamTime now);
+  void disable_fast_path() { hot_.sequence_limit = static_cast<std::uint16_t>(hot_.highest_sequence); }
+
+  // stream_events.cpp: RFC 4733.
+  Verdict translate_event(packet::RtpHeader& header, Bytes payload, const Context& context);
+  bool is_repeated_event_packet(const packet::RtpHeader& header) const;
+  bool continues_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, StreamTime start_time) const;
+  std::optional<std::uint32_t> choose_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
+                                                      StreamTime start_time, const Context& context) const;
+  bool has_reserved_sequence() const;
+  Verdict propose_digit(const DigitAnchor& digit, bool ends_anchor, StreamTime now);
+
+  HotState hot_;
+  StreamParameters parameters_;
+  std::optional<Mapping> mapping_;
+  LocalState local_;
+};
+
+}  // namespace pomona::continuity

@@ -1,0 +1,129 @@
+// The part of Stream that keeps the output inside its checkpoint's band, and recovers the position from that band.
+#include <utility>
+
+#include "continuity/stream.hpp"
+
+namespace pomona::continuity {
+namespace {
+
+// A checkpoint falls due at this lead, which leaves the rest of the band as time to commit it.
+constexpr StreamTime kTimestampThreshold = kTimestampBand / 2;
+constexpr std::int32_t kMinSequenceThreshold = 192;
+// Bound on the difference between two relays' group clocks.
+constexpr StreamTime kClockErrorMargin = 50ms;
+// The first packet after a takeover continues the anchor only if it is at most this late.
+constexpr StreamTime kMaxResumeDelay = 1s;
+constexpr StreamTime kMinRateInterval = 2s;
+constexpr std::int64_t kMaxPacketsPerKilosecond = 500'000;
+
+}  // namespace
+
+// Discards what this relay knew under an earlier epoch. It runs on a stream's first use, not at the takeover.
+void Stream::enter_epoch(const Context& context) {
+  if (local_.epoch == context.epoch) return;
+  local_ = {
+      .epoch = context.epoch, .has_predecessor = mapping_.has_value(), .is_position_inherited = mapping_.has_value()};
+  hot_.epoch = static_cast<std::uint16_t>(context.epoch);
+  hot_.has_unsent_proposal = false;
+  if (mapping_) {
+    const StreamTime latest_send_time = context.activation_time + kClockErrorMargin;
+    const StreamTime band_time = latest_send_time + kTimestampBand;
+    hot_.sequence_offset = mapping_->anchor.sequence_offset;
+    hot_.highest_sequence = mapping_->checkpoint.predict_sequence(latest_send_time) + kSequenceBand;
+    set_audio_position(mapping_->checkpoint.predict_timestamp(band_time), band_time);
+  }
+  disable_fast_path();
+}
+
+// Replaces an inherited position with the one just before a packet of the anchored source, whose `timestamp`
+// corresponds to `time`. Returns false if the packet is too far from the band to be trusted with that.
+bool Stream::resume_position(std::uint32_t sequence, std::uint32_t timestamp, StreamTime time) {
+  if (!local_.is_position_inherited) return true;
+  const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
+  const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(timestamp, time);
+  if (subtract_serial(sequence, mapping_->anchor.first_sequence) < 0 || step < -3 * kSequenceBand ||
+      step > kMaxSequenceStep || lead < -kMaxResumeDelay || lead > kMaxTimestampLead) {
+    return false;
+  }
+  local_.is_position_inherited = false;
+  hot_.highest_sequence = sequence - 1;
+  set_audio_position(timestamp - 1, time);
+  return true;
+}
+
+// Returns whether a packet may be sent, and proposes a checkpoint if one is due.
+bool Stream::admit_to_band(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) {
+  const Checkpoint& checkpoint = mapping_->checkpoint;
+  if (!local_.proposal && (checkpoint.get_sequence_lead(sequence, now) > get_sequence_threshold() ||
+                           checkpoint.get_timestamp_lead(timestamp, now) >= kTimestampThreshold)) {
+    propose_checkpoint(make_checkpoint(sequence, get_later_serial(timestamp, checkpoint.predict_timestamp(now)), now));
+  }
+  // A standby may already hold the pending checkpoint, so both bands apply.
+  return checkpoint.permits_packet(sequence, timestamp, now) &&
+         (!local_.proposal || local_.proposal->checkpoint.permits_packet(sequence, timestamp, now));
+}
+
+void Stream::check_band(const Context& context) {
+  enter_epoch(context);
+  const StreamTime now = context.now;
+  if (local_.proposal) {
+    if (get_elapsed_time(local_.proposal_time, now) >= kProposalRetryInterval) propose_mapping(*local_.proposal, now);
+    return;
+  }
+  if (!mapping_) return;
+  const Checkpoint& checkpoint = mapping_->checkpoint;
+
+  if (local_.is_position_inherited) {
+    // Silent since the takeover: stop the band where it then was, so that further takeovers do not widen it.
+    const std::uint32_t center = hot_.highest_sequence - kSequenceBand;
+    if (checkpoint.get_sequence_lead(center, now) < -get_sequence_threshold()) {
+      propose_checkpoint({now, center, checkpoint.predict_timestamp(now), 0, checkpoint.clock_rate});
+    }
+    return;
+  }
+
+  // A stall delays the packets of every stream at once, so lag counts only if a later packet has it too.
+  const StreamTime audio_time = now - get_elapsed_time(hot_.audio_time, now);
+  const StreamTime lead = checkpoint.get_timestamp_lead(hot_.highest_timestamp, audio_time);
+  const auto lagging_sequence =
+      lead < -kTimestampBand ? std::optional<std::uint16_t>(hot_.highest_sequence) : std::nullopt;
+  const auto previous_sequence = std::exchange(local_.lagging_sequence, lagging_sequence);
+  const bool is_lagging = lagging_sequence && previous_sequence && lagging_sequence != previous_sequence;
+  if (is_lagging || checkpoint.get_sequence_lead(hot_.highest_sequence, now) < -get_sequence_threshold()) {
+    const std::uint32_t timestamp = checkpoint.predict_timestamp(is_lagging ? now + lead : now);
+    propose_checkpoint(make_checkpoint(hot_.highest_sequence, timestamp, now));
+  }
+}
+
+// The rate is the nominal one at first, and then the mean since the previous checkpoint.
+Checkpoint Stream::make_checkpoint(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const {
+  if (!mapping_) return {now, sequence, timestamp, 1'000'000U / parameters_.ptime_ms, parameters_.clock_rate};
+  const Checkpoint& previous = mapping_->checkpoint;
+  std::uint32_t rate = previous.packets_per_kilosecond;
+  if (const StreamTime interval = now - previous.time; interval >= kMinRateInterval && !local_.is_position_inherited) {
+    const std::int64_t packet_count = subtract_serial(sequence, previous.sequence);
+    rate = std::clamp<std::int64_t>(packet_count * 1'000'000 / interval.count(), 0, kMaxPacketsPerKilosecond);
+  }
+  return {now, sequence, timestamp, rate, previous.clock_rate};
+}
+
+void Stream::propose_checkpoint(const Checkpoint& checkpoint) {
+  Mapping mapping = *mapping_;
+  mapping.checkpoint = checkpoint;
+  propose_mapping(mapping, checkpoint.time);
+}
+
+std::int32_t Stream::get_sequence_threshold() const { return kMinSequenceThreshold + parameters_.stagger * 3 / 4; }
+
+// The prediction only grows, so a sequence limit computed at `now` stays safe.
+void Stream::enable_fast_path(StreamTime now) {
+  const auto& [anchor, checkpoint, digit, initial_sequence] = *mapping_;
+  const std::int32_t window = get_sequence_threshold() - checkpoint.get_sequence_lead(hot_.highest_sequence, now);
+  hot_.source_ssrc = anchor.source_ssrc;
+  hot_.timestamp_offset = anchor.timestamp_offset;
+  hot_.clock_rate = checkpoint.clock_rate;
+  hot_.timestamp_limit_origin = checkpoint.predict_timestamp(kTimestampThreshold);
+  hot_.sequence_limit = hot_.highest_sequence + std::clamp(window, 0, kMaxSequenceStep);
+}
+
+}  // namespace pomona::continuity
