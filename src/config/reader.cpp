@@ -69,6 +69,13 @@ Result<std::int64_t> convert_integer(const toml::node* node, Range<std::int64_t>
                     describe_mismatch(fmt::format("an integer from {} to {}", range.minimum, range.maximum), node));
 }
 
+Result<double> convert_float(const toml::node* node, Range<double> range) {
+  const auto value = node != nullptr ? node->value<double>() : std::nullopt;
+  if (value && *value >= range.minimum && *value <= range.maximum) return *value;
+  return make_error("{}",
+                    describe_mismatch(fmt::format("a number from {:g} to {:g}", range.minimum, range.maximum), node));
+}
+
 Result<std::string_view> convert_string(const toml::node* node) {
   if (node != nullptr && node->is_string()) return node->as_string()->get();
   return make_error("{}", describe_mismatch("a string", node));
@@ -156,10 +163,25 @@ std::string Table::get_string(std::string_view key, std::optional<std::string_vi
 double Table::get_float(std::string_view key, std::optional<double> default_value, Range<double> range) const {
   const toml::node* node = document_->read_node(table_, key);
   if (node == nullptr && default_value) return *default_value;
-  const auto value = node != nullptr ? node->value<double>() : std::nullopt;
-  if (value && *value >= range.minimum && *value <= range.maximum) return *value;
-  report_error(key, describe_mismatch(fmt::format("a number from {:g} to {:g}", range.minimum, range.maximum), node));
-  return default_value.value_or(std::clamp(0.0, range.minimum, range.maximum));
+  const Result<double> value = convert_float(node, range);
+  if (!value) report_error(key, value.error());
+  return value.value_or(default_value.value_or(std::clamp(0.0, range.minimum, range.maximum)));
+}
+
+std::vector<std::pair<double, double>> Table::get_float_pairs(std::string_view key, Range<double> range) const {
+  std::vector<std::pair<double, double>> pairs;
+  for (const toml::node* element : list_elements(document_->read_node(table_, key))) {
+    const std::vector<const toml::node*> numbers = list_elements(element);
+    if (numbers.size() != 2) {
+      report_error(key, fmt::format("expected pairs such as [[1, 2]], got an entry of length {}", numbers.size()));
+      continue;
+    }
+    const Result<> result = convert_float(numbers[0], range).and_then([&](double first) {
+      return convert_float(numbers[1], range).map([&](double second) { pairs.emplace_back(first, second); });
+    });
+    if (!result) report_error(key, result.error());
+  }
+  return pairs;
 }
 
 Duration Table::get_duration(std::string_view key, std::optional<Duration> default_value, Range<Duration> range) const {

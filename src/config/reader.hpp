@@ -53,6 +53,8 @@ class Table {
   std::string get_string(std::string_view key, std::optional<std::string_view> default_value) const;
   // Accepts integers. Refuses nan.
   double get_float(std::string_view key, std::optional<double> default_value, Range<double> range = {}) const;
+  // Reads an array such as [[1, 2.5], [4, 5]]. Returns an empty vector if absent.
+  std::vector<std::pair<double, double>> get_float_pairs(std::string_view key, Range<double> range = {}) const;
   // Reads a number in the unit that `key` ends with: _us, _ms or _s.
   Duration get_duration(std::string_view key, std::optional<Duration> default_value, Range<Duration> range) const;
   // A relative path is resolved against the directory of the file being read. Returns an empty path if absent.
