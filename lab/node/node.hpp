@@ -56,10 +56,6 @@ class Node {
   // Nothing that is due after `end_time` is judged. A border starts no further request, but media keeps flowing.
   virtual void stop_measurement(TimePoint /*end_time*/) {}
 
-  // Returns what this process has observed so far, in the encoding that lab/verdict reads. Called once: after
-  // stop_measurement(), or, without it, shortly before a fault kills the process. It must not stall media.
-  virtual std::string get_records() { return {}; }
-
   // Segment: replaces all rules. A frame is subject to every rule that matches it.
   virtual void set_link_rules(const std::vector<LinkRule>& /*rules*/) {}
 

@@ -1,6 +1,13 @@
 #include "lab/node/plan.hpp"
 
+#include <unistd.h>
+
 namespace pomona::lab {
+
+std::filesystem::path ClusterPlan::get_record_path(const NodePlan& node) const {
+  if (settings.is_interactive || settings.scratch_directory.empty()) return {};
+  return get_record_directory() / fmt::format("{}.{}", node.name, ::getpid());
+}
 
 std::vector<const NodePlan*> ClusterPlan::list_nodes() const {
   std::vector<const NodePlan*> nodes;

@@ -34,6 +34,8 @@ struct LabSettings {
   // If not empty, the segment of group 0 creates a TAP interface of this name before it answers commands. The
   // orchestrator then moves it into the client namespace and gives it kClientAddress.
   std::string tap_name;
+  // On tmpfs, and deleted when the lab stops: etcd's data and the nodes' records.
+  std::string scratch_directory;
   std::string cluster_secret;
   std::string api_token;
 };
@@ -122,6 +124,10 @@ struct ClusterPlan {
 
   std::filesystem::path get_prompt_directory() const { return state_directory / "prompts"; }
   std::filesystem::path get_recording_directory() const { return state_directory / "recordings"; }
+  std::filesystem::path get_record_directory() const { return settings.scratch_directory + "/records"; }
+
+  // Returns the file in which the calling process keeps its records, or an empty path if nobody collects them.
+  std::filesystem::path get_record_path(const NodePlan& node) const;
 
   // Returns all nodes, in NodeType order.
   std::vector<const NodePlan*> list_nodes() const;

@@ -19,7 +19,7 @@ struct AppliedFault {
   TimePoint end_time = TimePoint::max();
 };
 
-// The result of Node::get_records() of one process. A restarted node has several.
+// The record file of one process. A restarted node has several.
 struct NodeRecords {
   const NodePlan* node = nullptr;
   TimePoint collection_time;

@@ -25,6 +25,10 @@ struct ClusterSize {
   std::vector<std::uint32_t> engine_capacity = std::vector<std::uint32_t>(20, 7000);
   std::uint32_t border_controllers = 4;
   EngineType engine_type = EngineType::reference;
+  // Per relay, per segment, and for all borders together. 0: sized to the load and the machine.
+  std::uint32_t relay_threads = 0;
+  std::uint32_t segment_threads = 0;
+  std::uint32_t border_threads = 0;
 };
 
 struct TrafficMix {
