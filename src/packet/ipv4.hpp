@@ -35,10 +35,25 @@ struct Ipv4Packet {
 // Returns the Identification that the guard requires of unfragmented packets from a virtual IP.
 constexpr std::uint16_t to_identification(Epoch epoch) { return static_cast<std::uint16_t>(epoch); }
 
+// Includes the options.
+inline std::size_t get_ipv4_header_size(const std::uint8_t* header) { return (header[0] & 0x0fU) * 4; }
+
+// Decodes kIpv4HeaderSize bytes without validating them, as a switch does.
+[[gnu::always_inline]] inline Ipv4Header read_ipv4_header(const std::uint8_t* header) {
+  const auto fragment_field = load_big_endian<std::uint16_t>(header + 6);
+  return {.source = load_big_endian<Ipv4Address>(header + 12),
+          .destination = load_big_endian<Ipv4Address>(header + 16),
+          .protocol = IpProtocol{header[9]},
+          .dscp = static_cast<std::uint8_t>(header[1] >> 2),
+          .identification = load_big_endian<std::uint16_t>(header + 4),
+          .fragment_offset = static_cast<std::uint16_t>(fragment_field << 3),
+          .more_fragments = (fragment_field & 0x2000) != 0};
+}
+
 // Verifies the lengths and the header checksum.
 [[gnu::always_inline]] inline Parsed<Ipv4Packet> parse_ipv4(Bytes bytes) {
   if (bytes.size() < kIpv4HeaderSize) return tl::unexpected(ParseError::truncated_ipv4);
-  const std::size_t header_size = (bytes[0] & 0x0fU) * 4;
+  const std::size_t header_size = get_ipv4_header_size(bytes.data());
   const std::size_t total_size = load_big_endian<std::uint16_t>(&bytes[2]);
   if (bytes[0] >> 4 != 4 || header_size < kIpv4HeaderSize || total_size < header_size) {
     return tl::unexpected(ParseError::invalid_ipv4_header);
@@ -48,15 +63,7 @@ constexpr std::uint16_t to_identification(Epoch epoch) { return static_cast<std:
   const std::uint16_t sum =
       header_size == kIpv4HeaderSize ? sum_words(bytes.first(kIpv4HeaderSize)) : sum_words(bytes.first(header_size));
   if (sum != 0xffff) return tl::unexpected(ParseError::invalid_ipv4_checksum);
-  const auto fragment_field = load_big_endian<std::uint16_t>(&bytes[6]);
-  return Ipv4Packet{{.source = load_big_endian<Ipv4Address>(&bytes[12]),
-                     .destination = load_big_endian<Ipv4Address>(&bytes[16]),
-                     .protocol = IpProtocol{bytes[9]},
-                     .dscp = static_cast<std::uint8_t>(bytes[1] >> 2),
-                     .identification = load_big_endian<std::uint16_t>(&bytes[4]),
-                     .fragment_offset = static_cast<std::uint16_t>(fragment_field << 3),
-                     .more_fragments = (fragment_field & 0x2000) != 0},
-                    bytes.subspan(header_size, total_size - header_size)};
+  return Ipv4Packet{read_ipv4_header(bytes.data()), bytes.subspan(header_size, total_size - header_size)};
 }
 
 // Writes kIpv4HeaderSize bytes, with the checksum, a TTL of 64 and, unless the packet is a fragment, DF. Returns the

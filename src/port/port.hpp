@@ -41,6 +41,18 @@ class Queue {
   virtual int get_descriptor() const = 0;
 };
 
+// Losses inside the port since it was opened: frames for AF_XDP, datagrams of many frames for the segment port.
+struct PortCounters {
+  std::uint64_t receive_drop_count = 0;
+  std::uint64_t transmit_drop_count = 0;
+
+  PortCounters& operator+=(const PortCounters& other) {
+    receive_drop_count += other.receive_drop_count;
+    transmit_drop_count += other.transmit_drop_count;
+    return *this;
+  }
+};
+
 class Port {
  public:
   virtual ~Port() = default;
@@ -48,6 +60,8 @@ class Port {
   virtual MacAddress get_mac_address() const = 0;
   virtual std::size_t get_queue_count() const = 0;
   virtual Queue& get_queue(std::size_t index) = 0;
+  // May be called from any thread.
+  virtual PortCounters get_counters() const { return {}; }
 };
 
 }  // namespace pomona::port

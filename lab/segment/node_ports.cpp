@@ -1,0 +1,26 @@
+#include "lab/segment/node_ports.hpp"
+
+#include "port/port_config.hpp"
+
+namespace pomona::lab {
+
+std::vector<std::unique_ptr<port::Port>> open_node_ports(const ClusterPlan& plan, const NodePlan& node) {
+  const bool is_xdp = plan.settings.network == NetworkType::xdp;
+  const std::uint32_t address_count = node.type == NodeType::border ? plan.borders.at(node.index).address_count : 1;
+  std::vector<std::unique_ptr<port::Port>> ports;
+  for (const std::uint32_t group : node.groups) {
+    auto port = port::open_port({.type = is_xdp ? port::PortType::xdp : port::PortType::segment,
+                                 .name = node.name,
+                                 .queue_count = node.thread_count,
+                                 .local_addresses = {{node.media_address, address_count}},
+                                 .segment = plan.groups.at(group).segment.endpoint,
+                                 .mac_address = node.mac_address,
+                                 .interface_name = node.interface_name});
+    if (!port) throw std::runtime_error(port.error());
+    ports.push_back(std::move(*port));
+    if (is_xdp) break;
+  }
+  return ports;
+}
+
+}  // namespace pomona::lab

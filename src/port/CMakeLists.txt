@@ -1,0 +1,1 @@
+pomona_add_library(pomona_port pomona_packet pomona_config)

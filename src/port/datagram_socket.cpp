@@ -1,0 +1,116 @@
+#include "port/datagram_socket.hpp"
+
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace pomona::port {
+namespace {
+
+sockaddr_in to_socket_address(Endpoint endpoint) {
+  return {
+      .sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(to_underlying(endpoint.address))}};
+}
+
+Endpoint to_endpoint(const sockaddr_in& address) {
+  return {Ipv4Address{ntohl(address.sin_addr.s_addr)}, ntohs(address.sin_port)};
+}
+
+int set_socket_option(int descriptor, int name, int value) {
+  return setsockopt(descriptor, SOL_SOCKET, name, &value, sizeof(value));
+}
+
+std::array<std::uint32_t, SK_MEMINFO_VARS> get_memory_information(int descriptor) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  check_system_call(getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size), "read SO_MEMINFO");
+  return values;
+}
+
+// A call that reports the ICMP error of an earlier datagram transfers nothing, so it is repeated once.
+template <typename Transfer>
+int transfer_messages(Transfer transfer) {
+  const int message_count = transfer();
+  return message_count < 0 && errno != EAGAIN ? transfer() : message_count;
+}
+
+}  // namespace
+
+DatagramSocket::DatagramSocket(std::size_t buffer_size)
+    : descriptor_(
+          check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket")) {
+  for (const auto& [privileged, unprivileged] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
+    if (set_socket_option(get_descriptor(), privileged, buffer_size) == 0) continue;
+    check_system_call(set_socket_option(get_descriptor(), unprivileged, buffer_size), "set a socket buffer size");
+  }
+}
+
+void DatagramSocket::enable_port_reuse() {
+  check_system_call(set_socket_option(get_descriptor(), SO_REUSEPORT, 1), "set SO_REUSEPORT");
+}
+
+void DatagramSocket::bind_to(Endpoint local) {
+  const sockaddr_in address = to_socket_address(local);
+  const std::string operation = "bind to " + to_string(local);
+  check_system_call(bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), operation);
+}
+
+void DatagramSocket::connect_to(Endpoint remote) {
+  const sockaddr_in address = to_socket_address(remote);
+  const std::string operation = "connect to " + to_string(remote);
+  check_system_call(connect(get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), operation);
+}
+
+void DatagramSocket::send_datagrams(std::span<const DatagramWriter> datagrams) {
+  check_invariant(datagrams.size() <= kDatagramBatchSize, "a batch has at most kDatagramBatchSize datagrams");
+  std::array<iovec, kDatagramBatchSize> vectors;
+  std::array<mmsghdr, kDatagramBatchSize> messages;
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    const Bytes bytes = datagrams[index].get_datagram();
+    vectors[index] = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+    messages[index] = {{.msg_iov = &vectors[index], .msg_iovlen = 1}};
+  }
+  for (std::size_t index = 0; index < datagrams.size();) {
+    const int sent_count =
+        transfer_messages([&] { return sendmmsg(get_descriptor(), &messages[index], datagrams.size() - index, 0); });
+    if (sent_count <= 0) ++transmit_drop_count_;
+    index += std::max(sent_count, 1);
+  }
+}
+
+Endpoint DatagramSocket::get_local_endpoint() const {
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
+  check_system_call(getsockname(get_descriptor(), reinterpret_cast<sockaddr*>(&address), &size),
+                    "read a socket's address");
+  return to_endpoint(address);
+}
+
+std::size_t DatagramSocket::get_receive_buffer_size() const {
+  // The kernel doubles the requested size to allow for its own overhead.
+  return get_memory_information(get_descriptor())[SK_MEMINFO_RCVBUF] / 2;
+}
+
+PortCounters DatagramSocket::get_counters() const {
+  return {get_memory_information(get_descriptor())[SK_MEMINFO_DROPS], transmit_drop_count_};
+}
+
+std::span<const ReceivedDatagram> DatagramReceiver::receive_datagrams(const DatagramSocket& socket) {
+  std::array<sockaddr_in, kDatagramBatchSize> sources;
+  std::array<iovec, kDatagramBatchSize> vectors;
+  std::array<mmsghdr, kDatagramBatchSize> messages;
+  for (std::size_t index = 0; index < kDatagramBatchSize; ++index) {
+    vectors[index] = {&buffer_[index * kSlotSize], kSlotSize};
+    messages[index] = {
+        {.msg_name = &sources[index], .msg_namelen = sizeof(sockaddr_in), .msg_iov = &vectors[index], .msg_iovlen = 1}};
+  }
+  const int received_count = transfer_messages(
+      [&] { return recvmmsg(socket.get_descriptor(), messages.data(), messages.size(), 0, nullptr); });
+  datagrams_.clear();
+  for (int index = 0; index < received_count; ++index) {
+    datagrams_.push_back({to_endpoint(sources[index]), {&buffer_[index * kSlotSize], messages[index].msg_len}});
+  }
+  return {datagrams_.data(), datagrams_.size()};
+}
+
+}  // namespace pomona::port

@@ -1,0 +1,58 @@
+// A non-blocking UDP socket that moves several large datagrams per system call.
+#pragma once
+
+#include <atomic>
+#include <boost/container/static_vector.hpp>
+
+#include "port/descriptor.hpp"
+#include "port/segment_datagram.hpp"
+
+namespace pomona::port {
+
+inline constexpr std::size_t kDatagramBatchSize = 8;
+
+// Set-up functions throw std::system_error. All functions may be called from several threads at once.
+class DatagramSocket {
+ public:
+  // Requests `buffer_size` bytes for each direction. Without CAP_NET_ADMIN the kernel limits them.
+  explicit DatagramSocket(std::size_t buffer_size);
+
+  // Lets sockets that have all called this bind to one endpoint.
+  void enable_port_reuse();
+  void bind_to(Endpoint local);
+  // From now on the kernel delivers datagrams from `remote` only.
+  void connect_to(Endpoint remote);
+
+  // Sends up to kDatagramBatchSize datagrams to the connected endpoint. Counts those that the kernel refuses.
+  void send_datagrams(std::span<const DatagramWriter> datagrams);
+
+  int get_descriptor() const { return descriptor_.get(); }
+  Endpoint get_local_endpoint() const;
+  // Returns how much of the requested `buffer_size` the kernel granted.
+  std::size_t get_receive_buffer_size() const;
+  PortCounters get_counters() const;
+
+ private:
+  Descriptor descriptor_;
+  std::atomic<std::uint64_t> transmit_drop_count_ = 0;
+};
+
+struct ReceivedDatagram {
+  Endpoint source;
+  MutableBytes bytes;
+};
+
+class DatagramReceiver {
+ public:
+  // Returns up to kDatagramBatchSize datagrams, valid until the next call.
+  std::span<const ReceivedDatagram> receive_datagrams(const DatagramSocket& socket);
+
+ private:
+  static constexpr std::size_t kSlotSize = 1 << 16;
+
+  std::unique_ptr<std::uint8_t[]> buffer_ =
+      std::make_unique_for_overwrite<std::uint8_t[]>(kDatagramBatchSize * kSlotSize);
+  boost::container::static_vector<ReceivedDatagram, kDatagramBatchSize> datagrams_;
+};
+
+}  // namespace pomona::port

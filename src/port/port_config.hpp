@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/reader.hpp"
+#include "port/port.hpp"
+
+namespace pomona::port {
+
+enum class PortType : std::uint8_t { segment, xdp };
+
+// Consecutive addresses.
+struct AddressRange {
+  Ipv4Address first_address{};
+  std::uint32_t address_count = 1;
+
+  bool contains(Ipv4Address address) const {
+    return to_underlying(address) - to_underlying(first_address) < address_count;
+  }
+};
+
+// Fits an MTU of 60,000 without fragmentation.
+inline constexpr std::size_t kDefaultDatagramSize = 59'900;
+// 20 ms of 214-byte frames at 7 M frames/s.
+inline constexpr std::size_t kDefaultReceiveBufferSize = 32 << 20;
+
+struct PortConfig {
+  PortType type = PortType::segment;
+  // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port.
+  std::size_t receive_buffer_size = kDefaultReceiveBufferSize;
+
+  // The owner sets these three; read_port_config does not.
+  // Identifies the port in the segment's log, such as "relay-0".
+  std::string name;
+  // 1 to kSteeringBucketCount.
+  std::size_t queue_count = 1;
+  // An xdp port takes IPv4 packets to these addresses, and a copy of every ARP frame. The kernel gets the rest.
+  std::vector<AddressRange> local_addresses;
+
+  // For PortType::segment.
+  Endpoint segment;
+  MacAddress mac_address{};
+  std::size_t max_datagram_size = kDefaultDatagramSize;
+
+  // For PortType::xdp. The interface needs at least `queue_count` queues, and supplies the MAC address.
+  std::string interface_name;
+};
+
+// Reads a [port] table.
+PortConfig read_port_config(const config::Table& table);
+
+// Parses a unicast address of the form "02:00:00:00:00:10".
+Result<MacAddress> parse_mac_address(std::string_view text);
+
+// A segment port opens whether or not its segment is running, and attaches once it is.
+Result<std::unique_ptr<Port>> open_port(const PortConfig& config);
+
+}  // namespace pomona::port

@@ -1,0 +1,11 @@
+// A port on the lab's segment: one connected UDP socket per queue, many frames per datagram.
+#pragma once
+
+#include "port/port_config.hpp"
+
+namespace pomona::port {
+
+// Throws std::system_error. Programs call open_port instead.
+std::unique_ptr<Port> open_segment_port(const PortConfig& config);
+
+}  // namespace pomona::port
