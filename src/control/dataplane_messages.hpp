@@ -57,8 +57,8 @@ struct SetRole {
   // An active announces the virtual IPs and forwards. Other nodes stay silent on the virtual IPs.
   bool is_active = false;
   Epoch epoch{};
-  // Set on the previous active during a switchover: the media address of the relay to pass received frames to.
-  std::optional<Ipv4Address> successor;
+  // Set on the previous active during a switchover: the relay to pass received frames to.
+  std::optional<MacAddress> successor;
 
   bool operator==(const SetRole&) const = default;
 };
@@ -107,16 +107,14 @@ struct BarrierReached {
   std::uint64_t sequence_number = 0;
 };
 
-// An engine's authenticated answer to SendProbes. The counters are cumulative; only their changes have meaning.
+// An engine's authenticated answer to SendProbes.
 struct ProbeReply {
   EngineIndex engine{};
   Incarnation incarnation{};
   std::uint64_t sequence_number = 0;
   // Highest epoch that the engine has seen for this group.
   Epoch epoch{};
-  // Media packets that this relay has sent to the engine.
-  std::uint64_t forwarded_packet_count = 0;
-  // Media packets of this group that the engine has processed.
+  // Media packets of this group that the engine has processed. Only its changes have meaning.
   std::uint64_t consumed_packet_count = 0;
 };
 

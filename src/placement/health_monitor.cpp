@@ -25,8 +25,12 @@ void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t cons
   health.consumed_packet_count = consumed_packet_count;
 }
 
-void HealthMonitor::set_connected(const rules::Engine& engine, bool is_connected, TimePoint now) {
-  get_health(engine, now).is_connected = is_connected;
+void HealthMonitor::record_control_state(const rules::Engine& engine,
+                                         std::optional<std::uint32_t> unanswered_round_count, TimePoint now) {
+  EngineHealth& health = get_health(engine, now);
+  health.is_connected = unanswered_round_count.has_value();
+  health.control_silence = health.is_connected ? *unanswered_round_count * config_.probe_interval
+                                               : health.control_silence + config_.probe_interval;
 }
 
 std::vector<HealthChange> HealthMonitor::finish_round(std::span<const rules::Engine> engines, TimePoint now) {
@@ -37,7 +41,10 @@ std::vector<HealthChange> HealthMonitor::finish_round(std::span<const rules::Eng
     if (!engine.is_present()) continue;
     EngineHealth& health = get_health(engine, now);
     const bool is_up = judge_engine(health, engine.record.is_up(), round_weight, now);
-    if (is_up != engine.record.is_up()) changes.push_back({engine.get_index(), is_up, health.last_progress_time});
+    if (is_up == engine.record.is_up()) continue;
+    const std::string_view failure_cause =
+        health.control_silence >= config_.max_timeout ? "control_timeout" : "media_timeout";
+    changes.push_back({engine.get_index(), is_up, is_up ? "media_progress" : failure_cause});
   }
   return changes;
 }
@@ -79,12 +86,16 @@ bool HealthMonitor::judge_engine(EngineHealth& health, bool is_up, Duration roun
     }
     health.silent_round_count = 0;
     health.suspicion = {};
-    return is_up || now - health.last_timeout_time >= health.recovery_time;
+  } else {
+    ++health.silent_round_count;
+    // A lost connection is evidence that does not depend on this relay's media link.
+    health.suspicion += health.is_connected ? round_weight : config_.probe_interval;
   }
 
-  ++health.silent_round_count;
-  health.suspicion += health.is_connected ? round_weight : config_.probe_interval;
-  if (health.suspicion < get_timeout()) return is_up;
+  if (health.suspicion < get_timeout() && health.control_silence < config_.max_timeout) {
+    return is_up || (health.is_connected && health.silent_round_count == 0 &&
+                     now - health.last_timeout_time >= health.recovery_time);
+  }
   if (is_up) {
     const bool is_flapping = now - health.last_timeout_time < kFlapInterval;
     health.recovery_time = std::clamp(is_flapping ? 2 * health.recovery_time : Duration{}, config_.min_recovery_time,

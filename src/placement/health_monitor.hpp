@@ -22,7 +22,7 @@ struct HealthConfig {
 struct HealthChange {
   EngineIndex engine{};
   bool is_up = false;
-  TimePoint last_progress_time;
+  std::string_view cause;
 };
 
 // Decides which engines are up, on the active. An engine makes progress when a probe reply shows that it has consumed
@@ -36,13 +36,19 @@ class HealthMonitor {
 
   void record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now);
 
-  // The loss of an engine's control connection is evidence that does not depend on this relay's media link.
-  void set_connected(const rules::Engine& engine, bool is_connected, TimePoint now);
+  // Called before finish_round with the number of rounds for which the engine has owed an answer on its control
+  // connection, or nothing if it has none. New sessions do not reach such an engine, so after max_timeout it is down.
+  void record_control_state(const rules::Engine& engine, std::optional<std::uint32_t> unanswered_round_count,
+                            TimePoint now);
 
   // Called once per probe_interval. Returns the engines whose `is_up` should change.
   std::vector<HealthChange> finish_round(std::span<const rules::Engine> engines, TimePoint now);
 
   Duration get_timeout() const;
+  // Requires a finish_round since the engine was added.
+  TimePoint get_last_progress_time(const rules::Engine& engine) const {
+    return engines_.at(engine.record.index()).last_progress_time;
+  }
 
  private:
   struct EngineHealth {
@@ -50,6 +56,7 @@ class HealthMonitor {
     std::optional<std::uint64_t> consumed_packet_count;
     bool has_progressed = false;
     bool is_connected = true;
+    Duration control_silence{};
     std::uint32_t silent_round_count = 0;
     // Silence, weighted by how sure this relay was of itself.
     Duration suspicion{};

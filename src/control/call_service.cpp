@@ -1,0 +1,305 @@
+#include "control/call_service.hpp"
+
+#include <algorithm>
+
+namespace pomona::control {
+namespace {
+
+constexpr std::uint32_t kMaxPageSize = 1000;
+
+template <typename... Arguments>
+Response make_failure(Outcome outcome, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {.outcome = outcome, .message = fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+Response make_not_found(std::string_view id) {
+  return make_failure(Outcome::not_found, "call {:?} does not exist", id);
+}
+
+Response make_no_capacity(const proto::Call& call) {
+  return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost());
+}
+
+bool restarts_service(const rules::Rule& rule, const proto::Service& service) {
+  proto::Call previous;
+  previous.ParseFromString(rule.description);
+  return previous.service().type() != service.type() || previous.service().prompt() != service.prompt();
+}
+
+}  // namespace
+
+std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
+                                  std::uint64_t reserve) {
+  const std::uint64_t claimed_cost = reserve + plan.get_displaced_cost() + table.get_unpinned_calls().load;
+  return plan.get_free_cost() - std::min(plan.get_free_cost(), claimed_cost);
+}
+
+CallService::CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses,
+                         TokenGenerator& tokens, Counters& counters)
+    : config_(config),
+      state_(state),
+      table_(state.get_table()),
+      responses_(responses),
+      tokens_(tokens),
+      counters_(counters),
+      reserve_(placement::compute_reserve(table_.get_engines(), config.reserve_policy)) {}
+
+PendingResponse CallService::execute_request(const Request& request) {
+  return std::visit([this](const auto& body) { return execute(body); }, request);
+}
+
+PendingResponse CallService::execute(const CreateCall& request) {
+  const proto::Call& call = request.call;
+  const rules::Rule* rule = table_.find_rule(call.id());
+  if (is_duplicate(request.fingerprint)) return describe_result(Outcome::duplicate, rule);
+  if (rule != nullptr) {
+    if (rule->description == call.SerializeAsString()) return describe_result(Outcome::ok, rule);
+    return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.id())};
+  }
+  if (request.fingerprint == Fingerprint::none && table_.has_tombstone(id_hash_.compute_tag(to_bytes(call.id())))) {
+    return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.id(),
+                                     config_.tombstone_lifetime.count())};
+  }
+  if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
+  if (!has_standby_) return {.response = make_failure(Outcome::no_standby, "the group has no confirmed standby")};
+  const std::optional<rules::Pin> pin = admit_call(call, nullptr);
+  if (!pin) return {.response = make_no_capacity(call)};
+
+  proto::PutRule state;
+  for (int index = 0; index < call.legs_size(); ++index) {
+    const std::optional<LegSlot> slot = table_.get_slots().find_free_slot(index, state_.get_time());
+    if (!slot) return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
+    proto::LegState& leg = *state.add_legs();
+    leg.set_slot(to_underlying(*slot));
+    leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
+  }
+  state.set_creation_time_us(state_.get_time().count());
+  state.set_service_start_time_us(state_.get_time().count());
+  ++counters_.created_call_count;
+  return put_rule(std::move(state), call, *pin, request.fingerprint);
+}
+
+PendingResponse CallService::execute(const UpdateCall& request) {
+  const proto::Call& call = request.call;
+  const rules::Rule* rule = table_.find_rule(call.id());
+  if (is_duplicate(request.fingerprint)) {
+    // The original may have changed an endpoint, and may still be draining.
+    PendingResponse result = describe_result(Outcome::duplicate, rule);
+    result.waits_for_drain = true;
+    return result;
+  }
+  if (rule == nullptr) return {.response = make_not_found(call.id())};
+  if (rule->version != request.expected_version) {
+    return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.id(),
+                                     rule->version, request.expected_version)};
+  }
+  if (std::ssize(rule->legs) != call.legs_size()) {
+    return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
+                                     rule->legs.size(), call.legs_size())};
+  }
+  if (auto failure = check_endpoints(call, rule)) return {.response = std::move(*failure)};
+  const std::optional<rules::Pin> pin = admit_call(call, rule);
+  if (!pin) return {.response = make_no_capacity(call)};
+
+  proto::PutRule state;
+  rules::encode_rule(*rule, state);
+  bool releases_endpoint = false;
+  for (int index = 0; index < call.legs_size(); ++index) {
+    if (rules::decode_endpoint(call.legs(index).remote()) == rule->legs[index].remote) continue;
+    state.mutable_legs(index)->set_is_detached(false);
+    releases_endpoint |= rule->legs[index].holds_endpoint();
+  }
+  if (restarts_service(*rule, call.service())) state.set_service_start_time_us(state_.get_time().count());
+  PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
+  result.waits_for_drain |= releases_endpoint;
+  return result;
+}
+
+PendingResponse CallService::execute(const DeleteCall& request) {
+  const rules::Rule* rule = table_.find_rule(request.id);
+  PendingResponse result;
+  if (is_duplicate(request.fingerprint)) {
+    result = describe_result(Outcome::duplicate, rule);
+  } else {
+    add_tombstone(request.fingerprint == Fingerprint::none ? id_hash_.compute_tag(to_bytes(request.id))
+                                                           : to_underlying(request.fingerprint));
+    result.response = rule == nullptr ? make_not_found(request.id) : Response{.calls = {describe_call(*rule)}};
+    if (rule != nullptr) {
+      erase_rule(*rule);
+      ++counters_.deleted_call_count;
+    }
+  }
+  // Also for an unknown call: this may be a retry while the first attempt is still draining.
+  result.waits_for_drain = request.waits_for_drain;
+  return result;
+}
+
+PendingResponse CallService::execute(const GetCall& request) const {
+  const rules::Rule* rule = table_.find_rule(request.id);
+  if (rule == nullptr) return {.response = make_not_found(request.id)};
+  return {.response = {.calls = {describe_call(*rule)}}, .includes_statistics = request.includes_statistics};
+}
+
+PendingResponse CallService::execute(const ListCalls& request) const {
+  Response response;
+  const std::uint32_t page_size = std::clamp(request.limit, 1U, kMaxPageSize);
+  for (std::uint32_t slot = request.cursor; slot < table_.get_slots().first_unused_slot; ++slot) {
+    const rules::Rule* rule = table_.find_rule(LegSlot{slot});
+    if (rule == nullptr || rule->get_first_slot() != LegSlot{slot}) continue;
+    if (response.calls.size() == page_size) {
+      response.next_cursor = slot;
+      break;
+    }
+    response.calls.push_back(describe_call(*rule));
+  }
+  return {.response = std::move(response)};
+}
+
+PendingResponse CallService::execute(const SetEngineDraining& request) {
+  Response response = make_failure(Outcome::not_found, "engine {:?} does not exist", request.name);
+  for (const rules::Engine& engine : table_.get_engines()) {
+    if (!engine.is_present() || engine.record.name() != request.name) continue;
+    state_.execute_command([&](proto::Command& command) {
+      *command.mutable_put_engine() = engine.record;
+      command.mutable_put_engine()->set_is_draining(request.is_draining);
+    });
+    response = {};
+  }
+  return {.response = std::move(response)};
+}
+
+void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint now) {
+  const rules::Rule* rule = table_.find_rule(report.slot);
+  if (rule == nullptr || rule->get_leg(report.slot).ssrc != report.ssrc) return;
+  if (now - idle_legs_start_time_ > 2 * dataplane::kIdleReportInterval) {
+    idle_legs_.clear();
+    idle_legs_start_time_ = now;
+  }
+  idle_legs_.emplace(report.slot, report.ssrc);
+  if (!std::ranges::all_of(rule->legs, [&](const rules::Leg& leg) {
+        return idle_legs_.contains({leg.slot, leg.ssrc});
+      })) {
+    return;
+  }
+  state_.get_transaction().events.push_back(
+      {{.type = Event::Type::call_reaped, .subject = rule->id, .cause = "idle_timeout", .call_count = 1}});
+  add_tombstone(id_hash_.compute_tag(to_bytes(rule->id)));
+  erase_rule(*rule);
+}
+
+std::optional<Response> CallService::check_endpoints(const proto::Call& call, const rules::Rule* rule) const {
+  // An update that repeats the call's request_order says nothing about when it was sent.
+  const bool is_ordered = call.has_request_order() && (rule == nullptr || rule->request_order != call.request_order());
+  for (int index = 0; index < call.legs_size(); ++index) {
+    const proto::Leg& leg = call.legs(index);
+    const Endpoint remote = rules::decode_endpoint(leg.remote());
+    if (!remote.is_specified()) continue;
+    for (const Endpoint endpoint :
+         {remote, leg.has_remote_rtcp() ? rules::decode_endpoint(leg.remote_rtcp()) : remote}) {
+      if (config_.virtual_endpoints.contains(endpoint.address)) {
+        return make_failure(Outcome::invalid, "legs[{}].remote: {} is a virtual endpoint", index, to_string(endpoint));
+      }
+      const std::optional<GroupId> owner = find_owner_group(config_.group_prefixes, endpoint.address);
+      if (owner == config_.replication.group) continue;
+      Response response =
+          make_failure(Outcome::wrong_group, "legs[{}].remote: {} belongs to {}", index, to_string(endpoint),
+                       owner ? fmt::format("group {}", to_underlying(*owner)) : "no group");
+      response.owner_group = owner;
+      return response;
+    }
+    if (index > 0 && remote == rules::decode_endpoint(call.legs(0).remote()) &&
+        !(leg.shares_endpoint() && call.legs(0).shares_endpoint())) {
+      return make_failure(Outcome::invalid, "legs[{}].remote: {} is also the first leg's", index, to_string(remote));
+    }
+    if (!is_ordered || (rule != nullptr && rule->legs[index].remote == remote)) continue;
+    for (const LegSlot slot : table_.find_endpoint_holders(remote)) {
+      const rules::Rule& holder = *table_.find_rule(slot);
+      if (leg.shares_endpoint() && holder.get_leg(slot).shares_endpoint) break;
+      if (&holder != rule && holder.request_order > call.request_order()) {
+        return make_failure(Outcome::conflict, "legs[{}].remote: {} belongs to the newer call {:?}", index,
+                            to_string(remote), holder.id);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void CallService::detach_older_legs(const rules::Rule& rule) {
+  for (const rules::Leg& leg : rule.legs) {
+    // Holders are in the order of their last change, and either all share the endpoint or there is one.
+    while (leg.holds_endpoint()) {
+      const LegSlot slot = table_.find_endpoint_holders(leg.remote).front();
+      const rules::Rule& holder = *table_.find_rule(slot);
+      if (&holder == &rule || (leg.shares_endpoint && holder.get_leg(slot).shares_endpoint)) break;
+      state_.get_transaction().events.push_back(
+          {{.type = Event::Type::call_detached, .subject = holder.id, .cause = "endpoint_reused", .call_count = 1}});
+      state_.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
+    }
+  }
+}
+
+std::optional<rules::Pin> CallService::admit_call(const proto::Call& call, const rules::Rule* rule) {
+  if (rule != nullptr) {
+    if (!rule->pin.is_set() || call.cost() <= rule->cost) return rule->pin;
+    const rules::Engine& engine = table_.get_engine(rule->pin.engine);
+    if (engine.calls.load - rule->cost + call.cost() <= engine.record.quota()) return rule->pin;
+  }
+  placement::CapacityPlan plan(table_.get_engines());
+  // Like an emergency call, a call in progress may use the reserve.
+  if (rule == nullptr && !call.is_emergency() && call.cost() > get_admissible_cost(table_, plan, reserve_)) {
+    return std::nullopt;
+  }
+  const std::optional<EngineIndex> engine = plan.assign_cost(call.cost());
+  if (!engine) return std::nullopt;
+  return rules::Pin{*engine, tokens_.generate_pin_token()};
+}
+
+PendingResponse CallService::put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin,
+                                      Fingerprint fingerprint) {
+  const LegSlot first_slot{state.legs(0).slot()};
+  call.SerializeToString(state.mutable_call());
+  state.set_version(state.version() + 1);
+  state.set_engine(to_underlying(pin.engine));
+  state.set_pin_token(to_underlying(pin.token));
+  state_.execute_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
+  if (fingerprint != Fingerprint::none) add_tombstone(to_underlying(fingerprint));
+  const rules::Rule& rule = *table_.find_rule(first_slot);
+  detach_older_legs(rule);
+  return describe_result(Outcome::ok, &rule);
+}
+
+void CallService::erase_rule(const rules::Rule& rule) {
+  state_.execute_command(
+      [&](proto::Command& command) { command.set_erase_rule(to_underlying(rule.get_first_slot())); });
+}
+
+void CallService::add_tombstone(std::uint64_t key) {
+  state_.execute_command([&](proto::Command& command) { command.set_add_tombstone(key); });
+}
+
+bool CallService::is_duplicate(Fingerprint fingerprint) const {
+  return fingerprint != Fingerprint::none && table_.has_tombstone(to_underlying(fingerprint));
+}
+
+PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule* rule) const {
+  PendingResponse result{.response = {.outcome = outcome}};
+  if (rule == nullptr) return result;
+  result.response.calls.push_back(describe_call(*rule));
+  result.waits_for_drain =
+      std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) { return responses_.is_draining(leg.remote); });
+  return result;
+}
+
+CallRecord CallService::describe_call(const rules::Rule& rule) const {
+  CallRecord record{.description = rule.description,
+                    .id = rule.id,
+                    .version = rule.version,
+                    .age = std::max(state_.get_time() - rule.creation_time, GroupTime{})};
+  if (rule.pin.is_set()) record.engine_name = table_.get_engine(rule.pin.engine).record.name();
+  for (const rules::Leg& leg : rule.legs) {
+    record.legs.push_back({config_.virtual_endpoints.get_endpoint(leg.slot), leg.ssrc, leg.is_detached});
+  }
+  return record;
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "control/replicated_table.hpp"
+#include "control/token_generator.hpp"
+
+namespace pomona::control {
+
+// On the active, for one epoch: checks requests against the table and executes the commands that they imply.
+class CallService {
+ public:
+  CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses, TokenGenerator& tokens,
+              Counters& counters);
+
+  // Returns the response to send once the open transaction has committed. A refusal changes nothing.
+  PendingResponse execute_request(const Request& request);
+
+  // Reaps the call if all its legs are idle.
+  void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
+
+  void set_reserve(std::uint64_t reserve) { reserve_ = reserve; }
+  void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
+
+ private:
+  PendingResponse execute(const CreateCall& request);
+  PendingResponse execute(const UpdateCall& request);
+  PendingResponse execute(const DeleteCall& request);
+  PendingResponse execute(const GetCall& request) const;
+  PendingResponse execute(const ListCalls& request) const;
+  PendingResponse execute(const SetEngineDraining& request);
+
+  // Returns the response to `call` if it names an endpoint that it cannot have. `rule` is its present state, if any.
+  std::optional<Response> check_endpoints(const proto::Call& call, const rules::Rule* rule) const;
+  // Detaches the other legs that hold the endpoints of `rule`.
+  void detach_older_legs(const rules::Rule& rule);
+  // Returns a pin with room for `call`, which is that of `rule` if possible.
+  std::optional<rules::Pin> admit_call(const proto::Call& call, const rules::Rule* rule);
+  PendingResponse put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin, Fingerprint fingerprint);
+  void erase_rule(const rules::Rule& rule);
+  void add_tombstone(std::uint64_t key);
+
+  bool is_duplicate(Fingerprint fingerprint) const;
+  // Describes `rule`, if there is one.
+  PendingResponse describe_result(Outcome outcome, const rules::Rule* rule) const;
+  CallRecord describe_call(const rules::Rule& rule) const;
+
+  const Config& config_;
+  ReplicatedTable& state_;
+  const rules::RuleTable& table_;
+  const ResponseQueue& responses_;
+  TokenGenerator& tokens_;
+  Counters& counters_;
+  KeyedHash id_hash_{"", "call tombstone"};
+  std::uint64_t reserve_ = 0;
+  bool has_standby_ = false;
+  // Legs that were reported idle since idle_legs_start_time_.
+  absl::flat_hash_set<std::pair<LegSlot, Ssrc>> idle_legs_;
+  TimePoint idle_legs_start_time_;
+};
+
+// Returns the cost units that admission would still give to calls of normal priority.
+std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
+                                  std::uint64_t reserve);
+
+}  // namespace pomona::control

@@ -1,0 +1,14 @@
+#include "control/config.hpp"
+
+namespace pomona::control {
+
+std::optional<GroupId> find_owner_group(std::span<const GroupPrefix> prefixes, Ipv4Address address) {
+  const GroupPrefix* best = nullptr;
+  for (const GroupPrefix& entry : prefixes) {
+    if (entry.prefix.contains(address) && (best == nullptr || entry.prefix.length > best->prefix.length)) best = &entry;
+  }
+  if (best == nullptr) return std::nullopt;
+  return best->group;
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/virtual_endpoint_space.hpp"
+#include "placement/capacity_plan.hpp"
+#include "placement/health_monitor.hpp"
+#include "replication/config.hpp"
+
+namespace pomona::control {
+
+// SBC media addresses of one group. The longest matching prefix decides.
+struct GroupPrefix {
+  Ipv4Prefix prefix;
+  GroupId group{};
+};
+
+std::optional<GroupId> find_owner_group(std::span<const GroupPrefix> prefixes, Ipv4Address address);
+
+struct Config {
+  // Names this relay and its group.
+  replication::Config replication;
+  // The cluster secret, which makes pin tokens unpredictable.
+  std::string secret;
+  VirtualEndpointSpace virtual_endpoints;
+  // Of this group and of the others.
+  std::vector<GroupPrefix> group_prefixes;
+
+  // The longest time that a packet may take from the relay to an SBC.
+  Duration drain_interval = 100ms;
+  std::chrono::seconds port_quarantine = 4s;
+  // The longest time that a request may be delayed or retried. 32 s is SIP's transaction timeout.
+  std::chrono::seconds tombstone_lifetime = 32s;
+  // How long a new call waits for a standby, or for quota from a shared pool, before it is refused.
+  Duration admission_timeout = 500ms;
+
+  std::chrono::seconds idle_timeout = 60s;
+  // Applies instead while a call is on hold or has a leg that is not yet signaled.
+  std::chrono::seconds hold_timeout = 3600s;
+
+  placement::ReservePolicy reserve_policy = placement::ReservePolicy::largest_failure_domain;
+  placement::HealthConfig engine_health;
+};
+
+}  // namespace pomona::control

@@ -1,0 +1,96 @@
+// The control thread's state machine (docs/architecture.md). No I/O and no clock.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "control/call_service.hpp"
+#include "control/engine_supervisor.hpp"
+#include "replication/replica.hpp"
+
+namespace pomona::control {
+
+// Pass it any number of inputs, then call poll: everything since the previous poll becomes one log entry, so batches
+// grow with load and need no timer.
+class Controller {
+ public:
+  // `effects` must outlive the controller.
+  Controller(Config config, Effects& effects);
+
+  void handle_assignment(const failover::Assignment& assignment, TimePoint now);
+  void handle_request(RequestId id, Request request, TimePoint now);
+  // Ignores ControlDatagram and HigherEpochSeen, which are for the ng front end and the coordinator.
+  void handle_dataplane_event(const dataplane::Event& event, TimePoint now);
+
+  // The outgoing connection to `peer` was established or replaced.
+  void handle_peer_connection(RelayId peer) { replica_.handle_connected(peer); }
+  // After an error from either of these two, close the connection.
+  Result<> handle_peer_message(std::string_view message, TimePoint now);
+  Result<> handle_engine_message(ConnectionId connection, std::string_view message, TimePoint now);
+  void handle_engine_disconnection(ConnectionId connection) { engine_links_.handle_disconnection(connection); }
+
+  // Runs timers, appends the log entry and releases what has committed. Call it after each batch of inputs, and again
+  // no later than the time that it returns.
+  TimePoint poll(TimePoint now);
+
+  void set_group_prefixes(std::vector<GroupPrefix> prefixes) { config_.group_prefixes = std::move(prefixes); }
+  Status get_status() const;
+
+ private:
+  struct WaitingRequest {
+    RequestId id{};
+    Request request;
+    TimePoint deadline;
+  };
+
+  // Exists while this relay may execute commands: in the active role, except while it hands over.
+  struct Executor {
+    CallService calls;
+    EngineSupervisor engines;
+  };
+
+  void step_down();
+  void update_executor();
+  void update_dataplane_role(TimePoint now);
+  void run_round(TimePoint now);
+  void commit_mapping(const dataplane::MappingProposal& proposal);
+
+  // Answers or executes the request, unless it should wait; returns false then.
+  bool try_request(const WaitingRequest& request, TimePoint now);
+  void retry_waiting_requests(TimePoint now);
+  bool may_gain_quota() const;
+  Response make_redirect() const;
+
+  void append_transaction(TimePoint now);
+  void release_transaction(Transaction& transaction, TimePoint now);
+  // Releases the data plane commands of a transaction whose other effects are not this relay's to release.
+  void follow_transaction(Transaction transaction);
+  void report_event(Event event);
+
+  Config config_;
+  Effects& effects_;
+  Counters counters_;
+  ResponseQueue responses_{config_, effects_};
+  ReplicatedTable state_{config_, responses_};
+  replication::Replica replica_{config_.replication, state_};
+  EngineLinks engine_links_{config_, state_, effects_};
+  std::optional<TokenGenerator> tokens_;
+  std::unique_ptr<Executor> executor_;
+
+  failover::Assignment assignment_;
+  failover::Progress progress_;
+  dataplane::SetRole dataplane_role_;
+  Epoch last_served_epoch_{};
+  std::deque<Transaction> uncommitted_transactions_;
+  std::size_t uncommitted_response_count_ = 0;
+  std::deque<WaitingRequest> waiting_requests_;
+
+  TimePoint next_round_time_;
+  std::uint64_t last_probe_ = 0;
+  // The first probe sent from the virtual IPs in this epoch. An answer to it shows that the guard knows the epoch.
+  std::uint64_t first_active_probe_ = 0;
+  std::optional<std::uint64_t> switchover_barrier_;
+  TimePoint switchover_confirmation_time_ = TimePoint::max();
+};
+
+}  // namespace pomona::control

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "control/dataplane_messages.hpp"
+#include "control/requests.hpp"
+#include "control/status.hpp"
+#include "failover/assignment.hpp"
+
+namespace pomona::control {
+
+// Both are chosen by the caller and never reused.
+enum class ConnectionId : std::uint64_t {};
+enum class RequestId : std::uint64_t {};
+
+// Receives the controller's outputs. No method may block or call back into the controller.
+class Effects {
+ public:
+  virtual ~Effects() = default;
+
+  // Both drop the message if the connection is down.
+  virtual void send_to_peer(RelayId peer, std::string message) = 0;
+  virtual void send_to_engine(ConnectionId connection, std::string message) = 0;
+
+  virtual void send_to_dataplane(dataplane::Command command) = 0;
+  // Called exactly once for each request.
+  virtual void send_response(RequestId request, Response response) = 0;
+  virtual void report_progress(failover::Progress progress) = 0;
+  virtual void report_event(Event event) = 0;
+};
+
+}  // namespace pomona::control

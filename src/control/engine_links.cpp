@@ -1,0 +1,237 @@
+#include "control/engine_links.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace pomona::control {
+namespace {
+
+constexpr std::uint32_t kProtocolVersion = 1;
+constexpr std::size_t kMaxNameSize = 128;
+constexpr Duration kDemandInterval = 50ms;
+// A longer list of sessions is split, to stay far below the transport's limit.
+constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
+
+Result<> validate_registration(const proto::Register& registration, GroupId group) {
+  if (registration.protocol_version() != kProtocolVersion) {
+    return make_error("protocol_version is {}, expected {}", registration.protocol_version(), kProtocolVersion);
+  }
+  if (registration.group_id() != to_underlying(group)) {
+    return make_error("group_id is {}, but this relay is in group {}", registration.group_id(), to_underlying(group));
+  }
+  if (registration.name().empty() || registration.name().size() > kMaxNameSize) {
+    return make_error("name has {} bytes, expected 1 to {}", registration.name().size(), kMaxNameSize);
+  }
+  if (registration.failure_domain().size() > kMaxNameSize) {
+    return make_error("failure_domain has more than {} bytes", kMaxNameSize);
+  }
+  if (registration.incarnation() == 0) return make_error("incarnation is 0");
+  if (registration.media_address() == 0) return make_error("media_address is 0");
+  return {};
+}
+
+void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
+  session.set_pin_token(to_underlying(rule.pin.token));
+  session.set_call(rule.description);
+  for (const rules::Leg& leg : rule.legs) session.add_leg_slots(to_underlying(leg.slot));
+  session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
+}
+
+}  // namespace
+
+Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view payload) {
+  proto::EngineMessage message;
+  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_error("{} bytes are not an EngineMessage", payload.size());
+  }
+  const auto entry = links_.find(connection);
+  if (entry == links_.end()) {
+    // Other messages can still arrive on a connection that the engine has replaced.
+    return message.has_registration() ? register_engine(connection, message.registration())
+                                      : make_error("the connection has no current registration");
+  }
+  if (active_epoch_ != Epoch{message.epoch()}) return {};
+
+  Link& link = entry->second;
+  if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
+  if (message.has_demand_receipt()) link.awaits_receipt = false;
+  return message.has_quota_offer() ? accept_offer(connection, link, message.quota_offer()) : Result<>{};
+}
+
+void EngineLinks::handle_disconnection(ConnectionId connection) {
+  if (const auto node = links_.extract(connection)) {
+    connections_by_incarnation_.erase(node.mapped().registration.incarnation());
+  }
+}
+
+void EngineLinks::activate_links(Epoch epoch) {
+  active_epoch_ = epoch;
+  for (auto& [connection, link] : links_) activate_link(connection, link);
+}
+
+void EngineLinks::deactivate_links() {
+  active_epoch_.reset();
+  for (auto& [connection, link] : links_) link = {.registration = link.registration};
+}
+
+void EngineLinks::encode_session_changes() {
+  Transaction& transaction = state_.get_transaction();
+  const rules::RuleTable& table = state_.get_table();
+  struct Changes {
+    std::vector<std::uint64_t> deleted_pin_tokens;
+    std::vector<const rules::Rule*> rules;
+  };
+  std::map<EngineIndex, Changes> changes_by_engine;
+  for (const auto& [pin, slot] : transaction.session_changes) {
+    const rules::Rule* rule = table.find_rule(slot);
+    if (rule != nullptr && rule->pin == pin) {
+      changes_by_engine[pin.engine].rules.push_back(rule);
+    } else {
+      changes_by_engine[pin.engine].deleted_pin_tokens.push_back(to_underlying(pin.token));
+    }
+  }
+  transaction.session_changes.clear();
+
+  for (const auto& [engine, changes] : changes_by_engine) {
+    const auto connection = connections_by_incarnation_.find(table.get_engine(engine).record.incarnation());
+    if (connection == connections_by_incarnation_.end() || !links_.at(connection->second).is_reconciled) continue;
+    google::protobuf::Arena arena;
+    auto& message = *google::protobuf::Arena::CreateMessage<proto::RelayMessage>(&arena);
+    message = create_message();
+    proto::SessionBatch& batch = *message.mutable_session_batch();
+    batch.mutable_deleted_pin_tokens()->Add(changes.deleted_pin_tokens.begin(), changes.deleted_pin_tokens.end());
+    auto rule = changes.rules.begin();
+    do {
+      for (std::size_t size = 0; rule != changes.rules.end() && size < kMaxSessionBatchSize; ++rule) {
+        encode_session(**rule, state_.get_time(), *batch.add_sessions());
+        size += (*rule)->description.size();
+      }
+      transaction.engine_messages.emplace_back(connection->second, message.SerializeAsString());
+      batch.Clear();
+    } while (rule != changes.rules.end());
+  }
+}
+
+void EngineLinks::finish_round(const proto::Demand& demand) {
+  for (auto& [connection, link] : links_) {
+    const bool is_due = ++link.rounds_since_demand * config_.engine_health.probe_interval >= kDemandInterval;
+    if (link.awaits_receipt || !is_due) continue;
+    proto::RelayMessage message = create_message();
+    *message.mutable_demand() = demand;
+    effects_.send_to_engine(connection, message.SerializeAsString());
+    link.awaits_receipt = true;
+    link.rounds_since_demand = 0;
+    if (link.reported_quota > link.offer.quota() && get_quota_in_use(link) < link.reported_quota) {
+      report_quota(connection, link);
+    }
+  }
+}
+
+std::optional<std::uint32_t> EngineLinks::get_unanswered_round_count(const rules::Engine& engine) const {
+  const auto connection = connections_by_incarnation_.find(engine.record.incarnation());
+  if (connection == connections_by_incarnation_.end()) return std::nullopt;
+  const Link& link = links_.at(connection->second);
+  return link.awaits_receipt ? link.rounds_since_demand : 0;
+}
+
+Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Register& registration) {
+  if (auto validation = validate_registration(registration, config_.replication.group); !validation) {
+    proto::RelayMessage message;
+    message.mutable_rejection()->set_reason(validation.error());
+    effects_.send_to_engine(connection, message.SerializeAsString());
+    return validation;
+  }
+  if (const auto previous = connections_by_incarnation_.find(registration.incarnation());
+      previous != connections_by_incarnation_.end()) {
+    links_.erase(previous->second);
+  }
+  connections_by_incarnation_[registration.incarnation()] = connection;
+  Link& link = links_[connection] = {.registration = registration};
+  if (active_epoch_) activate_link(connection, link);
+  return {};
+}
+
+void EngineLinks::activate_link(ConnectionId connection, Link& link) {
+  proto::RelayMessage message = create_message();
+  message.mutable_activate();
+  effects_.send_to_engine(connection, message.SerializeAsString());
+  // Demand follows in the next round.
+  link.rounds_since_demand = kDemandInterval / config_.engine_health.probe_interval;
+}
+
+void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory) {
+  if (std::exchange(link.is_reconciled, true)) return;
+  Transaction& transaction = state_.get_transaction();
+  absl::flat_hash_set<std::uint64_t> stale_tokens(inventory.pin_tokens().begin(), inventory.pin_tokens().end());
+  if (const rules::Engine* engine = find_engine(link.registration.incarnation())) {
+    for (const rules::Rule* rule : engine->calls.rules) {
+      if (stale_tokens.erase(to_underlying(rule->pin.token)) == 0) {
+        transaction.session_changes.push_back({rule->pin, rule->get_first_slot()});
+      }
+    }
+  }
+  if (stale_tokens.empty()) return;
+  proto::RelayMessage message = create_message();
+  for (const std::uint64_t token : inventory.pin_tokens()) {
+    if (stale_tokens.contains(token)) message.mutable_session_batch()->add_deleted_pin_tokens(token);
+  }
+  transaction.engine_messages.emplace_back(connection, message.SerializeAsString());
+}
+
+Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer) {
+  const proto::Register& registration = link.registration;
+  if (offer.quota() > registration.capacity()) {
+    return make_error("quota {} exceeds capacity {}", offer.quota(), registration.capacity());
+  }
+  const rules::Engine* engine = find_engine(registration.incarnation());
+  proto::EngineRecord record = engine != nullptr ? engine->record : proto::EngineRecord{};
+  if (engine == nullptr && offer.quota() > 0) {
+    const rules::Engine* free_entry = find_engine(0);
+    record.set_index(free_entry != nullptr ? free_entry->record.index() : state_.get_table().get_engines().size());
+    if (record.index() >= kMaxEngineCount) return make_error("the group already has {} engines", kMaxEngineCount);
+    record.set_name(registration.name());
+    record.set_incarnation(registration.incarnation());
+    record.set_media_address(registration.media_address());
+    record.set_capacity(registration.capacity());
+    record.set_failure_domain(registration.failure_domain());
+  }
+  if (record.incarnation() != 0 && (record.quota() != offer.quota() || record.is_leaving() != offer.is_leaving())) {
+    record.set_quota(offer.quota());
+    record.set_is_leaving(offer.is_leaving());
+    state_.execute_command([&](proto::Command& command) { *command.mutable_put_engine() = record; });
+  }
+  link.offer = offer;
+  report_quota(connection, link);
+  return {};
+}
+
+std::uint64_t EngineLinks::get_quota_in_use(const Link& link) const {
+  const rules::Engine* engine = find_engine(link.registration.incarnation());
+  return std::max<std::uint64_t>(link.offer.quota(), engine != nullptr ? engine->calls.load : 0);
+}
+
+void EngineLinks::report_quota(ConnectionId connection, Link& link) {
+  // The engine must end the sessions that freed the quota before it gives the quota to another group.
+  encode_session_changes();
+  link.reported_quota = get_quota_in_use(link);
+  proto::RelayMessage message = create_message();
+  message.mutable_quota_commit()->set_sequence_number(link.offer.sequence_number());
+  message.mutable_quota_commit()->set_quota(link.reported_quota);
+  state_.get_transaction().engine_messages.emplace_back(connection, message.SerializeAsString());
+}
+
+const rules::Engine* EngineLinks::find_engine(std::uint64_t incarnation) const {
+  const auto engines = state_.get_table().get_engines();
+  const auto engine =
+      std::ranges::find(engines, incarnation, [](const rules::Engine& entry) { return entry.record.incarnation(); });
+  return engine == engines.end() ? nullptr : &*engine;
+}
+
+proto::RelayMessage EngineLinks::create_message() const {
+  proto::RelayMessage message;
+  message.set_epoch(to_underlying(*active_epoch_));
+  return message;
+}
+
+}  // namespace pomona::control

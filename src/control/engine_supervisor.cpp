@@ -1,0 +1,147 @@
+#include "control/engine_supervisor.hpp"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+namespace pomona::control {
+namespace {
+
+// Interval between attempts to place calls that fit nowhere.
+constexpr Duration kRepinRetryInterval = 30ms;
+// A call that fits nowhere keeps its pin while the engine has been silent for less than this, in case it returns.
+constexpr Duration kUnpinDelay = 1s;
+// An engine that is down stays in the table for this long, for operators to see.
+constexpr Duration kDownEngineRetention = 10min;
+// A drain moves few calls per round, so that each has its new session and anchor well within one ptime.
+constexpr std::size_t kDrainBatchSize = 32;
+
+}  // namespace
+
+void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now) {
+  const auto engines = state_.get_table().get_engines();
+  if (to_underlying(reply.engine) >= engines.size()) return;
+  const rules::Engine& engine = engines[to_underlying(reply.engine)];
+  if (engine.record.incarnation() == to_underlying(reply.incarnation)) {
+    health_.record_reply(engine, reply.consumed_packet_count, now);
+  }
+}
+
+void EngineSupervisor::finish_round(TimePoint now) {
+  if (update_health(now) || now >= next_repin_time_) {
+    next_repin_time_ = now + kRepinRetryInterval;
+    repin_stranded_calls(now);
+    erase_unused_engines(now);
+  }
+  drain_engines();
+}
+
+bool EngineSupervisor::update_health(TimePoint now) {
+  const rules::RuleTable& table = state_.get_table();
+  for (const rules::Engine& engine : table.get_engines()) {
+    if (engine.is_present()) health_.record_control_state(engine, links_.get_unanswered_round_count(engine), now);
+  }
+  const std::vector<placement::HealthChange> changes = health_.finish_round(table.get_engines(), now);
+  for (const placement::HealthChange& change : changes) {
+    proto::EngineRecord record = table.get_engine(change.engine).record;
+    record.set_is_up(change.is_up);
+    state_.execute_command([&](proto::Command& command) { *command.mutable_put_engine() = record; });
+    state_.get_transaction().events.push_back(
+        {{.type = change.is_up ? Event::Type::engine_up : Event::Type::engine_down,
+          .subject = record.name(),
+          .cause = std::string(change.cause)}});
+  }
+  return !changes.empty();
+}
+
+void EngineSupervisor::repin_stranded_calls(TimePoint now) {
+  const rules::RuleTable& table = state_.get_table();
+  placement::CapacityPlan plan(table.get_engines());
+  std::vector<const rules::Rule*> calls;
+  if (plan.get_free_cost() > 0)
+    calls.assign(table.get_unpinned_calls().rules.begin(), table.get_unpinned_calls().rules.end());
+  std::vector<std::string> engine_names;
+  TimePoint failure_time = now;
+  for (const rules::Engine& engine : table.get_engines()) {
+    if (engine.record.is_up() || engine.calls.rules.empty()) continue;
+    calls.insert(calls.end(), engine.calls.rules.begin(), engine.calls.rules.end());
+    engine_names.push_back(engine.record.name());
+    failure_time = std::min(failure_time, health_.get_last_progress_time(engine));
+  }
+
+  std::vector<placement::Move> moves = placement::plan_moves(calls, plan);
+  std::erase_if(moves, [&](const placement::Move& move) {
+    const rules::Pin pin = move.rule->pin;
+    return !move.engine &&
+           (!pin.is_set() || now - health_.get_last_progress_time(table.get_engine(pin.engine)) < kUnpinDelay);
+  });
+  if (const std::size_t call_count = execute_moves(moves); call_count > 0) {
+    state_.get_transaction().events.push_back({{.type = Event::Type::repin,
+                                                .subject = absl::StrJoin(engine_names, ","),
+                                                .cause = engine_names.empty() ? "capacity_available" : "engine_down",
+                                                .call_count = call_count},
+                                               failure_time});
+  }
+}
+
+void EngineSupervisor::drain_engines() {
+  const auto engines = state_.get_table().get_engines();
+  for (const rules::Engine& engine : engines) {
+    const std::vector<rules::Rule*>& rules = engine.calls.rules;
+    if (!engine.record.is_up() || !engine.is_emptying() || rules.empty()) continue;
+    drain_offset_ = (drain_offset_ + kDrainBatchSize) % rules.size();
+    const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
+    placement::CapacityPlan plan(engines);
+    std::vector<placement::Move> moves = placement::plan_moves(
+        std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size), plan);
+    std::erase_if(moves, [](const placement::Move& move) { return !move.engine; });
+    std::size_t& call_count = drained_call_counts_[engine.get_index()];
+    call_count += execute_moves(moves);
+    if (!rules.empty()) continue;
+    state_.get_transaction().events.push_back({{.type = Event::Type::repin,
+                                                .subject = engine.record.name(),
+                                                .cause = "drain",
+                                                .call_count = std::exchange(call_count, 0)}});
+  }
+}
+
+void EngineSupervisor::erase_unused_engines(TimePoint now) {
+  // Pending session changes name their engines by index, which an erasure would free for reuse.
+  links_.encode_session_changes();
+  const auto engines = state_.get_table().get_engines();
+  for (const rules::Engine& engine : engines) {
+    if (!engine.is_present() || !engine.calls.rules.empty()) continue;
+    const auto is_successor = [&](const rules::Engine& other) {
+      return other.record.is_up() && other.record.name() == engine.record.name();
+    };
+    const bool is_gone = !engine.record.is_up() && !links_.get_unanswered_round_count(engine) &&
+                         (now - health_.get_last_progress_time(engine) >= kDownEngineRetention ||
+                          std::ranges::any_of(engines, is_successor));
+    // The record of a drained engine is what keeps it drained if it offers quota again.
+    if (is_gone || (engine.record.quota() == 0 && (!engine.record.is_draining() || engine.record.is_leaving()))) {
+      state_.execute_command([&](proto::Command& command) { command.set_erase_engine(engine.record.index()); });
+    }
+  }
+}
+
+std::size_t EngineSupervisor::execute_moves(std::span<const placement::Move> moves) {
+  if (moves.empty()) return 0;
+  std::size_t pinned_count = 0;
+  state_.execute_command([&](proto::Command& command) {
+    proto::SetPins& pins = *command.mutable_set_pins();
+    for (const placement::Move& move : moves) {
+      pins.add_slots(to_underlying(move.rule->get_first_slot()));
+      pins.add_engines(to_underlying(move.engine.value_or(EngineIndex{})));
+      pins.add_pin_tokens(to_underlying(move.engine ? tokens_.generate_pin_token() : PinToken::none));
+      if (move.engine) {
+        ++pinned_count;
+      } else {
+        state_.get_transaction().events.push_back(
+            {{.type = Event::Type::call_unpinned, .subject = move.rule->id, .cause = "no_capacity", .call_count = 1}});
+      }
+    }
+  });
+  return pinned_count;
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "control/engine_links.hpp"
+#include "control/token_generator.hpp"
+
+namespace pomona::control {
+
+// On the active, for one epoch: probes the engines, records their health in the table, and moves calls off those that
+// are down or draining.
+class EngineSupervisor {
+ public:
+  EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, TokenGenerator& tokens)
+      : config_(config), state_(state), links_(links), tokens_(tokens), health_(config.engine_health) {}
+
+  void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
+  // Called once per probe interval.
+  void finish_round(TimePoint now);
+
+ private:
+  // Returns whether any engine changed.
+  bool update_health(TimePoint now);
+  void repin_stranded_calls(TimePoint now);
+  void drain_engines();
+  void erase_unused_engines(TimePoint now);
+  // Returns the number of calls that got an engine.
+  std::size_t execute_moves(std::span<const placement::Move> moves);
+
+  const Config& config_;
+  ReplicatedTable& state_;
+  EngineLinks& links_;
+  TokenGenerator& tokens_;
+  placement::HealthMonitor health_;
+  TimePoint next_repin_time_;
+  // Hops through the calls of a draining engine, so that some that fit nowhere do not block the rest.
+  std::size_t drain_offset_ = 0;
+  std::map<EngineIndex, std::size_t> drained_call_counts_;
+};
+
+}  // namespace pomona::control

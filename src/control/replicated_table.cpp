@@ -1,0 +1,113 @@
+#include "control/replicated_table.hpp"
+
+#include <algorithm>
+
+#include "rules/snapshot.hpp"
+
+namespace pomona::control {
+namespace {
+
+class TableSnapshot final : public replication::SnapshotSource {
+ public:
+  explicit TableSnapshot(rules::RuleTable& table) : snapshot_(table) {}
+  std::optional<std::string> read_chunk() override { return snapshot_.read_chunk(); }
+
+ private:
+  rules::Snapshot snapshot_;
+};
+
+std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
+  return std::make_unique<rules::RuleTable>(
+      rules::TableConfig{config.virtual_endpoints.get_slot_count(), config.port_quarantine, config.tombstone_lifetime});
+}
+
+}  // namespace
+
+ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
+    : config_(config), responses_(responses), table_(create_table(config)) {}
+
+void ReplicatedTable::advance_time(GroupTime now) {
+  if (batch_.commands().empty()) time_ = now;
+}
+
+std::string ReplicatedTable::take_entry() {
+  if (batch_.commands().empty()) batch_.add_commands();
+  batch_.set_group_time_us(time_.count());
+  std::string entry = batch_.SerializeAsString();
+  batch_.Clear();
+  return entry;
+}
+
+void ReplicatedTable::apply_entry(std::string_view payload) {
+  check_invariant(restore_chunk(payload).has_value(), "a log entry is a CommandBatch");
+}
+
+std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() {
+  return std::make_unique<TableSnapshot>(*table_);
+}
+
+void ReplicatedTable::reset_state() {
+  table_.reset();
+  table_ = create_table(config_);
+  transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
+}
+
+Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
+  google::protobuf::Arena arena;
+  auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
+  if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
+    return make_error("{} bytes are not a CommandBatch", chunk.size());
+  }
+  for (const proto::Command& command : batch.commands()) {
+    table_->apply_command(command, GroupTime(batch.group_time_us()), *this);
+  }
+  return {};
+}
+
+void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
+  const bool expects_media = std::ranges::all_of(
+      rule.legs, [](const rules::Leg& leg) { return leg.direction == proto::SENDRECV && leg.remote.is_specified(); });
+  const std::chrono::seconds idle_timeout = expects_media ? config_.idle_timeout : config_.hold_timeout;
+  for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
+    transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
+        .slot = leg.slot,
+        .first_slot = rule.get_first_slot(),
+        .leg_index = leg_index++,
+        .remote = leg.holds_endpoint() ? leg.remote : Endpoint{},
+        .remote_rtcp = leg.holds_endpoint() ? leg.remote_rtcp : Endpoint{},
+        .rtcp_mux = leg.rtcp_mux,
+        .sends_rtp_to_remote = leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY,
+        .ssrc = leg.ssrc,
+        .clock_rate = leg.clock_rate,
+        .ptime_ms = leg.ptime_ms,
+        .dtmf_payload_type = leg.dtmf_payload_type,
+        .pin_token = rule.pin.token,
+        .engine = rule.pin.engine,
+        .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
+    });
+  }
+  if (previous_pin.is_set() && previous_pin != rule.pin) {
+    transaction_.session_changes.push_back({previous_pin, rule.get_first_slot()});
+  }
+  if (rule.pin.is_set()) transaction_.session_changes.push_back({rule.pin, rule.get_first_slot()});
+}
+
+void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
+  for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
+  if (rule.pin.is_set()) transaction_.session_changes.push_back({rule.pin, rule.get_first_slot()});
+}
+
+void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {
+  transaction_.dataplane_commands.emplace_back(dataplane::SetMapping{leg.slot, leg.mapping});
+}
+
+void ReplicatedTable::handle_endpoint_release(Endpoint remote) {
+  responses_.mark_draining(remote);
+  transaction_.released_endpoints.push_back(remote);
+}
+
+void ReplicatedTable::handle_engine_address_change(EngineIndex engine, Ipv4Address media_address) {
+  transaction_.dataplane_commands.emplace_back(dataplane::SetEngine{engine, media_address});
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "control/response_queue.hpp"
+#include "rules/rule_table.hpp"
+
+namespace pomona::control {
+
+// Joins the rule table to the log. Commands, whether executed on the active or received from it, change the table at
+// once, and their effects collect in the open transaction.
+class ReplicatedTable final : public replication::StateMachine, private rules::TableObserver {
+ public:
+  ReplicatedTable(const Config& config, ResponseQueue& responses);
+
+  const rules::RuleTable& get_table() const { return *table_; }
+  Transaction& get_transaction() { return transaction_; }
+
+  // Sets the time of the next log entry, unless it already has commands: all commands of an entry share one time.
+  void advance_time(GroupTime now);
+  GroupTime get_time() const { return time_; }
+
+  // Applies the command that `fill_command` fills in, and adds it to the next log entry.
+  template <typename Function>
+  void execute_command(Function fill_command) {
+    proto::Command& command = *batch_.add_commands();
+    fill_command(command);
+    table_->apply_command(command, time_, *this);
+  }
+
+  std::size_t get_command_count() const { return batch_.commands_size(); }
+  // Returns the log entry for the commands executed since the previous call. It is never empty.
+  std::string take_entry();
+
+  void apply_entry(std::string_view payload) override;
+  std::unique_ptr<replication::SnapshotSource> create_snapshot() override;
+  void reset_state() override;
+  Result<> restore_chunk(std::string_view chunk) override;
+  void finish_restore() override {}
+
+ private:
+  void handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) override;
+  void handle_rule_erasure(const rules::Rule& rule) override;
+  void handle_mapping_change(const rules::Leg& leg) override;
+  void handle_endpoint_release(Endpoint remote) override;
+  void handle_engine_address_change(EngineIndex engine, Ipv4Address media_address) override;
+
+  const Config& config_;
+  ResponseQueue& responses_;
+  std::unique_ptr<rules::RuleTable> table_;
+  GroupTime time_{};
+  proto::CommandBatch batch_;
+  Transaction transaction_;
+};
+
+}  // namespace pomona::control

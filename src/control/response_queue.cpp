@@ -1,0 +1,91 @@
+#include "control/response_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pomona::control {
+
+void ResponseQueue::add_transaction(Transaction& transaction) {
+  Drain drain{.endpoints = std::move(transaction.released_endpoints)};
+  for (PendingResponse& pending : transaction.responses) {
+    if (pending.waits_for_drain) {
+      drain.responses.push_back(std::move(pending));
+    } else if (is_holding_) {
+      held_responses_.push_back(std::move(pending));
+    } else {
+      send_response(std::move(pending));
+    }
+  }
+  if (drain.endpoints.empty() && drain.responses.empty()) return;
+  drain.barrier = send_barrier();
+  draining_response_count_ += drain.responses.size();
+  drains_.push_back(std::move(drain));
+}
+
+std::uint64_t ResponseQueue::send_barrier() {
+  effects_.send_to_dataplane(dataplane::Barrier{++last_barrier_});
+  return last_barrier_;
+}
+
+void ResponseQueue::handle_barrier(std::uint64_t sequence_number, TimePoint now) {
+  while (started_drain_count_ < drains_.size() && drains_[started_drain_count_].barrier <= sequence_number) {
+    drains_[started_drain_count_++].deadline = now + config_.drain_interval;
+  }
+}
+
+void ResponseQueue::handle_statistics(const dataplane::LegStatisticsReply& reply) {
+  const auto entry = responses_without_statistics_.find(RequestId{reply.query_id});
+  if (entry == responses_without_statistics_.end()) return;
+  auto& legs = entry->second.calls.front().legs;
+  for (LegRecord& leg : legs) {
+    if (config_.virtual_endpoints.find_slot(leg.local) == reply.slot) leg.statistics = reply.statistics;
+  }
+  if (std::ranges::all_of(legs, [](const LegRecord& leg) { return leg.statistics.has_value(); })) {
+    effects_.send_response(entry->first, std::move(entry->second));
+    responses_without_statistics_.erase(entry);
+  }
+}
+
+void ResponseQueue::send_drained_responses(TimePoint now) {
+  while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now) {
+    Drain& drain = drains_.front();
+    for (const Endpoint remote : drain.endpoints) {
+      const auto entry = draining_endpoints_.find(remote);
+      if (--entry->second == 0) draining_endpoints_.erase(entry);
+    }
+    draining_response_count_ -= drain.responses.size();
+    for (PendingResponse& pending : drain.responses) send_response(std::move(pending));
+    drains_.pop_front();
+    --started_drain_count_;
+  }
+}
+
+void ResponseQueue::resume_responses(TimePoint now) {
+  if (!std::exchange(is_holding_, false)) return;
+  for (std::size_t index = 0; index < started_drain_count_; ++index) {
+    drains_[index].deadline = now + config_.drain_interval;
+  }
+  for (PendingResponse& pending : std::exchange(held_responses_, {})) send_response(std::move(pending));
+}
+
+void ResponseQueue::replace_held_responses(const Response& response) {
+  if (!std::exchange(is_holding_, false)) return;
+  const auto replace_responses = [&](std::vector<PendingResponse>& responses) {
+    for (const PendingResponse& pending : responses) effects_.send_response(pending.request, response);
+    responses.clear();
+  };
+  replace_responses(held_responses_);
+  for (Drain& drain : drains_) replace_responses(drain.responses);
+  draining_response_count_ = 0;
+}
+
+void ResponseQueue::send_response(PendingResponse pending) {
+  if (!pending.includes_statistics) return effects_.send_response(pending.request, std::move(pending.response));
+  for (const LegRecord& leg : pending.response.calls.front().legs) {
+    effects_.send_to_dataplane(
+        dataplane::QueryLegStatistics{to_underlying(pending.request), *config_.virtual_endpoints.find_slot(leg.local)});
+  }
+  responses_without_statistics_.emplace(pending.request, std::move(pending.response));
+}
+
+}  // namespace pomona::control

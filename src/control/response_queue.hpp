@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "control/config.hpp"
+#include "control/transaction.hpp"
+
+namespace pomona::control {
+
+// Holds committed responses until they are safe to send: none may overtake a packet that was sent under an older rule,
+// by this relay or by the previous active.
+class ResponseQueue {
+ public:
+  ResponseQueue(const Config& config, Effects& effects) : config_(config), effects_(effects) {}
+
+  // `remote` is draining from now until the drain of the transaction that released it ends.
+  void mark_draining(Endpoint remote) { ++draining_endpoints_[remote]; }
+  bool is_draining(Endpoint remote) const { return draining_endpoints_.contains(remote); }
+
+  // Takes the responses and released endpoints of a transaction whose data plane commands have been sent.
+  void add_transaction(Transaction& transaction);
+  // Returns the sequence number of a new data plane barrier.
+  std::uint64_t send_barrier();
+  void handle_barrier(std::uint64_t sequence_number, TimePoint now);
+  void handle_statistics(const dataplane::LegStatisticsReply& reply);
+  void send_drained_responses(TimePoint now);
+
+  // Holds everything, because the previous active may not be fenced yet.
+  void hold_responses() { is_holding_ = true; }
+  // Ends the hold. Running drain intervals restart, as the previous active may have transmitted until now.
+  void resume_responses(TimePoint now);
+  // Ends the hold, and answers all that it held with `response` instead.
+  void replace_held_responses(const Response& response);
+
+  std::size_t get_held_count() const { return held_responses_.size() + draining_response_count_; }
+
+ private:
+  struct Drain {
+    std::uint64_t barrier = 0;
+    TimePoint deadline = TimePoint::max();
+    std::vector<Endpoint> endpoints;
+    std::vector<PendingResponse> responses;
+  };
+
+  void send_response(PendingResponse pending);
+
+  const Config& config_;
+  Effects& effects_;
+  bool is_holding_ = false;
+  std::vector<PendingResponse> held_responses_;
+  std::uint64_t last_barrier_ = 0;
+  std::deque<Drain> drains_;
+  // Number of drains at the front whose barrier has been reached.
+  std::size_t started_drain_count_ = 0;
+  std::size_t draining_response_count_ = 0;
+  absl::flat_hash_map<Endpoint, std::uint32_t> draining_endpoints_;
+  std::map<RequestId, Response> responses_without_statistics_;
+};
+
+}  // namespace pomona::control

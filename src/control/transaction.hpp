@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "control/effects.hpp"
+#include "replication/state_machine.hpp"
+#include "rules/rule.hpp"
+
+namespace pomona::control {
+
+struct PendingResponse {
+  RequestId request{};
+  Response response;
+  bool waits_for_drain = false;
+  bool includes_statistics = false;
+};
+
+struct PendingEvent {
+  Event event;
+  // If set, event.duration runs from here to the commit.
+  std::optional<TimePoint> start_time;
+};
+
+// The engine's session under `pin` may differ from the rule in `slot`.
+struct SessionChange {
+  rules::Pin pin;
+  LegSlot slot{};
+};
+
+// The effects of one log entry, which are withheld until it is committed.
+struct Transaction {
+  replication::LogIndex log_index = 0;
+  std::vector<dataplane::Command> dataplane_commands;
+  // Turned into engine_messages before the entry is appended.
+  std::vector<SessionChange> session_changes;
+  std::vector<std::pair<ConnectionId, std::string>> engine_messages;
+  std::vector<Endpoint> released_endpoints;
+  std::vector<PendingResponse> responses;
+  std::vector<PendingEvent> events;
+};
+
+}  // namespace pomona::control
