@@ -1,0 +1,1 @@
+pomona_add_test(placement_test pomona_placement)

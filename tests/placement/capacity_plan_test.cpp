@@ -1,0 +1,57 @@
+#include "placement/capacity_plan.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/placement/engine_pool.hpp"
+
+namespace pomona::placement {
+namespace {
+
+TEST(Reserve, CoversTheLargestEngineThatAcceptsCalls) {
+  auto engines = create_engines({100, 70, 50});
+  EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_engine), 100U);
+  engines[0].record.set_is_draining(true);
+  EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_engine), 70U);
+  engines[1].record.set_is_up(false);
+  EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_engine), 0U);
+}
+
+TEST(Reserve, CoversTheLargestDomainUnlessItIsTheOnlyOne) {
+  auto engines = create_engines({100, 70, 50});
+  engines[1].record.set_failure_domain("rack");
+  engines[2].record.set_failure_domain("rack");
+  EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_failure_domain), 120U);
+  EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_engine), 100U);
+  engines[0].record.set_failure_domain("rack");
+  EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_failure_domain), 100U);
+}
+
+TEST(CapacityPlan, FillsEnginesInProportionAndNeverPastTheirQuota) {
+  CapacityPlan plan(create_engines({100, 50}));
+  std::array<int, 2> loads{};
+  for (int count = 0; count < 75; ++count) ++loads.at(to_underlying(*plan.assign_cost(1)));
+  EXPECT_EQ(loads, (std::array{50, 25}));
+  while (const auto engine = plan.assign_cost(1)) ASSERT_LE(++loads.at(to_underlying(*engine)), 100);
+  EXPECT_EQ(loads, (std::array{100, 50}));
+}
+
+TEST(CapacityPlan, EngineLoadedAboveALoweredQuotaHasNoRoom) {
+  auto engines = create_engines({10});
+  engines[0].calls.load = 15;
+  EXPECT_EQ(CapacityPlan(engines).assign_cost(1), std::nullopt);
+}
+
+TEST(PlanMoves, PlacesEmergencyCallsFirstThenTheMostCostly) {
+  const rules::Rule cheap{.cost = 1};
+  const rules::Rule costly{.cost = 4};
+  const rules::Rule emergency{.cost = 1, .is_emergency = true};
+  CapacityPlan plan(create_engines({5}));
+  const std::vector<Move> moves = plan_moves(std::array{&cheap, &costly, &emergency}, plan);
+  ASSERT_EQ(moves.size(), 3U);
+  EXPECT_TRUE(moves[0].rule == &emergency && moves[0].engine);
+  EXPECT_TRUE(moves[1].rule == &costly && moves[1].engine);
+  EXPECT_TRUE(moves[2].rule == &cheap && !moves[2].engine);
+}
+
+}  // namespace
+}  // namespace pomona::placement

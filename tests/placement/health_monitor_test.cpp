@@ -1,0 +1,81 @@
+#include "placement/health_monitor.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/placement/engine_pool.hpp"
+
+namespace pomona::placement {
+namespace {
+
+class HealthMonitorTest : public testing::Test {
+ protected:
+  void SetUp() override { run_rounds("++++", 1s); }
+
+  // `behaviors` has one character per engine: '+' consumes media, '=' only answers probes, '-' is silent, and 'c'
+  // consumes media but has no control connection. Returns 'U' or 'D' per engine, for up or down.
+  std::string run_rounds(std::string_view behaviors, Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += config.probe_interval) {
+      for (const rules::Engine& engine : engines) {
+        const char behavior = behaviors[engine.record.index()];
+        std::uint64_t& consumed_count = consumed_counts.at(engine.record.index());
+        consumed_count += behavior == '+' || behavior == 'c' ? 1 : 0;
+        if (behavior != '-') monitor.record_reply(engine, consumed_count, now);
+        monitor.record_control_state(engine, behavior == 'c' ? std::nullopt : std::optional(0U), now);
+      }
+      for (const HealthChange& change : monitor.finish_round(engines, now)) {
+        engines[to_underlying(change.engine)].record.set_is_up(change.is_up);
+      }
+    }
+    std::string states;
+    for (const rules::Engine& engine : engines) states += engine.record.is_up() ? 'U' : 'D';
+    return states;
+  }
+
+  HealthConfig config{.probe_interval = 3ms, .min_timeout = 27ms, .max_timeout = 150ms};
+  HealthMonitor monitor{config};
+  std::vector<rules::Engine> engines = create_engines({1, 1, 1, 1});
+  std::array<std::uint64_t, 4> consumed_counts{};
+  TimePoint now;
+};
+
+TEST_F(HealthMonitorTest, SilentEngineIsDownAfterTheTimeout) {
+  EXPECT_EQ(run_rounds("+++-", 24ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++-", 3ms), "UUUD");
+}
+
+TEST_F(HealthMonitorTest, EngineThatAnswersButConsumesNothingIsDown) { EXPECT_EQ(run_rounds("=+++", 30ms), "DUUU"); }
+
+TEST_F(HealthMonitorTest, RelayThatHearsNoEngineSuspectsItself) {
+  EXPECT_EQ(run_rounds("----", 10s), "UUUU");
+  EXPECT_EQ(run_rounds("+---", 6ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, SilentMajorityGetsTheLongestTimeout) {
+  EXPECT_EQ(run_rounds("+---", 100ms), "UUUU");
+  EXPECT_EQ(run_rounds("+---", 60ms), "UDDD");
+}
+
+TEST_F(HealthMonitorTest, EngineWithoutAControlConnectionIsDown) {
+  EXPECT_EQ(run_rounds("c+++", 140ms), "UUUU");
+  EXPECT_EQ(run_rounds("c+++", 5s), "DUUU");
+  EXPECT_EQ(run_rounds("++++", 110ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, TimeoutGrowsAfterARecoveredSilenceAndDecays) {
+  run_rounds("-+++", 24ms);
+  run_rounds("++++", 3ms);
+  EXPECT_EQ(run_rounds("+-++", 30ms), "UUUU");
+  run_rounds("++++", 10min);
+  EXPECT_EQ(monitor.get_timeout(), config.min_timeout);
+}
+
+TEST_F(HealthMonitorTest, FlappingEngineWaitsTwiceAsLongToReturn) {
+  run_rounds("-+++", 200ms);
+  EXPECT_EQ(run_rounds("++++", 110ms), "UUUU");
+  run_rounds("-+++", 200ms);
+  EXPECT_EQ(run_rounds("++++", 110ms), "DUUU");
+  EXPECT_EQ(run_rounds("++++", 100ms), "UUUU");
+}
+
+}  // namespace
+}  // namespace pomona::placement

@@ -1,0 +1,1 @@
+pomona_add_test(rules_test pomona_rules)

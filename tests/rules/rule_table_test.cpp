@@ -1,0 +1,153 @@
+#include "rules/rule_table.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "rules/snapshot.hpp"
+
+namespace pomona::rules {
+namespace {
+
+class ReleaseRecorder : public TableObserver {
+ public:
+  void handle_rule_change(const Rule& /*rule*/, Pin /*previous_pin*/) override {}
+  void handle_rule_erasure(const Rule& /*rule*/) override {}
+  void handle_mapping_change(const Leg& /*leg*/) override {}
+  void handle_endpoint_release(Endpoint remote) override { released_ports.push_back(remote.port); }
+  void handle_engine_address_change(EngineIndex /*engine*/, Ipv4Address /*media_address*/) override {}
+
+  std::vector<std::uint16_t> released_ports;
+};
+
+proto::Command make_put_rule(const std::string& id, const std::vector<LegSlot>& slots, std::uint16_t remote_port) {
+  proto::Call call;
+  call.set_id(id);
+  call.set_cost(2);
+  proto::Command command;
+  for (const LegSlot slot : slots) {
+    proto::Endpoint& remote = *call.add_legs()->mutable_remote();
+    remote.set_address(1);
+    remote.set_port(remote_port++);
+    command.mutable_put_rule()->add_legs()->set_slot(to_underlying(slot));
+  }
+  command.mutable_put_rule()->set_call(call.SerializeAsString());
+  return command;
+}
+
+proto::Command make_erase_rule(LegSlot slot) {
+  proto::Command command;
+  command.set_erase_rule(to_underlying(slot));
+  return command;
+}
+
+proto::Command make_random_command(const RuleTable& table, GroupTime now, std::mt19937& random) {
+  const SlotAllocator& slots = table.get_slots();
+  const LegSlot slot{static_cast<std::uint32_t>(random() % slots.slot_count)};
+  const Rule* rule = table.find_rule(slot);
+  proto::Command command;
+  command.set_add_tombstone(random());
+  if (rule == nullptr) {
+    if (!slots.find_free_slot(1, now)) return command;
+    std::vector new_slots{*slots.find_free_slot(0, now), *slots.find_free_slot(1, now)};
+    new_slots.resize(1 + random() % 2);
+    return make_put_rule(std::to_string(now.count()), new_slots, 1 + random() % 60000);
+  }
+  switch (random() % 4) {
+    case 0:
+      return make_erase_rule(rule->get_first_slot());
+    case 1:
+      encode_mapping(slot, {static_cast<std::uint8_t>(random())}, *command.mutable_set_mapping());
+      return command;
+    case 2:
+      command.mutable_set_pins()->add_slots(to_underlying(rule->get_first_slot()));
+      command.mutable_set_pins()->add_engines(0);
+      command.mutable_set_pins()->add_pin_tokens(random() % 4);
+      return command;
+    default:
+      return command;
+  }
+}
+
+std::string serialize_table(RuleTable& table) {
+  Snapshot snapshot(table);
+  std::string chunks;
+  while (const auto chunk = snapshot.read_chunk()) chunks += *chunk;
+  return chunks;
+}
+
+TEST(RuleTable, ReleasedSlotsAreReusedInOrderAfterTheQuarantine) {
+  RuleTable table({.slot_count = 2, .port_quarantine = 4s});
+  ReleaseRecorder observer;
+  table.apply_command(make_put_rule("a", {LegSlot{0}}, 10), 0s, observer);
+  table.apply_command(make_put_rule("b", {LegSlot{1}}, 20), 0s, observer);
+  table.apply_command(make_erase_rule(LegSlot{1}), 1s, observer);
+  table.apply_command(make_erase_rule(LegSlot{0}), 2s, observer);
+  EXPECT_EQ(table.get_slots().find_free_slot(0, 4999ms), std::nullopt);
+  EXPECT_EQ(table.get_slots().find_free_slot(0, 5s), LegSlot{1});
+  EXPECT_EQ(table.get_slots().find_free_slot(1, 5s), std::nullopt);
+  EXPECT_EQ(table.get_slots().find_free_slot(1, 6s), LegSlot{0});
+}
+
+TEST(RuleTable, ChangingARemoteReleasesOnlyTheOldEndpoint) {
+  RuleTable table({.slot_count = 2});
+  ReleaseRecorder observer;
+  for (const std::uint16_t port : {10, 10, 20})
+    table.apply_command(make_put_rule("a", {LegSlot{0}}, port), 0s, observer);
+  EXPECT_THAT(observer.released_ports, testing::ElementsAre(10));
+  EXPECT_TRUE(table.find_endpoint_holders({Ipv4Address{1}, 10}).empty());
+  EXPECT_EQ(table.find_endpoint_holders({Ipv4Address{1}, 20}).size(), 1U);
+  EXPECT_EQ(table.get_unpinned_calls().load, 2U);
+}
+
+TEST(RuleTable, TombstoneLastsForItsLifetime) {
+  RuleTable table({.tombstone_lifetime = 32s});
+  ReleaseRecorder observer;
+  proto::Command command;
+  command.set_add_tombstone(7);
+  table.apply_command(command, 1s, observer);
+  table.apply_command({}, 32999ms, observer);
+  EXPECT_TRUE(table.has_tombstone(7));
+  table.apply_command({}, 33s, observer);
+  EXPECT_FALSE(table.has_tombstone(7));
+}
+
+TEST(Snapshot, HoldsTheStateAtItsStartWhileTheTableChanges) {
+  const TableConfig config{.slot_count = 20000, .port_quarantine = 1s, .tombstone_lifetime = 30s};
+  RuleTable source(config);
+  ReleaseRecorder observer;
+  std::mt19937 random(1);
+  proto::Command put_engine;
+  put_engine.mutable_put_engine()->set_incarnation(1);
+  source.apply_command(put_engine, 0s, observer);
+  GroupTime now{};
+  std::vector<std::pair<proto::Command, GroupTime>> log;
+  const auto change_source = [&](int command_count) {
+    for (; command_count > 0; --command_count, now += 1ms) {
+      log.emplace_back(make_random_command(source, now, random), now);
+      source.apply_command(log.back().first, now, observer);
+    }
+  };
+
+  // The first snapshots start while some slots were never used, the later ones after slots have been reused.
+  for (int round = 0; round < 5; ++round) {
+    change_source(5000);
+    log.clear();
+    const std::string expected = serialize_table(source);
+    Snapshot snapshot(source);
+    RuleTable copy(config);
+    for (change_source(1000); const auto chunk = snapshot.read_chunk(); change_source(1000)) {
+      proto::CommandBatch batch;
+      ASSERT_TRUE(batch.ParseFromString(*chunk));
+      for (const proto::Command& command : batch.commands()) copy.apply_command(command, 0s, observer);
+    }
+    ASSERT_TRUE(serialize_table(copy) == expected) << "round " << round;
+    for (const auto& [command, time] : log) copy.apply_command(command, time, observer);
+    ASSERT_TRUE(serialize_table(copy) == serialize_table(source)) << "round " << round;
+    ASSERT_EQ(copy.get_call_count(), source.get_call_count());
+  }
+  EXPECT_EQ(source.get_slots().first_unused_slot, config.slot_count);
+}
+
+}  // namespace
+}  // namespace pomona::rules
