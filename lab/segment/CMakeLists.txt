@@ -1,1 +1,1 @@
-pomona_add_library(lab_segment lab_node pomona_port)
+pomona_add_library(lab_segment lab_node pomona_guard)

@@ -38,6 +38,7 @@ class Waiter {
 
   // Blocks until `descriptor` is readable, wake() is called or `timeout` passes. An earlier wake() is not lost.
   void wait_until_readable(int descriptor, Duration timeout);
+  void wait_for_wake(Duration timeout) { wait_until_readable(-1, timeout); }
   void wake();
 
  private:

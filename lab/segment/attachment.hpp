@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/segment/switch.hpp"
+#include "port/datagram_socket.hpp"
+#include "port/steering.hpp"
+
+namespace pomona::lab {
+
+// The segment's end of one queue of one port. One worker receives from it; all workers send through it.
+struct Attachment {
+  PortIndex port = 0;
+  port::DatagramHeader header;
+  std::size_t worker_index = 0;
+  // Bound to the segment's endpoint and connected to `remote`, so each queue has its own receive buffer.
+  std::unique_ptr<port::DatagramSocket> socket;
+  Endpoint remote;
+  // Datagram bodies that precede everything in `socket`. Between a worker's rounds it is empty, or its first frame
+  // names an epoch that the guard has not learned.
+  std::deque<std::vector<std::uint8_t>> backlog;
+};
+
+// Indexed by get_attachment_index. Entries are only added, and only while every worker is locked.
+using AttachmentTable = std::vector<std::unique_ptr<Attachment>>;
+
+inline std::size_t get_attachment_index(PortIndex port, std::uint32_t queue_index) {
+  return port * port::kMaxQueueCount + queue_index;
+}
+
+}  // namespace pomona::lab

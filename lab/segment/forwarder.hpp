@@ -1,0 +1,69 @@
+// One thread's packet path through a Switch: guard, learning, lookup, link rules and queue selection.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "lab/segment/counters.hpp"
+#include "lab/segment/switch.hpp"
+
+namespace pomona::lab {
+
+// Receives the frames that leave the switch. It must not call the Forwarder.
+class FrameSink {
+ public:
+  virtual ~FrameSink() = default;
+  virtual void deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) = 0;
+};
+
+// Further delayed frames are dropped.
+inline constexpr std::size_t kMaxDelayedFrameCount = 1 << 20;
+
+// Deterministic: the output depends only on `seed` and the sequence of calls.
+class Forwarder {
+ public:
+  Forwarder(Switch& shared_switch, FrameSink& sink, std::uint64_t seed);
+
+  // Sets the time for the following calls, and delivers the delayed frames that are due.
+  void advance_time(TimePoint now);
+  // Returns when the next delayed frame is due, or TimePoint::max().
+  TimePoint get_deadline() const;
+
+  void forward_frame(PortIndex ingress, Bytes frame);
+  // Like forward_frame, but returns false and does nothing if the guard finds a newer epoch in `frame`.
+  bool forward_frame_of_known_epoch(PortIndex ingress, Bytes frame);
+
+  SegmentCounters& get_counters() { return counters_; }
+
+ private:
+  using Link = std::pair<PortIndex, PortIndex>;
+  struct DelayedFrame {
+    Link link;
+    std::vector<std::uint8_t> bytes;
+  };
+
+  void refresh_topology();
+  void switch_frame(PortIndex ingress, Bytes frame);
+  void learn_source(PortIndex ingress, std::uint64_t mac_key);
+  void flood_frame(PortIndex ingress, Bytes frame);
+  void send_on_link(Link link, Bytes frame);
+  void send_under_rules(Link link, Bytes frame);
+  void deliver_frame(PortIndex egress, Bytes frame);
+  bool is_matching_rule(const LinkRule& rule, Link link, Bytes frame) const;
+  bool draw_event(double probability);
+
+  Switch& switch_;
+  FrameSink& sink_;
+  std::shared_ptr<const Topology> topology_;
+  TimePoint now_;
+  // The port and source address of the previous frame, while its MAC entry is known to be current.
+  std::optional<std::pair<PortIndex, std::uint64_t>> learned_source_;
+  SegmentCounters counters_;
+  // Frames with equal due times stay in insertion order.
+  std::multimap<TimePoint, DelayedFrame> delayed_frames_;
+  // Keeps a link's frames in order when its delay shrinks.
+  absl::flat_hash_map<Link, TimePoint> last_due_times_;
+  std::mt19937_64 random_generator_;
+};
+
+}  // namespace pomona::lab

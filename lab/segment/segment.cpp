@@ -1,0 +1,208 @@
+#include "lab/segment/segment.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace pomona::lab {
+namespace {
+
+// Bounds the time for which a sender that never pauses can keep the workers locked.
+constexpr int kMaxDrainBatchCount = 256;
+constexpr Duration kDropLogInterval = 1s;
+
+std::string format_drops(const SegmentCounters& counters) {
+  std::string text;
+  for (std::size_t index = 0; index < counters.values.size(); ++index) {
+    const auto counter = static_cast<SegmentCounter>(index);
+    if (counter == SegmentCounter::delivered_frames || counters.values[index] == 0) continue;
+    text += fmt::format(" {}={}", boost::describe::enum_to_string(counter, ""), counters.values[index]);
+  }
+  return text;
+}
+
+}  // namespace
+
+Segment::Segment(SegmentConfig config)
+    : config_(std::move(config)),
+      switch_(config_.switch_config,
+              config_.state_file.empty() ? guard::EpochTable{} : guard::load_epochs(config_.state_file)),
+      worker_loads_(config_.thread_count) {
+  check_invariant(config_.relay_thread_count >= 1 && config_.relay_thread_count <= config_.thread_count,
+                  "relay_thread_count is 1 to thread_count");
+  // In this order, binding fails if another segment has the endpoint.
+  listener_.bind_to(config_.endpoint);
+  listener_.enable_port_reuse();
+  if (!config_.state_file.empty()) {
+    epoch_writer_.emplace(config_.state_file, [this] { return switch_.get_guard().get_epochs(); });
+  }
+  for (std::size_t index = 0; index < config_.thread_count; ++index) {
+    workers_.emplace_back(switch_, attachments_, config_.max_datagram_size,
+                          config_.seed * config_.thread_count + index);
+  }
+  for (SegmentWorker& worker : workers_) {
+    threads_.emplace_back([this, &worker](const std::stop_token& stop) { run_worker(worker, stop); });
+  }
+  threads_.emplace_back([this](const std::stop_token& stop) { run_listener(stop); });
+  spdlog::info("event=segment_started endpoint={} threads={} receive_buffer_bytes={}", to_string(get_endpoint()),
+               config_.thread_count, listener_.get_receive_buffer_size());
+}
+
+SegmentCounters Segment::get_counters() {
+  SegmentCounters counters;
+  for (SegmentWorker& worker : workers_) {
+    const std::scoped_lock lock(worker);
+    counters += worker.get_forwarder().get_counters();
+  }
+  std::vector<const port::DatagramSocket*> sockets = {&listener_};
+  for (const std::scoped_lock lock(workers_.back()); const auto& attachment : attachments_) {
+    if (attachment) sockets.push_back(attachment->socket.get());
+  }
+  port::PortCounters socket_counters;
+  for (const port::DatagramSocket* socket : sockets) socket_counters += socket->get_counters();
+  counters[SegmentCounter::rejected_datagrams] += rejected_datagram_count_;
+  counters[SegmentCounter::receive_overflow_datagrams] = socket_counters.receive_drop_count;
+  counters[SegmentCounter::unsent_datagrams] = socket_counters.transmit_drop_count;
+  return counters;
+}
+
+void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
+  const std::stop_callback wake_on_stop(stop, [&] { worker.wake(); });
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(worker);
+    const TimePoint start_time = Clock::now();
+    worker.get_forwarder().advance_time(start_time);
+    const bool has_backlog = worker.forward_inputs(start_time + config_.batch_interval);
+    worker.flush_output();
+    const TimePoint deadline = worker.get_forwarder().get_deadline();
+    lock.unlock();
+
+    if (has_backlog) {
+      const auto locks = lock_workers(config_.relay_thread_count);
+      resolve_backlogs();
+    }
+    // Datagrams accumulate during the sleep, and their senders do not pay for waking this thread.
+    std::this_thread::sleep_until(start_time + config_.batch_interval);
+    worker.wait_for_input(deadline);
+  }
+}
+
+std::vector<std::unique_lock<SegmentWorker>> Segment::lock_workers(std::size_t worker_count) {
+  std::vector<std::unique_lock<SegmentWorker>> locks;
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    SegmentWorker& worker = workers_[index];
+    locks.emplace_back(worker);
+    worker.get_forwarder().advance_time(Clock::now());
+    worker.flush_output();
+    // The caller may add delayed frames, so the worker must read its deadline again.
+    worker.wake();
+  }
+  return locks;
+}
+
+// Changes the epoch in the order that a switch with a single input queue would give: first the previous epoch's frames
+// that have arrived, then the announcement, then the new epoch's frames. The caller has locked the relays' workers.
+void Segment::resolve_backlogs() {
+  for (Attachment* input : relay_attachments_) {
+    SegmentWorker& worker = workers_[input->worker_index];
+    for (int batch_count = 0; batch_count < kMaxDrainBatchCount && worker.forward_batch(*input); ++batch_count) {
+    }
+    worker.flush_output();
+  }
+  for (const bool is_announcement_pass : {true, false}) {
+    for (Attachment* input : relay_attachments_) {
+      if (input->backlog.empty()) continue;
+      MutableBytes body = input->backlog.front();
+      const guard::Verdict verdict = switch_.get_guard().classify_frame(port::take_frame(body));
+      if (is_announcement_pass && verdict != guard::Verdict::announcement) continue;
+      workers_[input->worker_index].forward_backlog(*input);
+      workers_[input->worker_index].flush_output();
+    }
+  }
+  if (epoch_writer_) epoch_writer_->request_save();
+}
+
+void Segment::run_listener(const std::stop_token& stop) {
+  port::Waiter waiter;
+  const std::stop_callback wake_on_stop(stop, [&] { waiter.wake(); });
+  port::DatagramReceiver receiver;
+  std::string logged_drops;
+  TimePoint log_time = Clock::now() + kDropLogInterval;
+  while (!stop.stop_requested()) {
+    waiter.wait_until_readable(listener_.get_descriptor(), log_time - Clock::now());
+    accept_datagrams(receiver);
+    if (Clock::now() < log_time) continue;
+    log_time = Clock::now() + kDropLogInterval;
+    const std::string drops = format_drops(get_counters());
+    if (std::exchange(logged_drops, drops) != drops) spdlog::info("event=segment_drops{}", drops);
+  }
+}
+
+// The workers stay locked until the listener is empty, so that a queue's first datagrams precede those in its socket.
+void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
+  const auto locks = lock_workers(workers_.size());
+  for (int batch_count = 0; batch_count < kMaxDrainBatchCount; ++batch_count) {
+    const auto datagrams = receiver.receive_datagrams(listener_);
+    if (datagrams.empty()) break;
+    for (const auto& [source, bytes] : datagrams) {
+      const auto header = port::parse_datagram_header(bytes);
+      Attachment* input = header ? attach_queue(*header, source) : nullptr;
+      if (input == nullptr) {
+        ++rejected_datagram_count_;
+      } else if (bytes.size() > port::kDatagramHeaderSize) {
+        input->backlog.emplace_back(bytes.begin() + port::kDatagramHeaderSize, bytes.end());
+      }
+    }
+  }
+  resolve_backlogs();
+  for (const auto& input : attachments_) {
+    if (input) workers_[input->worker_index].forward_backlog(*input);
+  }
+  for (SegmentWorker& worker : workers_) worker.flush_output();
+}
+
+Attachment* Segment::attach_queue(const port::DatagramHeader& header, Endpoint remote) {
+  const std::optional<PortIndex> port = switch_.attach_port(header.mac_address, header.queue_count);
+  if (!port) return nullptr;
+  const std::size_t index = get_attachment_index(*port, header.queue_index);
+  attachments_.resize(std::max(attachments_.size(), index + 1));
+  std::unique_ptr<Attachment>& attachment = attachments_[index];
+  if (attachment && attachment->remote == remote) return attachment.get();
+  try {
+    if (!attachment) attachment = create_attachment(*port, header);
+    attachment->socket->connect_to(remote);
+  } catch (const std::system_error& error) {
+    spdlog::error("event=queue_not_attached port={:?} error={:?}", header.port_name, std::string_view(error.what()));
+    return nullptr;
+  }
+  attachment->remote = remote;
+  ++attached_queue_count_;
+  spdlog::info("event=queue_attached port={:?} mac={} queue={} remote={} thread={}", header.port_name,
+               pomona::to_string(header.mac_address), header.queue_index, to_string(remote), attachment->worker_index);
+  return attachment.get();
+}
+
+std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::DatagramHeader header) {
+  header.port_name = {};
+  auto attachment = std::make_unique<Attachment>(Attachment{.port = port, .header = header});
+  attachment->socket = std::make_unique<port::DatagramSocket>(port::kDefaultReceiveBufferSize);
+  attachment->socket->enable_port_reuse();
+
+  const bool is_relay = switch_.get_topology()->ports[port].is_relay;
+  if (is_relay) {
+    // Only one relay is active, so equal queue indexes can share a thread.
+    attachment->worker_index = header.queue_index % config_.relay_thread_count;
+  } else {
+    const auto least_load =
+        std::min_element(worker_loads_.begin() + config_.relay_thread_count % workers_.size(), worker_loads_.end());
+    const auto port_load = config_.port_loads.find(header.mac_address);
+    *least_load += (port_load == config_.port_loads.end() ? 1 : port_load->second) / header.queue_count;
+    attachment->worker_index = least_load - worker_loads_.begin();
+  }
+  workers_[attachment->worker_index].add_input(*attachment);
+  attachment->socket->bind_to(get_endpoint());
+  if (is_relay) relay_attachments_.push_back(attachment.get());
+  return attachment;
+}
+
+}  // namespace pomona::lab

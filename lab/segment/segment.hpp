@@ -1,0 +1,63 @@
+// A multi-threaded learning switch whose ports are segment ports (src/port).
+#pragma once
+
+#include <thread>
+
+#include "guard/epoch_store.hpp"
+#include "lab/segment/segment_worker.hpp"
+
+namespace pomona::lab {
+
+struct SegmentConfig {
+  // Port 0 selects a free port.
+  Endpoint endpoint;
+  SwitchConfig switch_config;
+  // Where the guard keeps its epochs. Empty: in memory only.
+  std::filesystem::path state_file;
+  std::uint64_t seed = 1;
+
+  std::size_t thread_count = 1;
+  // The first `relay_thread_count` threads receive from the relays. Other ports use the rest, if there are any.
+  std::size_t relay_thread_count = 1;
+  // The relative traffic of each port, for spreading queues over threads. A port that is not listed counts as 1.
+  std::map<MacAddress, double> port_loads;
+  // A thread starts at most one round of receiving and sending per interval. See journal/segment-transport.md.
+  Duration batch_interval = 400us;
+  std::size_t max_datagram_size = port::kDefaultDatagramSize;
+};
+
+// Runs from construction, which throws std::system_error, until destruction. Its functions are thread-safe.
+class Segment {
+ public:
+  explicit Segment(SegmentConfig config);
+
+  Endpoint get_endpoint() const { return listener_.get_local_endpoint(); }
+  void set_link_rules(const std::vector<LinkRule>& rules) { switch_.set_link_rules(rules); }
+  // A queue that attaches again from a new endpoint counts again.
+  std::size_t get_attached_queue_count() const { return attached_queue_count_; }
+  SegmentCounters get_counters();
+
+ private:
+  void run_worker(SegmentWorker& worker, const std::stop_token& stop);
+  void run_listener(const std::stop_token& stop);
+  std::vector<std::unique_lock<SegmentWorker>> lock_workers(std::size_t worker_count);
+  void resolve_backlogs();
+  void accept_datagrams(port::DatagramReceiver& receiver);
+  Attachment* attach_queue(const port::DatagramHeader& header, Endpoint remote);
+  std::unique_ptr<Attachment> create_attachment(PortIndex port, port::DatagramHeader header);
+
+  const SegmentConfig config_;
+  // Receives the datagrams of queues that have no Attachment yet.
+  port::DatagramSocket listener_{port::kDefaultReceiveBufferSize};
+  Switch switch_;
+  std::optional<guard::EpochWriter> epoch_writer_;
+  AttachmentTable attachments_;
+  std::vector<Attachment*> relay_attachments_;
+  std::deque<SegmentWorker> workers_;
+  std::vector<double> worker_loads_;
+  std::atomic<std::size_t> attached_queue_count_ = 0;
+  std::atomic<std::uint64_t> rejected_datagram_count_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace pomona::lab

@@ -1,0 +1,64 @@
+#include "lab/segment/segment_node.hpp"
+
+#include "lab/segment/segment.hpp"
+#include "lab/segment/tap_port.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// The group's engines together send as much as its borders, so each of the two sets gets the same total load.
+void add_port_loads(const std::map<MacAddress, double>& weights, SegmentConfig& config) {
+  constexpr double kTotalLoad = 1e6;
+  double total_weight = 0;
+  for (const auto& [mac_address, weight] : weights) total_weight += weight;
+  if (total_weight == 0) return;
+  for (const auto& [mac_address, weight] : weights) config.port_loads[mac_address] = kTotalLoad * weight / total_weight;
+}
+
+SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) {
+  const GroupPlan& group = plan.groups.at(index);
+  const VirtualEndpointSpace& space = group.virtual_endpoints;
+  SegmentConfig config{
+      .endpoint = group.segment.endpoint,
+      .switch_config = {.guarded_groups = {{group.id, {space.first_address, space.address_count}}}},
+      .state_file = plan.state_directory / (group.segment.name + "-guard.toml"),
+      .seed = plan.settings.seed,
+      .thread_count = group.segment.thread_count,
+      // The active relay sends half of all frames.
+      .relay_thread_count = std::min((group.segment.thread_count + 1) / 2, group.relays.at(0).thread_count)};
+  for (const RelayPlan& relay : group.relays) config.switch_config.relay_ports.push_back(relay.mac_address);
+
+  std::map<MacAddress, double> engine_weights;
+  for (const EnginePlan& engine : plan.engines) {
+    if (std::ranges::count(engine.groups, index) != 0) engine_weights[engine.mac_address] = engine.capacity;
+  }
+  add_port_loads(engine_weights, config);
+  std::map<MacAddress, double> border_weights;
+  for (const BorderPlan& border : plan.borders) {
+    if (border.groups.at(0) == index) border_weights[border.mac_address] = border.traffic_share;
+  }
+  add_port_loads(border_weights, config);
+  return config;
+}
+
+class SegmentNode final : public Node {
+ public:
+  SegmentNode(const ClusterPlan& plan, std::uint32_t index) : segment_(make_segment_config(plan, index)) {
+    if (index == 0 && !plan.settings.tap_name.empty())
+      tap_port_.emplace(plan.settings.tap_name, segment_.get_endpoint());
+  }
+
+  void set_link_rules(const std::vector<LinkRule>& rules) override { segment_.set_link_rules(rules); }
+
+ private:
+  Segment segment_;
+  std::optional<TapPort> tap_port_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_segment_node(const ClusterPlan& plan, std::uint32_t index) {
+  return std::make_unique<SegmentNode>(plan, index);
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,110 @@
+#include "lab/segment/segment_worker.hpp"
+
+#include <sys/epoll.h>
+
+namespace pomona::lab {
+
+SegmentWorker::SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
+                             std::uint64_t seed)
+    : attachments_(attachments), max_datagram_size_(max_datagram_size), forwarder_(shared_switch, *this, seed) {}
+
+void SegmentWorker::lock() {
+  const std::scoped_lock waiter_lock(waiter_mutex_);
+  mutex_.lock();
+}
+
+void SegmentWorker::wait_for_input(TimePoint deadline) {
+  waiter_.wait_until_readable(epoll_.get(), deadline - Clock::now());
+}
+
+bool SegmentWorker::forward_inputs(TimePoint deadline) {
+  std::array<epoll_event, 256> events;
+  bool has_backlog = false;
+  bool has_more_input = false;
+  do {
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    has_more_input = event_count == std::ssize(events);
+    for (int index = 0; index < event_count; ++index) {
+      Attachment& input = *static_cast<Attachment*>(events[index].data.ptr);
+      has_more_input |= forward_batch(input);
+      has_backlog |= !input.backlog.empty();
+    }
+  } while (has_more_input && !has_backlog && Clock::now() < deadline);
+  return has_backlog;
+}
+
+bool SegmentWorker::forward_batch(Attachment& input) {
+  if (!input.backlog.empty()) return false;
+  const auto datagrams = receiver_.receive_datagrams(*input.socket);
+  for (const port::ReceivedDatagram& datagram : datagrams) {
+    // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
+    if (datagram.source != input.remote || !port::parse_datagram_header(datagram.bytes)) {
+      ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
+      continue;
+    }
+    forward_datagram(input, datagram.bytes.subspan(port::kDatagramHeaderSize));
+  }
+  return datagrams.size() == port::kDatagramBatchSize;
+}
+
+void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
+  const bool has_backlog = !input.backlog.empty();
+  while (!body.empty()) {
+    const Bytes unprocessed = body;
+    const Bytes frame = port::take_frame(body);
+    if (frame.empty()) {
+      ++forwarder_.get_counters()[SegmentCounter::malformed_frames];
+      return;
+    }
+    if (has_backlog || !forwarder_.forward_frame_of_known_epoch(input.port, frame)) {
+      input.backlog.emplace_back(unprocessed.begin(), unprocessed.end());
+      return;
+    }
+  }
+}
+
+void SegmentWorker::forward_backlog(Attachment& input) {
+  for (MutableBytes body : input.backlog) {
+    for (Bytes frame = port::take_frame(body); !frame.empty(); frame = port::take_frame(body)) {
+      forwarder_.forward_frame(input.port, frame);
+    }
+    if (!body.empty()) ++forwarder_.get_counters()[SegmentCounter::malformed_frames];
+  }
+  input.backlog.clear();
+}
+
+void SegmentWorker::deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) {
+  const std::size_t index = get_attachment_index(egress, queue_index);
+  if ((index >= outputs_.size() || !outputs_[index]) && !create_output(index)) [[unlikely]] {
+    ++forwarder_.get_counters()[SegmentCounter::unattached_queue_frames];
+    return;
+  }
+  Output& output = *outputs_[index];
+  if (!output.writer.has_frames()) unflushed_outputs_.push_back(&output);
+  std::uint8_t* buffer = output.writer.allocate_frame(frame.size());
+  if (buffer == nullptr) {
+    output.send_datagram();
+    buffer = output.writer.allocate_frame(frame.size());
+  }
+  std::memcpy(buffer, frame.data(), frame.size());
+}
+
+bool SegmentWorker::create_output(std::size_t index) {
+  if (index >= attachments_.size() || !attachments_[index]) return false;
+  const Attachment& attachment = *attachments_[index];
+  outputs_.resize(attachments_.size());
+  outputs_[index] = std::make_unique<Output>(Output{attachment.socket.get(), {attachment.header, max_datagram_size_}});
+  return true;
+}
+
+void SegmentWorker::flush_output() {
+  for (Output* output : unflushed_outputs_) output->send_datagram();
+  unflushed_outputs_.clear();
+}
+
+void SegmentWorker::Output::send_datagram() {
+  socket->send_datagrams({&writer, 1});
+  writer.clear_frames();
+}
+
+}  // namespace pomona::lab

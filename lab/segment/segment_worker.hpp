@@ -1,0 +1,61 @@
+#pragma once
+
+#include "lab/segment/attachment.hpp"
+#include "lab/segment/forwarder.hpp"
+
+namespace pomona::lab {
+
+// One thread's share of a segment: the queues that it receives from, and a datagram in progress for each queue that it
+// sends to. Whoever holds its lock may operate it, and flushes its output before unlocking.
+class SegmentWorker final : private FrameSink {
+ public:
+  SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
+                std::uint64_t seed);
+
+  // A waiting thread gets the lock before the previous holder can take it again.
+  void lock();
+  void unlock() { mutex_.unlock(); }
+
+  // These two do not need the lock.
+  void wait_for_input(TimePoint deadline);
+  void wake() { waiter_.wake(); }
+
+  void add_input(Attachment& input) { port::add_to_epoll(epoll_, input.socket->get_descriptor(), &input); }
+
+  // Forwards from all inputs until they are empty or `deadline` passes. Returns whether one now has a backlog.
+  bool forward_inputs(TimePoint deadline);
+  // Forwards one batch from the socket of `input`. A frame of a newer epoch, and all after it, go to the backlog.
+  // Returns whether another call may find more.
+  bool forward_batch(Attachment& input);
+  // Forwards or drops every frame of the backlog. Only this function lets the guard learn an epoch.
+  void forward_backlog(Attachment& input);
+  void flush_output();
+
+  Forwarder& get_forwarder() { return forwarder_; }
+
+ private:
+  struct Output {
+    port::DatagramSocket* socket;
+    port::DatagramWriter writer;
+
+    void send_datagram();
+  };
+
+  void deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) override;
+  bool create_output(std::size_t index);
+  void forward_datagram(Attachment& input, MutableBytes body);
+
+  std::mutex waiter_mutex_;
+  std::mutex mutex_;
+  port::Descriptor epoll_ = port::create_epoll();
+  port::Waiter waiter_;
+  port::DatagramReceiver receiver_;
+  const AttachmentTable& attachments_;
+  std::size_t max_datagram_size_;
+  // Indexed like `attachments_`.
+  std::vector<std::unique_ptr<Output>> outputs_;
+  std::vector<Output*> unflushed_outputs_;
+  Forwarder forwarder_;
+};
+
+}  // namespace pomona::lab

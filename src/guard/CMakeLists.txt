@@ -1,0 +1,1 @@
+pomona_add_library(pomona_guard pomona_port)
