@@ -30,8 +30,6 @@ PskContext::PskContext(std::string_view secret, std::string identity)
   SSL_CTX_set_app_data(context_.get(), this);
   SSL_CTX_set_num_tickets(context_.get(), 0);
   SSL_CTX_set_session_cache_mode(context_.get(), SSL_SESS_CACHE_OFF);
-  // The trust store is empty, so a server that offers a certificate instead of using the key is refused.
-  SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_psk_client_callback(context_.get(), get_client_key);
   SSL_CTX_set_psk_server_callback(context_.get(), get_server_key);
 }
@@ -53,6 +51,8 @@ PskSession::PskSession(const PskContext& context, bool is_client) : session_(SSL
   check_invariant(session_ != nullptr, "SSL_new succeeds");
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (is_client) {
+    // The trust store is empty, so a server that offers a certificate instead of using the key is refused.
+    SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr);
     SSL_connect(session_.get());
   } else {
     SSL_set_accept_state(session_.get());

@@ -1,0 +1,1 @@
+pomona_add_test(config_test pomona_config)

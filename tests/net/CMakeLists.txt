@@ -1,0 +1,1 @@
+pomona_add_test(net_test pomona_net)

@@ -1,0 +1,91 @@
+#include "net/http_client.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <future>
+
+#include "net/asio_address.hpp"
+#include "tests/support/loopback.hpp"
+
+namespace pomona::net {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using testing::HasSubstr;
+
+constexpr std::string_view kResponse =
+    "HTTP/1.1 307 Temporary Redirect\r\nLocation: /next\r\nContent-Length: 2\r\n\r\nok";
+
+class HttpClientTest : public testing::Test {
+ protected:
+  // Accepts one connection, answers `request_count` requests on it and closes it.
+  std::future<void> serve_connection(int request_count) {
+    return std::async(std::launch::async, [this, request_count] {
+      tcp::socket socket = acceptor.accept();
+      for (int index = 0; index < request_count; ++index) {
+        std::string request;
+        asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
+        asio::write(socket, asio::buffer(kResponse));
+      }
+    });
+  }
+
+  const Endpoint endpoint = test::allocate_loopback_endpoint();
+  const Url url = *parse_url("http://" + to_string(endpoint));
+  asio::io_context context;
+  tcp::acceptor acceptor{context, to_asio_endpoint<tcp>(endpoint)};
+};
+
+TEST_F(HttpClientTest, ReusesConnectionAndReplacesClosedOne) {
+  BlockingHttpClient client(url);
+  for (const int request_count : {3, 1}) {
+    const std::future<void> server = serve_connection(request_count);
+    for (int index = 0; index < request_count; ++index) {
+      const HttpResponse response = client.send_request({.timeout = 30s}).value();
+      EXPECT_EQ(response.status, 307U);
+      EXPECT_EQ(response.headers.at("location"), "/next");
+      EXPECT_EQ(response.body, "ok");
+    }
+  }
+}
+
+TEST_F(HttpClientTest, RefusesOversizedResponse) {
+  const std::future<void> server = serve_connection(1);
+  const auto response = BlockingHttpClient(url, {.max_response_size = 1}).send_request({});
+  ASSERT_FALSE(response);
+  EXPECT_THAT(response.error(), HasSubstr("body limit"));
+}
+
+TEST_F(HttpClientTest, ReportsTimeoutLineBreakAndRefusedConnection) {
+  BlockingHttpClient client(url);
+  EXPECT_THAT(client.send_request({.timeout = 20ms}).error(), HasSubstr("timeout after 20 ms"));
+  EXPECT_THAT(client.send_request({.headers = {{"Authorization", "a\r\nb: c"}}}).error(), HasSubstr("line break"));
+  acceptor.close();
+  EXPECT_EQ(client.send_request({}).error(), url.get_origin() + ": Connection refused");
+}
+
+TEST_F(HttpClientTest, FailsAtOnceBeyondWaitingLimit) {
+  EventLoop loop;
+  HttpClient client(loop, url, {.max_connection_count = 1, .max_waiting_count = 1});
+  std::vector<std::string> errors;
+  for (int index = 0; index < 3; ++index) {
+    client.send_request({.timeout = 1h}, [&](const Result<HttpResponse>& result) { errors.push_back(result.error()); });
+  }
+  ASSERT_TRUE(test::run_until(loop, [&] { return !errors.empty(); }));
+  EXPECT_THAT(errors, testing::ElementsAre(HasSubstr("max_waiting_count 1")));
+}
+
+TEST(ParseUrl, AcceptsOnlyHttpAndHttps) {
+  EXPECT_EQ(parse_url("https://etcd.example/v3?a=b").value(), (Url{true, "etcd.example", 443, "/v3?a=b"}));
+  EXPECT_EQ(parse_url("HTTP://192.0.2.1:2379").value(), (Url{false, "192.0.2.1", 2379, ""}));
+  for (const char* text : {"", "192.0.2.1:2379", "ftp://host", "http://", "http://host:70000", "http://user@host"}) {
+    EXPECT_FALSE(parse_url(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace pomona::net
