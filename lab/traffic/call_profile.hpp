@@ -34,6 +34,15 @@ struct CallProfile {
   bool operator==(const CallProfile&) const = default;
 };
 
+struct AudioFormat {
+  std::uint16_t payload_size = 0;
+  std::uint8_t payload_type = 0;
+  // The RTP clock rate in kHz.
+  std::uint8_t ticks_per_ms = 0;
+};
+
+AudioFormat get_audio_format(const CallProfile& profile);
+
 // Returns the call's `service.engine_parameters`.
 std::string format_call_profile(const CallProfile& profile);
 

@@ -11,10 +11,10 @@
 namespace pomona::lab {
 
 class LegTable;
-enum class LegHandle : std::uint32_t;
+struct LegRecord;
 
 struct LoadSession {
-  std::array<LegHandle, kMaxLegCount> legs{};
+  std::array<LegRecord*, kMaxLegCount> legs{};
   std::uint8_t leg_count = 0;
 };
 
@@ -41,7 +41,7 @@ class EngineTraffic {
   void receive_unmatched_packet(const packet::TunnelPacket& packet, TimePoint now);
 
   // Generates the packets that are due and returns when the next ones are, which is at most 100 ms ahead. It stops
-  // after a few hundred packets and then returns `now`, so that reception is not starved.
+  // after about a thousand packets and then returns `now`, so that reception is not starved.
   TimePoint send_due_packets(TimePoint now);
 
  private:

@@ -3,6 +3,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/bytes.hpp"
 #include "common/identifiers.hpp"
 #include "common/time.hpp"
 
@@ -16,6 +17,7 @@ enum class Direction : std::uint8_t { to_engine, to_border };
 
 // One direction of one leg of one call.
 enum class StreamId : std::uint32_t {};
+inline constexpr StreamId kNoStream{0xffffffff};
 
 constexpr StreamId make_stream_id(CallNumber call, std::uint32_t leg_index, Direction direction) {
   return StreamId{to_underlying(call) << 2 | leg_index << 1 | to_underlying(direction)};
@@ -37,6 +39,8 @@ struct PayloadTag {
 };
 
 inline constexpr std::size_t kPayloadTagSize = 10;
+// The value of every payload byte before the tag.
+inline constexpr std::uint8_t kPayloadFillByte = 0xd5;
 // The tag holds 24 bits of the send time, in units of 2^kSendTimeShift ns: 16 us, over a range of 275 s.
 inline constexpr int kSendTimeShift = 14;
 
@@ -47,8 +51,9 @@ inline void write_payload_tag(std::uint8_t* output, const PayloadTag& tag) {
   boost::endian::store_little_u16(output + 8, tag.packet_index);
 }
 
-// The send time is the one nearest to `now` that matches the tag.
-inline PayloadTag read_payload_tag(const std::uint8_t* input, TimePoint now) {
+// `payload` has at least kPayloadTagSize bytes. The send time is the one nearest to `now` that matches the tag.
+inline PayloadTag read_payload_tag(Bytes payload, TimePoint now) {
+  const std::uint8_t* input = payload.last<kPayloadTagSize>().data();
   const std::uint64_t word = boost::endian::load_little_u64(input);
   const std::int64_t now_units = now.time_since_epoch().count() >> kSendTimeShift;
   const std::int32_t age_units = static_cast<std::int32_t>((now_units - (word >> 40)) << 8) >> 8;

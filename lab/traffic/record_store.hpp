@@ -14,7 +14,7 @@
 namespace pomona::lab {
 
 // Every record is trivially copyable and names its type in `kType`. See records.hpp.
-enum class RecordType : std::uint32_t { leg, gap, anomaly, stall, epoch, impairment, sample, call, count };
+enum class RecordType : std::uint32_t { leg, gap, anomaly, stall, impairment, sample, call, count };
 
 inline constexpr std::size_t kRecordChunkSize = std::size_t{128} * 1024;
 
@@ -55,9 +55,12 @@ class RecordWriter {
  public:
   explicit RecordWriter(RecordStore& store) : store_(store) {}
 
+  bool is_keeping_records() const { return store_.is_keeping_records(); }
+
+  // Returns the stored copy of `record`, or nullptr if the store discards records.
   template <typename Record>
-  void append_record(const Record& record) {
-    if (store_.is_keeping_records()) allocate_record(record);
+  Record* append_record(const Record& record) {
+    return is_keeping_records() ? allocate_record(record) : nullptr;
   }
 
   // Returns a copy of `record` that may be updated in place while the store exists, whatever its retention.
@@ -77,6 +80,28 @@ class RecordWriter {
  private:
   RecordStore& store_;
   std::array<RecordChunkHeader*, static_cast<std::size_t>(RecordType::count)> chunks_{};
+};
+
+// Allocates records that are also live state. A released record stays as evidence, unless the store discards records.
+template <typename Record>
+class RecordPool {
+ public:
+  explicit RecordPool(RecordStore& store) : writer_(store) {}
+
+  Record& allocate_record(const Record& record) {
+    if (released_records_.empty()) return *writer_.allocate_record(record);
+    Record& reused_record = *released_records_.back();
+    released_records_.pop_back();
+    return reused_record = record;
+  }
+
+  void release_record(Record& record) {
+    if (!writer_.is_keeping_records()) released_records_.push_back(&record);
+  }
+
+ private:
+  RecordWriter writer_;
+  std::vector<Record*> released_records_;
 };
 
 // Calls `visitor` with each Record in `content`, the content of a store.

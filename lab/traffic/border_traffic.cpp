@@ -1,0 +1,131 @@
+#include "lab/traffic/border_traffic.hpp"
+
+namespace pomona::lab {
+namespace {
+
+constexpr std::size_t kPrefetchDistance = 12;
+
+std::int64_t to_integer(Endpoint endpoint) {
+  return std::int64_t{to_underlying(endpoint.address)} << 16 | endpoint.port;
+}
+
+// Sets the leg's remote endpoint, or checks it against that of earlier packets.
+bool check_source(LegRecord& leg, Endpoint source, TimePoint now, Recorder& recorder) {
+  if (leg.route.remote == source) [[likely]] {
+    return true;
+  }
+  if (leg.route.remote.is_specified()) {
+    recorder.record_anomaly(
+        {Anomaly::wrong_source, leg.checker.get_stream(), now, to_integer(leg.route.remote), to_integer(source)});
+    return false;
+  }
+  leg.route.remote = source;
+  return true;
+}
+
+}  // namespace
+
+BorderTraffic::BorderTraffic(const VirtualEndpointSpace& local_endpoints, std::uint64_t seed, RecordStore& store,
+                             LegTable::PacketAllocator allocate_packet)
+    : local_endpoints_(local_endpoints),
+      legs_(0, seed, store, std::move(allocate_packet)),
+      endpoints_(local_endpoints.get_slot_count()) {}
+
+void BorderTraffic::prepare_leg(LegSlot slot, const CallProfile& profile, std::uint32_t leg_index) {
+  endpoints_[to_underlying(slot)].prepared_leg =
+      &legs_.create_leg(profile, make_stream_id(profile.call, leg_index, Direction::to_engine),
+                        {.local = local_endpoints_.get_endpoint(slot)});
+}
+
+void BorderTraffic::cancel_leg(LegSlot slot) {
+  legs_.release_leg(*std::exchange(endpoints_[to_underlying(slot)].prepared_leg, nullptr));
+}
+
+void BorderTraffic::start_leg(LegSlot slot, Endpoint virtual_endpoint, Ssrc ssrc, TimePoint now) {
+  EndpointState& endpoint = endpoints_[to_underlying(slot)];
+  if (endpoint.owner != nullptr) legs_.release_leg(*endpoint.owner);
+  endpoint.owner = std::exchange(endpoint.prepared_leg, nullptr);
+  LegRecord& leg = *endpoint.owner;
+  check_source(leg, virtual_endpoint, now, legs_.get_recorder());
+  leg.route.remote = virtual_endpoint;
+  leg.checker.check_ssrc(ssrc, now, legs_.get_recorder());
+  legs_.start_leg(leg, now);
+}
+
+void BorderTraffic::end_leg(LegSlot slot, TimePoint now) {
+  LegTable::end_leg(*endpoints_[to_underlying(slot)].owner, now);
+}
+
+inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp) {
+  const auto ethernet = packet::parse_ethernet(frame);
+  if (!ethernet) return;
+  if (ethernet->ether_type == packet::EtherType::arp) return handle_arp(ethernet->payload);
+  if (ethernet->ether_type != packet::EtherType::ipv4) return;
+  const auto ipv4 = packet::parse_ipv4(ethernet->payload);
+  if (!ipv4) return legs_.get_recorder().record_anomaly({Anomaly::corrupted_packet, kNoStream, now});
+  // The switch floods frames for other hosts.
+  if (!local_endpoints_.contains(ipv4->header.destination)) return;
+  const auto udp = packet::parse_udp(*ipv4);
+  const auto slot = udp ? local_endpoints_.find_slot(udp->destination) : std::nullopt;
+  if (!slot) [[unlikely]] {
+    const bool is_corrupted = !udp && ipv4->header.protocol == packet::IpProtocol::udp;
+    return legs_.get_recorder().record_anomaly(
+        {is_corrupted ? Anomaly::corrupted_packet : Anomaly::signaling_message, kNoStream, now});
+  }
+  const bool is_rtcp = udp->destination.port % 2 != 0;
+  Datagram& datagram = datagrams_.emplace_back();
+  datagram.endpoint = &endpoints_[to_underlying(*slot)];
+  datagram.source = {udp->source.address, static_cast<std::uint16_t>(udp->source.port - is_rtcp)};
+  datagram.packet = {udp->payload, is_rtcp, ipv4->header.identification, now};
+  __builtin_prefetch(datagram.endpoint);
+}
+
+inline void BorderTraffic::check_datagram(const Datagram& datagram) {
+  const auto [owner, prepared_leg] = *datagram.endpoint;
+  const TimePoint now = datagram.packet.arrival_time;
+  Recorder& recorder = legs_.get_recorder();
+  const bool is_for_owner = prepared_leg == nullptr || (owner != nullptr && owner->route.remote == datagram.source);
+  LegRecord* leg = is_for_owner ? owner : prepared_leg;
+  if (leg == nullptr) [[unlikely]] {
+    return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, to_integer(datagram.source)});
+  }
+  if (datagram.packet.epoch != epoch_ && is_stale(datagram.packet, *leg)) [[unlikely]] {
+    return recorder.record_anomaly(
+        {Anomaly::stale_epoch, leg->checker.get_stream(), now, epoch_, datagram.packet.epoch});
+  }
+  if (check_source(*leg, datagram.source, now, recorder)) legs_.check_packet(*leg, datagram.packet);
+}
+
+void BorderTraffic::receive_frames(std::span<const MutableBytes> frames, TimePoint now,
+                                   const std::function<void(Bytes)>& handle_arp) {
+  datagrams_.clear();
+  for (const Bytes frame : frames) parse_frame(frame, now, handle_arp);
+  for (std::size_t index = 0; index < datagrams_.size() + kPrefetchDistance; ++index) {
+    if (const LegRecord* leg = index < datagrams_.size() ? datagrams_[index].endpoint->owner : nullptr) {
+      LegTable::prefetch_checker(*leg);
+      __builtin_prefetch(&leg->route);
+    }
+    if (index >= kPrefetchDistance) check_datagram(datagrams_[index - kPrefetchDistance]);
+  }
+}
+
+// The switch has several threads, so a frame that passed the guard just before the announcement can arrive after
+// frames of the new epoch. That explains a frame only if it existed by then, arrives soon, and precedes the new epoch
+// on its own stream.
+bool BorderTraffic::is_stale(const ReceivedPacket& packet, const LegRecord& leg) {
+  const auto is_newer_than_packet = [&](std::uint16_t epoch) {
+    return static_cast<std::int16_t>(epoch - packet.epoch) > 0;
+  };
+  if (epoch_start_time_ == kNever || !is_newer_than_packet(epoch_)) {
+    epoch_ = packet.epoch;
+    epoch_start_time_ = packet.arrival_time;
+    return false;
+  }
+  const bool is_audio = !packet.is_rtcp && packet.bytes.size() >= packet::kRtpHeaderSize + kPayloadTagSize;
+  const Reception& last = leg.checker.get_last_reception();
+  return packet.arrival_time > epoch_start_time_ + kMaxEpochOverlap ||
+         (last.has_arrived() && is_newer_than_packet(last.epoch)) ||
+         (is_audio && read_payload_tag(packet.bytes, packet.arrival_time).send_time > epoch_start_time_);
+}
+
+}  // namespace pomona::lab

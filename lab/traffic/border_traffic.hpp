@@ -1,0 +1,59 @@
+// The SBC side of load calls: generates and checks the streams of one port queue. All times are lab times.
+#pragma once
+
+#include "common/virtual_endpoint_space.hpp"
+#include "lab/traffic/leg_table.hpp"
+#include "packet/udp.hpp"
+
+namespace pomona::lab {
+
+class BorderTraffic {
+ public:
+  // How long a frame that passed the guard before a takeover may trail the first frame of the new epoch.
+  static constexpr Duration kMaxEpochOverlap = 50ms;
+
+  // `local_endpoints` are the border's own; every `slot` below is a position in it.
+  BorderTraffic(const VirtualEndpointSpace& local_endpoints, std::uint64_t seed, RecordStore& store,
+                LegTable::PacketAllocator allocate_packet);
+
+  // The setup has been sent. Until it is answered, the endpoint accepts this call's packets and its previous call's.
+  void prepare_leg(LegSlot slot, const CallProfile& profile, std::uint32_t leg_index);
+  // The setup was refused.
+  void cancel_leg(LegSlot slot);
+  // The setup was acknowledged: the endpoint now belongs to the prepared leg, which starts to send.
+  void start_leg(LegSlot slot, Endpoint virtual_endpoint, Ssrc ssrc, TimePoint now);
+  void end_leg(LegSlot slot, TimePoint now);
+
+  // Checks the Ethernet `frames` that are addressed to the border. Calls `handle_arp` with each ARP payload.
+  void receive_frames(std::span<const MutableBytes> frames, TimePoint now,
+                      const std::function<void(Bytes)>& handle_arp);
+
+  TimePoint send_due_packets(TimePoint now) { return legs_.send_due_packets(now); }
+
+ private:
+  struct EndpointState {
+    LegRecord* owner = nullptr;
+    LegRecord* prepared_leg = nullptr;
+  };
+
+  struct Datagram {
+    const EndpointState* endpoint = nullptr;
+    // With the RTP port, for RTCP too.
+    Endpoint source;
+    ReceivedPacket packet;
+  };
+
+  void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp);
+  void check_datagram(const Datagram& datagram);
+  bool is_stale(const ReceivedPacket& packet, const LegRecord& leg);
+
+  VirtualEndpointSpace local_endpoints_;
+  LegTable legs_;
+  std::vector<EndpointState> endpoints_;
+  std::vector<Datagram> datagrams_;
+  // The highest epoch in a received IPv4 Identification, and when it first arrived. Only the checks use them.
+  std::uint16_t epoch_ = 0;
+  TimePoint epoch_start_time_ = kNever;
+};
+
+}  // namespace pomona::lab

@@ -1,0 +1,73 @@
+#include "lab/traffic/engine_traffic.hpp"
+
+#include "lab/traffic/leg_table.hpp"
+#include "packet/ipv4.hpp"
+
+namespace pomona::lab {
+
+EngineTraffic::EngineTraffic(std::uint32_t engine_index, std::uint64_t seed, RecordStore& store,
+                             PacketAllocator allocate_packet) {
+  auto allocate_tunneled = [allocate = std::move(allocate_packet)](const LegRoute& route, bool is_rtcp,
+                                                                   std::size_t size) {
+    const packet::TunnelType type = is_rtcp ? packet::TunnelType::rtcp : packet::TunnelType::rtp;
+    return allocate({type, route.leg_index, route.group, Epoch{}, route.slot, route.pin_token}, size);
+  };
+  legs_ = std::make_unique<LegTable>(engine_index, seed, store, std::move(allocate_tunneled));
+}
+
+EngineTraffic::~EngineTraffic() = default;
+
+LoadSession EngineTraffic::open_session(const CallProfile& profile, GroupId group, PinToken pin_token,
+                                        std::span<const LegSlot> slots, TimePoint now) {
+  LoadSession session;
+  for (const LegSlot slot : slots) {
+    const std::uint8_t leg_index = session.leg_count++;
+    LegRecord& leg = legs_->create_leg(profile, make_stream_id(profile.call, leg_index, Direction::to_border),
+                                       {.pin_token = pin_token, .slot = slot, .group = group, .leg_index = leg_index});
+    legs_->start_leg(leg, now);
+    session.legs.at(leg_index) = &leg;
+  }
+  return session;
+}
+
+void EngineTraffic::close_session(const LoadSession& session, TimePoint now) {
+  for (LegRecord* leg : std::span(session.legs).first(session.leg_count)) {
+    LegTable::end_leg(*leg, now);
+    legs_->release_leg(*leg);
+  }
+}
+
+void EngineTraffic::record_refused_session(const CallProfile& profile, TimePoint now) {
+  legs_->get_recorder().record_anomaly(
+      {Anomaly::refused_session, make_stream_id(profile.call, 0, Direction::to_engine), now});
+}
+
+void EngineTraffic::prefetch_leg(const LoadSession& session, std::uint8_t leg_index) const {
+  if (leg_index < session.leg_count) LegTable::prefetch_checker(*session.legs[leg_index]);
+}
+
+void EngineTraffic::receive_packet(const LoadSession& session, const packet::TunnelPacket& packet, TimePoint now) {
+  const packet::TunnelHeader& header = packet.header;
+  // The tag of a packet for a leg that the session lacks cannot match the first leg.
+  LegRecord& leg = *session.legs[header.leg_index < session.leg_count ? header.leg_index : 0];
+  if (to_underlying(header.group) >= epochs_.size()) epochs_.resize(to_underlying(header.group) + 1);
+  Epoch& highest_epoch = epochs_[to_underlying(header.group)];
+  if (header.epoch < highest_epoch) [[unlikely]] {
+    return legs_->get_recorder().record_anomaly({Anomaly::stale_epoch, leg.checker.get_stream(), now,
+                                                 to_underlying(highest_epoch), to_underlying(header.epoch)});
+  }
+  highest_epoch = header.epoch;
+  legs_->check_packet(
+      leg, {packet.payload, header.type == packet::TunnelType::rtcp, packet::to_identification(header.epoch), now});
+}
+
+void EngineTraffic::receive_unmatched_packet(const packet::TunnelPacket& packet, TimePoint now) {
+  if (packet.header.type != packet::TunnelType::rtp) return;
+  const auto rtp = packet::parse_rtp(packet.payload);
+  if (!rtp || rtp->payload.size() < kPayloadTagSize) return;
+  legs_->get_recorder().record_anomaly({Anomaly::unmatched_packet, read_payload_tag(rtp->payload, now).stream, now});
+}
+
+TimePoint EngineTraffic::send_due_packets(TimePoint now) { return legs_->send_due_packets(now); }
+
+}  // namespace pomona::lab

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "lab/traffic/records.hpp"
+
+namespace pomona::lab {
+
+// Writes the records of one media thread.
+class Recorder {
+ public:
+  explicit Recorder(RecordStore& store) : writer_(store) {}
+
+  // Returns the sample that covers `now`, after storing the previous one if it has ended.
+  SampleRecord& get_sample(TimePoint now) {
+    if (now >= sample_.start_time + SampleRecord::kInterval) [[unlikely]] {
+      start_sample(now);
+    }
+    return sample_;
+  }
+
+  void record_gap(const GapRecord& record) { writer_.append_record(record); }
+  [[gnu::cold]] void record_anomaly(const AnomalyRecord& record);
+  // Extends the previous stall if the two overlap.
+  void record_stall(const StallRecord& record);
+
+ private:
+  // Per type. It bounds the storage of a run in which every packet is wrong.
+  static constexpr std::uint32_t kMaxAnomalyRecordCount = 1'000'000;
+
+  struct AnomalyLog {
+    AnomalyRecord* last_record = nullptr;
+    std::uint32_t record_count = 0;
+  };
+
+  void start_sample(TimePoint now);
+
+  RecordWriter writer_;
+  SampleRecord sample_;
+  StallRecord* last_stall_ = nullptr;
+  std::array<AnomalyLog, kAnomalyCount> anomaly_logs_{};
+};
+
+}  // namespace pomona::lab

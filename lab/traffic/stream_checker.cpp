@@ -1,0 +1,174 @@
+#include "lab/traffic/stream_checker.hpp"
+
+#include "lab/traffic/stream_schedule.hpp"
+#include "packet/rtcp.hpp"
+#include "sdp/codecs.hpp"
+
+namespace pomona::lab {
+namespace {
+
+constexpr int kMaxSequenceStep = 2999;
+// RFC 3550's MAX_MISORDER: a packet that is further behind restarts the sequence.
+constexpr int kMaxMisorder = 100;
+constexpr Duration kMaxTimestampError = 500ms;
+// A paused node delivers a digit long after it was sent.
+constexpr Duration kMaxDigitAge = 60s;
+
+bool has_intact_fill(Bytes payload) {
+  const std::size_t fill_size = payload.size() - kPayloadTagSize;
+  return fill_size == 0 ||
+         (payload[0] == kPayloadFillByte && std::memcmp(payload.data(), payload.data() + 1, fill_size - 1) == 0);
+}
+
+// Returns the latest scheduled digit that `event` matches.
+std::optional<Digit> find_sent_digit(const StreamSchedule& schedule, packet::TelephoneEvent event, TimePoint now) {
+  // The margin allows for the error of the lab clock between machines.
+  const TimePoint latest_time = now + 50ms;
+  std::optional<Digit> match;
+  for (auto digit = schedule.find_digit({now - kMaxDigitAge, latest_time}); digit;
+       digit = schedule.find_digit({digit->start_time + 1ns, latest_time})) {
+    if (digit->code == event.code && digit->volume == event.volume) match = digit;
+  }
+  return match;
+}
+
+}  // namespace
+
+StreamChecker::StreamChecker(const CallProfile& profile, StreamId stream)
+    : stream_(stream),
+      interval_us_(profile.interval_us),
+      format_(get_audio_format(profile)),
+      is_full_rate_(profile.is_full_rate()) {}
+
+void StreamChecker::check_ssrc(Ssrc ssrc, TimePoint now, Recorder& recorder) {
+  if (has_ssrc_ && ssrc != ssrc_) [[unlikely]] {
+    recorder.record_anomaly({Anomaly::ssrc_change, stream_, now, to_underlying(ssrc_), to_underlying(ssrc)});
+  }
+  ssrc_ = ssrc;
+  has_ssrc_ = true;
+}
+
+inline void StreamChecker::check_header(const packet::RtpHeader& header, TimePoint now, Recorder& recorder) {
+  check_ssrc(header.ssrc, now, recorder);
+  const auto step = static_cast<std::int16_t>(header.sequence_number - sequence_number_);
+  if ((step < 1 || step > kMaxSequenceStep) && has_sequence_number_ && is_at_border()) [[unlikely]] {
+    recorder.record_anomaly({Anomaly::sequence_step, stream_, now, 1, step, header.ssrc, header.sequence_number});
+    if (step < 1 && step > -kMaxMisorder) return;
+  }
+  sequence_number_ = header.sequence_number;
+  has_sequence_number_ = true;
+}
+
+inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, const Reception& reception,
+                                           Recorder& recorder) const {
+  const auto step = static_cast<std::int32_t>(header.timestamp - timestamp_);
+  const auto is_near = [&](Duration elapsed) {
+    return std::chrono::abs(step * 1ms - elapsed * format_.ticks_per_ms) <= kMaxTimestampError * format_.ticks_per_ms;
+  };
+  // The two elapsed times differ only if a packet was delayed, which is judged as a gap.
+  const Duration elapsed = reception.arrival_time - last_.arrival_time;
+  if (step > 0 && (!is_full_rate_ || is_near(elapsed) || is_near(reception.send_time - last_.send_time))) return;
+  recorder.record_anomaly({Anomaly::timestamp_step, stream_, reception.arrival_time,
+                           elapsed * format_.ticks_per_ms / 1ms, step, header.ssrc, header.sequence_number});
+}
+
+inline void StreamChecker::check_audio(const packet::RtpPacket& rtp, const ReceivedPacket& packet,
+                                       const CallProfile& profile, Recorder& recorder) {
+  const TimePoint now = packet.arrival_time;
+  const PayloadTag tag = read_payload_tag(rtp.payload, now);
+  if (tag.stream != stream_) [[unlikely]] {
+    return recorder.record_anomaly(
+        {Anomaly::wrong_stream, stream_, now, to_underlying(stream_), to_underlying(tag.stream)});
+  }
+  if (rtp.payload.size() != format_.payload_size || rtp.header.payload_type != format_.payload_type ||
+      !has_intact_fill(rtp.payload)) [[unlikely]] {
+    return recorder.record_anomaly({Anomaly::corrupted_packet, stream_, now});
+  }
+  ++recorder.get_sample(now).latency_counts[get_latency_bucket(now - tag.send_time)];
+  check_header(rtp.header, now, recorder);
+  const Reception reception{now, tag.send_time, tag.packet_index, tag.sender, packet.epoch};
+  if (is_at_border() && last_.has_arrived()) check_timestamp(rtp.header, reception, recorder);
+  const bool is_continuous = last_.has_arrived() &&
+                             tag.packet_index == static_cast<std::uint16_t>(last_.packet_index + 1) &&
+                             tag.sender == last_.sender && packet.epoch == last_.epoch &&
+                             now - last_.arrival_time < std::chrono::microseconds(interval_us_) + GapRecord::kMinDelay;
+  if (is_continuous || check_discontinuity(reception, profile, recorder)) [[likely]] {
+    last_ = reception;
+    timestamp_ = rtp.header.timestamp;
+  }
+}
+
+void StreamChecker::check_packet(const ReceivedPacket& packet, const CallProfile& profile, Recorder& recorder) {
+  ++recorder.get_sample(packet.arrival_time).received_packet_count;
+  if (packet.is_rtcp) return check_rtcp(packet, recorder);
+  const auto rtp = packet::parse_rtp(packet.bytes);
+  if (rtp && rtp->payload.size() >= kPayloadTagSize) [[likely]] {
+    check_audio(*rtp, packet, profile, recorder);
+  } else if (rtp && rtp->header.payload_type == sdp::kDefaultDtmfPayloadType &&
+             rtp->payload.size() == packet::kTelephoneEventSize) {
+    check_digit(*rtp, packet.arrival_time, profile, recorder);
+  } else {
+    recorder.record_anomaly({Anomaly::corrupted_packet, stream_, packet.arrival_time});
+  }
+}
+
+bool StreamChecker::check_discontinuity(const Reception& reception, const CallProfile& profile, Recorder& recorder) {
+  if (!last_.has_arrived()) {
+    first_ = reception;
+    return true;
+  }
+  const auto index_step = static_cast<std::int16_t>(reception.packet_index - last_.packet_index);
+  const bool has_same_sender = reception.sender == last_.sender;
+  if (has_same_sender && index_step <= 0 && reception.send_time <= last_.send_time) {
+    recorder.record_anomaly(
+        {Anomaly::late_packet, stream_, reception.arrival_time, last_.packet_index + 1, reception.packet_index});
+    return false;
+  }
+  if (has_same_sender && index_step == 1 && reception.epoch == last_.epoch) {
+    // Unscheduled silence is recorded too, because a fault on the sender does not excuse it.
+    const Duration send_step = reception.send_time - last_.send_time;
+    const Duration scheduled_step =
+        profile.get_interval() + profile.get_ptime() +
+        StreamSchedule(profile, stream_).measure_silence({last_.send_time, reception.send_time});
+    const Duration delay = reception.arrival_time - last_.arrival_time - std::min(send_step, scheduled_step);
+    if (delay < GapRecord::kMinDelay) return true;
+  }
+  recorder.record_gap({stream_, last_, reception});
+  return true;
+}
+
+void StreamChecker::check_digit(const packet::RtpPacket& rtp, TimePoint now, const CallProfile& profile,
+                                Recorder& recorder) {
+  const packet::TelephoneEvent event = *packet::parse_telephone_event(rtp.payload);
+  const std::optional<Digit> digit = find_sent_digit(StreamSchedule(profile, stream_), event, now);
+  if (!digit) return recorder.record_anomaly({Anomaly::unsent_digit, stream_, now, 0, event.code});
+  check_header(rtp.header, now, recorder);
+  const packet::RtpHeader& header = rtp.header;
+  if (digit->start_time == digit_start_time_ && header.timestamp != digit_timestamp_) {
+    recorder.record_anomaly({Anomaly::repeated_digit, stream_, now, digit_timestamp_, header.timestamp});
+    digit_timestamp_ = header.timestamp;
+  } else if (digit->start_time > digit_start_time_) {
+    const auto step = static_cast<std::int32_t>(header.timestamp - timestamp_);
+    if (step < 0 && is_at_border() && last_.has_arrived()) {
+      recorder.record_anomaly({Anomaly::timestamp_step, stream_, now, 0, step, header.ssrc, header.sequence_number});
+    }
+    digit_start_time_ = digit->start_time;
+    digit_timestamp_ = header.timestamp;
+    ++digit_count_;
+  }
+}
+
+void StreamChecker::check_rtcp(const ReceivedPacket& packet, Recorder& recorder) {
+  const TimePoint now = packet.arrival_time;
+  const auto compound = packet::parse_rtcp(packet.bytes);
+  if (!compound) return recorder.record_anomaly({Anomaly::corrupted_packet, stream_, now});
+  for (const packet::RtcpPacket& rtcp : *compound) {
+    if (rtcp.type == packet::RtcpType::goodbye && is_at_border()) {
+      recorder.record_anomaly({Anomaly::signaling_message, stream_, now, 0, to_underlying(rtcp.type)});
+    } else if (rtcp.body.size() >= sizeof(Ssrc)) {
+      check_ssrc(packet::load_big_endian<Ssrc>(rtcp.body.data()), now, recorder);
+    }
+  }
+}
+
+}  // namespace pomona::lab

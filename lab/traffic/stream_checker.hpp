@@ -1,0 +1,61 @@
+// Checks every received packet of one stream, and records whatever the verdict must judge.
+#pragma once
+
+#include "lab/traffic/recorder.hpp"
+#include "packet/rtp.hpp"
+
+namespace pomona::lab {
+
+struct ReceivedPacket {
+  Bytes bytes;
+  bool is_rtcp = false;
+  // The low 16 bits.
+  std::uint16_t epoch = 0;
+  TimePoint arrival_time;
+};
+
+class StreamChecker {
+ public:
+  StreamChecker() = default;
+  StreamChecker(const CallProfile& profile, StreamId stream);
+
+  // Sets the stream's only valid SSRC, or checks it against that of earlier packets.
+  void check_ssrc(Ssrc ssrc, TimePoint now, Recorder& recorder);
+  // `profile` is the constructor's. It is read only for unusual packets.
+  void check_packet(const ReceivedPacket& packet, const CallProfile& profile, Recorder& recorder);
+
+  StreamId get_stream() const { return stream_; }
+  const Reception& get_first_reception() const { return first_; }
+  const Reception& get_last_reception() const { return last_; }
+  std::uint32_t get_digit_count() const { return digit_count_; }
+
+ private:
+  void check_audio(const packet::RtpPacket& rtp, const ReceivedPacket& packet, const CallProfile& profile,
+                   Recorder& recorder);
+  void check_digit(const packet::RtpPacket& rtp, TimePoint now, const CallProfile& profile, Recorder& recorder);
+  void check_rtcp(const ReceivedPacket& packet, Recorder& recorder);
+  void check_header(const packet::RtpHeader& header, TimePoint now, Recorder& recorder);
+  void check_timestamp(const packet::RtpHeader& header, const Reception& reception, Recorder& recorder) const;
+  // Returns false if `reception` is older than the last.
+  bool check_discontinuity(const Reception& reception, const CallProfile& profile, Recorder& recorder);
+  bool is_at_border() const { return get_direction(stream_) == Direction::to_border; }
+
+  // An audio packet in order reads only this first group, which fits in a cache line.
+  Reception last_;
+  StreamId stream_{};
+  std::uint32_t interval_us_ = 0;
+  Ssrc ssrc_{};
+  std::uint32_t timestamp_ = 0;
+  AudioFormat format_;
+  std::uint16_t sequence_number_ = 0;
+  bool has_ssrc_ = false;
+  bool has_sequence_number_ = false;
+  bool is_full_rate_ = false;
+
+  Reception first_;
+  TimePoint digit_start_time_ = TimePoint::min();
+  std::uint32_t digit_timestamp_ = 0;
+  std::uint32_t digit_count_ = 0;
+};
+
+}  // namespace pomona::lab

@@ -1,0 +1,87 @@
+// Generates one stream: tagged audio, RFC 4733 digits, source changes and RTCP.
+#pragma once
+
+#include <functional>
+#include <random>
+
+#include "common/address.hpp"
+#include "lab/traffic/recorder.hpp"
+#include "lab/traffic/stream_schedule.hpp"
+
+namespace pomona::lab {
+
+// Where a leg's packets go. A border sets the endpoints, and an engine the rest.
+struct LegRoute {
+  Endpoint local;
+  Endpoint remote;
+  PinToken pin_token{};
+  LegSlot slot{};
+  GroupId group{};
+  std::uint8_t leg_index = 0;
+};
+
+// What the senders of one thread share.
+struct SenderContext {
+  // Returns the buffer for a packet of `size` bytes, or nullptr if the packet is lost.
+  std::function<std::uint8_t*(const LegRoute& route, bool is_rtcp, std::size_t size)> allocate_packet;
+  // PayloadTag::sender.
+  std::uint16_t sender = 0;
+  std::mt19937_64 generator;
+  Recorder& recorder;
+};
+
+class StreamSender {
+ public:
+  StreamSender() = default;
+  StreamSender(const CallProfile& profile, StreamId stream);
+
+  // Makes the first packet due at `now`, even during silence. The second has a random phase.
+  void start_stream(TimePoint now, SenderContext& context);
+  // Makes the stream end after its late media.
+  void end_stream(TimePoint now);
+
+  // Sends what is due. Returns when to call it again, or kNever if the stream has ended. A late sender skips packets
+  // instead of sending a burst.
+  TimePoint send_due_packets(TimePoint now, const LegRoute& route, SenderContext& context);
+
+  const CallProfile& get_profile() const { return profile_; }
+  TimePoint get_first_send_time() const { return first_send_time_; }
+  std::uint32_t get_digit_count() const { return digit_count_; }
+  TimePoint get_last_digit_time() const { return last_digit_time_; }
+
+ private:
+  TimePoint send_with_events(TimePoint now, const LegRoute& route, SenderContext& context);
+  void send_scheduled_audio(const StreamSchedule& schedule, TimePoint now, const LegRoute& route,
+                            SenderContext& context);
+  void send_audio(TimePoint media_time, TimePoint now, const LegRoute& route, SenderContext& context);
+  void send_digit_packet(const StreamSchedule& schedule, TimePoint now, const LegRoute& route, SenderContext& context);
+  void send_report(TimePoint media_time, bool has_goodbye, const LegRoute& route, SenderContext& context) const;
+  void start_source(TimePoint media_time, SenderContext& context);
+  void schedule_digit(const StreamSchedule& schedule, TimePoint earliest_time);
+  std::uint32_t get_timestamp(TimePoint media_time) const;
+
+  // The common case, an audio packet on time with no event before the next, reads only this first group.
+  TimePoint audio_time_ = kNever;
+  TimePoint event_time_;
+  std::uint32_t interval_us_ = 0;
+  StreamId stream_{};
+  Ssrc ssrc_{};
+  std::uint32_t timestamp_offset_ = 0;
+  std::uint16_t sequence_number_ = 0;
+  std::uint16_t packet_index_ = 0;
+  AudioFormat format_;
+  bool marker_ = true;
+
+  std::uint8_t digit_packet_index_ = 0;
+  std::uint32_t digit_count_ = 0;
+  CallProfile profile_;
+  // The next packet of a digit, or the time at which to search the schedule again.
+  TimePoint digit_time_ = kNever;
+  TimePoint last_digit_time_;
+  TimePoint source_change_time_ = kNever;
+  TimePoint report_time_ = kNever;
+  TimePoint end_time_ = kNever;
+  TimePoint first_send_time_ = kNever;
+};
+
+}  // namespace pomona::lab
