@@ -2,8 +2,8 @@
 #include <absl/strings/numbers.h>
 
 #include "api/call_json.hpp"
+#include "api/call_record.hpp"
 #include "api/pending_response.hpp"
-#include "api/proto_conversion.hpp"
 #include "api/status_json.hpp"
 
 namespace pomona::api {

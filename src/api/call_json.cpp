@@ -5,9 +5,10 @@
 #include <boost/json/serialize.hpp>
 #include <span>
 
+#include "api/call_record.hpp"
 #include "api/call_validation.hpp"
-#include "api/proto_conversion.hpp"
 #include "sdp/codecs.hpp"
+#include "sdp/proto_conversion.hpp"
 
 namespace pomona::api {
 namespace {
@@ -18,7 +19,6 @@ constexpr std::size_t kMaxJsonDepth = 8;
 constexpr std::size_t kMaxQuotedLength = 100;
 constexpr std::size_t kMaxPromptLength = 255;
 constexpr std::size_t kMaxEngineParametersLength = 1024;
-constexpr std::uint64_t kMaxCost = 1'000'000;
 
 // Indexed by the values of the corresponding fields.
 constexpr std::array<std::string_view, 3> kServiceNames = {"echo", "bridge", "prompt"};
@@ -139,17 +139,17 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   if (const auto field = object.find_member("remote", is_new)) {
     const Endpoint remote = field->read_remote();
     // The previous RTCP endpoint is released together with the previous RTP endpoint.
-    if (remote != to_endpoint(leg.remote())) leg.clear_remote_rtcp();
-    set_endpoint(*leg.mutable_remote(), remote);
+    if (remote != sdp::to_endpoint(leg.remote())) leg.clear_remote_rtcp();
+    sdp::set_endpoint(*leg.mutable_remote(), remote);
   }
   if (const auto field = object.find_member("remote_rtcp")) {
     if (field->is_null()) {
       leg.clear_remote_rtcp();
     } else {
-      set_endpoint(*leg.mutable_remote_rtcp(), field->read_remote());
+      sdp::set_endpoint(*leg.mutable_remote_rtcp(), field->read_remote());
     }
   }
-  if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = to_proto(field->read_codec());
+  if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = sdp::to_proto(field->read_codec());
   if (const auto field = object.find_member("payload_type")) {
     leg.mutable_codec()->set_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
   }
@@ -198,7 +198,7 @@ void read_call(const Field& object, proto::Call& call) {
 }
 
 json::value format_endpoint(const proto::Endpoint& endpoint) {
-  return endpoint.port() == 0 ? json::value() : json::value(to_string(to_endpoint(endpoint)));
+  return endpoint.port() == 0 ? json::value() : json::value(to_string(sdp::to_endpoint(endpoint)));
 }
 
 void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, json::object& object) {

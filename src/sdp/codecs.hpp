@@ -1,11 +1,11 @@
 // The audio codecs that Pomona knows by name. SDP may also negotiate others, which pass through unchanged.
 #pragma once
 
-#include <absl/strings/match.h>
-
 #include <array>
 #include <cstdint>
 #include <string_view>
+
+#include "sdp/text.hpp"
 
 namespace pomona::sdp {
 
@@ -44,7 +44,7 @@ inline constexpr std::array<CodecInfo, 6> kCodecs = {{
 // Ignores case. Returns nullptr for an unknown `name`.
 inline const CodecInfo* find_codec(std::string_view name) {
   for (const CodecInfo& codec : kCodecs) {
-    if (absl::EqualsIgnoreCase({codec.name.data(), codec.name.size()}, {name.data(), name.size()})) return &codec;
+    if (equals_ignoring_case(codec.name, name)) return &codec;
   }
   return nullptr;
 }

@@ -1,9 +1,10 @@
 #pragma once
 
-#include "control/requests.hpp"
+#include "common/address.hpp"
+#include "proto/call.pb.h"
 #include "sdp/codecs.hpp"
 
-namespace pomona::api {
+namespace pomona::sdp {
 
 inline Endpoint to_endpoint(const proto::Endpoint& endpoint) {
   return {Ipv4Address{endpoint.address()}, static_cast<std::uint16_t>(endpoint.port())};
@@ -23,11 +24,4 @@ inline proto::Codec to_proto(const sdp::CodecInfo& info) {
   return codec;
 }
 
-inline proto::Call parse_description(const control::CallRecord& record) {
-  proto::Call call;
-  check_invariant(call.ParseFromString(record.description) && std::cmp_equal(call.legs_size(), record.legs.size()),
-                  "a call record holds a serialized call with as many legs as the record");
-  return call;
-}
-
-}  // namespace pomona::api
+}  // namespace pomona::sdp

@@ -1,0 +1,1 @@
+pomona_add_library(pomona_ng pomona_api pomona_sdp)

@@ -1,0 +1,264 @@
+#include "ng/call_session.hpp"
+
+#include "api/call_record.hpp"
+#include "api/call_validation.hpp"
+#include "ng/negotiation.hpp"
+#include "sdp/description.hpp"
+
+namespace pomona::ng {
+namespace {
+
+constexpr int kMaxBranchCount = 32;
+constexpr std::size_t kMaxStateSize = 12288;
+// SIP's transaction timeout (RFC 3261, Timer B). A later delete cannot be the rejection of a re-INVITE.
+constexpr Duration kReofferTimeout = 32s;
+
+bool is_answered(const proto::Branch& branch) { return !branch.legs().empty(); }
+
+void disconnect_leg(proto::Leg& leg) {
+  leg.clear_remote();
+  leg.clear_remote_rtcp();
+}
+
+// A side that holds with address 0.0.0.0 and its old port still owns its endpoint, and may send music or RTCP from it.
+void replace_leg(proto::Leg& leg, proto::Leg replacement, std::uint32_t signaled_port) {
+  if (!replacement.has_remote() && leg.remote().port() == signaled_port) {
+    replacement.set_allocated_remote(leg.release_remote());
+    replacement.set_allocated_remote_rtcp(leg.release_remote_rtcp());
+  }
+  leg = std::move(replacement);
+}
+
+}  // namespace
+
+CallSession::CallSession(const std::string& call_id) {
+  call_.set_id(call_id);
+  call_.set_cost(1);
+  call_.mutable_service()->set_type(proto::Service::TYPE_BRIDGE);
+  call_.add_legs();
+  call_.add_legs();
+}
+
+CallSession::CallSession(const control::CallRecord& record) : call_(api::parse_description(record)), age_(record.age) {
+  check_invariant(state_.ParseFromString(call_.signaling_state()), "signaling_state holds a SignalingState");
+}
+
+const proto::Branch* CallSession::get_connected_branch() const {
+  const auto& branches = state_.branches();
+  if (branches.empty()) return nullptr;
+  const auto answered = std::find_if(branches.rbegin(), branches.rend(), is_answered);
+  return &*(answered != branches.rend() ? answered : branches.rbegin());
+}
+
+template <typename Predicate>
+std::optional<CallSession::Match> CallSession::find_branch(Predicate is_match) {
+  for (int index = state_.branches_size() - 1; index >= 0; --index) {
+    for (const int from_index : {0, 1}) {
+      if (is_match(state_.branches(index), from_index)) return Match{state_.mutable_branches(index), from_index};
+    }
+  }
+  return std::nullopt;
+}
+
+// A command without a to-tag matches on its from-tag alone.
+std::optional<CallSession::Match> CallSession::find_dialog(const Command& command) {
+  return find_branch([&](const proto::Branch& branch, int from_index) {
+    return branch.tags(from_index) == command.from_tag &&
+           (command.to_tag.empty() || branch.tags(1 - from_index) == command.to_tag);
+  });
+}
+
+Result<CallSession::Match> CallSession::select_offer_branch(const Command& command) {
+  const auto existing = find_branch([&](const proto::Branch& branch, int from_index) {
+    if (branch.tags(from_index) != command.from_tag) return false;
+    if (!command.to_tag.empty()) return branch.tags(1 - from_index) == command.to_tag;
+    return from_index == 1 || branch.via_branch() == command.via_branch;
+  });
+  if (existing) return *existing;
+
+  // A fork shares one tag with an earlier branch, and that side keeps its leg.
+  const auto sibling = find_branch([&](const proto::Branch& branch, int from_index) {
+    return branch.tags(from_index) == command.from_tag ||
+           (!command.to_tag.empty() && branch.tags(1 - from_index) == command.to_tag);
+  });
+  if (!sibling && !state_.branches().empty()) {
+    return make_error("from-tag: {:?} is not a party of the existing call {:?}", command.from_tag, call_.id());
+  }
+  const Match match{state_.add_branches(), sibling ? sibling->from_index : 0};
+  match.branch->add_tags(match.from_index == 0 ? command.from_tag : command.to_tag);
+  match.branch->add_tags(match.from_index == 0 ? command.to_tag : command.from_tag);
+  match.branch->set_via_branch(command.via_branch);
+  return match;
+}
+
+Result<ForwardedMedia> CallSession::apply_offer(const Command& command, proto::Media media) {
+  proto::Offer offer;
+  *offer.mutable_media() = std::move(media);
+  Result<proto::Media> forwarded = negotiate_offer(command, offer);
+  if (!forwarded) return tl::make_unexpected(forwarded.error());
+  const bool is_call_answered = std::ranges::any_of(state_.branches(), is_answered);
+  if (!is_call_answered && sdp::is_disabled(offer.media())) return make_error("sdp: every m= line has port 0");
+  const Result<Match> match = select_offer_branch(command);
+  if (!match) return tl::make_unexpected(match.error());
+
+  const auto [branch, offerer_index] = *match;
+  if (!is_call_answered) {
+    *call_.mutable_legs(offerer_index) = make_leg(offer.media(), offer.media().codecs(), offer.media().rtcp_mux());
+    *call_.mutable_legs(1 - offerer_index) = make_leg({}, forwarded->codecs(), false);
+  }
+  if (is_answered(*branch)) start_reoffer(*match, command);
+  branch->set_offerer_index(offerer_index);
+  *branch->mutable_offer() = std::move(offer);
+  return ForwardedMedia{std::move(*forwarded), 1 - offerer_index};
+}
+
+bool CallSession::record_refused_offer(const Command& command) {
+  const auto match = command.to_tag.empty() ? std::nullopt : find_dialog(command);
+  if (!match || !is_answered(*match->branch)) return false;
+  start_reoffer(*match, command);
+  return true;
+}
+
+void CallSession::start_reoffer(const Match& match, const Command& command) {
+  proto::Branch& branch = *match.branch;
+  branch.clear_offer();
+  branch.set_offerer_index(match.from_index);
+  branch.set_reoffer_time_ms(age_ / 1ms);
+  // A proxy may send one via-branch for a whole dialog. That one does not identify the re-INVITE.
+  branch.set_reoffer_via_branch(command.via_branch == branch.via_branch() ? "" : command.via_branch);
+}
+
+Result<CallSession::Match> CallSession::select_answer_branch(const Command& command) {
+  const auto has_offer = [&](const proto::Branch& branch, int from_index) {
+    return branch.has_offer() && std::cmp_equal(branch.offerer_index(), from_index) &&
+           branch.tags(from_index) == command.from_tag;
+  };
+  std::optional<Match> match = find_dialog(command);
+  if (!match) {
+    match = find_branch([&](const proto::Branch& branch, int from_index) {
+      return has_offer(branch, from_index) && branch.via_branch() == command.via_branch;
+    });
+  }
+  if (!match && std::ranges::count(state_.deleted_via_branches(), command.via_branch) == 0)
+    match = find_branch(has_offer);
+  if (!match || !has_offer(*match->branch, match->from_index)) {
+    return make_error("from-tag: {:?} has no offer that to-tag {:?} could answer", command.from_tag, command.to_tag);
+  }
+  const std::string& answerer_tag = match->branch->tags(1 - match->from_index);
+  if (!answerer_tag.empty() && answerer_tag != command.to_tag) {
+    // The request forked beyond the proxy, so one offer has several answerers.
+    match->branch = &(*state_.add_branches() = *match->branch);
+    match->branch->clear_legs();
+  }
+  match->branch->set_tags(1 - match->from_index, command.to_tag);
+  return *match;
+}
+
+Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::Media media) {
+  const Result<Match> match = select_answer_branch(command);
+  if (!match) return tl::make_unexpected(match.error());
+  const auto [branch, offerer_index] = *match;
+  const proto::Offer& offer = branch->offer();
+  ForwardedMedia forwarded{.leg_index = offerer_index};
+  if (sdp::is_disabled(media)) {
+    *branch->mutable_legs() = call_.legs();
+    std::ranges::for_each(*branch->mutable_legs(), disconnect_leg);
+  } else {
+    const std::uint32_t answer_port = media.endpoint().port();
+    if (sdp::is_disabled(offer.media())) return make_error("sdp: port {} answers an offer with port 0", answer_port);
+    Agreement agreement = negotiate_answer(offer, std::move(media));
+    while (branch->legs_size() < call_.legs_size()) branch->add_legs();
+    replace_leg(*branch->mutable_legs(offerer_index), std::move(agreement.offerer_leg),
+                offer.media().endpoint().port());
+    replace_leg(*branch->mutable_legs(1 - offerer_index), std::move(agreement.answerer_leg), answer_port);
+    forwarded.media = std::move(agreement.forwarded_answer);
+  }
+  branch->clear_reoffer_time_ms();
+  branch->clear_reoffer_via_branch();
+  *call_.mutable_legs() = branch->legs();
+
+  auto& branches = *state_.mutable_branches();
+  const auto position = std::find(branches.pointer_begin(), branches.pointer_end(), branch);
+  std::rotate(position, position + 1, branches.pointer_end());
+  return forwarded;
+}
+
+// Kamailio's rtpengine_manage() sends delete for a rejected re-INVITE too. Without a via-branch, that looks like a BYE
+// from the offerer. It is taken as the rejection: if that is wrong, the idle timeout removes the call.
+bool CallSession::cancel_reoffer(const Command& command) {
+  const auto match = find_dialog(command);
+  if (!match || std::cmp_not_equal(match->branch->offerer_index(), match->from_index)) return false;
+  proto::Branch& branch = *match->branch;
+  const bool is_recent =
+      branch.has_reoffer_time_ms() && age_ - std::chrono::milliseconds(branch.reoffer_time_ms()) < kReofferTimeout;
+  if (branch.reoffer_via_branch().empty() ? !is_recent : branch.reoffer_via_branch() != command.via_branch)
+    return false;
+  branch.clear_reoffer_time_ms();
+  branch.clear_offer();
+  return true;
+}
+
+template <typename Predicate>
+int CallSession::remove_branches(Predicate is_removed) {
+  auto& branches = *state_.mutable_branches();
+  const int previous_count = branches.size();
+  branches.erase(std::ranges::remove_if(branches, is_removed).begin(), branches.end());
+  return previous_count - branches.size();
+}
+
+CallSession::DeleteEffect CallSession::apply_delete(const Command& command) {
+  if (command.from_tag.empty()) return DeleteEffect::deletes_call;
+  const auto sender =
+      find_branch([&](const proto::Branch& branch, int index) { return branch.tags(index) == command.from_tag; });
+  if (!sender || std::ranges::count(state_.deleted_via_branches(), command.via_branch) > 0) return DeleteEffect::none;
+  if (cancel_reoffer(command)) return DeleteEffect::updates_call;
+
+  const int peer_index = 1 - sender->from_index;
+  const std::string connected_tag = get_connected_branch()->tags(peer_index);
+  const auto has_to_tag = [&](const proto::Branch& branch) { return branch.tags(peer_index) == command.to_tag; };
+  const auto has_via_branch = [&](const proto::Branch& branch) { return branch.via_branch() == command.via_branch; };
+  const bool names_fork = !command.via_branch.empty() && std::ranges::any_of(state_.branches(), has_via_branch);
+  if (command.to_tag.empty()) {
+    if (!names_fork) return DeleteEffect::deletes_call;
+    remove_branches(has_via_branch);
+  } else if (remove_branches(has_to_tag) == 0) {
+    // A fork that failed without sending SDP has no tag here.
+    const auto is_untagged_fork = [&](const proto::Branch& branch) {
+      return has_via_branch(branch) && branch.tags(peer_index).empty();
+    };
+    if (remove_branches(is_untagged_fork) == 0) return DeleteEffect::none;
+  }
+  if (state_.branches().empty()) return DeleteEffect::deletes_call;
+
+  const bool ends_fork = names_fork && std::ranges::none_of(state_.branches(), has_via_branch);
+  if (ends_fork) state_.add_deleted_via_branches(command.via_branch);
+  const proto::Branch& remaining = *get_connected_branch();
+  if (remaining.tags(peer_index) != connected_tag) {
+    // An earlier answer is known to be current only if the proxy deletes each fork that ends. Otherwise its endpoint
+    // may belong to another call by now.
+    if (ends_fork && is_answered(remaining)) {
+      *call_.mutable_legs() = remaining.legs();
+    } else {
+      disconnect_leg(*call_.mutable_legs(peer_index));
+    }
+  }
+  return DeleteEffect::updates_call;
+}
+
+Result<proto::Call> CallSession::build_call(const Command& command) && {
+  if (command.records) call_.mutable_service()->set_record(*command.records);
+  if (command.cost) call_.set_cost(*command.cost);
+  if (command.is_emergency) call_.set_is_emergency(true);
+  if (command.shares_endpoints) state_.set_shares_endpoints(true);
+  for (proto::Leg& leg : *call_.mutable_legs()) leg.set_shares_endpoint(state_.shares_endpoints());
+  state_.set_last_signal_time_ms(age_ / 1ms);
+  state_.SerializeToString(call_.mutable_signaling_state());
+  if (state_.branches_size() > kMaxBranchCount || call_.signaling_state().size() > kMaxStateSize) {
+    return make_error("call-id: {:?} would have {} branches and {} bytes of state; the limits are {} and {}",
+                      call_.id(), state_.branches_size(), call_.signaling_state().size(), kMaxBranchCount,
+                      kMaxStateSize);
+  }
+  return api::validate_call(call_).map([this] { return std::move(call_); });
+}
+
+}  // namespace pomona::ng

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "control/requests.hpp"
+#include "ng/command.hpp"
+#include "proto/signaling.pb.h"
+
+namespace pomona::ng {
+
+// The stream to describe in a rewritten SDP, and the leg of the side that receives that SDP.
+struct ForwardedMedia {
+  proto::Media media;
+  int leg_index = 0;
+};
+
+// Applies one ng command to a copy of a call: it matches tags and via-branches to SIP dialogs, and derives the call's
+// two legs from the dialog that answered last. Leg 0 faces the sender of the first offer.
+class CallSession {
+ public:
+  enum class DeleteEffect : std::uint8_t { none, updates_call, deletes_call };
+
+  // Starts a new call.
+  explicit CallSession(const std::string& call_id);
+  explicit CallSession(const control::CallRecord& record);
+
+  // Returns the dialog that the legs belong to, or nullptr if ng did not create the call.
+  const proto::Branch* get_connected_branch() const;
+  const proto::Call& get_call() const { return call_; }
+  Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
+
+  // An offer within an answered dialog changes no leg until its own answer, so a rejected re-INVITE has no effect.
+  Result<ForwardedMedia> apply_offer(const Command& command, proto::Media media);
+  // Returns true if the offer was within an answered dialog. The delete for its rejection then keeps the call.
+  bool record_refused_offer(const Command& command);
+  Result<ForwardedMedia> apply_answer(const Command& command, proto::Media media);
+  DeleteEffect apply_delete(const Command& command);
+
+  // Applies the call-wide options of `command` and returns the description to commit.
+  Result<proto::Call> build_call(const Command& command) &&;
+
+ private:
+  // A branch, and the leg of a command's from-tag in it.
+  struct Match {
+    proto::Branch* branch = nullptr;
+    int from_index = 0;
+  };
+
+  // Prefers the newest branch.
+  template <typename Predicate>
+  std::optional<Match> find_branch(Predicate is_match);
+  std::optional<Match> find_dialog(const Command& command);
+  Result<Match> select_offer_branch(const Command& command);
+  Result<Match> select_answer_branch(const Command& command);
+  void start_reoffer(const Match& match, const Command& command);
+  bool cancel_reoffer(const Command& command);
+  // Returns the number of branches removed.
+  template <typename Predicate>
+  int remove_branches(Predicate is_removed);
+
+  proto::Call call_;
+  proto::SignalingState state_;
+  Duration age_{};
+};
+
+}  // namespace pomona::ng

@@ -1,0 +1,89 @@
+#include "ng/front_end.hpp"
+
+#include <boost/endian/conversion.hpp>
+#include <boost/json/monotonic_resource.hpp>
+
+namespace pomona::ng {
+namespace {
+
+Result<Command> decode_command(const Message& message) {
+  if (message.body.size() > kMaxRequestSize) {
+    return make_error("the request's size of {} bytes is above the limit of {}", message.body.size(), kMaxRequestSize);
+  }
+  std::array<unsigned char, 4096> buffer;
+  boost::json::monotonic_resource memory(buffer.data(), buffer.size());
+  return decode_body(message, &memory).and_then(parse_command);
+}
+
+}  // namespace
+
+FrontEnd::FrontEnd(const ServiceConfig& config, api::CallBackend& backend, DatagramSender send_datagram)
+    : allowed_sources_(config.allowed_sources),
+      fingerprint_hash_(config.cluster_secret, "ng fingerprint"),
+      backend_(backend),
+      send_datagram_(std::move(send_datagram)) {}
+
+bool FrontEnd::is_allowed_source(Ipv4Address source) const {
+  return std::ranges::any_of(allowed_sources_, [source](const Ipv4Prefix& prefix) { return prefix.contains(source); });
+}
+
+void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, WallTime now) {
+  const std::optional<Message> message = split_message(datagram.payload);
+  if (!message || !is_allowed_source(datagram.remote.address)) return count_dropped_datagram();
+  ++request_count_;
+  ReplyAddress address{datagram.local, datagram.remote, std::string(message->cookie), message->get_encoding()};
+  Result<Command> command = decode_command(*message);
+  if (!command) return send_reply(address, make_error_reply(command.error()));
+  if (command->type == Command::Type::ping) return send_reply(address, make_reply("pong"));
+  if (pending_count_ >= kMaxPendingCount) {
+    if (!command->is_initial_offer()) return count_dropped_datagram();
+    const std::string cause = fmt::format("{} ng commands are in progress", pending_count_);
+    return send_reply(address, make_refusal_reply(*command, {control::Outcome::overloaded, cause}));
+  }
+
+  const control::Fingerprint fingerprint = compute_fingerprint(datagram);
+  CallQueues::value_type& entry = *queues_.try_emplace(command->call_id).first;
+  std::list<PendingCommand>& queue = entry.second;
+  // The reply to the original also answers its retransmission.
+  const auto is_original = [&](const PendingCommand& other) {
+    return other.transaction.get_fingerprint() == fingerprint;
+  };
+  if (std::ranges::any_of(queue, is_original)) return;
+  if (queue.size() >= kMaxPendingCountPerCall) return count_dropped_datagram();
+  queue.emplace_back(std::move(address), std::move(*command), fingerprint, now);
+  ++pending_count_;
+  if (queue.size() == 1) execute_step(entry, queue.front().transaction.get_first_step());
+}
+
+control::Fingerprint FrontEnd::compute_fingerprint(const dataplane::ControlDatagram& datagram) const {
+  std::array<std::uint8_t, 14> input{};
+  boost::endian::store_big_u64(input.data(), fingerprint_hash_.compute_tag(to_bytes(datagram.payload)));
+  boost::endian::store_big_u32(&input[8], to_underlying(datagram.remote.address));
+  boost::endian::store_big_u16(&input[12], datagram.remote.port);
+  return control::Fingerprint{std::max<std::uint64_t>(fingerprint_hash_.compute_tag(input), 1)};
+}
+
+void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step step) {
+  if (auto* request = std::get_if<control::Request>(&step)) {
+    return backend_.submit_request(std::move(*request), [this, &entry](const control::Response& response) {
+      execute_step(entry, entry.second.front().transaction.handle_response(response));
+    });
+  }
+  std::list<PendingCommand>& queue = entry.second;
+  if (const auto* reply = std::get_if<Reply>(&step)) {
+    send_reply(queue.front().reply_address, *reply);
+  } else {
+    count_dropped_datagram();
+  }
+  queue.pop_front();
+  --pending_count_;
+  if (queue.empty()) return queues_.erase(queues_.find(entry.first));
+  execute_step(entry, queue.front().transaction.get_first_step());
+}
+
+void FrontEnd::send_reply(const ReplyAddress& address, const Reply& reply) {
+  if (reply.get_object().contains("error-reason")) ++error_count_;
+  send_datagram_({address.local, address.remote, encode_message(address.cookie, reply, address.encoding)});
+}
+
+}  // namespace pomona::ng

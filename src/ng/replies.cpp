@@ -1,0 +1,97 @@
+#include "ng/replies.hpp"
+
+#include "sdp/proto_conversion.hpp"
+
+namespace pomona::ng {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMaxListSize = 60000;
+
+void set_totals(json::value& target, const dataplane::LegStatistics& statistics) {
+  target = {{"packets", statistics.received_packet_count},
+            {"bytes", statistics.received_byte_count},
+            {"errors", statistics.lost_packet_count}};
+}
+
+void set_media(json::value& target, const proto::Leg& leg, const control::LegRecord& record) {
+  const Endpoint remote = sdp::to_endpoint(leg.remote());
+  target = {
+      {"index", 1}, {"type", "audio"}, {"protocol", "RTP/AVP"}, {"codec", leg.codec().name()}, {"streams", nullptr}};
+  json::value& stream = target.at("streams").emplace_array().emplace_back(nullptr);
+  stream = {{"local address", to_string(record.local.address)},
+            {"local port", record.local.port},
+            {"endpoint", {{"family", "IPv4"}, {"address", to_string(remote.address)}, {"port", remote.port}}},
+            {"stats", nullptr}};
+  set_totals(stream.at("stats"), record.statistics.value_or(dataplane::LegStatistics{}));
+}
+
+}  // namespace
+
+Reply make_reply(std::string_view result) { return json::object{{"result", result}}; }
+
+Reply make_reply(std::string_view result, std::string_view key, std::string_view value) {
+  return json::object{{"result", result}, {key, value}};
+}
+
+Reply make_error_reply(std::string_view reason) { return make_reply("error", "error-reason", reason); }
+
+Reply make_refusal_reply(const Command& command, const control::Response& response) {
+  if (command.supports_load_limit) return make_reply("load limit", "message", response.message);
+  const bool lacks_ports = response.outcome == control::Outcome::no_ports;
+  Reply reply = make_error_reply(lacks_ports ? "Ran out of ports" : "Parallel session limit reached");
+  reply.get_object()["message"] = response.message;
+  return reply;
+}
+
+Reply make_unknown_delete_reply(const Command& command) {
+  return command.is_fatal ? make_error_reply(kUnknownCallReason)
+                          : make_reply("ok", "warning", "Call-ID not found or tags didn't match");
+}
+
+Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record, WallTime now) {
+  const Duration creation_time = now.time_since_epoch() - record.age;
+  Reply reply = {{"result", "ok"},
+                 {"created", creation_time / 1s},
+                 {"last signal", (creation_time + session.get_last_signal_time()) / 1s},
+                 {"engine", record.engine_name},
+                 {"tags", json::object()},
+                 {"totals", {{"RTP", nullptr}, {"RTCP", nullptr}}}};
+  const proto::Branch* branch = session.get_connected_branch();
+  dataplane::LegStatistics totals;
+  for (int index = 0; index < session.get_call().legs_size(); ++index) {
+    if (const auto& statistics = record.legs[index].statistics) {
+      totals.received_packet_count += statistics->received_packet_count;
+      totals.received_byte_count += statistics->received_byte_count;
+      totals.lost_packet_count += statistics->lost_packet_count;
+    }
+    if (branch == nullptr || branch->tags(index).empty()) continue;
+    json::value& party = reply.at("tags").get_object()[branch->tags(index)];
+    party = {{"tag", branch->tags(index)},
+             {"created", creation_time / 1s},
+             {"in dialogue with", branch->tags(1 - index)},
+             {"medias", nullptr}};
+    set_media(party.at("medias").emplace_array().emplace_back(nullptr), session.get_call().legs(index),
+              record.legs[index]);
+  }
+  set_totals(reply.at("totals").at("RTP"), totals);
+  // The relay does not count RTCP per call, but Kamailio's $rtpstat requires the key.
+  set_totals(reply.at("totals").at("RTCP"), {});
+  return reply;
+}
+
+Reply make_list_reply(const std::vector<control::CallRecord>& calls) {
+  Reply reply = make_reply("ok");
+  json::array& identifiers = reply.get_object()["calls"].emplace_array();
+  std::size_t encoded_size = 0;
+  for (const control::CallRecord& call : calls) {
+    // An upper bound for both encodings: a length prefix, or quotes, a comma and escapes.
+    encoded_size += call.id.size() + 4 + std::ranges::count(call.id, '"') + std::ranges::count(call.id, '\\');
+    if (encoded_size > kMaxListSize) break;
+    identifiers.emplace_back(call.id);
+  }
+  return reply;
+}
+
+}  // namespace pomona::ng

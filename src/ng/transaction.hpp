@@ -1,0 +1,49 @@
+#pragma once
+
+#include <variant>
+
+#include "ng/replies.hpp"
+#include "sdp/description.hpp"
+
+namespace pomona::ng {
+
+// Executes one ng command as a sequence of control requests: it reads the call, and then writes it on the condition
+// that its version is unchanged. Nothing is kept between commands, so any relay that holds the table can continue.
+class Transaction {
+ public:
+  // A relay that is not active must not answer; the client's retransmission reaches the new active.
+  struct NoReply {};
+  using Step = std::variant<NoReply, control::Request, Reply>;
+
+  Transaction(Command command, control::Fingerprint fingerprint, WallTime now)
+      : command_(std::move(command)), fingerprint_(fingerprint), now_(now) {}
+  // description_ refers to command_.
+  Transaction(const Transaction&) = delete;
+
+  control::Fingerprint get_fingerprint() const { return fingerprint_; }
+
+  Step get_first_step() const;
+  // `response` answers the request of the previous step.
+  Step handle_response(const control::Response& response);
+
+ private:
+  Step handle_read(const control::CallRecord* record);
+  Step execute_delete(CallSession&& session, const control::CallRecord& record);
+  Result<ForwardedMedia> apply_description(CallSession& session);
+  Step write_call(CallSession&& session, const control::CallRecord* record);
+  Step delete_call(Reply reply);
+  Step handle_write(const control::Response& response);
+  Reply make_description_reply(const control::CallRecord& record);
+
+  Command command_;
+  control::Fingerprint fingerprint_;
+  WallTime now_;
+  enum class Phase : std::uint8_t { reading, creating, updating, deleting } phase_ = Phase::reading;
+  int attempt_count_ = 0;
+  // The reply to send once the write has committed. If absent, it is made from description_ and forwarded_.
+  std::optional<Reply> reply_;
+  sdp::Description description_;
+  ForwardedMedia forwarded_;
+};
+
+}  // namespace pomona::ng

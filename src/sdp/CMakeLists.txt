@@ -1,0 +1,1 @@
+pomona_add_library(pomona_sdp pomona_common pomona_signaling_proto)

@@ -1,0 +1,46 @@
+// Reads a session description (RFC 8866), tolerating the deviations of real devices.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/result.hpp"
+#include "proto/signaling.pb.h"
+
+namespace pomona::sdp {
+
+inline constexpr std::size_t kMaxDescriptionSize = 16384;
+inline constexpr int kMaxCodecCount = 64;
+
+struct Line {
+  char type = 0;
+  // The name of an a= line, whose `value` is then the text after the colon.
+  std::string_view attribute;
+  std::string_view value;
+  // 0 at the session level, N from the Nth m= line on.
+  std::uint32_t section_index = 0;
+};
+
+// Refers to the parsed text.
+struct Description {
+  std::vector<Line> lines;
+  // The section that Pomona carries: the first audio stream on plain RTP over IPv4. 0 if every stream is disabled.
+  std::uint32_t audio_section_index = 0;
+  // Has at least one voice codec, unless it is disabled.
+  proto::Media audio;
+};
+
+// Fails if `text` is malformed, or if it has enabled streams and Pomona can carry none of them.
+Result<Description> parse_description(std::string_view text);
+
+// Returns the direction that `attribute` names, if any.
+std::optional<proto::Direction> parse_direction(std::string_view attribute);
+
+bool is_telephone_event(const proto::Codec& codec);
+// False for the formats that only accompany a codec, such as telephone-event and comfort noise.
+bool is_voice_codec(const proto::Codec& codec);
+
+inline bool is_disabled(const proto::Media& media) { return media.endpoint().port() == 0; }
+
+}  // namespace pomona::sdp
