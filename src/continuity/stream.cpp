@@ -14,6 +14,12 @@ constexpr std::uint16_t kMaxConfirmationStep = 8;
 // No RTP payload type has this value.
 constexpr std::uint8_t kNoPayloadType = 0xff;
 
+// A reservation for inserted events changes the sequence offset, but not the anchor.
+bool is_same_anchor(Anchor left, const Anchor& right) {
+  left.sequence_offset = right.sequence_offset;
+  return left == right;
+}
+
 }  // namespace
 
 void Stream::set_parameters(const StreamParameters& parameters) {
@@ -37,8 +43,7 @@ void Stream::install_mapping(const Mapping& mapping) {
     // This relay has sent nothing, so the position must be derived from `mapping`.
     local_.epoch = Epoch{};
   }
-  if (!mapping_ || mapping_->anchor.first_sequence != mapping.anchor.first_sequence ||
-      mapping_->anchor.pin_token != mapping.anchor.pin_token || mapping_->anchor.time != mapping.anchor.time) {
+  if (!mapping_ || !is_same_anchor(mapping_->anchor, mapping.anchor)) {
     hot_.sequence_offset = mapping.anchor.sequence_offset;
   }
   mapping_ = mapping;

@@ -11,12 +11,14 @@ namespace pomona::dataplane {
 
 struct DataplaneConfig {
   GroupId group{};
+  // Probe replies must name it, so that replies to an earlier process cannot be replayed.
+  Incarnation incarnation{};
   std::string cluster_secret;
   VirtualEndpointSpace endpoint_space;
 
   // This relay's own address on the media network.
   Ipv4Address media_address{};
-  // The media addresses of the group's other relays: possible successors, and targets of the link check.
+  // The media addresses of the group's other relays: targets of the link check.
   std::vector<Ipv4Address> peer_media_addresses;
   // Addresses outside `on_link_prefix` are reached through `gateway`. Without a gateway, every address is on-link.
   Ipv4Prefix on_link_prefix;
@@ -34,6 +36,13 @@ struct DataplaneConfig {
   // survive the loss of a standby and etcd together. Off by default because only a guard then stops the previous
   // active's packets after a takeover; turn it on if every relay's switch port has one. See journal/data-plane.md.
   bool is_behind_guard = false;
+
+  // A worker that has emptied its queue starts its next cycle no sooner than this after the previous one. It adds up
+  // to this much latency, and spreads the fixed cost of a system call over more frames.
+  Duration batch_interval = 250us;
+
+  // Memory for held frames, divided among the workers; less than 4 GiB. The default lasts 20 ms at 12 M packets/s.
+  std::size_t hold_capacity_bytes = 64 << 20;
 
   // The media link counts as down when no ARP request or probe has been answered for this long.
   Duration media_link_timeout = 120ms;

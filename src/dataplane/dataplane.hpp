@@ -24,7 +24,7 @@ class Dataplane {
   // The next three are for the control thread. They never block.
 
   // Queues `command`. A sleeping worker sees it only after flush_commands().
-  void submit_command(Command command);
+  void submit_command(const Command& command);
   // Wakes the workers that have commands. Call it once after each batch of submit_command().
   void flush_commands();
   // Appends the pending events to `events`, and passes on commands that did not fit in a worker's queue earlier.
@@ -42,7 +42,7 @@ class Dataplane {
 
   std::size_t get_worker_count() const;
   // Permits transmission from the virtual IPs until `deadline`, while the last SetRole is active under `epoch`.
-  // Replaces the previous lease. TimePoint::max() suits an active with no standby. Calls must not overlap.
+  // Replaces the previous lease. TimePoint::max() suits an active with no standby. Calls must not overlap. In a switchover, let the lease run until a Barrier after SetRole is reached, or the batch in progress is lost.
   void set_lease(Epoch epoch, TimePoint deadline);
   // Returns the earliest of the workers' latest poll times. An idle worker polls every kMaxWorkerSleep.
   TimePoint get_progress_time() const;

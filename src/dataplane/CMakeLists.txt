@@ -1,0 +1,1 @@
+pomona_add_library(pomona_dataplane pomona_continuity)

@@ -1,0 +1,57 @@
+#include "dataplane/arp_handler.hpp"
+
+#include <utility>
+
+namespace pomona::dataplane {
+
+void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
+  const auto packet = packet::parse_arp(frame.payload);
+  if (!packet || packet::is_multicast(packet->message.sender_mac) || packet::is_multicast(frame.header.source)) {
+    return context_.count_drop(DropReason::malformed_frame);
+  }
+  const packet::ArpMessage& message = packet->message;
+  if (message.sender_mac == context_.mac) return;
+  if (context_.config.endpoint_space.contains(message.sender_address)) return handle_rival(*packet);
+
+  for (WorkerChannel& channel : context_.shared.channels) {
+    channel.bindings.push({message.sender_address, message.sender_mac});
+  }
+  has_new_bindings_ = true;
+  if (message.operation == packet::ArpOperation::request) {
+    answer_request(message, frame.header.source);
+  } else if (message.target_address == context_.config.media_address) {
+    link_monitor_.record_round_trip();
+  }
+}
+
+void ArpHandler::publish_results() {
+  if (std::exchange(has_new_bindings_, false)) {
+    for (std::size_t index = 1; index < context_.shared.channels.size(); ++index) {
+      context_.shared.port.get_queue(index).wake();
+    }
+  }
+  if (rival_epoch_ > std::max(reported_epoch_, context_.role.epoch) && context_.channel.events.write_available() > 0) {
+    reported_epoch_ = rival_epoch_;
+    context_.emit_event(HigherEpochSeen{rival_epoch_});
+  }
+}
+
+void ArpHandler::handle_rival(const packet::ArpPacket& packet) {
+  const Epoch epoch = announcer_.verify_epoch(packet).value_or(Epoch{});
+  if (epoch <= context_.role.epoch) return announcer_.defend_addresses();
+  context_.shared.permission.record_epoch(epoch);
+  rival_epoch_ = std::max(rival_epoch_, epoch);
+}
+
+// The reply goes to the frame's source, so that a request cannot direct it at a third host.
+void ArpHandler::answer_request(const packet::ArpMessage& request, const MacAddress& source) {
+  const packet::ArpMessage reply{packet::ArpOperation::reply, context_.mac, request.target_address, request.sender_mac,
+                                 request.sender_address};
+  if (request.target_address == context_.config.media_address) {
+    transmitter_.send_arp(Fencing::exempt, source, {reply});
+  } else if (context_.role.is_active && context_.config.endpoint_space.contains(request.target_address)) {
+    announcer_.send_signed_arp(source, reply);
+  }
+}
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,42 @@
+// UDP on the control ports of the first virtual IP. Unlike the media path, it allocates, within fixed limits.
+#pragma once
+
+#include <deque>
+
+#include "dataplane/neighbor_table.hpp"
+#include "dataplane/reassembler.hpp"
+
+namespace pomona::dataplane {
+
+class ControlSocket {
+ public:
+  ControlSocket(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
+      : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
+
+  // Both take any packet for a virtual IP, and drop those that are not for a control port.
+  void receive_datagram(const packet::UdpDatagram& datagram);
+  void receive_fragment(const packet::Ipv4Packet& fragment);
+
+  void queue_datagram(ControlDatagram datagram);
+  // Sends the queued datagrams whose next hop is resolved, if `may_transmit`, and drops what has waited too long.
+  void send_datagrams(bool may_transmit);
+
+ private:
+  struct QueuedDatagram {
+    ControlDatagram datagram;
+    NeighborIndex next_hop{};
+    TimePoint deadline;
+  };
+
+  bool admit_source(Ipv4Address source);
+  void send_fragments(const ControlDatagram& datagram, const MacAddress& next_hop);
+
+  WorkerContext& context_;
+  Transmitter& transmitter_;
+  NeighborTable& neighbors_;
+  Reassembler reassembler_{context_};
+  std::deque<QueuedDatagram> queued_datagrams_;
+  std::uint16_t fragment_identification_ = 0;
+};
+
+}  // namespace pomona::dataplane

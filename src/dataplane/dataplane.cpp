@@ -1,0 +1,162 @@
+#include "dataplane/dataplane.hpp"
+
+#include <deque>
+#include <thread>
+
+#include "dataplane/worker.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+// The control thread's end of one worker's queues.
+class WorkerLink {
+ public:
+  WorkerLink(WorkerChannel& channel, port::Queue& queue) : channel_(channel), queue_(queue) {}
+
+  void submit_command(const Command& command) {
+    if (backlog_.empty() && channel_.commands.push(command)) {
+      needs_wake_ = true;
+    } else {
+      backlog_.push_back(command);
+    }
+  }
+
+  void request_wake() { needs_wake_ = true; }
+
+  void flush_commands() {
+    for (; !backlog_.empty() && channel_.commands.push(backlog_.front()); backlog_.pop_front()) needs_wake_ = true;
+    if (channel_.has_command_backlog == backlog_.empty()) channel_.has_command_backlog = !backlog_.empty();
+    if (std::exchange(needs_wake_, false)) queue_.wake();
+  }
+
+  bool has_backlog() const { return !backlog_.empty(); }
+
+ private:
+  WorkerChannel& channel_;
+  port::Queue& queue_;
+  // Commands for which the worker's queue had no space.
+  std::deque<Command> backlog_;
+  bool needs_wake_ = false;
+};
+
+std::uint64_t load_count(std::uint64_t& counter) { return std::atomic_ref(counter).load(std::memory_order_relaxed); }
+
+}  // namespace
+
+struct Dataplane::State {
+  SharedState shared;
+  std::vector<std::unique_ptr<Worker>> workers;
+  // The rest belongs to the control thread.
+  std::vector<WorkerLink> links;
+  // How many barriers each worker has reached.
+  std::vector<std::uint64_t> barrier_counts;
+
+  // Returns whether worker `index` was the last to reach its next barrier.
+  bool record_barrier(std::size_t index) {
+    const std::uint64_t barrier_count = ++barrier_counts[index];
+    return std::ranges::min(barrier_counts) == barrier_count;
+  }
+};
+
+Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<TimePoint()> read_clock,
+                     std::function<void()> wake_control_thread)
+    : state_(new State{{std::move(config), port, std::move(read_clock), std::move(wake_control_thread)}}) {
+  SharedState& shared = state_->shared;
+  for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
+    shared.channels[index].progress_time = shared.read_clock();
+    state_->workers.push_back(std::make_unique<Worker>(shared, index));
+    state_->links.emplace_back(shared.channels[index], port.get_queue(index));
+    state_->barrier_counts.push_back(0);
+  }
+}
+
+Dataplane::~Dataplane() = default;
+
+void Dataplane::submit_command(const Command& command) {
+  std::vector<WorkerLink>& links = state_->links;
+  const auto route_command = [&]<typename Body>(const Body& body) {
+    if constexpr (requires { body.slot; }) {
+      links[get_steering_bucket(body.slot) % links.size()].submit_command(command);
+    } else if constexpr (std::is_same_v<Body, ControlDatagram>) {
+      links[0].submit_command(command);
+    } else if constexpr (std::is_same_v<Body, SendProbes>) {
+      state_->shared.probe_sequence_number = body.sequence_number;
+      state_->shared.is_probe_requested = true;
+      links[0].request_wake();
+    } else {
+      for (WorkerLink& link : links) link.submit_command(command);
+    }
+  };
+  std::visit(route_command, command);
+}
+
+void Dataplane::flush_commands() {
+  for (WorkerLink& link : state_->links) link.flush_commands();
+}
+
+void Dataplane::poll_events(std::vector<Event>& events) {
+  SharedState& shared = state_->shared;
+  // An exchange, unlike a store, also acquires the events of every worker that found the flag set.
+  shared.is_control_wake_pending.exchange(false);
+  for (std::size_t index = 0; index < get_worker_count(); ++index) {
+    shared.channels[index].events.consume_all([&](Event& event) {
+      if (const auto* datagram = std::get_if<ControlDatagram>(&event)) {
+        shared.queued_datagram_size -= datagram->payload.size();
+      }
+      if (!std::holds_alternative<BarrierReached>(event) || state_->record_barrier(index)) {
+        events.push_back(std::move(event));
+      }
+    });
+    if (state_->links[index].has_backlog()) state_->links[index].flush_commands();
+  }
+}
+
+void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop_token) {
+  SharedState& shared = state_->shared;
+  port::Queue& queue = shared.port.get_queue(worker_index);
+  const std::uint64_t& frame_count = shared.channels[worker_index].counters.received_frame_count;
+  const std::stop_callback wake_on_stop(stop_token, [&] { queue.wake(); });
+  while (!stop_token.stop_requested()) {
+    const TimePoint next_cycle_time = shared.read_clock() + shared.config.batch_interval;
+    const std::uint64_t previous_frame_count = frame_count;
+    Duration timeout{};
+    while (timeout == Duration::zero() && !stop_token.stop_requested()) timeout = poll_worker(worker_index);
+    if (frame_count - previous_frame_count > 1) std::this_thread::sleep_for(next_cycle_time - shared.read_clock());
+    queue.wait_for_frames(timeout);
+  }
+}
+
+Duration Dataplane::poll_worker(std::size_t worker_index) { return state_->workers[worker_index]->poll_queues(); }
+
+std::size_t Dataplane::get_worker_count() const { return state_->workers.size(); }
+
+void Dataplane::set_lease(Epoch epoch, TimePoint deadline) {
+  state_->shared.permission.lease.set_deadline(epoch, deadline);
+}
+
+TimePoint Dataplane::get_progress_time() const {
+  TimePoint earliest = TimePoint::max();
+  for (const WorkerChannel& channel : state_->shared.channels) {
+    earliest = std::min(earliest, channel.progress_time.load());
+  }
+  return earliest;
+}
+
+bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up; }
+
+Counters Dataplane::get_counters() const {
+  Counters totals;
+  for (WorkerChannel& channel : state_->shared.channels) {
+    for (const auto member : {&Counters::received_frame_count, &Counters::to_engine_packet_count,
+                              &Counters::to_remote_packet_count, &Counters::to_successor_frame_count,
+                              &Counters::anchor_proposal_count, &Counters::checkpoint_proposal_count}) {
+      totals.*member += load_count(channel.counters.*member);
+    }
+    for (std::size_t reason = 0; reason < kDropReasonCount; ++reason) {
+      totals.drop_counts[reason] += load_count(channel.counters.drop_counts[reason]);
+    }
+  }
+  return totals;
+}
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,97 @@
+#include "dataplane/engine_table.hpp"
+
+#include "packet/rtp.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+// Behind a guard, an answered probe permits transmission for this long after it was sent.
+constexpr Duration kConfirmationDuration = 100ms;
+// Steers replies to worker 0.
+constexpr std::uint16_t kProbePort = get_tunnel_port(LegSlot{0});
+
+}  // namespace
+
+void EngineTable::set_engine(const SetEngine& command) {
+  const std::size_t index = to_underlying(command.engine);
+  check_invariant(index < kMaxEngineCount, "SetEngine.engine is less than kMaxEngineCount");
+  neighbors_.release_neighbor(engines_[index].next_hop);
+  engines_[index] = {command.address, neighbors_.acquire_next_hop(command.address)};
+  index_limit_ = std::max(index_limit_, index + 1);
+}
+
+void EngineTable::clear_engines() {
+  for (std::size_t index = 0; index < index_limit_; ++index) set_engine({static_cast<EngineIndex>(index), {}});
+}
+
+void EngineTable::send_probes() {
+  const DataplaneConfig& config = context_.config;
+  const SetRole& role = context_.role;
+  const std::uint64_t sequence_number = context_.shared.probe_sequence_number;
+  SentProbe& sent = sent_probes_[sequence_number % sent_probes_.size()];
+  if (!sent.time || sent.sequence_number != sequence_number) sent = {sequence_number, context_.now};
+
+  // Without the permission, an active probes as a standby does. Behind a guard it probes from the virtual IP even so:
+  // the guard passes that only under the current epoch, and the reply restores the permission.
+  const bool is_permitted = context_.may_transmit(context_.now);
+  const bool is_active = is_permitted || (role.is_active && config.is_behind_guard &&
+                                          !context_.shared.permission.is_superseded(role.epoch));
+  const Fencing fencing = is_permitted && !config.is_behind_guard ? Fencing::required : Fencing::exempt;
+  const Endpoint source{is_active ? config.endpoint_space.first_address : config.media_address, kProbePort};
+
+  for (std::size_t index = 0; index < index_limit_; ++index) {
+    const Neighbor& next_hop = neighbors_.get_neighbor(engines_[index].next_hop);
+    if (!next_hop.is_resolved) continue;
+    const Endpoint destination{engines_[index].address, kProbePort};
+    if (role.is_active) send_canary(fencing, next_hop.mac, source, destination);
+    const packet::Probe probe{
+        config.group, role.epoch, {static_cast<EngineIndex>(index), sequence_number, config.incarnation}, is_active};
+    transmitter_.send_udp(fencing, next_hop.mac, source, destination, packet::kProbeSize,
+                          [&](std::uint8_t* output) { packet::write_probe(output, probe, source.address, key_); });
+  }
+}
+
+void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Bytes payload) {
+  const DataplaneConfig& config = context_.config;
+  const auto reply = packet::parse_probe_reply(payload, source.address, key_);
+  if (!reply || destination.port != kProbePort || !context_.is_first_worker() || reply->group != config.group ||
+      reply->echo.relay_incarnation != config.incarnation || to_underlying(reply->echo.engine) >= index_limit_ ||
+      get_engine(reply->echo.engine).address != source.address) {
+    return context_.count_drop(DropReason::not_authenticated);
+  }
+  context_.shared.permission.record_epoch(reply->epoch);
+  const std::uint64_t sequence_number = reply->echo.sequence_number;
+  Engine& engine = engines_[to_underlying(reply->echo.engine)];
+  if (sequence_number < engine.min_reply_sequence_number) return;
+  engine.min_reply_sequence_number = sequence_number + 1;
+
+  link_monitor_.record_round_trip();
+  if (config.is_behind_guard && reply->epoch == context_.role.epoch &&
+      destination.address == config.endpoint_space.first_address) {
+    renew_confirmation(sequence_number);
+  }
+  if (context_.channel.events.write_available() == 0) return context_.count_drop(DropReason::control_overflow);
+  context_.emit_event(ProbeReply{.engine = reply->echo.engine,
+                                 .incarnation = reply->engine_incarnation,
+                                 .sequence_number = sequence_number,
+                                 .epoch = reply->epoch,
+                                 .consumed_packet_count = reply->consumed_packet_count});
+}
+
+// An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.
+void EngineTable::send_canary(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination) {
+  const packet::TunnelHeader header{.group = context_.config.group, .epoch = context_.role.epoch};
+  transmitter_.send_udp(
+      fencing, next_hop, source, destination, packet::kTunnelHeaderSize + packet::kRtpHeaderSize,
+      [&](std::uint8_t* output) { packet::write_rtp_header(packet::write_tunnel_header(output, header), {}); });
+}
+
+// Counting from the send time makes replies that were queued during a pause worthless.
+void EngineTable::renew_confirmation(std::uint64_t sequence_number) {
+  const SentProbe& sent = sent_probes_[sequence_number % sent_probes_.size()];
+  if (sent.sequence_number != sequence_number || sent.time <= confirmed_send_time_) return;
+  confirmed_send_time_ = *sent.time;
+  context_.shared.permission.engine_confirmation.set_deadline(context_.role.epoch, *sent.time + kConfirmationDuration);
+}
+
+}  // namespace pomona::dataplane

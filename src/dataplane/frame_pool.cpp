@@ -1,0 +1,79 @@
+#include "dataplane/frame_pool.hpp"
+
+#include <utility>
+
+namespace pomona::dataplane {
+
+void FramePool::hold_frame(FrameList& list, Bytes frame, Duration timeout, std::uint32_t max_frame_count) {
+  if (frame.size() > port::kMaxFrameSize) return context_.count_drop(DropReason::oversized);
+  if (list.frame_count >= max_frame_count) expire_frames(list);
+  const auto offset = list.frame_count < max_frame_count ? allocate_cell(frame.size()) : std::nullopt;
+  if (!offset) return context_.count_drop(DropReason::hold_overflow);
+  get_cell(*offset) = {context_.now + timeout, 0, static_cast<std::uint32_t>(frame.size())};
+  std::ranges::copy(frame, region_.get_pointer<std::uint8_t>(*offset + sizeof(Cell)));
+  (list.is_empty() ? list.first_offset : get_cell(list.last_offset).next_offset) = *offset;
+  list.last_offset = *offset;
+  ++list.frame_count;
+  ++frame_count_;
+}
+
+void FramePool::prepend_frames(FrameList& source, FrameList& destination) {
+  if (source.is_empty()) return;
+  get_cell(source.last_offset).next_offset = destination.first_offset;
+  if (destination.is_empty()) destination.last_offset = source.last_offset;
+  destination.first_offset = source.first_offset;
+  destination.frame_count += std::exchange(source.frame_count, 0);
+}
+
+void FramePool::expire_frames(FrameList& list, DropReason reason) {
+  while (!list.is_empty() && get_cell(list.first_offset).deadline <= context_.now) {
+    remove_frames(list, 1);
+    context_.count_drop(reason);
+  }
+}
+
+void FramePool::drop_frames(FrameList& list, DropReason reason) {
+  WorkerContext::add_count(context_.channel.counters.drop_counts[to_underlying(reason)], list.frame_count);
+  remove_frames(list, list.frame_count);
+}
+
+std::span<const MutableBytes> FramePool::peek_frames(const FrameList& list, std::span<MutableBytes> frames) const {
+  const std::size_t max_count = std::min<std::size_t>(frames.size(), list.frame_count);
+  std::size_t count = 0;
+  for (std::uint32_t offset = list.first_offset; count < max_count; ++count) {
+    const Cell& cell = get_cell(offset);
+    if (cell.deadline <= context_.now) break;
+    frames[count] = {region_.get_pointer<std::uint8_t>(offset + sizeof(Cell)), cell.frame_size};
+    offset = cell.next_offset;
+  }
+  return frames.first(count);
+}
+
+void FramePool::remove_frames(FrameList& list, std::size_t frame_count) {
+  for (std::size_t index = 0; index < frame_count; ++index) {
+    Cell& cell = get_cell(list.first_offset);
+    FrameList removed{list.first_offset, list.first_offset, 1};
+    list.first_offset = cell.next_offset;
+    prepend_frames(removed, free_cells_[get_line_count(cell.frame_size)]);
+  }
+  list.frame_count -= frame_count;
+  frame_count_ -= frame_count;
+  if (frame_count != 0 && frame_count_ == 0) {
+    // Undoes the division into size classes.
+    allocated_size_ = 0;
+    free_cells_ = {};
+  }
+}
+
+std::optional<std::uint32_t> FramePool::allocate_cell(std::size_t frame_size) {
+  const std::size_t line_count = get_line_count(frame_size);
+  if (FrameList& free_cells = free_cells_[line_count]; !free_cells.is_empty()) {
+    --free_cells.frame_count;
+    return std::exchange(free_cells.first_offset, get_cell(free_cells.first_offset).next_offset);
+  }
+  const std::size_t end_offset = allocated_size_ + line_count * kCacheLineSize;
+  if (end_offset > region_.get_size()) return std::nullopt;
+  return std::exchange(allocated_size_, end_offset);
+}
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,159 @@
+#include "dataplane/leg_manager.hpp"
+
+#include <utility>
+
+#include "dataplane/dataplane.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+constexpr std::chrono::duration<double> kSweepPeriod = kIdleReportInterval / 2;
+// A longer interval between sweeps means that this worker was not active, had no lease or was paused.
+constexpr Duration kMaxReceptionGap = 500ms;
+
+}  // namespace
+
+void LegManager::set_leg(const SetLeg& command) {
+  check_invariant(table_.contains(command.slot), "SetLeg.slot is in the virtual endpoint space");
+  const EngineIndex engine = command.pin_token != PinToken::none ? command.engine : EngineIndex{};
+  check_invariant(to_underlying(engine) < kMaxEngineCount, "SetLeg.engine is less than kMaxEngineCount");
+  if (const Leg* const previous = table_.find_leg(command.slot)) release_next_hops(*previous);
+  Leg& leg = table_.find_or_add_leg(command.slot);
+
+  const Endpoint remote = command.remote.is_specified() ? command.remote : Endpoint{};
+  if (remote != Endpoint{leg.inbound.remote_address, leg.inbound.remote_port} ||
+      command.idle_timeout_s != leg.idle_timeout_s) {
+    leg.activity_time = context_.now;
+  }
+  leg.idle_timeout_s = command.idle_timeout_s;
+  leg.inbound = {.pin_token = command.pin_token,
+                 .remote_address = remote.address,
+                 .clock_rate = command.clock_rate,
+                 .remote_port = remote.port,
+                 .engine = engine,
+                 .engine_port = get_tunnel_port(command.first_slot),
+                 .leg_index = command.leg_index,
+                 .dtmf_payload_type = command.dtmf_payload_type,
+                 .has_received = leg.inbound.has_received,
+                 .statistics = leg.inbound.statistics};
+  leg.outbound = {.pin_token = command.pin_token,
+                  .remote_address = remote.address,
+                  .ssrc = command.ssrc,
+                  .remote_port = command.sends_rtp_to_remote ? remote.port : std::uint16_t{0},
+                  .next_hop = neighbors_.acquire_next_hop(remote.address),
+                  .engine = engine,
+                  .sent_packet_count = leg.outbound.sent_packet_count};
+  leg.rtcp_mux = command.rtcp_mux;
+  leg.remote_rtcp = command.rtcp_mux || !remote.is_specified() ? remote : command.remote_rtcp;
+  leg.rtcp_next_hop = neighbors_.acquire_next_hop(leg.remote_rtcp.address);
+  ++get_address_use(leg).leg_count;
+
+  leg.stream.set_parameters({command.pin_token, command.clock_rate, command.ptime_ms, command.dtmf_payload_type,
+                             static_cast<std::uint8_t>(command.slot)});
+  release_held_frames(leg);
+}
+
+void LegManager::set_mapping(const SetMapping& command) {
+  Leg* const leg = find_leg(command.slot);
+  if (leg == nullptr || command.mapping.empty()) return;
+  const auto mapping = continuity::decode_mapping(command.mapping);
+  if (!mapping) return context_.count_drop(DropReason::malformed_mapping);
+  leg->stream.install_mapping(*mapping);
+  release_held_frames(*leg);
+}
+
+void LegManager::clear_leg(LegSlot slot) {
+  Leg* const leg = find_leg(slot);
+  if (leg == nullptr) return;
+  release_next_hops(*leg);
+  pool_.drop_frames(leg->held_frames, DropReason::unknown_leg);
+  table_.remove_leg(*leg);
+}
+
+void LegManager::clear_legs() {
+  for (const Leg& leg : table_.get_entries()) {
+    if (leg.slot) clear_leg(*leg.slot);
+  }
+}
+
+void LegManager::release_all_held_frames() {
+  // A standby's legs hold nothing, so a takeover does not visit them.
+  if (!context_.role.is_active || pool_.get_frame_count() == backlog_.frame_count) return;
+  for (Leg& leg : table_.get_entries()) pool_.prepend_frames(leg.held_frames, backlog_);
+}
+
+LegStatistics LegManager::get_statistics(LegSlot slot) const {
+  const Leg* const leg = find_leg(slot);
+  if (leg == nullptr) return {};
+  LegStatistics statistics = leg->inbound.statistics.get_statistics(leg->inbound.clock_rate);
+  statistics.sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count;
+  return statistics;
+}
+
+Neighbor::AddressUse& LegManager::get_address_use(const Leg& leg) {
+  const VirtualEndpointSpace& space = context_.config.endpoint_space;
+  auto& address_uses = neighbors_.get_neighbor(leg.outbound.next_hop).address_uses;
+  address_uses.resize(space.address_count);
+  return address_uses[space.get_address_index(space.get_endpoint(*leg.slot).address)];
+}
+
+void LegManager::queue_proposal(Leg& leg) {
+  // If the queue is full of cleared legs, the sweep tries again.
+  if (leg.is_proposal_queued || proposal_slots_.full()) return;
+  leg.is_proposal_queued = true;
+  proposal_slots_.push_back(*leg.slot);
+}
+
+void LegManager::send_proposals() {
+  for (; has_queued_proposals() && context_.has_bulk_event_space(); proposal_slots_.pop_front()) {
+    Leg* const leg = table_.find_leg(proposal_slots_.front());
+    if (leg == nullptr) continue;
+    leg->is_proposal_queued = false;
+    if (!context_.role.is_active) continue;
+    const auto mapping = leg->stream.take_proposal(context_.stream_context);
+    if (!mapping) continue;
+    Counters& counters = context_.channel.counters;
+    WorkerContext::add_count(leg->stream.is_blocked() ? counters.anchor_proposal_count
+                                                      : counters.checkpoint_proposal_count);
+    context_.emit_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->outbound.pin_token,
+                                        continuity::encode_mapping(*mapping)});
+  }
+}
+
+void LegManager::sweep_legs() {
+  const Duration interval = context_.now - std::exchange(sweep_time_, context_.now);
+  if (interval > kMaxReceptionGap || !context_.shared.is_media_link_up) reception_start_time_ = context_.now;
+  reception_start_time_ = std::max(reception_start_time_, context_.activation_time);
+
+  const std::span<Leg> entries = table_.get_entries();
+  sweep_credit_ += entries.size() * (std::min(interval, 2 * kMaxWorkerSleep) / kSweepPeriod);
+  for (; sweep_credit_ >= 1; --sweep_credit_) {
+    if (++sweep_cursor_ >= entries.size()) sweep_cursor_ = 0;
+    if (entries[sweep_cursor_].slot) sweep_leg(entries[sweep_cursor_]);
+  }
+}
+
+void LegManager::sweep_leg(Leg& leg) {
+  leg.swept_sent_packet_count += std::exchange(leg.outbound.sent_packet_count, 0);
+  pool_.expire_frames(leg.held_frames);
+  leg.stream.check_band(context_.stream_context);
+  if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
+
+  if (std::exchange(leg.inbound.has_received, false)) leg.activity_time = context_.now;
+  const Duration idle_time = context_.now - std::max(leg.activity_time, reception_start_time_);
+  if (idle_time >= std::chrono::seconds{leg.idle_timeout_s} && context_.has_bulk_event_space()) {
+    context_.emit_event(LegIdle{*leg.slot, leg.outbound.ssrc});
+  }
+}
+
+void LegManager::release_next_hops(const Leg& leg) {
+  --get_address_use(leg).leg_count;
+  neighbors_.release_neighbor(leg.outbound.next_hop);
+  neighbors_.release_neighbor(leg.rtcp_next_hop);
+}
+
+void LegManager::release_held_frames(Leg& leg) {
+  if (!leg.stream.is_blocked()) pool_.prepend_frames(leg.held_frames, backlog_);
+}
+
+}  // namespace pomona::dataplane

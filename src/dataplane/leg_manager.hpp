@@ -1,0 +1,54 @@
+// A worker's per-leg work outside the packet path: commands, proposals and the periodic sweep.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "dataplane/flow_table.hpp"
+
+namespace pomona::dataplane {
+
+class LegManager {
+ public:
+  // Frames that a leg no longer holds go to the front of `backlog`.
+  LegManager(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, FramePool& pool, FrameList& backlog)
+      : context_(context), table_(table), neighbors_(neighbors), pool_(pool), backlog_(backlog) {}
+
+  void set_leg(const SetLeg& command);
+  void set_mapping(const SetMapping& command);
+  void clear_leg(LegSlot slot);
+  void clear_legs();
+  void release_all_held_frames();
+  LegStatistics get_statistics(LegSlot slot) const;
+
+  // Returns the record of the leg's virtual IP at its next hop.
+  Neighbor::AddressUse& get_address_use(const Leg& leg);
+
+  void queue_proposal(Leg& leg);
+  // Emits the queued proposals for which the event queue has space.
+  void send_proposals();
+  bool has_queued_proposals() const { return !proposal_slots_.empty(); }
+
+  // Visits the legs that are due, to check their bands and report the idle ones. Call it only while forwarding.
+  void sweep_legs();
+
+ private:
+  Leg* find_leg(LegSlot slot) const { return table_.contains(slot) ? table_.find_leg(slot) : nullptr; }
+  void release_next_hops(const Leg& leg);
+  void release_held_frames(Leg& leg);
+  void sweep_leg(Leg& leg);
+
+  WorkerContext& context_;
+  FlowTable& table_;
+  NeighborTable& neighbors_;
+  FramePool& pool_;
+  FrameList& backlog_;
+  boost::circular_buffer<LegSlot> proposal_slots_{context_.config.endpoint_space.get_slot_count()};
+  std::size_t sweep_cursor_ = 0;
+  // Entries that are due, including a fraction.
+  double sweep_credit_ = 0;
+  TimePoint sweep_time_ = context_.now;
+  // Idle time counts only from here: before it, this worker may have missed packets.
+  TimePoint reception_start_time_ = context_.now;
+};
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,171 @@
+#include "dataplane/media_forwarder.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+using continuity::Verdict;
+
+constexpr std::size_t kMaxMediaSize = kMaxUdpPayloadSize - packet::kTunnelHeaderSize;
+static_assert(continuity::kMaxRtcpGrowth <= packet::kTunnelHeaderSize);
+
+// Covers kReplyHoldTimeout at a ptime of 10 ms with interleaved events.
+constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
+
+}  // namespace
+
+// Returns nullptr if the frame was dropped or held.
+[[gnu::always_inline]] inline const MacAddress* MediaForwarder::resolve_engine(const MediaFrame& frame,
+                                                                               const InboundFlow& flow) {
+  if (flow.pin_token == PinToken::none) [[unlikely]] {
+    context_.count_drop(DropReason::unpinned);
+    return nullptr;
+  }
+  return neighbors_.resolve_or_hold(engines_.get_engine(flow.engine).next_hop, frame.frame);
+}
+
+[[gnu::always_inline]] inline void MediaForwarder::send_to_engine(const InboundFlow& flow, LegSlot slot,
+                                                                  const MacAddress& next_hop, packet::TunnelType type,
+                                                                  Bytes media) {
+  const DataplaneConfig& config = context_.config;
+  const packet::TunnelHeader header{type, flow.leg_index, config.group, context_.role.epoch, slot, flow.pin_token};
+  WorkerContext::add_count(context_.channel.counters.to_engine_packet_count);
+  transmitter_.send_udp(Fencing::required, next_hop, {config.endpoint_space.first_address, get_tunnel_port(slot)},
+                        {engines_.get_engine(flow.engine).address, flow.engine_port},
+                        packet::kTunnelHeaderSize + media.size(), [&](std::uint8_t* output) {
+                          std::memcpy(packet::write_tunnel_header(output, header), media.data(), media.size());
+                        });
+}
+
+[[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, Leg& leg) {
+  InboundFlow& flow = leg.inbound;
+  const bool is_rtcp_port = frame.kind == MediaKind::remote_rtcp_port;
+  const Endpoint remote = is_rtcp_port ? leg.remote_rtcp : Endpoint{flow.remote_address, flow.remote_port};
+  if (frame.source != remote || !remote.is_specified()) [[unlikely]] {
+    return context_.count_drop(DropReason::wrong_source);
+  }
+  // Keepalives that are not RTP (RFC 6263) count as activity too.
+  flow.has_received = true;
+  if (flow.confirmed_epoch != context_.role.epoch) [[unlikely]] {
+    confirm_next_hop(frame, leg);
+  }
+  if (is_rtcp_port || packet::is_rtcp(frame.media)) [[unlikely]] {
+    return forward_rtcp_from_remote(frame, leg);
+  }
+  const auto rtp = packet::parse_rtp(frame.media);
+  if (!rtp) [[unlikely]] {
+    return context_.count_drop(DropReason::malformed_media);
+  }
+  const MacAddress* const next_hop = resolve_engine(frame, flow);
+  if (next_hop == nullptr) return;
+  const bool is_event = flow.dtmf_payload_type != 0 && rtp->header.payload_type == flow.dtmf_payload_type;
+  flow.statistics.record_packet(rtp->header, frame.media.size(), arrival_time_us_ * flow.clock_rate / 1'000'000,
+                                is_event);
+  send_to_engine(flow, frame.slot, *next_hop, packet::TunnelType::rtp, frame.media);
+}
+
+[[gnu::always_inline]] inline void MediaForwarder::forward_from_engine(const MediaFrame& frame, Leg& leg) {
+  OutboundFlow& flow = leg.outbound;
+  if (frame.pin_token != flow.pin_token || flow.pin_token == PinToken::none) [[unlikely]] {
+    return context_.count_drop(DropReason::stale_pin);
+  }
+  if (frame.source.address != engines_.get_engine(flow.engine).address) [[unlikely]] {
+    return context_.count_drop(DropReason::wrong_source);
+  }
+  if (frame.kind == MediaKind::engine_rtcp || packet::is_rtcp(frame.media)) [[unlikely]] {
+    return forward_rtcp_from_engine(frame, leg);
+  }
+  const auto rtp = packet::parse_rtp(frame.media);
+  if (!rtp || flow.remote_port == 0) [[unlikely]] {
+    return context_.count_drop(rtp ? DropReason::remote_not_receiving : DropReason::malformed_media);
+  }
+  const MacAddress* const next_hop = neighbors_.resolve_or_hold(flow.next_hop, frame.frame);
+  if (next_hop == nullptr) return;
+
+  packet::RtpHeader header = rtp->header;
+  const Verdict verdict = leg.stream.translate_packet(header, rtp->payload, context_.stream_context);
+  if (leg.stream.has_unsent_proposal()) [[unlikely]] {
+    legs_.queue_proposal(leg);
+  }
+  if (verdict != Verdict::forward) [[unlikely]] {
+    return reject_rtp(frame, leg, verdict);
+  }
+  header.ssrc = flow.ssrc;
+  ++flow.sent_packet_count;
+  WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
+  transmitter_.send_udp(Fencing::required, *next_hop, context_.config.endpoint_space.get_endpoint(frame.slot),
+                        {flow.remote_address, flow.remote_port}, frame.media.size(), [&](std::uint8_t* output) {
+                          std::memcpy(output, frame.media.data(), frame.media.size());
+                          packet::rewrite_rtp_header(output, header);
+                        });
+}
+
+void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
+  arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
+  for (MediaFrame& frame : frames) {
+    frame.leg = table_.find_leg(frame.slot);
+    const auto address = reinterpret_cast<std::uintptr_t>(frame.leg) + (frame.is_from_engine() ? kCacheLineSize : 0);
+    __builtin_prefetch(reinterpret_cast<const void*>(address));
+  }
+  for (const MediaFrame& frame : frames) {
+    if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
+      context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
+    } else if (frame.is_from_engine()) {
+      forward_from_engine(frame, *frame.leg);
+    } else {
+      forward_from_remote(frame, *frame.leg);
+    }
+  }
+}
+
+void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
+  const auto compound = packet::parse_rtcp(frame.media);
+  if (!compound) return context_.count_drop(DropReason::malformed_media);
+  const MacAddress* const next_hop = resolve_engine(frame, leg.inbound);
+  if (next_hop == nullptr) return;
+  std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
+  const std::size_t size = leg.rtcp_translator.translate_to_engine(
+      *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
+  if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
+  send_to_engine(leg.inbound, frame.slot, *next_hop, packet::TunnelType::rtcp, {buffer.data(), size});
+}
+
+void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg) {
+  if (!leg.remote_rtcp.is_specified()) return context_.count_drop(DropReason::remote_not_receiving);
+  const auto compound = packet::parse_rtcp(frame.media);
+  if (!compound) return context_.count_drop(DropReason::malformed_media);
+  const MacAddress* const next_hop = neighbors_.resolve_or_hold(leg.rtcp_next_hop, frame.frame);
+  if (next_hop == nullptr) return;
+  std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
+  const std::size_t size = leg.rtcp_translator.translate_to_remote(
+      *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
+  if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
+  Endpoint local = context_.config.endpoint_space.get_endpoint(frame.slot);
+  if (!leg.rtcp_mux) ++local.port;
+  WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
+  transmitter_.send_udp(Fencing::required, *next_hop, local, leg.remote_rtcp, size,
+                        [&](std::uint8_t* output) { std::memcpy(output, buffer.data(), size); });
+}
+
+// Ends the unicast announcements of the leg's virtual IP to its next hop, unless the frame took a detour.
+void MediaForwarder::confirm_next_hop(const MediaFrame& frame, Leg& leg) {
+  if (link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source)) return;
+  leg.inbound.confirmed_epoch = context_.role.epoch;
+  legs_.get_address_use(leg).confirmed_epoch = context_.role.epoch;
+}
+
+void MediaForwarder::reject_rtp(const MediaFrame& frame, Leg& leg, Verdict verdict) {
+  switch (verdict) {
+    case Verdict::hold:
+      return pool_.hold_frame(leg.held_frames, frame.frame, kReplyHoldTimeout, kMaxHeldFramesPerLeg);
+    case Verdict::late_or_duplicate:
+      return context_.count_drop(DropReason::late_or_duplicate);
+    case Verdict::unconfirmed_source:
+      return context_.count_drop(DropReason::unconfirmed_source);
+    case Verdict::repeated_digit:
+      return context_.count_drop(DropReason::repeated_digit);
+    default:
+      return context_.count_drop(DropReason::malformed_media);
+  }
+}
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,65 @@
+// The packet path for RTP and RTCP, in both directions.
+#pragma once
+
+#include "dataplane/engine_table.hpp"
+#include "dataplane/leg_manager.hpp"
+
+namespace pomona::dataplane {
+
+enum class MediaKind : std::uint8_t { remote_rtp_port, remote_rtcp_port, engine_rtp, engine_rtcp };
+
+// A received frame whose headers up to the RTP or RTCP packet are valid.
+struct MediaFrame {
+  Bytes frame;
+  Bytes media;
+  Endpoint source;
+  LegSlot slot{};
+  MediaKind kind{};
+  // From the tunnel header of an engine's frame.
+  PinToken pin_token = PinToken::none;
+  // Set by MediaForwarder.
+  Leg* leg = nullptr;
+
+  bool is_from_engine() const { return kind >= MediaKind::engine_rtp; }
+};
+
+class MediaForwarder {
+ public:
+  MediaForwarder(WorkerContext& context, FlowTable& table, LegManager& legs, EngineTable& engines,
+                 NeighborTable& neighbors, LinkMonitor& link_monitor, FramePool& pool, Transmitter& transmitter)
+      : context_(context),
+        table_(table),
+        legs_(legs),
+        engines_(engines),
+        neighbors_(neighbors),
+        link_monitor_(link_monitor),
+        pool_(pool),
+        transmitter_(transmitter) {}
+
+  // Forwards, holds or drops each frame. The slots must be in the flow table's range.
+  void forward_frames(std::span<MediaFrame> frames);
+
+ private:
+  void forward_from_remote(const MediaFrame& frame, Leg& leg);
+  void forward_from_engine(const MediaFrame& frame, Leg& leg);
+  void forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg);
+  void forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg);
+  void confirm_next_hop(const MediaFrame& frame, Leg& leg);
+  void reject_rtp(const MediaFrame& frame, Leg& leg, continuity::Verdict verdict);
+  const MacAddress* resolve_engine(const MediaFrame& frame, const InboundFlow& flow);
+  void send_to_engine(const InboundFlow& flow, LegSlot slot, const MacAddress& next_hop, packet::TunnelType type,
+                      Bytes media);
+
+  WorkerContext& context_;
+  FlowTable& table_;
+  LegManager& legs_;
+  EngineTable& engines_;
+  NeighborTable& neighbors_;
+  LinkMonitor& link_monitor_;
+  FramePool& pool_;
+  Transmitter& transmitter_;
+  // Of the current batch, since the activation.
+  std::uint64_t arrival_time_us_ = 0;
+};
+
+}  // namespace pomona::dataplane

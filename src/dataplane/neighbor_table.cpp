@@ -1,0 +1,76 @@
+#include "dataplane/neighbor_table.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+constexpr Duration kMinRequestInterval = 10ms;
+constexpr Duration kMaxRequestInterval = 500ms;
+constexpr Duration kRefreshInterval = 10s;
+constexpr std::size_t kMaxRefreshCount = 256;
+// Keeps a neighbor that never answers from filling the frame pool.
+constexpr std::uint32_t kMaxHeldFrameCount = 2048;
+
+}  // namespace
+
+NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
+  if (destination == Ipv4Address{}) return NeighborIndex::none;
+  const DataplaneConfig& config = context_.config;
+  const Ipv4Address address =
+      config.on_link_prefix.contains(destination) ? destination : config.gateway.value_or(destination);
+  const auto found = indexes_.find(address);
+  const NeighborIndex index = found != indexes_.end() ? found->second : add_neighbor(address);
+  if (index != NeighborIndex::none) {
+    ++get_neighbor(index).reference_count;
+    send_due_request(get_neighbor(index));
+  }
+  return index;
+}
+
+void NeighborTable::release_neighbor(NeighborIndex index) {
+  if (index != NeighborIndex::none) --get_neighbor(index).reference_count;
+}
+
+void NeighborTable::learn_binding(const NeighborBinding& binding, FrameList& backlog) {
+  const auto found = indexes_.find(binding.address);
+  if (found == indexes_.end()) return;
+  Neighbor& neighbor = get_neighbor(found->second);
+  neighbor.mac = binding.mac;
+  neighbor.is_resolved = true;
+  neighbor.next_request_time = context_.now + kRefreshInterval;
+  neighbor.request_interval = {};
+  pool_.prepend_frames(neighbor.held_frames, backlog);
+}
+
+void NeighborTable::refresh_neighbors() {
+  visit_neighbors(refresh_cursor_, kMaxRefreshCount, [&](Neighbor& neighbor) {
+    pool_.expire_frames(neighbor.held_frames, DropReason::unresolved_neighbor);
+    if (neighbor.reference_count > 0) send_due_request(neighbor);
+  });
+}
+
+void NeighborTable::send_request(const Neighbor& neighbor, const MacAddress& destination) {
+  const packet::ArpMessage request{
+      .sender_mac = context_.mac, .sender_address = context_.config.media_address, .target_address = neighbor.address};
+  transmitter_.send_arp(Fencing::exempt, destination, {request});
+}
+
+NeighborIndex NeighborTable::add_neighbor(Ipv4Address address) {
+  const auto entry = neighbors_.size() <= UINT16_MAX
+                         ? neighbors_.emplace(neighbors_.end())
+                         : std::ranges::find(neighbors_.begin() + 1, neighbors_.end(), 0, &Neighbor::reference_count);
+  if (entry == neighbors_.end()) return NeighborIndex::none;
+  indexes_.erase(entry->address);
+  pool_.drop_frames(entry->held_frames, DropReason::unresolved_neighbor);
+  *entry = {.address = address};
+  return indexes_[address] = static_cast<NeighborIndex>(entry - neighbors_.begin());
+}
+
+// A neighbor that stops answering keeps its last MAC: sending there is never worse than dropping.
+void NeighborTable::send_due_request(Neighbor& neighbor) {
+  if (context_.now < neighbor.next_request_time) return;
+  neighbor.request_interval = std::clamp(2 * neighbor.request_interval, kMinRequestInterval, kMaxRequestInterval);
+  neighbor.next_request_time = context_.now + neighbor.request_interval;
+  send_request(neighbor, packet::kBroadcastMac);
+}
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,56 @@
+// Everything that more than one thread accesses. All other data plane state belongs to one worker.
+#pragma once
+
+#include <boost/lockfree/spsc_queue.hpp>
+#include <functional>
+
+#include "control/dataplane_messages.hpp"
+#include "dataplane/config.hpp"
+#include "dataplane/counters.hpp"
+#include "dataplane/transmit_permission.hpp"
+#include "port/port.hpp"
+
+namespace pomona::dataplane {
+
+inline constexpr std::size_t kCacheLineSize = 64;
+
+struct NeighborBinding {
+  Ipv4Address address{};
+  MacAddress mac{};
+};
+
+struct WorkerChannel {
+  static constexpr std::size_t kCommandCapacity = 8192;
+  static constexpr std::size_t kEventCapacity = 8192;
+  static constexpr std::size_t kBindingCapacity = 4096;
+
+  boost::lockfree::spsc_queue<Command> commands{kCommandCapacity};
+  boost::lockfree::spsc_queue<Event> events{kEventCapacity};
+  // From worker 0, which receives all ARP. A binding that does not fit is requested again.
+  boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};
+  // The control thread has commands that did not fit, and needs a wake-up when there is space.
+  std::atomic<bool> has_command_backlog = false;
+
+  alignas(kCacheLineSize) std::atomic<TimePoint> progress_time{};
+  // Written by the worker and read by any thread, through std::atomic_ref.
+  Counters counters;
+};
+
+struct SharedState {
+  const DataplaneConfig config;
+  port::Port& port;
+  const std::function<TimePoint()> read_clock;
+  const std::function<void()> wake_control_thread;
+
+  std::vector<WorkerChannel> channels = std::vector<WorkerChannel>(port.get_queue_count());
+  alignas(kCacheLineSize) TransmitPermission permission;
+  std::atomic<bool> is_control_wake_pending = false;
+  std::atomic<bool> is_media_link_up = true;
+  // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
+  std::atomic<std::uint64_t> probe_sequence_number = 0;
+  std::atomic<bool> is_probe_requested = false;
+  // Payload bytes of the ControlDatagram events that the control thread has not yet taken.
+  std::atomic<std::size_t> queued_datagram_size = 0;
+};
+
+}  // namespace pomona::dataplane

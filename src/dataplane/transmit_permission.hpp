@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+
+#include "common/identifiers.hpp"
+#include "common/time.hpp"
+
+namespace pomona::dataplane {
+
+// A deadline that applies to one epoch. One thread at a time sets it; any thread reads it.
+class EpochDeadline {
+ public:
+  void set_deadline(Epoch epoch, TimePoint deadline) {
+    if (epoch != epoch_) {
+      deadline_ = TimePoint::min();
+      epoch_ = epoch;
+    }
+    deadline_ = deadline;
+  }
+
+  // The second comparison rejects a deadline that was set for a later epoch after the first.
+  bool is_valid(Epoch epoch, TimePoint now) const {
+    if (epoch_ != epoch || now >= deadline_.load()) return false;
+    return epoch_ == epoch;
+  }
+
+ private:
+  std::atomic<Epoch> epoch_{};
+  std::atomic<TimePoint> deadline_{TimePoint::min()};
+};
+
+// Decides whether an active relay may transmit from the virtual IPs. All workers share it.
+struct TransmitPermission {
+  EpochDeadline lease;
+  // Renewed by probe replies, only behind a guard.
+  EpochDeadline engine_confirmation;
+  // Highest epoch of any authenticated announcement or probe reply.
+  std::atomic<Epoch> highest_seen_epoch{};
+
+  void record_epoch(Epoch epoch) {
+    Epoch highest = highest_seen_epoch;
+    while (epoch > highest && !highest_seen_epoch.compare_exchange_weak(highest, epoch)) {
+    }
+  }
+
+  bool is_superseded(Epoch epoch) const { return highest_seen_epoch > epoch; }
+
+  bool is_granted(Epoch epoch, TimePoint now) const {
+    return !is_superseded(epoch) && (lease.is_valid(epoch, now) || engine_confirmation.is_valid(epoch, now));
+  }
+};
+
+}  // namespace pomona::dataplane

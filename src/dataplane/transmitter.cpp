@@ -1,0 +1,47 @@
+#include "dataplane/transmitter.hpp"
+
+#include <utility>
+
+namespace pomona::dataplane {
+
+void Transmitter::send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet) {
+  const packet::EthernetHeader ethernet = context_.make_ethernet_header(destination);
+  packet::write_arp_frame(allocate_frame(packet::get_arp_frame_size(ethernet), fencing), ethernet, packet);
+}
+
+void Transmitter::flush_frames() {
+  const auto frames = std::span(frames_).first(std::exchange(frame_count_, 0));
+  if (frames.empty()) return;
+  // A batch must not overtake held frames.
+  if (fencing_ == Fencing::exempt || (!has_held_frames() && context_.may_transmit(context_.shared.read_clock()))) {
+    return queue_.transmit_frames();
+  }
+  for (const Bytes frame : frames) pool_.hold_frame(held_frames_, frame, kRoleHoldTimeout);
+  queue_.discard_frames();
+}
+
+void Transmitter::retransmit_held_frames() {
+  pool_.expire_frames(held_frames_, DropReason::no_lease);
+  if (!has_held_frames() || !context_.may_transmit(context_.now)) return;
+  flush_frames();
+  // Deadlines increase along the list, so none of the remaining frames has expired.
+  for (FrameList list = std::exchange(held_frames_, {}); !list.is_empty(); pool_.remove_frames(list, 1)) {
+    MutableBytes frame;
+    pool_.peek_frames(list, {&frame, 1});
+    std::ranges::copy(frame, allocate_frame(frame.size(), Fencing::required));
+  }
+}
+
+std::uint8_t* Transmitter::allocate_in_new_batch(std::size_t size, Fencing fencing) {
+  flush_frames();
+  fencing_ = fencing;
+  std::uint8_t* const buffer = queue_.allocate_frame(size);
+  if (buffer == nullptr) {
+    context_.count_drop(DropReason::transmit_overflow);
+    return overflow_buffer_.data();
+  }
+  frames_[frame_count_++] = {buffer, size};
+  return buffer;
+}
+
+}  // namespace pomona::dataplane

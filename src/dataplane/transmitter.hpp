@@ -1,0 +1,72 @@
+// The only code that transmits. It checks the transmit permission, with a fresh clock, before every batch.
+#pragma once
+
+#include "dataplane/frame_pool.hpp"
+#include "packet/arp.hpp"
+
+namespace pomona::dataplane {
+
+// Whether a frame needs the transmit permission. Frames from this relay's media address do not.
+enum class Fencing : std::uint8_t { required, exempt };
+
+inline constexpr std::size_t kMaxIpv4PayloadSize = 1500 - packet::kIpv4HeaderSize;
+inline constexpr std::size_t kMaxUdpPayloadSize = kMaxIpv4PayloadSize - packet::kUdpHeaderSize;
+
+class Transmitter {
+ public:
+  Transmitter(WorkerContext& context, FramePool& pool)
+      : context_(context), pool_(pool), queue_(context.shared.port.get_queue(context.worker_index)) {}
+
+  // Returns a buffer that is valid until the next call on this object.
+  std::uint8_t* allocate_frame(std::size_t size, Fencing fencing) {
+    if (fencing == fencing_ && frame_count_ < frames_.size()) [[likely]] {
+      if (std::uint8_t* const buffer = queue_.allocate_frame(size)) [[likely]] {
+        frames_[frame_count_++] = {buffer, size};
+        return buffer;
+      }
+    }
+    return allocate_in_new_batch(size, fencing);
+  }
+
+  // Calls `write_payload(buffer)` to fill in `payload_size` bytes, at most kMaxUdpPayloadSize.
+  template <typename Writer>
+  [[gnu::always_inline]] void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source,
+                                       Endpoint destination, std::size_t payload_size, Writer write_payload) {
+    const packet::UdpFrameHeader header{context_.make_ethernet_header(next_hop), source, destination,
+                                        packet::to_identification(context_.role.epoch),
+                                        packet::kDscpExpeditedForwarding};
+    std::uint8_t* const frame = allocate_frame(header.get_size() + payload_size, fencing);
+    std::uint8_t* const payload = packet::write_udp_frame_header(frame, header, payload_size);
+    write_payload(payload);
+    if (context_.config.emits_udp_checksums) {
+      packet::set_udp_checksum({payload - packet::kUdpHeaderSize, payload + payload_size}, source.address,
+                               destination.address);
+    }
+  }
+
+  void send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet);
+
+  // Transmits the batch. If it lacks the permission, holds it for retransmit_held_frames() instead.
+  void flush_frames();
+  void retransmit_held_frames();
+  // For when the state under which the held frames were built must have no further effect.
+  void drop_held_frames() { pool_.drop_frames(held_frames_, DropReason::no_lease); }
+  bool has_held_frames() const { return !held_frames_.is_empty(); }
+
+ private:
+  static constexpr std::size_t kMaxBatchFrameCount = 4096;
+
+  std::uint8_t* allocate_in_new_batch(std::size_t size, Fencing fencing);
+
+  WorkerContext& context_;
+  FramePool& pool_;
+  port::Queue& queue_;
+  Fencing fencing_ = Fencing::required;
+  std::size_t frame_count_ = 0;
+  FrameList held_frames_;
+  std::array<Bytes, kMaxBatchFrameCount> frames_;
+  // Receives a frame for which the port has no buffer.
+  std::array<std::uint8_t, port::kMaxFrameSize> overflow_buffer_{};
+};
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,78 @@
+// Serves one queue of the port. worker.cpp has the poll cycle and the commands; worker_frames.cpp dispatches frames.
+#pragma once
+
+#include "dataplane/arp_handler.hpp"
+#include "dataplane/control_socket.hpp"
+#include "dataplane/media_forwarder.hpp"
+
+namespace pomona::dataplane {
+
+class Worker {
+ public:
+  Worker(SharedState& shared, std::size_t worker_index) : context_{shared, worker_index} {}
+
+  // See Dataplane::poll_worker.
+  Duration poll_queues();
+
+ private:
+  // What happens to a frame for a virtual IP.
+  enum class Disposition : std::uint8_t { forward, pass_to_successor, hold };
+
+  // Frames are parsed, looked up and forwarded in groups of this size, so that their cache misses overlap.
+  static constexpr std::size_t kGroupSize = 32;
+
+  bool apply_commands();
+  void apply_command(const SetLeg& command) { legs_.set_leg(command); }
+  void apply_command(const ClearLeg& command) { legs_.clear_leg(command.slot); }
+  void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
+  void apply_command(const SetEngine& command) { engines_.set_engine(command); }
+  void apply_command(const SetGroupClock& command) { group_clock_ = command.clock; }
+  void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }
+  void apply_command(ControlDatagram& command) { control_socket_.queue_datagram(std::move(command)); }
+  void apply_command(const ClearAll& command);
+  void apply_command(const SetRole& command);
+  void apply_command(const Barrier& command);
+  void apply_command(const QueryLegStatistics& command);
+
+  Disposition get_disposition();
+  void begin_forwarding();
+  void run_timers(bool is_forwarding);
+  void wake_control_thread();
+
+  void replay_backlog(Disposition disposition);
+  void handle_frames(std::span<const MutableBytes> frames);
+  bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
+  bool dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame);
+  void dispatch_non_udp_frame(Bytes frame, packet::ParseError error);
+  bool admit_frame(Bytes frame, Ipv4Address destination);
+  void divert_frame(Bytes frame);
+
+  WorkerContext context_;
+  FramePool pool_{context_, context_.config.hold_capacity_bytes / context_.shared.channels.size()};
+  // Received frames that wait for the active role or the lease, or whose wait for something else has ended. While it
+  // has frames, new ones join it, which keeps each stream in order.
+  FrameList backlog_;
+  // Frames that came from the successor. They join the backlog at the next SetRole.
+  FrameList returned_frames_;
+  Transmitter transmitter_{context_, pool_};
+  NeighborTable neighbors_{context_, pool_, transmitter_};
+  LinkMonitor link_monitor_{context_, neighbors_};
+  Announcer announcer_{context_, transmitter_, neighbors_};
+  ArpHandler arp_handler_{context_, transmitter_, announcer_, link_monitor_};
+  EngineTable engines_{context_, transmitter_, neighbors_, link_monitor_};
+  ControlSocket control_socket_{context_, transmitter_, neighbors_};
+  FlowTable table_{context_.config.endpoint_space.get_slot_count()};
+  LegManager legs_{context_, table_, neighbors_, pool_, backlog_};
+  MediaForwarder forwarder_{context_, table_, legs_, engines_, neighbors_, link_monitor_, pool_, transmitter_};
+
+  GroupClock group_clock_{context_.now};
+  Epoch announced_epoch_{};
+  TimePoint next_timer_time_ = context_.now;
+  std::size_t last_batch_size_ = 0;
+  // Both describe the frames of the current handle_frames() call.
+  Disposition disposition_ = Disposition::hold;
+  bool is_replaying_ = false;
+  std::array<MediaFrame, kGroupSize> media_frames_;
+};
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "continuity/stream.hpp"
+#include "dataplane/shared_state.hpp"
+#include "packet/udp.hpp"
+
+namespace pomona::dataplane {
+
+constexpr DropReason to_drop_reason(packet::ParseError error) {
+  using enum packet::ParseError;
+  if (error == invalid_ipv4_checksum || error == invalid_udp_checksum) return DropReason::bad_checksum;
+  if (error == unsupported_ether_type || error == unsupported_ip_protocol) return DropReason::other_destination;
+  return DropReason::malformed_frame;
+}
+
+// What the parts of one worker have in common.
+struct WorkerContext {
+  SharedState& shared;
+  const std::size_t worker_index;
+  const DataplaneConfig& config = shared.config;
+  WorkerChannel& channel = shared.channels[worker_index];
+  const MacAddress mac = shared.port.get_mac_address();
+
+  // The start of the current poll.
+  TimePoint now = shared.read_clock();
+  SetRole role;
+  TimePoint activation_time = now;
+  continuity::Context stream_context;
+  bool has_new_events = false;
+
+  // Worker 0 receives all ARP, fragments and probe replies, and runs the timers that the relay needs only once.
+  bool is_first_worker() const { return worker_index == 0; }
+
+  bool may_transmit(TimePoint time) const { return role.is_active && shared.permission.is_granted(role.epoch, time); }
+
+  packet::EthernetHeader make_ethernet_header(const MacAddress& destination) const {
+    return {destination, mac, config.vlan_id};
+  }
+
+  static void add_count(std::uint64_t& counter, std::uint64_t count = 1) {
+    std::atomic_ref(counter).store(counter + count, std::memory_order_relaxed);
+  }
+
+  void count_drop(DropReason reason) { add_count(channel.counters.drop_counts[to_underlying(reason)]); }
+
+  // Events that come in bulk leave part of the queue to barriers, statistics and probe replies.
+  bool has_bulk_event_space() const { return channel.events.write_available() > WorkerChannel::kEventCapacity / 4; }
+
+  void emit_event(const Event& event) {
+    check_invariant(channel.events.push(event), "the caller checked for space in the event queue");
+    has_new_events = true;
+  }
+};
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,145 @@
+// The part of Worker that parses received frames and passes each to its handler.
+#include "dataplane/worker.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+// A poll replays this many frames more than the previous one received, so that the backlog shrinks.
+constexpr std::size_t kReplaySurplus = 2048;
+
+bool is_tunnel_port(std::uint16_t port) {
+  return port >= kFirstTunnelPort && port < kFirstTunnelPort + 2 * kSteeringBucketCount;
+}
+
+}  // namespace
+
+// Returns whether to handle a frame now. Otherwise it has been dropped, held or passed on.
+[[gnu::always_inline]] inline bool Worker::admit_frame(Bytes frame, Ipv4Address destination) {
+  if (!context_.config.endpoint_space.contains(destination)) [[unlikely]] {
+    context_.count_drop(DropReason::other_destination);
+    return false;
+  }
+  if (disposition_ == Disposition::forward) [[likely]] {
+    return true;
+  }
+  divert_frame(frame);
+  return false;
+}
+
+// On entry, `media_frame.media` is the whole UDP payload.
+[[gnu::always_inline]] inline bool Worker::dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame) {
+  const auto tunnel = packet::parse_tunnel(media_frame.media);
+  if (!tunnel) [[unlikely]] {
+    context_.count_drop(DropReason::malformed_frame);
+    return false;
+  }
+  const packet::TunnelHeader& header = tunnel->header;
+  if (header.type > packet::TunnelType::rtcp) [[unlikely]] {
+    engines_.handle_probe_reply(media_frame.source, destination, media_frame.media);
+    return false;
+  }
+  if (!admit_frame(media_frame.frame, destination.address)) return false;
+  if (header.group != context_.config.group || !table_.contains(header.slot)) [[unlikely]] {
+    context_.count_drop(DropReason::unknown_leg);
+    return false;
+  }
+  if (is_replaying_ && to_underlying(header.epoch) + 1 < to_underlying(context_.role.epoch)) [[unlikely]] {
+    // Another relay has been active since this frame was sent, and may have forwarded later ones.
+    context_.count_drop(DropReason::late_or_duplicate);
+    return false;
+  }
+  media_frame.media = tunnel->payload;
+  media_frame.slot = header.slot;
+  media_frame.kind = header.type == packet::TunnelType::rtp ? MediaKind::engine_rtp : MediaKind::engine_rtcp;
+  media_frame.pin_token = header.pin_token;
+  return true;
+}
+
+// Returns true if it filled in `media_frame`, and false if the frame needs nothing more.
+[[gnu::always_inline]] inline bool Worker::dispatch_frame(Bytes frame, MediaFrame& media_frame) {
+  const auto udp = packet::parse_udp_frame(frame);
+  if (!udp) [[unlikely]] {
+    dispatch_non_udp_frame(frame, udp.error());
+    return false;
+  }
+  const packet::UdpFrameHeader& header = udp->header;
+  if (header.ethernet.destination != context_.mac || header.ethernet.vlan_id != context_.config.vlan_id) [[unlikely]] {
+    context_.count_drop(DropReason::other_destination);
+    return false;
+  }
+  media_frame.frame = frame;
+  media_frame.media = udp->payload;
+  media_frame.source = header.source;
+  if (is_tunnel_port(header.destination.port)) return dispatch_tunnel_frame(header.destination, media_frame);
+
+  if (!admit_frame(frame, header.destination.address)) return false;
+  const auto slot = context_.config.endpoint_space.find_slot(header.destination);
+  if (!slot) [[unlikely]] {
+    control_socket_.receive_datagram({header.source, header.destination, udp->payload});
+    return false;
+  }
+  media_frame.slot = *slot;
+  media_frame.kind = header.destination.port % 2 == 0 ? MediaKind::remote_rtp_port : MediaKind::remote_rtcp_port;
+  return true;
+}
+
+void Worker::handle_frames(std::span<const MutableBytes> frames) {
+  std::size_t media_count = 0;
+  for (const MutableBytes frame : frames) {
+    if (!dispatch_frame(frame, media_frames_[media_count])) continue;
+    table_.prefetch_index(media_frames_[media_count].slot);
+    if (++media_count < kGroupSize) continue;
+    forwarder_.forward_frames(media_frames_);
+    media_count = 0;
+  }
+  forwarder_.forward_frames(std::span(media_frames_).first(media_count));
+}
+
+void Worker::replay_backlog(Disposition disposition) {
+  if (backlog_.is_empty()) return;
+  const DropReason expiry_reason = context_.role.is_active ? DropReason::no_lease : DropReason::not_active;
+  pool_.expire_frames(backlog_, expiry_reason);
+  if (disposition == Disposition::hold) return;
+  disposition_ = disposition;
+  is_replaying_ = true;
+  std::array<MutableBytes, kGroupSize> buffer;
+  for (std::size_t count = 0; count < last_batch_size_ + kReplaySurplus && !backlog_.is_empty();) {
+    const auto frames = pool_.peek_frames(backlog_, buffer);
+    handle_frames(frames);
+    pool_.remove_frames(backlog_, frames.size());
+    pool_.expire_frames(backlog_, expiry_reason);
+    count += frames.size();
+  }
+  is_replaying_ = false;
+}
+
+void Worker::dispatch_non_udp_frame(Bytes frame, packet::ParseError error) {
+  const auto ethernet = packet::parse_ethernet(frame);
+  if (!ethernet) return context_.count_drop(DropReason::malformed_frame);
+  const packet::EthernetHeader& header = ethernet->header;
+  const bool is_arp = ethernet->ether_type == packet::EtherType::arp && context_.is_first_worker();
+  const bool is_addressed = header.destination == context_.mac || (is_arp && header.destination == packet::kBroadcastMac);
+  if (!is_addressed || header.vlan_id != context_.config.vlan_id) {
+    return context_.count_drop(DropReason::other_destination);
+  }
+  if (is_arp) return arp_handler_.handle_frame(*ethernet);
+  if (error != packet::ParseError::ipv4_fragment) return context_.count_drop(to_drop_reason(error));
+  const auto fragment = packet::parse_ipv4(ethernet->payload);
+  if (admit_frame(frame, fragment->header.destination)) control_socket_.receive_fragment(*fragment);
+}
+
+void Worker::divert_frame(Bytes frame) {
+  if (disposition_ == Disposition::hold) return pool_.hold_frame(backlog_, frame, kRoleHoldTimeout);
+  if (frame.size() > port::kMaxFrameSize) return context_.count_drop(DropReason::oversized);
+  const MacAddress& successor_mac = *context_.role.successor;
+  if (packet::parse_ethernet(frame)->header.source == successor_mac) {
+    // The successor is handing the role back. Returning its frame would create a loop.
+    return pool_.hold_frame(returned_frames_, frame, kRoleHoldTimeout);
+  }
+  std::uint8_t* const output = transmitter_.allocate_frame(frame.size(), Fencing::exempt);
+  std::ranges::copy(frame, output);
+  packet::set_mac_addresses(output, successor_mac, context_.mac);
+  WorkerContext::add_count(context_.channel.counters.to_successor_frame_count);
+}
+
+}  // namespace pomona::dataplane
