@@ -1,0 +1,159 @@
+#include "ctl/command.hpp"
+
+#include <CLI/CLI.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "ctl/api_client.hpp"
+#include "ctl/views.hpp"
+
+namespace pomona::ctl {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kPageSize = 1000;
+
+struct Options {
+  ClientOptions client;
+  bool prints_json = false;
+  // The call, engine, relay or address that the subcommand names.
+  std::string subject;
+  std::size_t max_call_count = SIZE_MAX;
+  bool is_confirmed = false;
+};
+
+struct Output {
+  // Printed with --json.
+  json::value document;
+  std::string text;
+};
+
+using Action = Output (*)(const Options&);
+
+Output fetch_resource(const Options& options, const std::string& target,
+                      std::string (*format_text)(const json::value&)) {
+  const json::value document = send_api_request(options.client, "GET", target);
+  return {document, format_text(document)};
+}
+
+std::string make_query(std::string_view key, std::string_view value) {
+  return value.empty() ? "" : fmt::format("?{}={}", key, encode_url_component(value));
+}
+
+Output show_status(const Options& options) { return fetch_resource(options, "/v1/status", format_status); }
+
+Output list_engines(const Options& options) { return fetch_resource(options, "/v1/engines", format_engines); }
+
+Output list_groups(const Options& options) {
+  return fetch_resource(options, "/v1/groups" + make_query("address", options.subject), format_groups);
+}
+
+Output show_call(const Options& options) {
+  return fetch_resource(options, "/v1/calls/" + encode_url_component(options.subject), format_call);
+}
+
+Output list_calls(const Options& options) {
+  Output output{json::object{{"calls", json::array()}}};
+  json::array& calls = output.document.at("calls").get_array();
+  for (json::value cursor = 0; !cursor.is_null() && calls.size() < options.max_call_count;) {
+    const std::size_t limit = std::min(kPageSize, options.max_call_count - calls.size());
+    json::value page = send_api_request(options.client, "GET",
+                                        fmt::format("/v1/calls?limit={}&cursor={}", limit, json::serialize(cursor)));
+    std::ranges::move(page.at("calls").as_array(), std::back_inserter(calls));
+    cursor = page.at("next_cursor");
+  }
+  if (!options.prints_json) output.text = format_calls(output.document);
+  return output;
+}
+
+Output delete_call(const Options& options) {
+  send_api_request(options.client, "DELETE", "/v1/calls/" + encode_url_component(options.subject));
+  return {json::object{{"result", "ok"}}, fmt::format("Deleted call {:?}.\n", options.subject)};
+}
+
+Output drain_engine(const Options& options) {
+  return {
+      send_api_request(options.client, "POST",
+                       fmt::format("/v1/engines/{}/drain", encode_url_component(options.subject))),
+      fmt::format("Engine {:?} is draining. `pomona ctl engines list` shows its remaining calls.\n", options.subject)};
+}
+
+Output resume_engine(const Options& options) {
+  return {send_api_request(options.client, "POST",
+                           fmt::format("/v1/engines/{}/resume", encode_url_component(options.subject))),
+          fmt::format("Engine {:?} is no longer draining.\n", options.subject)};
+}
+
+Output request_switchover(const Options& options) {
+  return {send_api_request(options.client, "POST", "/v1/switchover" + make_query("to", options.subject)),
+          "The active relay has handed over.\n"};
+}
+
+Output recover_group(const Options& options) {
+  if (!options.is_confirmed) {
+    throw std::runtime_error(
+        "recovery discards every call of the group; pass --yes once no relay that holds the table can return");
+  }
+  return {send_api_request(options.client, "POST", "/v1/recover"), "The group starts with an empty table.\n"};
+}
+
+void add_common_options(CLI::App& ctl, Options& options) {
+  ClientOptions& client = options.client;
+  ctl.add_option("--url", client.url, "API URL of any relay of the group")
+      ->envname("POMONA_URL")
+      ->capture_default_str();
+  ctl.add_option("--token-file", client.token_file, "File that holds the API token")->envname("POMONA_TOKEN_FILE");
+  ctl.add_option("--token", client.token, "API token; prefer the variable, which other users cannot read")
+      ->envname("POMONA_TOKEN");
+  ctl.add_option("--ca-file", client.ca_file, "PEM certificates to trust instead of the system's")
+      ->envname("POMONA_CA_FILE");
+  ctl.add_option("--timeout-s", client.timeout_s, "Timeout of each request")
+      ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+  ctl.add_flag("--json", options.prints_json, "Print JSON instead of tables");
+}
+
+}  // namespace
+
+void add_ctl_command(CLI::App& app, std::ostream& output) {
+  const auto options = std::make_shared<Options>();
+  const auto add_action = [&](CLI::App* parent, const char* name, const char* description, Action action) {
+    return parent->add_subcommand(name, description)->callback([options, action, &output] {
+      const Output result = action(*options);
+      output << (options->prints_json ? json::serialize(result.document) + '\n' : result.text);
+    });
+  };
+  // Subcommands inherit fallthrough, so the common options may follow them.
+  CLI::App* ctl = app.add_subcommand("ctl", "Inspect and operate a relay group")->require_subcommand(1)->fallthrough();
+  add_common_options(*ctl, *options);
+  add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status);
+
+  CLI::App* calls = ctl->add_subcommand("calls", "List, show and delete calls")->require_subcommand(1);
+  add_action(calls, "list", "List calls", list_calls)
+      ->add_option("--limit", options->max_call_count, "Maximum number of calls")
+      ->check(CLI::PositiveNumber);
+  add_action(calls, "show", "Show a call, with each leg's loss and jitter", show_call)
+      ->add_option("id", options->subject, "Call identifier")
+      ->required();
+  add_action(calls, "delete", "End a call", delete_call)
+      ->add_option("id", options->subject, "Call identifier")
+      ->required();
+
+  CLI::App* engines = ctl->add_subcommand("engines", "List, drain and resume engines")->require_subcommand(1);
+  add_action(engines, "list", "List engines and their load", list_engines);
+  add_action(engines, "drain", "Move an engine's calls to other engines and give it no new ones", drain_engine)
+      ->add_option("name", options->subject, "Engine name")
+      ->required();
+  add_action(engines, "resume", "Give calls to a drained engine again", resume_engine)
+      ->add_option("name", options->subject, "Engine name")
+      ->required();
+
+  add_action(ctl, "groups", "List relay groups", list_groups)
+      ->add_option("address", options->subject, "Show only the group that owns this SBC media address");
+  add_action(ctl, "switchover", "Hand the active role to a standby", request_switchover)
+      ->add_option("--to", options->subject, "Name of the standby; default: the first");
+  add_action(ctl, "recover", "Start a group that has lost its table, with no calls", recover_group)
+      ->add_flag("--yes", options->is_confirmed, "Confirm that no relay that holds the table can return");
+}
+
+}  // namespace pomona::ctl

@@ -1,0 +1,15 @@
+// Formats the API's responses as tables for people.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+
+namespace pomona::ctl {
+
+std::string format_status(const boost::json::value& status);
+std::string format_engines(const boost::json::value& response);
+std::string format_calls(const boost::json::value& response);
+std::string format_call(const boost::json::value& call);
+std::string format_groups(const boost::json::value& response);
+
+}  // namespace pomona::ctl
