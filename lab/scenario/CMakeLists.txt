@@ -1,1 +1,1 @@
-pomona_add_library(lab_scenario pomona_common)
+pomona_add_library(lab_scenario pomona_config)

@@ -1,0 +1,1 @@
+pomona_add_library(lab_channel lab_node pomona_net Boost::json)

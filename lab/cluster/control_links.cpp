@@ -1,0 +1,70 @@
+#include "lab/cluster/control_links.hpp"
+
+#include <algorithm>
+
+#include "lab/cluster/planner.hpp"
+
+namespace pomona::lab {
+namespace {
+
+NodeType get_node_type(const FaultTarget& target) {
+  if (target.is_relay()) return NodeType::relay;
+  if (target.is_engine()) return NodeType::engine;
+  if (target.is_arbiter()) return NodeType::arbiter;
+  return target.type == TargetType::segment ? NodeType::segment : NodeType::border;
+}
+
+bool needs_proxy(const ClusterPlan& plan, NodeType source, NodeType destination) {
+  return plan.settings.is_interactive || std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
+           const NodeType target = get_node_type(fault.target);
+           if (fault.external || (target != source && target != destination)) return false;
+           if (fault.action == FaultAction::cut_link)
+             return get_node_type(fault.peer) == (target == source ? destination : source);
+           return fault.action == FaultAction::isolate || fault.action == FaultAction::impair;
+         });
+}
+
+}  // namespace
+
+std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan) {
+  std::vector<ControlLink> links;
+  const auto add_link = [&](const NodePlan& source, const NodePlan& destination, Endpoint endpoint,
+                            bool is_udp = false) {
+    if (&source == &destination || !needs_proxy(plan, source.type, destination.type)) return;
+    links.push_back(
+        {source.host_index,
+         {.source = source.name, .destination = destination.name, .destination_endpoint = endpoint, .is_udp = is_udp}});
+  };
+  for (const NodePlan* node : plan.list_nodes()) {
+    for (const std::uint32_t group : node->groups) {
+      for (const RelayPlan& relay : plan.groups[group].relays) {
+        if (node->type == NodeType::engine) add_link(*node, relay, relay.engine_endpoint);
+        if (node->type == NodeType::border) add_link(*node, relay, relay.api_endpoint);
+        if (node->type != NodeType::relay) continue;
+        add_link(*node, relay, relay.heartbeat_endpoint, true);
+        add_link(*node, relay, relay.replication_endpoint);
+      }
+    }
+    if (node->type != NodeType::relay) continue;
+    for (const ArbiterPlan& arbiter : plan.arbiters) add_link(*node, arbiter, arbiter.client_endpoint);
+  }
+
+  if (!needs_proxy(plan, NodeType::arbiter, NodeType::arbiter)) return links;
+  // Every Raft request names its sender's peer URL in the X-PeerURLs header.
+  std::map<std::string, std::string> signatures;
+  for (const ArbiterPlan& arbiter : plan.arbiters)
+    signatures[make_url(get_advertised_peer_endpoint(plan, arbiter)) + "\r\n"] = arbiter.name;
+  for (const ArbiterPlan& arbiter : plan.arbiters) {
+    links.push_back({arbiter.host_index,
+                     {.destination = arbiter.name,
+                      .destination_endpoint = arbiter.peer_endpoint,
+                      .source_signatures = signatures}});
+  }
+  return links;
+}
+
+Endpoint get_advertised_peer_endpoint(const ClusterPlan& plan, const ArbiterPlan& arbiter) {
+  return plan.get_route(NodePlan{}, arbiter.peer_endpoint);
+}
+
+}  // namespace pomona::lab

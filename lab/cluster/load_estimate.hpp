@@ -1,0 +1,17 @@
+#pragma once
+
+#include "lab/scenario/scenario.hpp"
+
+namespace pomona::lab {
+
+// The expected peaks of a scenario over all groups.
+struct LoadEstimate {
+  double leg_count = 0;
+  double leg_setups_per_s = 0;
+  // Sent by the SBCs. The engines send as many.
+  double packets_per_s = 0;
+};
+
+LoadEstimate estimate_load(const Scenario& scenario);
+
+}  // namespace pomona::lab

@@ -1,0 +1,156 @@
+#include "lab/cluster/local_cluster.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/udp.hpp>
+#include <cmath>
+#include <fstream>
+#include <random>
+
+#include "common/keyed_hash.hpp"
+#include "lab/cluster/kernel_network.hpp"
+#include "lab/cluster/planner.hpp"
+#include "lab/scenario/reader.hpp"
+#include "net/asio_address.hpp"
+
+namespace pomona::lab {
+namespace {
+
+constexpr Ipv4Address kFirstLoopbackAddress{0x7F4D0001};  // 127.77.0.1
+constexpr std::uint32_t kLoopbackAddressCount = 65534;
+
+std::string generate_secret() {
+  std::random_device device;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
+LabSettings make_settings(const LabOptions& options, const Scenario& scenario, Ipv4Address local_address,
+                          bool is_interactive) {
+  LabSettings settings{.seed = options.seed.value_or(scenario.seed),
+                       .network = options.network,
+                       .hosts = options.hosts.empty() ? std::vector{local_address} : options.hosts,
+                       .api_token = options.secret.empty() ? generate_secret() : options.secret};
+  // Machines whose plans would differ get different secrets, and so cannot join one run.
+  const auto derive_key = [&, plan_input = encode_json(settings) + options.scenario_text](std::string_view purpose) {
+    return fmt::format("{:016x}", KeyedHash(settings.api_token, purpose).compute_tag(to_bytes(plan_input)));
+  };
+  settings.cluster_secret = derive_key("lab secret 0") + derive_key("lab secret 1");
+  settings.scratch_directory =
+      fmt::format("/dev/shm/pomona-lab-{}-{}", derive_key("lab directory"), options.host_index);
+  settings.core_count = count_cores();
+  settings.is_interactive = is_interactive;
+  if (!options.client_namespace.empty()) settings.tap_name = fmt::format("pomona{:08x}", to_underlying(local_address));
+  return settings;
+}
+
+void check_privileges(const LabOptions& options) {
+  if (!options.client_namespace.empty()) check_namespace_name(options.client_namespace);
+  if (::geteuid() == 0) return;
+  if (options.network == NetworkType::xdp) throw_error(ExitCode::bad_input, "--network xdp needs root");
+  if (!options.client_namespace.empty()) throw_error(ExitCode::bad_input, "--client-namespace needs root");
+}
+
+// The proxy and the relays hold a connection per engine and relay, which exceeds the usual soft limit of 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+void remove_scratch_directory(const std::string& directory) {
+  // After a crash of the orchestrator, dying nodes may still be creating files.
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);
+    if (!error) return;
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+}  // namespace
+
+// Reserves an address, and with it every port of the plan, by binding one port on it.
+class LocalCluster::AddressLock {
+ public:
+  explicit AddressLock(const LabOptions& options) {
+    boost::system::error_code error;
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      address_ = options.hosts.empty() ? kFirstLoopbackAddress + std::random_device()() % kLoopbackAddressCount
+                                       : options.hosts[options.host_index];
+      socket_.bind(net::to_asio_endpoint<boost::asio::ip::udp>({address_, kAddressLockPort}), error);
+      if (!error) return;
+    }
+    throw_error(ExitCode::bad_input, "cannot bind {}: {}", pomona::to_string(Endpoint{address_, kAddressLockPort}),
+                error.message());
+  }
+
+  Ipv4Address get_address() const { return address_; }
+
+ private:
+  boost::asio::io_context context_;
+  boost::asio::ip::udp::socket socket_{context_, boost::asio::ip::udp::v4()};
+  Ipv4Address address_{};
+};
+
+std::uint32_t count_cores() {
+  cpu_set_t cores;
+  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  double quota = 0;
+  double period = 0;
+  const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
+  return has_quota ? std::min<int>(CPU_COUNT(&cores), std::ceil(quota / period)) : CPU_COUNT(&cores);
+}
+
+LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
+  const Scenario scenario = require_valid(parse_scenario(options.scenario_text, options.scenario_path));
+  if (!options.state_directory.empty() && !state_directory_lock_.emplace(options.state_directory).try_lock()) {
+    throw_error(ExitCode::bad_input, "--state-dir: a lab is already running in {:?}", options.state_directory);
+  }
+  check_privileges(options);
+  address_lock_ = std::make_unique<AddressLock>(options);
+  const LabSettings settings = make_settings(options, scenario, address_lock_->get_address(), is_interactive);
+  plan_ =
+      require_valid(make_plan(scenario, settings,
+                              std::filesystem::absolute(options.state_directory.empty() ? settings.scratch_directory
+                                                                                        : options.state_directory)));
+
+  cleanup_process_.emplace([&] {
+    remove_scratch_directory(settings.scratch_directory);
+    if (!options.client_namespace.empty()) delete_namespace(options.client_namespace);
+  });
+  // A machine that returns during the run keeps what an external fault left of its records and etcd data.
+  if (!options.start_time || Clock::now() < *options.start_time) remove_scratch_directory(settings.scratch_directory);
+  std::filesystem::create_directories(plan_.get_record_directory());
+  write_state_directory(plan_, options.scenario_text);
+
+  raise_descriptor_limit();
+  proxy_.emplace();
+  if (options.network == NetworkType::xdp) {
+    expose_endpoints();
+    enter_bridge_namespace(plan_);
+  }
+  supervisor_.emplace(plan_, options.host_index, *proxy_);
+}
+
+LocalCluster::~LocalCluster() = default;
+
+// Listens in the current namespace, and forwards to the same endpoints in the bridge's namespace.
+void LocalCluster::expose_endpoints() {
+  std::vector<Endpoint> endpoints{{address_lock_->get_address(), kOrchestratorPort}};
+  for (const GroupPlan& group : plan_.groups) {
+    for (const RelayPlan& relay : group.relays) endpoints.push_back(relay.api_endpoint);
+  }
+  for (const ArbiterPlan& arbiter : plan_.arbiters) endpoints.push_back(arbiter.client_endpoint);
+  for (const Endpoint endpoint : endpoints) proxy_->add_link({"user", "user", endpoint, endpoint});
+}
+
+void LocalCluster::start_supervisor_thread() {
+  supervisor_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) supervisor_->serve_command(20ms);
+  });
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,125 @@
+#include "lab/cluster/node_commands.hpp"
+
+#include <fmt/ranges.h>
+
+#include "lab/cluster/control_links.hpp"
+#include "lab/cluster/planner.hpp"
+#include "lab/cluster/state_directory.hpp"
+
+namespace pomona::lab {
+namespace {
+
+using pomona::to_string;
+
+// Both programs are installed in the same directory.
+std::string get_program_path(std::string_view name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+std::vector<std::string> format_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+  std::vector<std::string> texts;
+  texts.reserve(prefixes.size());
+  for (const Ipv4Prefix& prefix : prefixes) texts.push_back(to_string(prefix));
+  return texts;
+}
+
+std::string format_port_keys(const ClusterPlan& plan, const NodePlan& node, const GroupPlan& group) {
+  if (plan.settings.network == NetworkType::xdp)
+    return fmt::format("type = \"xdp\"\ninterface = {:?}", node.interface_name);
+  return fmt::format("type = \"segment\"\nsegment = {:?}\nmac_address = {:?}", to_string(group.segment.endpoint),
+                     to_string(node.mac_address));
+}
+
+std::string format_peer_tables(const ClusterPlan& plan, const GroupPlan& group, const RelayPlan& relay) {
+  std::string text;
+  for (const RelayPlan& peer : group.relays) {
+    if (peer.id == relay.id) continue;
+    text += fmt::format(
+        "\n[[peers]]\nid = {}\nheartbeat = {:?}\nreplication = {:?}\napi_url = {:?}\nmedia_address = {:?}\n",
+        to_underlying(peer.id), to_string(plan.get_route(relay, peer.heartbeat_endpoint)),
+        to_string(plan.get_route(relay, peer.replication_endpoint)), make_url(peer.api_endpoint),
+        to_string(peer.media_address));
+  }
+  return text;
+}
+
+std::string format_group_tables(const ClusterPlan& plan) {
+  std::string text;
+  for (const GroupPlan& group : plan.groups) {
+    std::vector<std::string> urls;
+    urls.reserve(group.relays.size());
+    for (const RelayPlan& relay : group.relays) urls.push_back(make_url(relay.api_endpoint));
+    text += fmt::format("\n[[groups]]\nid = {}\nsbc_prefixes = {}\napi_urls = {}\n", to_underlying(group.id),
+                        format_prefixes(group.border_prefixes), urls);
+  }
+  return text;
+}
+
+CommandLine make_etcd_command(const ClusterPlan& plan, const ArbiterPlan& arbiter) {
+  std::vector<std::string> members;
+  members.reserve(plan.arbiters.size());
+  for (const ArbiterPlan& member : plan.arbiters)
+    members.push_back(member.name + "=" + make_url(get_advertised_peer_endpoint(plan, member)));
+  // etcd takes options and proxies from its environment, so it gets an empty one.
+  return {"env",
+          "--ignore-environment",
+          "GOMAXPROCS=2",
+          "ETCD_UNSUPPORTED_ARCH=arm64",
+          "etcd",
+          "--name=" + arbiter.name,
+          "--data-dir=" + plan.settings.scratch_directory + "/" + arbiter.name,
+          "--listen-client-urls=" + make_url(arbiter.client_endpoint),
+          "--advertise-client-urls=" + make_url(arbiter.client_endpoint),
+          "--listen-peer-urls=" + make_url(arbiter.peer_endpoint),
+          "--initial-advertise-peer-urls=" + make_url(get_advertised_peer_endpoint(plan, arbiter)),
+          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+          "--heartbeat-interval=10",
+          "--election-timeout=100",
+          "--pre-vote"};
+}
+
+}  // namespace
+
+bool serves_lab_commands(const ClusterPlan& plan, const NodePlan& node) {
+  if (node.type == NodeType::engine) return plan.scenario.cluster.engine_type == EngineType::reference;
+  return node.type == NodeType::segment || node.type == NodeType::border;
+}
+
+std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay) {
+  const GroupPlan& group = plan.groups[relay.groups.front()];
+  std::vector<std::string> etcd_urls;
+  etcd_urls.reserve(plan.arbiters.size());
+  for (const ArbiterPlan& arbiter : plan.arbiters)
+    etcd_urls.push_back(make_url(plan.get_route(relay, arbiter.client_endpoint)));
+
+  std::string text = fmt::format("group = {}\nid = {}\nsecret_file = \"cluster.secret\"\n", to_underlying(group.id),
+                                 to_underlying(relay.id));
+  text += fmt::format("\n[listen]\nheartbeat = {:?}\nreplication = {:?}\nengines = {:?}\n",
+                      to_string(relay.heartbeat_endpoint), to_string(relay.replication_endpoint),
+                      to_string(relay.engine_endpoint));
+  text += format_peer_tables(plan, group, relay);
+  text += fmt::format("\n[etcd]\nendpoints = {}\n", etcd_urls);
+  text += fmt::format("\n[port]\n{}\n", format_port_keys(plan, relay, group));
+  text += fmt::format("\n[media]\naddress = \"{}/{}\"\nworkers = {}\nguard = true\n", to_string(relay.media_address),
+                      kMediaNetwork.length, relay.thread_count);
+  text += fmt::format("\n[virtual_endpoints]\nfirst_address = {:?}\naddress_count = {}\n",
+                      to_string(group.virtual_endpoints.first_address), group.virtual_endpoints.address_count);
+  text += format_group_tables(plan);
+  text += fmt::format("\n[api]\nlisten = {:?}\ntoken_file = \"api.token\"\n", to_string(relay.api_endpoint));
+  text += fmt::format("\n[ng]\nport = {}\nallowed_sources = {}\n", group.ng_endpoint.port,
+                      format_prefixes(group.border_prefixes));
+  return text;
+}
+
+std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& node) {
+  if (node.type == NodeType::arbiter) return {make_etcd_command(plan, plan.arbiters[node.index])};
+  if (node.type == NodeType::relay) {
+    const std::filesystem::path config_path = plan.state_directory / (node.name + ".toml");
+    write_private_file(config_path, format_relay_config(plan, static_cast<const RelayPlan&>(node)));
+    return {{get_program_path("pomona"), "relay", "--config", config_path}};
+  }
+  return {{get_program_path("pomona-lab"), node.name.substr(0, node.name.find('-')), "--state-dir",
+           plan.state_directory, "--index", std::to_string(node.index)}};
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,221 @@
+#include "lab/cluster/planner.hpp"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cmath>
+#include <numeric>
+
+#include "lab/cluster/control_links.hpp"
+#include "lab/cluster/load_estimate.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// Offsets in kMediaNetwork. Group G has the /24 at G * 256 from the first two, and the /21 at G * 2048 from the last.
+constexpr std::uint32_t kVirtualAddressOffset = 0x0101;  // 198.18.1.1
+constexpr std::uint32_t kRelayAddressOffset = 0x4001;    // 198.18.64.1
+constexpr std::uint32_t kEngineAddressOffset = 0x8001;   // 198.18.128.1
+constexpr std::uint32_t kBorderPrefixOffset = 0x10000;   // 198.19.0.0
+constexpr std::uint8_t kBorderPrefixLength = 21;
+constexpr std::uint32_t kBorderPrefixSize = 1U << (32 - kBorderPrefixLength);
+constexpr std::uint32_t kMaxVirtualAddressCount = 254;
+
+constexpr std::uint32_t kPortLimit = 16384;
+constexpr std::uint16_t kNgPort = 2223;
+constexpr double kPortQuarantineSeconds = 5;
+constexpr double kLegsPerBorderAddress = 24'000;
+
+// The SBC packet rate that one thread can serve with headroom, and the share of the cores that the role may use.
+struct ThreadBudget {
+  double packets_per_s;
+  double core_share;
+};
+
+constexpr ThreadBudget kRelayBudget{2'000'000, 0.2};
+constexpr ThreadBudget kSegmentBudget{1'000'000, 0.3};
+constexpr ThreadBudget kBorderBudget{750'000, 0.4};
+constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
+
+std::uint32_t round_up(double value) { return static_cast<std::uint32_t>(std::clamp(std::ceil(value), 1.0, 1e9)); }
+
+class Planner {
+ public:
+  explicit Planner(ClusterPlan& plan)
+      : plan_(plan),
+        size_(plan.scenario.cluster),
+        load_(estimate_load(plan.scenario)),
+        next_ports_(plan.settings.hosts.size(), kOrchestratorPort + 1) {}
+
+  // The order decides the machines: a border shares the first with the orchestrator, and engines get the last.
+  Result<> add_nodes() {
+    add_borders();
+    for (std::uint32_t index = 0; index < size_.groups; ++index) {
+      if (Result<> result = add_group(index); !result) return result;
+    }
+    for (std::uint32_t index = 0; index < size_.arbiters; ++index) add_arbiter(index);
+    for (std::uint32_t index = 0; index < size_.groups * size_.relays; ++index) add_relay(index);
+    if (node_count_ < plan_.settings.hosts.size()) first_shared_host_ = node_count_;
+    for (std::uint32_t index = 0; index < size_.engines; ++index) add_engine(index);
+
+    for (const auto& [host_index, link] : list_proxied_links(plan_)) {
+      plan_.proxy_routes[{link.source, link.destination_endpoint}] = allocate_endpoint(host_index);
+    }
+    if (std::ranges::max(next_ports_) <= kPortLimit) return {};
+    return make_error("cluster: {} groups and {} engines need ports up to {} on one machine, and the limit is {}",
+                      size_.groups, size_.engines, std::ranges::max(next_ports_), kPortLimit);
+  }
+
+ private:
+  void initialize_node(NodePlan& node, NodeType type, std::string_view type_name, std::uint32_t index) {
+    node.type = type;
+    node.index = index;
+    node.name = fmt::format("{}-{}", type_name, index);
+    node.host_index =
+        first_shared_host_ + (node_count_++ - first_shared_host_) % (plan_.settings.hosts.size() - first_shared_host_);
+  }
+
+  static void set_media_address(NodePlan& node, Ipv4Address address) {
+    node.media_address = address;
+    node.mac_address = make_mac_address(address);
+    node.interface_name = node.name;
+  }
+
+  Endpoint allocate_endpoint(std::uint32_t host_index, std::uint32_t port_count = 1) {
+    const std::uint32_t port = std::exchange(next_ports_[host_index], next_ports_[host_index] + port_count);
+    return {plan_.settings.hosts[host_index], static_cast<std::uint16_t>(port)};
+  }
+
+  std::uint32_t count_threads(ThreadBudget budget, double traffic_share, double configured_count = 0) const {
+    if (configured_count > 0) return round_up(configured_count);
+    // A hop over veth costs about 30 times as much as one over the segment.
+    if (plan_.settings.network == NetworkType::xdp) budget.packets_per_s /= 30;
+    const double core_share = plan_.settings.hosts.size() > 1 ? 0.75 : budget.core_share * traffic_share;
+    return round_up(std::min(
+        {load_.packets_per_s * traffic_share / budget.packets_per_s, plan_.settings.core_count * core_share, 32.0}));
+  }
+
+  void add_borders() {
+    const std::uint32_t controller_count = size_.border_controllers;
+    plan_.borders.resize(std::max(controller_count, size_.groups));
+    double total_weight = 0;
+    for (std::uint32_t index = 0; BorderPlan & border : plan_.borders) {
+      initialize_node(border, NodeType::border, "border", index++);
+      border.control_endpoint = allocate_endpoint(border.host_index);
+      border.controller_index = border.index % controller_count;
+      border.groups = {border.index % size_.groups};
+      const double process_count =
+          std::ceil(static_cast<double>(plan_.borders.size() - border.controller_index) / controller_count);
+      border.traffic_share =
+          std::pow(border.controller_index + 1, -plan_.scenario.traffic.border_controller_skew) / process_count;
+      total_weight += border.traffic_share;
+    }
+
+    double cumulative_share = 0;
+    std::uint32_t assigned_call_count = 0;
+    for (BorderPlan& border : plan_.borders) {
+      border.traffic_share /= total_weight;
+      cumulative_share += border.traffic_share;
+      border.initial_call_count = std::lround(cumulative_share * plan_.scenario.traffic.calls) - assigned_call_count;
+      assigned_call_count += border.initial_call_count;
+      border.address_count =
+          round_up(2 * (load_.leg_count + load_.leg_setups_per_s) * border.traffic_share / kLegsPerBorderAddress);
+      border.thread_count =
+          count_threads(kBorderBudget, border.traffic_share, size_.border_threads * border.traffic_share);
+    }
+  }
+
+  Result<> add_group(std::uint32_t index) {
+    GroupPlan& group = plan_.groups.emplace_back();
+    group.id = static_cast<GroupId>(index);
+    const Ipv4Prefix prefix{kMediaNetwork.address + (kBorderPrefixOffset + index * kBorderPrefixSize),
+                            kBorderPrefixLength};
+    group.border_prefixes = {prefix};
+    if (index == 0) group.border_prefixes.push_back({kMediaNetwork.address, 24});
+
+    double& share = group_shares_.emplace_back();
+    std::uint32_t next_address = 1;
+    for (BorderPlan& border : plan_.borders) {
+      if (border.groups.front() != index) continue;
+      set_media_address(border, prefix.address + next_address);
+      next_address += border.address_count;
+      share += border.traffic_share;
+    }
+
+    VirtualEndpointSpace& space = group.virtual_endpoints;
+    space.first_address = kMediaNetwork.address + (kVirtualAddressOffset + index * 256);
+    const double port_count = 2 * 1.5 * share * (load_.leg_count + kPortQuarantineSeconds * load_.leg_setups_per_s);
+    space.address_count = std::max(space.address_count, round_up(port_count / space.port_count));
+    group.ng_endpoint = {space.first_address, kNgPort};
+    if (space.address_count > kMaxVirtualAddressCount || next_address > kBorderPrefixSize) {
+      return make_error("cluster.groups: {} is too few, because group {} needs {} virtual IPs and the limit is {}",
+                        size_.groups, index, space.address_count, kMaxVirtualAddressCount);
+    }
+
+    SegmentPlan& segment = group.segment;
+    initialize_node(segment, NodeType::segment, "segment", index);
+    segment.groups = {index};
+    segment.control_endpoint = allocate_endpoint(segment.host_index);
+    segment.endpoint = allocate_endpoint(segment.host_index, SegmentPlan::kPortCount);
+    segment.thread_count = count_threads(kSegmentBudget, share, size_.segment_threads);
+    return {};
+  }
+
+  void add_arbiter(std::uint32_t index) {
+    ArbiterPlan& arbiter = plan_.arbiters.emplace_back();
+    initialize_node(arbiter, NodeType::arbiter, "arbiter", index);
+    arbiter.client_endpoint = allocate_endpoint(arbiter.host_index);
+    arbiter.peer_endpoint = allocate_endpoint(arbiter.host_index);
+  }
+
+  void add_relay(std::uint32_t index) {
+    const std::uint32_t group = index / size_.relays;
+    RelayPlan& relay = plan_.groups[group].relays.emplace_back();
+    initialize_node(relay, NodeType::relay, "relay", index);
+    relay.id = static_cast<RelayId>(index % size_.relays);
+    relay.groups = {group};
+    set_media_address(relay, kMediaNetwork.address + (kRelayAddressOffset + group * 256 + to_underlying(relay.id)));
+    relay.thread_count = count_threads(kRelayBudget, group_shares_[group], size_.relay_threads);
+    for (Endpoint* endpoint :
+         {&relay.api_endpoint, &relay.heartbeat_endpoint, &relay.replication_endpoint, &relay.engine_endpoint}) {
+      *endpoint = allocate_endpoint(relay.host_index);
+    }
+  }
+
+  void add_engine(std::uint32_t index) {
+    EnginePlan& engine = plan_.engines.emplace_back();
+    initialize_node(engine, NodeType::engine, "engine", index);
+    engine.control_endpoint = allocate_endpoint(engine.host_index);
+    engine.groups.resize(size_.groups);
+    std::iota(engine.groups.begin(), engine.groups.end(), 0);
+    set_media_address(engine, kMediaNetwork.address + (kEngineAddressOffset + index));
+    engine.capacity = size_.engine_capacity[index];
+    const double total_capacity = std::accumulate(size_.engine_capacity.begin(), size_.engine_capacity.end(), 0.0);
+    engine.thread_count = count_threads(kEngineBudget, engine.capacity / total_capacity);
+  }
+
+  ClusterPlan& plan_;
+  const ClusterSize& size_;
+  LoadEstimate load_;
+  std::vector<std::uint32_t> next_ports_;
+  std::vector<double> group_shares_;
+  std::uint32_t node_count_ = 0;
+  // Nodes are assigned round-robin to the machines from this one on.
+  std::uint32_t first_shared_host_ = 0;
+};
+
+}  // namespace
+
+Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::filesystem::path state_directory) {
+  scenario.seed = settings.seed;
+  ClusterPlan plan{
+      .scenario = std::move(scenario), .settings = std::move(settings), .state_directory = std::move(state_directory)};
+  return Planner(plan).add_nodes().map([&] { return std::move(plan); });
+}
+
+MacAddress make_mac_address(Ipv4Address address) {
+  MacAddress mac_address{0x02};
+  boost::endian::store_big_u32(&mac_address[2], to_underlying(address));
+  return mac_address;
+}
+
+}  // namespace pomona::lab

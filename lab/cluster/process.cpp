@@ -1,0 +1,155 @@
+#include "lab/cluster/process.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <deque>
+#include <fstream>
+
+#include "lab/cluster/errors.hpp"
+
+namespace pomona::lab {
+namespace {
+
+constexpr int kExecFailureCode = 127;
+constexpr std::size_t kLogTailLineCount = 25;
+
+std::atomic<bool> is_interrupted{false};
+
+// Runs between fork and exec in a process with threads, so it makes only async-signal-safe calls.
+[[noreturn]] void execute_child(const std::vector<char*>& arguments, int log_descriptor, pid_t parent_pid) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent_pid) ::_exit(kExecFailureCode);
+  // Ctrl-C must reach only the orchestrator, which would otherwise report the nodes as crashed.
+  ::setpgid(0, 0);
+  ::dup2(log_descriptor, STDOUT_FILENO);
+  ::dup2(log_descriptor, STDERR_FILENO);
+  ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
+  ::closefrom(STDERR_FILENO + 1);
+  ::execvp(arguments.front(), arguments.data());
+  for (const char* text :
+       std::initializer_list<const char*>{"cannot run ", arguments.front(), ": ", ::strerrordesc_np(errno), "\n"}) {
+    if (::write(STDERR_FILENO, text, std::strlen(text)) < 0) break;
+  }
+  ::_exit(kExecFailureCode);
+}
+
+}  // namespace
+
+int check_system_call(int result, const std::string& description) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), description);
+  return result;
+}
+
+ChildProcess::ChildProcess(const CommandLine& command_line, const std::filesystem::path& log_path) {
+  std::vector<char*> arguments;
+  for (const std::string& argument : command_line) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  const int log_descriptor = check_system_call(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), log_path);
+  const pid_t parent_pid = ::getpid();
+  pid_ = ::fork();
+  if (pid_ == 0) execute_child(arguments, log_descriptor, parent_pid);
+  ::close(log_descriptor);
+  check_system_call(pid_, "fork");
+}
+
+ChildProcess::~ChildProcess() {
+  send_signal(SIGKILL);
+  reap_child(0);
+}
+
+void ChildProcess::send_signal(int signal) const {
+  // Once the child is reaped, its PID may belong to another process.
+  if (!exit_code_) ::kill(pid_, signal);
+}
+
+void ChildProcess::reap_child(int options) {
+  int status = 0;
+  if (exit_code_ || ::waitpid(pid_, &status, options) != pid_) return;
+  exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+}
+
+std::optional<int> ChildProcess::poll_exit_code() {
+  reap_child(WNOHANG);
+  return exit_code_;
+}
+
+int ChildProcess::wait_for_exit() {
+  reap_child(0);
+  return exit_code_.value();
+}
+
+double ChildProcess::read_cpu_time_s() const {
+  clockid_t clock{};
+  timespec time{};
+  if (::clock_getcpuclockid(pid_, &clock) == 0) ::clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+double ChildProcess::read_peak_rss_mib() const {
+  std::ifstream status(fmt::format("/proc/{}/status", pid_));
+  for (std::string word; status >> word;) {
+    if (double kibibytes = 0; word == "VmHWM:" && status >> kibibytes) return kibibytes / 1024;
+  }
+  return 0;
+}
+
+void run_command(const CommandLine& command_line, const std::filesystem::path& log_path) {
+  if (ChildProcess(command_line, log_path).wait_for_exit() == 0) return;
+  throw_error(ExitCode::failure, "`{}` failed:\n{}", fmt::join(command_line, " "), read_log_tail(log_path));
+}
+
+std::string read_log_tail(const std::filesystem::path& log_path) {
+  std::ifstream log(log_path);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    // The text is sent as JSON and printed to a terminal.
+    std::ranges::replace_if(
+        line, [](unsigned char byte) { return std::isprint(byte) == 0; }, ' ');
+    lines.push_back("  | " + line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+CleanupProcess::CleanupProcess(const std::function<void()>& cleanup) {
+  std::array<int, 2> descriptors{};
+  check_system_call(::pipe(descriptors.data()), "pipe");
+  pipe_descriptor_ = descriptors[1];
+  pid_ = check_system_call(::fork(), "fork");
+  if (pid_ != 0) {
+    ::close(descriptors[0]);
+    return;
+  }
+  // A session of its own protects it from signals to the parent's process group.
+  ::setsid();
+  ::close(pipe_descriptor_);
+  char byte = 0;
+  if (TEMP_FAILURE_RETRY(::read(descriptors[0], &byte, 1)) == 0) [&]() noexcept { cleanup(); }();
+  ::_exit(0);
+}
+
+CleanupProcess::~CleanupProcess() {
+  ::close(pipe_descriptor_);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+void install_interrupt_handler() {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    // A lab started with nohup keeps ignoring SIGHUP.
+    if (std::signal(signal, [](int) { is_interrupted = true; }) == SIG_IGN && signal == SIGHUP)
+      std::signal(signal, SIG_IGN);
+  }
+}
+
+void check_interrupt() {
+  if (is_interrupted) throw LabError(ExitCode::interrupted, "interrupted");
+}
+
+}  // namespace pomona::lab

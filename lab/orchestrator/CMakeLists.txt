@@ -1,0 +1,1 @@
+pomona_add_library(lab_orchestrator lab_cluster lab_verdict)

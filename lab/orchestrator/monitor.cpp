@@ -1,0 +1,172 @@
+#include "lab/orchestrator/monitor.hpp"
+
+#include <boost/json.hpp>
+
+namespace pomona::lab {
+namespace {
+
+constexpr Duration kRelayPollInterval = 50ms;
+constexpr Duration kProcessPollInterval = 200ms;
+constexpr Duration kPollTimeout = 1s;
+
+}  // namespace
+
+Monitor::Monitor(const ClusterPlan& plan, LabClient& client)
+    : plan_(plan),
+      client_(client),
+      groups_(plan.groups.size(), {std::vector<RelayStatus>(plan.scenario.cluster.relays)}),
+      border_progress_(plan.borders.size()),
+      relay_timer_(client.get_loop(), [this] { poll_relays(); }),
+      process_timer_(client.get_loop(), [this] { poll_processes(); }) {
+  relay_timer_.schedule_every(kRelayPollInterval);
+  process_timer_.schedule_every(kProcessPollInterval);
+}
+
+void Monitor::poll_roles() {
+  poll_relays();
+  for (const ArbiterPlan& arbiter : plan_.arbiters) poll_arbiter(arbiter);
+}
+
+void Monitor::poll_relays() {
+  for (const GroupPlan& group : plan_.groups) {
+    for (const RelayPlan& relay : group.relays) {
+      if (!pending_polls_.insert(&relay).second) continue;
+      client_.send_relay_request(relay, {.target = "/v1/status", .timeout = kPollTimeout},
+                                 [this, &relay](const Result<net::HttpResponse>& response) {
+                                   pending_polls_.erase(&relay);
+                                   if (!response || response->status != 200) return;
+                                   Result<RelayStatus> status = parse_relay_status(response->body);
+                                   if (!status)
+                                     return client_.fail_run(fmt::format("{}: {}", relay.name, status.error()));
+                                   handle_relay_status(relay, std::move(*status));
+                                 });
+    }
+  }
+}
+
+void Monitor::handle_relay_status(const RelayPlan& relay, RelayStatus status) {
+  const TimePoint now = Clock::now();
+  const std::uint32_t group_index = relay.groups.front();
+  Group& group = groups_[group_index];
+  RelayStatus& stored = group.statuses[to_underlying(relay.id)];
+  for (const auto& repin : status.repins) {
+    if (std::ranges::find(stored.repins, repin) == stored.repins.end())
+      repins_.push_back({now, group_index, repin.second});
+  }
+  stored = std::move(status);
+  stored.receive_time = now;
+
+  const GroupView view = get_view(group_index);
+  const RelayStatus& current = group.statuses[view.source];
+  if (current.standbys.empty()) group.time_without_standby += now - group.update_time;
+  group.update_time = now;
+  if (current.epoch <= group.epoch || current.active.empty()) return;
+  takeovers_.insert(takeovers_.end(), group.epoch == 0 ? 0 : current.epoch - group.epoch,
+                    {now, group_index, group.active_name});
+  group.epoch = current.epoch;
+  group.active_name = plan_.groups[group_index].relays[view.active].name;
+}
+
+void Monitor::poll_arbiter(const ArbiterPlan& arbiter) {
+  if (!pending_polls_.insert(&arbiter).second) return;
+  const net::HttpRequest request{
+      .method = "POST", .target = "/v3/maintenance/status", .body = "{}", .timeout = kPollTimeout};
+  client_.get_http_client(arbiter.client_endpoint)
+      .send_request(request, [this, &arbiter](const Result<net::HttpResponse>& response) {
+        pending_polls_.erase(&arbiter);
+        if (!response || response->status != 200) return;
+        // The gateway omits `leader` while there is none, and writes 64-bit integers as strings.
+        const boost::json::object body = boost::json::parse(response->body).as_object();
+        if (!body.contains("leader") || body.at("leader") != body.at("header").at("member_id")) return;
+        const std::uint64_t term = std::stoull(std::string(body.at("raftTerm").as_string()));
+        if (term < leader_term_) return;
+        leader_term_ = term;
+        leader_index_ = arbiter.index;
+      });
+}
+
+void Monitor::poll_processes() {
+  for (const ArbiterPlan& arbiter : plan_.arbiters) poll_arbiter(arbiter);
+  for (const BorderPlan& border : plan_.borders) {
+    client_.poll_server(border.control_endpoint, Command::get_progress, [this, &border](const std::string& result) {
+      border_progress_[border.index] = decode_json<Progress>(result);
+    });
+  }
+  for (std::uint32_t host_index = 0; host_index < plan_.settings.hosts.size(); ++host_index) {
+    client_.poll_server(client_.get_supervisor(host_index), Command::get_processes, [this](const std::string& result) {
+      for (const ProcessStatus& status : decode_json<std::vector<ProcessStatus>>(result)) handle_process_status(status);
+    });
+  }
+}
+
+void Monitor::handle_process_status(const ProcessStatus& status) {
+  const ProcessStatus previous = std::exchange(processes_[status.node_name], status);
+  if (!status.exit_report.empty()) {
+    if (!plan_.settings.is_interactive) return client_.fail_run(status.exit_report);
+    // Under `up` the user may kill a node by the PID in cluster.json.
+    if (previous.exit_report.empty()) fmt::print("{}\n", status.exit_report);
+    return;
+  }
+  const double cpu_time_s = status.cpu_time_s - (status.pid == previous.pid ? previous.cpu_time_s : 0);
+  cpu_times_s_[status.node_name] += cpu_time_s;
+  for (Group& group : groups_) {
+    if (group.active_name != status.node_name) continue;
+    group.active_cpu_time_s += cpu_time_s;
+    active_rss_mib_ = std::max(active_rss_mib_, status.peak_rss_mib);
+  }
+}
+
+std::uint64_t Monitor::get_engine_load(const EnginePlan& engine) const {
+  std::uint64_t load = 0;
+  for (const std::uint32_t group : engine.groups) {
+    const auto& engines = get_group_status(group).engines;
+    if (const auto entry = engines.find(engine.name); entry != engines.end()) load += entry->second.load;
+  }
+  return load;
+}
+
+Result<> Monitor::check_readiness() const {
+  if (leader_term_ == 0) return make_error("etcd has no leader");
+  for (std::uint32_t group = 0; group < groups_.size(); ++group) {
+    const RelayStatus& status = get_group_status(group);
+    if (!status.is_active) return make_error("group {} has no active relay", group);
+    const std::size_t standby_count = plan_.scenario.cluster.relays - 1;
+    if (status.standbys.size() < standby_count)
+      return make_error("group {} has {} of {} standbys", group, status.standbys.size(), standby_count);
+    for (const EnginePlan& engine : plan_.engines) {
+      const auto entry = status.engines.find(engine.name);
+      if (entry == status.engines.end() || !entry->second.is_usable)
+        return make_error("{} is not up in group {}", engine.name, group);
+    }
+    if (!status.is_serving) return make_error("the active relay of group {} is not serving", group);
+  }
+  if (processes_.size() < plan_.list_nodes().size()) return make_error("a supervisor has not listed its processes");
+  return {};
+}
+
+void Monitor::start_measurement() {
+  measurement_start_ = Clock::now();
+  cpu_times_s_.clear();
+  takeovers_.clear();
+  repins_.clear();
+  for (Group& group : groups_) {
+    group.time_without_standby = {};
+    group.active_cpu_time_s = 0;
+  }
+}
+
+ClusterStatistics Monitor::get_statistics(const std::vector<AppliedFault>& faults) const {
+  const double elapsed_s = to_seconds(Clock::now() - measurement_start_);
+  ClusterStatistics statistics{.relay_rss_mib = active_rss_mib_,
+                               .unplanned_takeovers = count_unplanned(takeovers_, faults),
+                               .unplanned_repins = count_unplanned(repins_, faults)};
+  for (const Group& group : groups_) {
+    statistics.relay_cpu_cores = std::max(statistics.relay_cpu_cores, group.active_cpu_time_s / elapsed_s);
+    statistics.time_without_standby_ms =
+        std::max(statistics.time_without_standby_ms, to_milliseconds(group.time_without_standby));
+  }
+  for (const auto& [name, cpu_time_s] : cpu_times_s_) statistics.node_cpu_cores[name] = cpu_time_s / elapsed_s;
+  return statistics;
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,73 @@
+// Polls the relays, arbiters, borders and supervisors, and keeps their last answers.
+#pragma once
+
+#include <set>
+
+#include "lab/channel/messages.hpp"
+#include "lab/orchestrator/group_view.hpp"
+#include "lab/orchestrator/lab_client.hpp"
+#include "lab/orchestrator/statistics.hpp"
+
+namespace pomona::lab {
+
+class Monitor {
+ public:
+  Monitor(const ClusterPlan& plan, LabClient& client);
+
+  // Asks the relays and arbiters for their roles now, ahead of the periodic poll.
+  void poll_roles();
+
+  GroupView get_view(std::uint32_t group) const { return resolve_view(groups_[group].statuses, Clock::now()); }
+  const RelayStatus& get_relay_status(std::uint32_t group, std::size_t relay_index) const {
+    return groups_[group].statuses[relay_index];
+  }
+  const RelayStatus& get_group_status(std::uint32_t group) const {
+    return get_relay_status(group, get_view(group).source);
+  }
+  const ArbiterPlan& get_arbiter_leader() const { return plan_.arbiters[leader_index_]; }
+  const std::vector<Progress>& get_border_progress() const { return border_progress_; }
+  const std::map<std::string, ProcessStatus>& get_processes() const { return processes_; }
+  std::uint64_t get_engine_load(const EnginePlan& engine) const;
+
+  // Returns what is missing unless every group has a serving active, all its standbys and all engines.
+  Result<> check_readiness() const;
+
+  void start_measurement();
+  ClusterStatistics get_statistics(const std::vector<AppliedFault>& faults) const;
+
+ private:
+  struct Group {
+    std::vector<RelayStatus> statuses;
+    std::uint32_t epoch = 0;
+    std::string active_name;
+    TimePoint update_time;
+    Duration time_without_standby{};
+    double active_cpu_time_s = 0;
+  };
+
+  void poll_relays();
+  void poll_processes();
+  void poll_arbiter(const ArbiterPlan& arbiter);
+  void handle_relay_status(const RelayPlan& relay, RelayStatus status);
+  void handle_process_status(const ProcessStatus& status);
+
+  const ClusterPlan& plan_;
+  LabClient& client_;
+  std::vector<Group> groups_;
+  std::vector<Progress> border_progress_;
+  std::map<std::string, ProcessStatus> processes_;
+  std::set<const NodePlan*> pending_polls_;
+  std::uint32_t leader_index_ = 0;
+  std::uint64_t leader_term_ = 0;
+
+  TimePoint measurement_start_;
+  std::map<std::string, double> cpu_times_s_;
+  double active_rss_mib_ = 0;
+  std::vector<ObservedFailover> takeovers_;
+  std::vector<ObservedFailover> repins_;
+
+  net::Timer relay_timer_;
+  net::Timer process_timer_;
+};
+
+}  // namespace pomona::lab

@@ -1,0 +1,61 @@
+#include "lab/orchestrator/record_collector.hpp"
+
+#include <algorithm>
+
+#include "lab/channel/messages.hpp"
+
+namespace pomona::lab {
+namespace {
+
+constexpr Duration kStallTimeout = 5s;
+
+}  // namespace
+
+void RecordCollector::fetch_files(std::uint32_t host_index) {
+  last_progress_time_ = Clock::now();
+  ++pending_counts_[host_index];
+  client_.send_command(client_.get_supervisor(host_index), Command::list_record_files, {},
+                       [this, host_index](const std::string& result) {
+                         --pending_counts_[host_index];
+                         for (const std::string& file_name : decode_json<std::vector<std::string>>(result)) {
+                           for (const NodePlan* node : plan_.list_nodes()) {
+                             if (!file_name.starts_with(node->name + ".")) continue;
+                             ++pending_counts_[host_index];
+                             fetch_part(file_name, std::make_shared<NodeRecords>(NodeRecords{node, Clock::now()}));
+                           }
+                         }
+                       });
+}
+
+void RecordCollector::fetch_part(const std::string& file_name, const std::shared_ptr<NodeRecords>& file) {
+  const std::uint32_t host_index = file->node->host_index;
+  const std::string request = encode_json(RecordRequest{file_name, file->records.size()});
+  client_.send_command(client_.get_supervisor(host_index), Command::read_record_file, request,
+                       [=, this](const std::string& part) {
+                         last_progress_time_ = Clock::now();
+                         file->records += part;
+                         if (!part.empty()) return fetch_part(file_name, file);
+                         NodeRecords& stored = files_[file_name];
+                         if (file->collection_time > stored.collection_time) stored = std::move(*file);
+                         --pending_counts_[host_index];
+                       });
+}
+
+std::vector<std::uint32_t> RecordCollector::wait_for_files() {
+  client_.wait_until(TimePoint::max(), [&] {
+    return std::ranges::max(pending_counts_) == 0 || Clock::now() > last_progress_time_ + kStallTimeout;
+  });
+  std::vector<std::uint32_t> stalled_hosts;
+  for (std::uint32_t host_index = 0; host_index < pending_counts_.size(); ++host_index) {
+    if (pending_counts_[host_index] > 0) stalled_hosts.push_back(host_index);
+  }
+  return stalled_hosts;
+}
+
+std::vector<NodeRecords> RecordCollector::take_records() {
+  std::vector<NodeRecords> records;
+  for (auto& [file_name, file] : std::exchange(files_, {})) records.push_back(std::move(file));
+  return records;
+}
+
+}  // namespace pomona::lab

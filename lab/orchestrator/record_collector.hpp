@@ -1,0 +1,33 @@
+// Fetches the nodes' record files from the supervisors.
+#pragma once
+
+#include "lab/node/run_log.hpp"
+#include "lab/orchestrator/lab_client.hpp"
+
+namespace pomona::lab {
+
+class RecordCollector {
+ public:
+  RecordCollector(const ClusterPlan& plan, LabClient& client)
+      : plan_(plan), client_(client), pending_counts_(plan.settings.hosts.size()) {}
+
+  // Starts to fetch every file of a machine. A complete copy replaces an earlier one.
+  void fetch_files(std::uint32_t host_index);
+
+  // Waits until every transfer is complete or stalled. Returns the machines whose transfers stalled.
+  std::vector<std::uint32_t> wait_for_files();
+
+  std::vector<NodeRecords> take_records();
+
+ private:
+  void fetch_part(const std::string& file_name, const std::shared_ptr<NodeRecords>& file);
+
+  const ClusterPlan& plan_;
+  LabClient& client_;
+  std::map<std::string, NodeRecords> files_;
+  // By host index.
+  std::vector<std::size_t> pending_counts_;
+  TimePoint last_progress_time_;
+};
+
+}  // namespace pomona::lab

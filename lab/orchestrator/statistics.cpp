@@ -1,0 +1,31 @@
+#include "lab/orchestrator/statistics.hpp"
+
+#include <algorithm>
+
+namespace pomona::lab {
+namespace {
+
+// Covers detection and the polling interval.
+constexpr Duration kObservationDelay = 1s;
+
+bool is_explained_by(const ObservedFailover& failover, const AppliedFault& applied) {
+  const FaultAction action = applied.fault.action;
+  if (action == FaultAction::impair || action == FaultAction::drop_announcements) return false;
+  if (failover.time < applied.start_time || failover.time - kObservationDelay > applied.end_time) return false;
+  const auto is_involved = [&](const NodePlan* node) {
+    return node->name == failover.node_name || (node->type == NodeType::segment && node->index == failover.group);
+  };
+  return std::ranges::any_of(applied.targets, is_involved) ||
+         (applied.fault.peer.type != TargetType::segment && std::ranges::any_of(applied.peers, is_involved));
+}
+
+}  // namespace
+
+std::uint64_t count_unplanned(const std::vector<ObservedFailover>& failovers, const std::vector<AppliedFault>& faults) {
+  return std::ranges::count_if(failovers, [&](const ObservedFailover& failover) {
+    return std::ranges::none_of(faults,
+                                [&](const AppliedFault& applied) { return is_explained_by(failover, applied); });
+  });
+}
+
+}  // namespace pomona::lab

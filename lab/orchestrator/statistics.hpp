@@ -1,0 +1,29 @@
+// The figures of a report that come from the relays' status and the operating system. No verdict depends on them.
+#pragma once
+
+#include "lab/node/run_log.hpp"
+
+namespace pomona::lab {
+
+struct ObservedFailover {
+  TimePoint time;
+  std::uint32_t group = 0;
+  // The relay that lost the active role, or the engine that lost its calls.
+  std::string node_name;
+};
+
+struct ClusterStatistics {
+  // Of the active relay of the busiest group.
+  double relay_cpu_cores = 0;
+  double relay_rss_mib = 0;
+  std::uint64_t unplanned_takeovers = 0;
+  std::uint64_t unplanned_repins = 0;
+  // Of the group with the most.
+  double time_without_standby_ms = 0;
+  std::map<std::string, double> node_cpu_cores;
+};
+
+// Counts the `failovers` that no fault explains. An impairment explains none: an impaired node is still healthy.
+std::uint64_t count_unplanned(const std::vector<ObservedFailover>& failovers, const std::vector<AppliedFault>& faults);
+
+}  // namespace pomona::lab

@@ -1,0 +1,235 @@
+#include "lab/proxy/fault_proxy.hpp"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <future>
+#include <list>
+#include <thread>
+
+#include "lab/proxy/stream_queue.hpp"
+#include "net/asio_address.hpp"
+#include "net/event_loop.hpp"
+
+namespace pomona::lab {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using asio::ip::udp;
+using ErrorCode = boost::system::error_code;
+
+// How often a stream checks whether its cut link is restored.
+constexpr Duration kCutPollInterval = 5ms;
+
+struct ProxyContext {
+  LinkModel model;
+  // Shared by all sockets: each reads only when it is readable.
+  std::array<char, 65536> buffer{};
+  net::EventLoop loop;
+};
+
+class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
+ public:
+  TcpConnection(ProxyContext& context, ProxyLink link, tcp::socket client)
+      : context_(context), link_(std::move(link)), client_(std::move(client)), server_(client_.get_executor()) {}
+
+  void connect_server() {
+    server_.async_connect(net::to_asio_endpoint<tcp>(link_.destination_endpoint),
+                          [this, self = shared_from_this()](ErrorCode error) {
+                            // After a failure the first read ends the stream, which reaches the client only if the link
+                            // is not cut.
+                            for (Stream* stream : {&request_stream_, &response_stream_}) {
+                              stream->input.set_option(tcp::no_delay(true), error);
+                              stream->input.non_blocking(true, error);
+                              read_segment(*stream);
+                            }
+                          });
+  }
+
+ private:
+  struct Stream {
+    tcp::socket& input;
+    tcp::socket& output;
+    const std::string& sender;
+    const std::string& receiver;
+    asio::steady_timer timer{input.get_executor()};
+    StreamQueue queue;
+    // Not empty while a write is in progress.
+    std::string write_buffer;
+    bool is_read_suspended = false;
+  };
+
+  void read_segment(Stream& stream) {
+    stream.is_read_suspended = stream.queue.is_full();
+    if (stream.is_read_suspended) return;
+    stream.input.async_wait(tcp::socket::wait_read, [this, &stream, self = shared_from_this()](ErrorCode error) {
+      if (!stream.input.is_open()) return;
+      const std::size_t size = stream.input.read_some(asio::buffer(context_.buffer), error);
+      if (error == asio::error::would_block) return read_segment(stream);
+      std::string data(context_.buffer.data(), size);
+      if (link_.source.empty()) identify_source(data);
+      stream.queue.push_segment(std::move(data), context_.model.draw_outcome(stream.sender, stream.receiver),
+                                Clock::now());
+      write_segment(stream);
+      if (!error) read_segment(stream);
+    });
+  }
+
+  void identify_source(std::string_view data) {
+    for (const auto& [signature, source] : link_.source_signatures) {
+      if (data.find(signature) != std::string_view::npos) link_.source = source;
+    }
+  }
+
+  void write_segment(Stream& stream) {
+    TimePoint arrival_time = stream.queue.get_next_arrival_time();
+    if (!stream.write_buffer.empty() || arrival_time == TimePoint::max() || !stream.output.is_open()) return;
+    const TimePoint now = Clock::now();
+    if (context_.model.draw_outcome(stream.sender, stream.receiver).is_cut) arrival_time = now + kCutPollInterval;
+    if (arrival_time > now) {
+      stream.timer.expires_at(arrival_time);
+      stream.timer.async_wait([this, &stream, self = shared_from_this()](ErrorCode error) {
+        if (!error) write_segment(stream);
+      });
+      return;
+    }
+
+    stream.write_buffer = stream.queue.pop_segment();
+    if (stream.write_buffer.empty()) return close_sockets();
+    // A failed write needs no handling: the opposite stream reads the same error and ends the connection.
+    asio::async_write(stream.output, asio::buffer(stream.write_buffer),
+                      [this, &stream, self = shared_from_this()](ErrorCode, std::size_t) {
+                        stream.write_buffer.clear();
+                        if (stream.is_read_suspended) read_segment(stream);
+                        write_segment(stream);
+                      });
+  }
+
+  void close_sockets() {
+    ErrorCode ignored;
+    client_.close(ignored);
+    server_.close(ignored);
+  }
+
+  ProxyContext& context_;
+  ProxyLink link_;
+  tcp::socket client_;
+  tcp::socket server_;
+  Stream request_stream_{client_, server_, link_.source, link_.destination};
+  Stream response_stream_{server_, client_, link_.destination, link_.source};
+};
+
+class TcpLink {
+ public:
+  TcpLink(ProxyContext& context, ProxyLink link)
+      : context_(context),
+        link_(std::move(link)),
+        acceptor_(context.loop.get_context(), net::to_asio_endpoint<tcp>(link_.listen_endpoint)) {
+    accept_connection();
+  }
+
+ private:
+  void accept_connection() {
+    acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
+      if (!error) std::make_shared<TcpConnection>(context_, link_, std::move(socket))->connect_server();
+      accept_connection();
+    });
+  }
+
+  ProxyContext& context_;
+  ProxyLink link_;
+  tcp::acceptor acceptor_;
+};
+
+// One socket serves both directions: a datagram from the destination goes to the last other sender.
+class UdpLink {
+ public:
+  UdpLink(ProxyContext& context, ProxyLink link)
+      : context_(context),
+        link_(std::move(link)),
+        socket_(context.loop.get_context(), net::to_asio_endpoint<udp>(link_.listen_endpoint)),
+        destination_(net::to_asio_endpoint<udp>(link_.destination_endpoint)) {
+    socket_.non_blocking(true);
+    receive_datagram();
+  }
+
+ private:
+  // Further delayed datagrams are dropped, as by a full queue.
+  static constexpr std::size_t kMaxDelayedCount = 65536;
+
+  void receive_datagram() {
+    socket_.async_receive_from(asio::buffer(buffer_), sender_, [this](ErrorCode error, std::size_t size) {
+      if (!error) forward_datagram({buffer_.data(), size});
+      receive_datagram();
+    });
+  }
+
+  void forward_datagram(std::string_view datagram) {
+    const bool is_reply = sender_ == destination_;
+    if (!is_reply) source_ = sender_;
+    const udp::endpoint receiver = is_reply ? source_ : destination_;
+    const PacketOutcome outcome = is_reply ? context_.model.draw_outcome(link_.destination, link_.source)
+                                           : context_.model.draw_outcome(link_.source, link_.destination);
+    const Duration delay = outcome.delay + outcome.reorder_delay;
+    if (delay == 0s) return send_copies(datagram, receiver, outcome.copy_count);
+    if (delayed_count_ == kMaxDelayedCount) return;
+    ++delayed_count_;
+    auto timer = std::make_shared<asio::steady_timer>(socket_.get_executor(), delay);
+    timer->async_wait([this, timer, data = std::string(datagram), receiver, outcome](ErrorCode) {
+      --delayed_count_;
+      send_copies(data, receiver, outcome.copy_count);
+    });
+  }
+
+  void send_copies(std::string_view datagram, const udp::endpoint& receiver, std::uint32_t copy_count) {
+    ErrorCode ignored;
+    for (std::uint32_t copy = 0; copy < copy_count; ++copy)
+      socket_.send_to(asio::buffer(datagram), receiver, 0, ignored);
+  }
+
+  ProxyContext& context_;
+  ProxyLink link_;
+  udp::socket socket_;
+  udp::endpoint destination_;
+  udp::endpoint source_;
+  udp::endpoint sender_;
+  std::array<char, 2048> buffer_{};
+  std::size_t delayed_count_ = 0;
+};
+
+}  // namespace
+
+struct FaultProxy::State {
+  ProxyContext context;
+  std::list<TcpLink> tcp_links;
+  std::list<UdpLink> udp_links;
+  std::jthread thread;
+};
+
+FaultProxy::FaultProxy() : state_(std::make_unique<State>()) {}
+
+FaultProxy::~FaultProxy() { state_->context.loop.stop(); }
+
+void FaultProxy::add_link(const ProxyLink& link) {
+  if (link.is_udp) {
+    state_->udp_links.emplace_back(state_->context, link);
+  } else {
+    state_->tcp_links.emplace_back(state_->context, link);
+  }
+}
+
+void FaultProxy::start_thread() {
+  state_->thread = std::jthread([&loop = state_->context.loop] { loop.run(); });
+}
+
+void FaultProxy::set_rules(std::vector<ProxyRule> rules) {
+  const auto task =
+      std::make_shared<std::packaged_task<void()>>([&] { state_->context.model.set_rules(std::move(rules)); });
+  const std::future<void> completion = task->get_future();
+  state_->context.loop.post_task([task] { (*task)(); });
+  completion.wait();
+}
+
+}  // namespace pomona::lab

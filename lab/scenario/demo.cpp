@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/scenario/generator.hpp"
+
+namespace pomona::lab {
+
+std::string make_demo_scenario(std::uint32_t core_count) {
+  const std::uint32_t call_count = std::clamp(8'000 * (core_count - 1), 1'000U, 120'000U);
+  const std::uint32_t engine_count = std::clamp(core_count + core_count / 4, 4U, 20U);
+  return fmt::format(R"(duration_s = 16
+
+[cluster]
+engines = {engines}
+engine_capacity = {capacity}
+border_controllers = {borders}
+
+[traffic]
+calls = {calls}
+setups_per_s = {setups}
+packet_rate_scale = 0.05
+full_rate_calls = {full_rate_calls}
+
+[[traffic.mix]]
+source_changes_per_minute = 1.0
+dtmf_per_minute = 1.0
+
+[[faults]]
+at_s = 2.5
+action = "kill"
+target = "engine:busiest"
+
+[[faults]]
+at_s = 5.5
+action = "pause"
+target = "active"
+duration_s = 3.0
+
+[[faults]]
+at_s = 13.5
+action = "kill"
+target = "active"
+)",
+                     fmt::arg("engines", engine_count), fmt::arg("capacity", call_count * 6 / 5 / (engine_count - 1)),
+                     fmt::arg("borders", core_count < 8 ? 2 : 4), fmt::arg("calls", call_count),
+                     fmt::arg("setups", call_count / 60), fmt::arg("full_rate_calls", call_count / 30));
+}
+
+}  // namespace pomona::lab

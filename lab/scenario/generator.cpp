@@ -1,0 +1,312 @@
+#include "lab/scenario/generator.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <random>
+#include <vector>
+
+#include "sdp/codecs.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// The promised time for a returning relay to be a confirmed standby, and for a returning engine to count as live.
+constexpr double kRejoinSeconds = 5;
+constexpr double kRelayRecoverySeconds = 0.5;
+constexpr double kIncidentSpacingSeconds = 1;
+// The calls fit in the remaining engines when this many fail.
+constexpr std::uint32_t kAbsorbedEngineCount = 3;
+
+// Each incident starts on a healthy cluster, so its deadlines and refusal windows follow from its own faults alone.
+// Random draws are separate statements, because the order in which arguments are evaluated depends on the compiler.
+class ScenarioGenerator {
+ public:
+  explicit ScenarioGenerator(const GeneratorOptions& options)
+      : options_(options), generator_(options.seed), engine_count_(std::clamp(options.call_count / 1000, 6U, 20U)) {}
+
+  std::string generate_text() {
+    using Self = ScenarioGenerator;
+    add_cluster();
+    add_traffic();
+    while (start_s_ < options_.duration_s) {
+      const auto add_incident = draw_item(
+          {&Self::add_relay_failure, &Self::add_engine_failures, &Self::add_relay_and_engine_failure,
+           &Self::add_two_relay_failures, &Self::add_failure_during_snapshot, &Self::add_zombie_with_stale_cache,
+           &Self::add_link_cut, &Self::add_impairment, &Self::add_arbiter_failure, &Self::add_relay_and_arbiter_failure,
+           &Self::add_capacity_shortage, &Self::add_overload, &Self::add_switchover, &Self::add_drain});
+      (this->*add_incident)();
+      start_s_ = std::max(end_s_ + kIncidentSpacingSeconds, healthy_s_);
+    }
+    return fmt::format(
+        "# pomona-lab generate --seed {0} --calls {1} --duration-s {2}\nseed = {0}\nduration_s = "
+        "{3}\n{4}\n[expect]\nrefusal_windows_s = [{5}]\n",
+        options_.seed, options_.call_count, options_.duration_s, std::ceil(start_s_ + kRelayRecoverySeconds), text_,
+        fmt::join(refusal_windows_, ", "));
+  }
+
+ private:
+  double draw_uniform(double minimum, double maximum) {
+    return minimum + (maximum - minimum) * std::generate_canonical<double, 53>(generator_);
+  }
+  double draw_log_uniform(double minimum, double maximum) {
+    return minimum * std::pow(maximum / minimum, draw_uniform(0, 1));
+  }
+  double draw_optional(double maximum) { return draw_item({true, false}) ? draw_uniform(0, maximum) : 0; }
+  // Half are near the failure detectors' timeouts.
+  double draw_outage_duration() {
+    return draw_item({true, false}) ? draw_uniform(0.005, 0.1) : draw_log_uniform(0.1, 3);
+  }
+  // Half are simultaneous with the previous fault; the others fall in its detection or recovery.
+  double draw_overlap_time() { return start_s_ + (draw_item({true, false}) ? 0 : draw_log_uniform(0.005, 0.3)); }
+
+  template <typename Item>
+  Item draw_item(std::initializer_list<Item> items) {
+    return items.begin()[generator_() % items.size()];
+  }
+
+  template <typename Value>
+  void add_key(std::string_view key, const Value& value) {
+    if constexpr (std::is_floating_point_v<Value>) {
+      text_ += fmt::format("{} = {:.4f}\n", key, value);
+    } else if constexpr (std::is_convertible_v<Value, std::string_view>) {
+      text_ += fmt::format("{} = \"{}\"\n", key, value);
+    } else {
+      text_ += fmt::format("{} = {}\n", key, value);
+    }
+  }
+
+  void add_cluster() {
+    std::vector<double> sizes(engine_count_);
+    const double spread = draw_item({1.0, 2.0});
+    for (double& size : sizes) size = draw_uniform(1, spread);
+    std::ranges::sort(sizes, std::greater());
+    // Leaves room for the larger cost, for calls whose teardown is lost, and for random variation.
+    larger_cost_ = draw_item({1U, 3U});
+    const double peak_cost = (1.1 * options_.call_count + 6 * std::sqrt(options_.call_count)) * (2 + larger_cost_) / 3;
+    const double scale = peak_cost / std::accumulate(sizes.begin() + kAbsorbedEngineCount, sizes.end(), 0.0);
+    std::vector<long> capacities(engine_count_);
+    std::ranges::transform(sizes, capacities.begin(), [&](double size) { return std::lround(size * scale); });
+    text_ += "\n[cluster]\n";
+    add_key("engines", engine_count_);
+    add_key("engine_capacity", capacities);
+  }
+
+  void add_traffic() {
+    text_ += "\n[traffic]\n";
+    add_key("calls", options_.call_count);
+    add_key("setups_per_s", get_setup_rate());
+    add_key("hold_time", draw_item({"lognormal", "exponential"}));
+    add_key("border_controller_skew", draw_uniform(0, 1.5));
+    add_key("packet_rate_scale", 0.05);
+    add_key("full_rate_calls", std::max(100U, options_.call_count / 40));
+    add_key("endpoint_reuse", draw_item({"lifo", "lifo", "fifo"}));
+    add_key("lost_teardown_fraction", draw_optional(0.05));
+    add_key("duplicate_request_fraction", draw_optional(0.05));
+    add_key("duplicate_request_delay_ms", draw_optional(2000));
+    add_key("late_media_ms", draw_optional(500));
+    for (const std::uint32_t cost : {1U, 1U, larger_cost_}) {
+      text_ += "\n[[traffic.mix]]\n";
+      add_key("codec", sdp::kCodecs[generator_() % sdp::kCodecs.size()].name);
+      add_key("ptime_ms", draw_item({10, 20, 20, 20, 30, 40}));
+      add_key("legs", draw_item({1, 2}));
+      add_key("cost", cost);
+      const bool is_emergency = draw_uniform(0, 1) < 0.2;
+      has_emergency_calls_ |= is_emergency;
+      add_key("priority", is_emergency ? "emergency" : "normal");
+      add_key("silence_fraction", draw_optional(0.8));
+      add_key("dtmf_per_minute", draw_optional(3));
+      add_key("source_changes_per_minute", draw_optional(3));
+      add_key("start_near_wrap", draw_item({true, false}));
+    }
+  }
+
+  double get_setup_rate() const { return options_.call_count / 60.0; }
+
+  void add_comment(std::string_view title) { text_ += fmt::format("\n# {}", title); }
+
+  void add_fault(double at_s, std::string_view action, std::string_view target, double duration_s) {
+    text_ += "\n[[faults]]\n";
+    add_key("at_s", at_s);
+    add_key("action", action);
+    add_key("target", target);
+    if (duration_s > 0) add_key("duration_s", duration_s);
+    end_s_ = std::max(end_s_, at_s + duration_s);
+    if (!target.starts_with("arbiter")) healthy_s_ = end_s_ + kRejoinSeconds;
+  }
+
+  // Returns the time at which the node is available again.
+  double add_node_failure(double at_s, std::string_view target) {
+    const std::string_view action = target.starts_with("engine")
+                                        ? draw_item({"restart", "pause", "isolate", "stall_media"})
+                                        : draw_item({"restart", "pause", "isolate"});
+    const double duration_s = draw_outage_duration();
+    add_fault(at_s, action, target, duration_s);
+    return at_s + duration_s;
+  }
+
+  void allow_refusals(double from_s, double to_s) {
+    refusal_windows_.push_back(fmt::format("[{:.4f}, {:.4f}]", from_s, to_s));
+  }
+
+  void add_relay_failure() {
+    add_comment("One relay fails; a confirmed standby remains.");
+    add_node_failure(start_s_, draw_item({"active", "active", "standby", "spare"}));
+  }
+
+  void add_engine_failures() {
+    add_comment("Engines fail together or during each other's re-pin.");
+    add_node_failure(start_s_, "engine:busiest");
+    for (auto count = generator_() % kAbsorbedEngineCount; count > 0; --count)
+      add_node_failure(draw_overlap_time(), "engine:random");
+  }
+
+  void add_relay_and_engine_failure() {
+    add_comment("A relay and an engine fail, in either order.");
+    std::array targets{draw_item({"active", "active", "standby"}), "engine:busiest"};
+    if (draw_item({true, false})) std::ranges::reverse(targets);
+    add_node_failure(start_s_, targets[0]);
+    add_node_failure(draw_overlap_time(), targets[1]);
+  }
+
+  void add_two_relay_failures() {
+    add_comment("Two relays fail together, or the second during the view change.");
+    const auto [first, second] = draw_item<std::pair<const char*, const char*>>(
+        {{"active", "standby"}, {"active", "active"}, {"standby", "active"}, {"spare", "standby"}});
+    const double first_end_s = add_node_failure(start_s_, first);
+    const double second_s = draw_overlap_time();
+    const double second_end_s = add_node_failure(second_s, second);
+    allow_refusals(second_s, std::min(first_end_s, second_end_s) + kRejoinSeconds);
+  }
+
+  void add_failure_during_snapshot() {
+    add_comment("The active fails while a restarted relay catches up.");
+    add_fault(start_s_, "restart", "spare", 0.2);
+    const double available_s = end_s_;
+    const double failure_s = available_s + draw_uniform(0, 0.6);
+    add_node_failure(failure_s, "active");
+    allow_refusals(failure_s, failure_s + kRejoinSeconds);
+  }
+
+  void add_zombie_with_stale_cache() {
+    add_comment("A paused active resumes while one SBC still sends to it.");
+    const double pause_s = draw_log_uniform(0.05, 3);
+    add_fault(start_s_, "drop_announcements", fmt::format("border_controller:{}", generator_() % 4), pause_s + 0.5);
+    add_key("max_recovery_ms", 1000 * (end_s_ - start_s_ + kRelayRecoverySeconds));
+    add_fault(start_s_ + 0.1, "pause", "active", pause_s);
+  }
+
+  void add_link_cut() {
+    add_comment("One link is cut, in one or both directions.");
+    const auto [target, peer] = draw_item<std::pair<const char*, const char*>>({{"active", "standby"},
+                                                                                {"active", "spare"},
+                                                                                {"standby", "active"},
+                                                                                {"active", "segment"},
+                                                                                {"segment", "active"},
+                                                                                {"standby", "segment"},
+                                                                                {"engine:random", "segment"},
+                                                                                {"engine:random", "active"},
+                                                                                {"arbiter:all", "active"}});
+    add_fault(start_s_, "cut_link", target, draw_outage_duration());
+    add_key("peer", peer);
+    add_key("direction", draw_item({"both", "to_peer"}));
+  }
+
+  void add_impairment() {
+    add_comment("A healthy node's links lose, duplicate, reorder and delay packets.");
+    const std::string_view target = draw_item({"active", "standby", "segment", "engine:random", "border_controller:0"});
+    add_fault(start_s_, "impair", target, draw_uniform(1, 3));
+    add_key("loss", draw_uniform(0, 0.02));
+    add_key("duplicate", draw_optional(0.02));
+    add_key("reorder", draw_optional(0.02));
+    add_key("delay_ms", draw_optional(3));
+  }
+
+  void add_arbiter_failure() {
+    add_comment("etcd is slow, without a leader or down; calls and re-pins go on.");
+    const std::string_view target = draw_item({"arbiter:leader", "arbiter:all"});
+    if (draw_item({true, false, false})) {
+      add_fault(start_s_, "impair", target, draw_uniform(1, 3));
+      add_key("delay_ms", draw_log_uniform(10, 500));
+    } else {
+      add_node_failure(start_s_, target);
+    }
+    if (draw_item({true, false})) add_node_failure(draw_overlap_time(), "engine:random");
+    end_s_ += kIncidentSpacingSeconds;
+  }
+
+  void add_relay_and_arbiter_failure() {
+    if (draw_item({true, false})) {
+      add_comment("The active fails during an etcd election.");
+      add_node_failure(start_s_, "arbiter:leader");
+      add_node_failure(draw_overlap_time(), "active");
+      return;
+    }
+    add_comment("A relay fails while etcd is down, so the view cannot change and nothing commits until it returns.");
+    add_fault(start_s_, "pause", "arbiter:all", draw_uniform(0.4, 1.5));
+    const double arbiter_end_s = end_s_;
+    const double failure_s = draw_overlap_time();
+    add_node_failure(failure_s, draw_item({"active", "standby"}));
+    add_key("max_recovery_ms", 1000 * (arbiter_end_s - failure_s + kRelayRecoverySeconds));
+    allow_refusals(failure_s, arbiter_end_s + kRelayRecoverySeconds);
+  }
+
+  void add_capacity_shortage() {
+    add_comment("So many engines fail that calls wait unpinned until they return.");
+    const double duration_s = draw_uniform(0.5, 2);
+    for (std::uint32_t index = 0; index < std::max(kAbsorbedEngineCount + 1, engine_count_ * 2 / 5); ++index) {
+      add_fault(start_s_, "restart", fmt::format("engine:{}", index), duration_s);
+      add_key("max_recovery_ms", 1000 * (duration_s + kRejoinSeconds));
+    }
+  }
+
+  void add_overload() {
+    add_comment("Setups far exceed capacity while a node fails.");
+    text_ += "\n[[bursts]]\n";
+    add_key("at_s", start_s_);
+    add_key("duration_s", 3.0);
+    add_key("setups_per_s", get_setup_rate() * draw_uniform(5, 15));
+    add_key("mean_hold_time_s", 2.0);
+    add_key("teardown_fraction", draw_optional(0.1));
+    // Emergency calls may use up the reserve that would absorb an engine.
+    const std::string_view target = draw_item({"active", has_emergency_calls_ ? "standby" : "engine:busiest"});
+    add_node_failure(start_s_ + draw_uniform(2, 3), target);
+  }
+
+  void add_switchover() {
+    add_comment("A planned switchover, then a restart of a relay that is not active.");
+    add_fault(start_s_, "switchover", "active", 0);
+    add_key("max_recovery_ms", 0);
+    add_fault(start_s_ + 1, "restart", "spare", 0);
+  }
+
+  void add_drain() {
+    add_comment("An engine is drained, then restarted.");
+    const std::string target = fmt::format("engine:{}", generator_() % engine_count_);
+    add_fault(start_s_, "drain", target, 0);
+    // The longest ptime that add_traffic() draws.
+    add_key("max_recovery_ms", 40);
+    add_fault(start_s_ + 2, "restart", target, 0);
+  }
+
+  GeneratorOptions options_;
+  std::mt19937_64 generator_;
+  std::uint32_t engine_count_;
+  std::uint32_t larger_cost_ = 1;
+  bool has_emergency_calls_ = false;
+  std::string text_;
+  std::vector<std::string> refusal_windows_;
+  // The start of the current incident, the end of its last fault, and the time by which every node has rejoined.
+  double start_s_ = 1;
+  double end_s_ = 0;
+  double healthy_s_ = 0;
+};
+
+}  // namespace
+
+std::string generate_scenario(const GeneratorOptions& options) { return ScenarioGenerator(options).generate_text(); }
+
+}  // namespace pomona::lab

@@ -1,0 +1,248 @@
+#include "lab/scenario/reader.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "common/identifiers.hpp"
+#include "config/reader.hpp"
+#include "lab/scenario/names.hpp"
+#include "sdp/codecs.hpp"
+
+namespace pomona::lab {
+namespace {
+
+using config::Range;
+using config::Table;
+
+constexpr Range<double> kFractionRange{0, 1};
+constexpr Range<double> kSecondsRange{0, 86'400};
+constexpr Range<double> kMillisecondsRange{0, 60'000};
+constexpr Range<double> kSetupRateRange{0, 1'000'000};
+constexpr Range<double> kPerMinuteRange{0, 600};
+constexpr Range<std::uint32_t> kCallCountRange{0, 4'000'000};
+constexpr Range<std::uint32_t> kThreadCountRange{0, 32};
+
+// These leave `value`, the default, unchanged if `key` is absent.
+void read_key(const Table& table, std::string_view key, double& value, Range<double> range) {
+  value = table.get_float(key, value, range);
+}
+
+void read_key(const Table& table, std::string_view key, std::uint32_t& value, Range<std::uint32_t> range) {
+  value = table.get_integer(key, value, range);
+}
+
+ClusterSize read_cluster(const Table& table) {
+  ClusterSize cluster;
+  read_key(table, "groups", cluster.groups, {1, kMaxGroupCount});
+  read_key(table, "relays", cluster.relays, {2, 3});
+  read_key(table, "arbiters", cluster.arbiters, {1, 7});
+  read_key(table, "engines", cluster.engines, {1, kMaxEngineCount / 2});
+  read_key(table, "border_controllers", cluster.border_controllers, {1, 64});
+  read_key(table, "relay_threads", cluster.relay_threads, kThreadCountRange);
+  read_key(table, "segment_threads", cluster.segment_threads, kThreadCountRange);
+  read_key(table, "border_threads", cluster.border_threads, kThreadCountRange);
+  cluster.engine_type = table.get_choice<EngineType>(
+      "engine_type", cluster.engine_type, {{"reference", EngineType::reference}, {"rtpengine", EngineType::rtpengine}});
+
+  if (table.contains("engine_capacity")) {
+    cluster.engine_capacity = table.get_integers<std::uint32_t>("engine_capacity", {1, 10'000'000});
+  }
+  if (table.is_array("engine_capacity") && cluster.engine_capacity.size() != cluster.engines) {
+    table.report_error("engine_capacity", fmt::format("has {} entries, but engines is {}",
+                                                      cluster.engine_capacity.size(), cluster.engines));
+  }
+  const std::uint32_t first_capacity = cluster.engine_capacity.empty() ? 1 : cluster.engine_capacity.front();
+  cluster.engine_capacity.resize(cluster.engines, first_capacity);
+  return cluster;
+}
+
+Result<std::string> parse_codec(std::string_view text) {
+  if (const sdp::CodecInfo* codec = sdp::find_codec(text)) return std::string(codec->name);
+  std::vector<std::string_view> names(sdp::kCodecs.size());
+  std::ranges::transform(sdp::kCodecs, names.begin(), &sdp::CodecInfo::name);
+  return make_error("expected one of {}, got {:?}", fmt::join(names, ", "), text);
+}
+
+TrafficMix read_mix(const Table& table) {
+  TrafficMix mix;
+  read_key(table, "weight", mix.weight, {0, 1e9});
+  mix.codec = table.get_parsed("codec", mix.codec, parse_codec);
+  read_key(table, "ptime_ms", mix.ptime_ms, {sdp::kMinPtimeMs, sdp::kMaxPtimeMs});
+  read_key(table, "legs", mix.legs, {1, kMaxLegCount});
+  read_key(table, "cost", mix.cost, {1, 1000});
+  mix.priority = table.get_choice<Priority>("priority", mix.priority,
+                                            {{"normal", Priority::normal}, {"emergency", Priority::emergency}});
+  read_key(table, "silence_fraction", mix.silence_fraction, {0, 0.999});
+  read_key(table, "dtmf_per_minute", mix.dtmf_per_minute, kPerMinuteRange);
+  read_key(table, "source_changes_per_minute", mix.source_changes_per_minute, kPerMinuteRange);
+  mix.start_near_wrap = table.get_boolean("start_near_wrap", mix.start_near_wrap);
+  return mix;
+}
+
+Traffic read_traffic(const Table& table) {
+  Traffic traffic;
+  read_key(table, "calls", traffic.calls, kCallCountRange);
+  read_key(table, "setups_per_s", traffic.setups_per_s, kSetupRateRange);
+  traffic.hold_time = table.get_choice<HoldTimeDistribution>(
+      "hold_time", traffic.hold_time,
+      {{"lognormal", HoldTimeDistribution::lognormal}, {"exponential", HoldTimeDistribution::exponential}});
+  read_key(table, "border_controller_skew", traffic.border_controller_skew, {0, 10});
+  read_key(table, "packet_rate_scale", traffic.packet_rate_scale, {0.001, 1});
+  read_key(table, "full_rate_calls", traffic.full_rate_calls, kCallCountRange);
+  traffic.endpoint_reuse = table.get_choice<EndpointReuse>(
+      "endpoint_reuse", traffic.endpoint_reuse, {{"lifo", EndpointReuse::lifo}, {"fifo", EndpointReuse::fifo}});
+  read_key(table, "lost_teardown_fraction", traffic.lost_teardown_fraction, kFractionRange);
+  read_key(table, "duplicate_request_fraction", traffic.duplicate_request_fraction, kFractionRange);
+  read_key(table, "duplicate_request_delay_ms", traffic.duplicate_request_delay_ms, kMillisecondsRange);
+  read_key(table, "late_media_ms", traffic.late_media_ms, kMillisecondsRange);
+  // The mean hold time is calls / setups_per_s, so there is no base traffic without calls.
+  if (traffic.calls == 0) traffic.setups_per_s = 0;
+
+  const std::vector<Table> mix_tables = table.get_tables("mix");
+  if (mix_tables.empty()) return traffic;
+  traffic.mix.resize(mix_tables.size());
+  std::ranges::transform(mix_tables, traffic.mix.begin(), read_mix);
+  if (std::ranges::max(traffic.mix, {}, &TrafficMix::weight).weight == 0) {
+    mix_tables.front().report_error("weight", "is 0 in every entry");
+  }
+  return traffic;
+}
+
+Burst read_burst(const Table& table, const Scenario& scenario) {
+  Burst burst;
+  read_key(table, "at_s", burst.at_s, {0, scenario.duration_s});
+  read_key(table, "duration_s", burst.duration_s, kSecondsRange);
+  read_key(table, "setups_per_s", burst.setups_per_s, kSetupRateRange);
+  if (table.contains("mean_hold_time_s")) {
+    burst.mean_hold_time_s = table.get_float("mean_hold_time_s", config::kRequired, {0.001, kSecondsRange.maximum});
+  }
+  read_key(table, "teardown_fraction", burst.teardown_fraction, kFractionRange);
+  return burst;
+}
+
+Fault read_fault(const Table& table, const Scenario& scenario) {
+  Fault fault;
+  read_key(table, "at_s", fault.at_s, {0, scenario.duration_s});
+  fault.action = table.get_parsed("action", fault.action, parse_fault_action);
+  fault.target = table.get_parsed("target", fault.target, parse_fault_target);
+  read_key(table, "group", fault.group, {});
+  read_key(table, "duration_s", fault.duration_s, kSecondsRange);
+  fault.peer = table.get_parsed("peer", fault.peer, parse_fault_target);
+  fault.direction = table.get_choice<LinkDirection>(
+      "direction", fault.direction, {{"both", LinkDirection::both}, {"to_peer", LinkDirection::to_peer}});
+  read_key(table, "loss", fault.impairment.loss, kFractionRange);
+  read_key(table, "duplicate", fault.impairment.duplicate, kFractionRange);
+  read_key(table, "reorder", fault.impairment.reorder, kFractionRange);
+  read_key(table, "delay_ms", fault.impairment.delay_ms, kMillisecondsRange);
+  fault.max_recovery_ms =
+      table.get_float("max_recovery_ms", get_default_max_recovery_ms(fault.target), {0, 1000 * kSecondsRange.maximum});
+  fault.external = table.get_boolean("external", fault.external);
+  if (const auto error = find_fault_error(fault, scenario.cluster)) table.report_error(error->key, error->message);
+  return fault;
+}
+
+Scenario read_scenario(const Table& root) {
+  Scenario scenario;
+  scenario.seed = root.get_integer<std::uint64_t>("seed", scenario.seed);
+  read_key(root, "duration_s", scenario.duration_s, {0.1, kSecondsRange.maximum});
+  scenario.cluster = read_cluster(root.get_table("cluster"));
+  scenario.traffic = read_traffic(root.get_table("traffic"));
+  for (const Table& table : root.get_tables("bursts")) scenario.bursts.push_back(read_burst(table, scenario));
+  for (const Table& table : root.get_tables("faults")) scenario.faults.push_back(read_fault(table, scenario));
+
+  const Table expectations = root.get_table("expect");
+  scenario.refusal_windows_s = expectations.get_float_pairs("refusal_windows_s", kSecondsRange);
+  for (const auto& [from, to] : scenario.refusal_windows_s) {
+    if (from > to)
+      expectations.report_error("refusal_windows_s", fmt::format("[{}, {}] ends before it starts", from, to));
+  }
+  return scenario;
+}
+
+Result<> check_target_exists(const FaultTarget& target, const ClusterSize& cluster) {
+  const auto check_index = [&](std::uint32_t index, std::string_view key, std::uint32_t count) -> Result<> {
+    if (index < count) return {};
+    return make_error("{:?} does not exist, because cluster.{} is {}", to_string(target), key, count);
+  };
+  switch (target.type) {
+    case TargetType::spare:
+      return check_index(2, "relays", cluster.relays);
+    case TargetType::engine:
+      return check_index(target.index, "engines", cluster.engines);
+    case TargetType::border_controller:
+      return check_index(target.index, "border_controllers", cluster.border_controllers);
+    default:
+      return {};
+  }
+}
+
+bool is_applicable(FaultAction action, const FaultTarget& target) {
+  switch (action) {
+    case FaultAction::stall_media:
+    case FaultAction::drain:
+      return target.is_engine();
+    case FaultAction::switchover:
+      return target.is_relay();
+    case FaultAction::drop_announcements:
+      return !target.is_arbiter();
+    default:
+      return true;
+  }
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::path& source_path) {
+  return config::read_text(text, source_path, read_scenario);
+}
+
+Result<FaultAction> parse_fault_action(std::string_view text) {
+  const auto* name = std::ranges::find(kActionNames, text);
+  if (name == kActionNames.end())
+    return make_error("expected one of {}, got {:?}", fmt::join(kActionNames, ", "), text);
+  return static_cast<FaultAction>(name - kActionNames.begin());
+}
+
+Result<FaultTarget> parse_fault_target(std::string_view text) {
+  FaultTarget target;
+  // The comparison below rejects a suffix that is not exactly a number.
+  const std::string_view suffix = text.substr(text.find(':') + 1);
+  std::from_chars(suffix.data(), suffix.data() + suffix.size(), target.index);
+  for (std::size_t type = 0; type < kTargetNames.size(); ++type) {
+    target.type = static_cast<TargetType>(type);
+    if (to_string(target) == text) return target;
+  }
+  return make_error("expected one of {}, got {:?}", fmt::join(kTargetNames, ", "), text);
+}
+
+std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize& cluster) {
+  if (fault.group >= cluster.groups) {
+    return FaultError{"group",
+                      fmt::format("{} does not exist, because cluster.groups is {}", fault.group, cluster.groups)};
+  }
+  if (const Result<> result = check_target_exists(fault.target, cluster); !result)
+    return FaultError{"target", result.error()};
+  if (!is_applicable(fault.action, fault.target)) {
+    return FaultError{"target",
+                      fmt::format("{} does not apply to {:?}", to_string(fault.action), to_string(fault.target))};
+  }
+  if (fault.external && fault.action > FaultAction::isolate) {
+    return FaultError{"external",
+                      fmt::format("applies to kill, restart, pause and isolate, not to {}", to_string(fault.action))};
+  }
+  if (fault.action != FaultAction::cut_link) return std::nullopt;
+  if (const Result<> result = check_target_exists(fault.peer, cluster); !result)
+    return FaultError{"peer", result.error()};
+  if (fault.peer == fault.target && fault.peer.type != TargetType::all_arbiters) {
+    return FaultError{"peer", fmt::format("{:?} is also the target", to_string(fault.peer))};
+  }
+  return std::nullopt;
+}
+
+double get_default_max_recovery_ms(const FaultTarget& target) {
+  if (target.is_engine()) return 300;
+  const bool is_standby = target.is_relay() && target.type != TargetType::active;
+  return is_standby || target.is_arbiter() ? 0 : 500;
+}
+
+}  // namespace pomona::lab
