@@ -86,6 +86,8 @@ class Stream {
   bool has_unsent_proposal() const { return hot_.has_unsent_proposal; }
   // Returns the mapping to commit, once. At most one is pending at a time.
   std::optional<Mapping> take_proposal(const Context& context);
+  // Makes take_proposal() return the pending proposal again, for when it may have been discarded.
+  void repeat_proposal() { hot_.has_unsent_proposal = local_.proposal.has_value(); }
   // Returns whether packets wait for the pending proposal.
   bool is_blocked() const { return local_.is_blocked; }
 

@@ -86,7 +86,8 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
 
   const bool is_mapped = is_current_source(header.ssrc);
   const StreamTime earliest_start_time = start_time - (header.marker ? 0ms : kStartTimeTolerance);
-  if (!local_.digit && earliest_start_time < context.activation_time && local_.has_predecessor &&
+  const bool is_first_packet = header.marker && context.now - start_time <= StreamTime{parameters_.ptime_ms};
+  if (!local_.digit && !is_first_packet && earliest_start_time < context.activation_time && local_.has_predecessor &&
       (!is_mapped || (earliest_start_time < anchor.time && anchor.first_sequence != initial_sequence))) {
     return std::nullopt;
   }

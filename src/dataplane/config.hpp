@@ -9,6 +9,8 @@
 
 namespace pomona::dataplane {
 
+inline constexpr std::size_t kMaxPeerCount = 8;
+
 struct DataplaneConfig {
   GroupId group{};
   // Probe replies must name it, so that replies to an earlier process cannot be replayed.
@@ -18,7 +20,7 @@ struct DataplaneConfig {
 
   // This relay's own address on the media network.
   Ipv4Address media_address{};
-  // The media addresses of the group's other relays: targets of the link check.
+  // The media addresses of the group's other relays: targets of the link check. The first kMaxPeerCount are used.
   std::vector<Ipv4Address> peer_media_addresses;
   // Addresses outside `on_link_prefix` are reached through `gateway`. Without a gateway, every address is on-link.
   Ipv4Prefix on_link_prefix;

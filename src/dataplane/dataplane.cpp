@@ -62,6 +62,7 @@ Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<Tim
                      std::function<void()> wake_control_thread)
     : state_(new State{{std::move(config), port, std::move(read_clock), std::move(wake_control_thread)}}) {
   SharedState& shared = state_->shared;
+  set_peer_media_addresses(shared.config.peer_media_addresses);
   for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
     shared.channels[index].progress_time = shared.read_clock();
     state_->workers.push_back(std::make_unique<Worker>(shared, index));
@@ -108,6 +109,12 @@ void Dataplane::poll_events(std::vector<Event>& events) {
       }
     });
     if (state_->links[index].has_backlog()) state_->links[index].flush_commands();
+  }
+}
+
+void Dataplane::set_peer_media_addresses(const std::vector<Ipv4Address>& addresses) {
+  for (std::size_t index = 0; index < kMaxPeerCount; ++index) {
+    state_->shared.peer_media_addresses[index] = index < addresses.size() ? addresses[index] : Ipv4Address{};
   }
 }
 

@@ -21,7 +21,7 @@ class Dataplane {
             std::function<void()> wake_control_thread);
   ~Dataplane();
 
-  // The next three are for the control thread. They never block.
+  // The next four are for the control thread. They never block.
 
   // Queues `command`. A sleeping worker sees it only after flush_commands().
   void submit_command(const Command& command);
@@ -29,6 +29,9 @@ class Dataplane {
   void flush_commands();
   // Appends the pending events to `events`, and passes on commands that did not fit in a worker's queue earlier.
   void poll_events(std::vector<Event>& events);
+
+  // Replaces DataplaneConfig::peer_media_addresses.
+  void set_peer_media_addresses(const std::vector<Ipv4Address>& addresses);
 
   // The next two are for the thread of worker `worker_index`.
 
@@ -42,7 +45,8 @@ class Dataplane {
 
   std::size_t get_worker_count() const;
   // Permits transmission from the virtual IPs until `deadline`, while the last SetRole is active under `epoch`.
-  // Replaces the previous lease. TimePoint::max() suits an active with no standby. Calls must not overlap. In a switchover, let the lease run until a Barrier after SetRole is reached, or the batch in progress is lost.
+  // Replaces the previous lease. TimePoint::max() suits an active with no standby. Calls must not overlap. In a
+  // switchover, let the lease run until a Barrier after SetRole is reached, or the batch in progress is lost.
   void set_lease(Epoch epoch, TimePoint deadline);
   // Returns the earliest of the workers' latest poll times. An idle worker polls every kMaxWorkerSleep.
   TimePoint get_progress_time() const;

@@ -9,7 +9,7 @@ namespace pomona::dataplane {
 // How long a frame waits for the lease or the active role.
 inline constexpr Duration kRoleHoldTimeout = 200ms;
 // How long a frame waits for a commit or an ARP reply.
-inline constexpr Duration kReplyHoldTimeout = 500ms;
+inline constexpr Duration kReplyHoldTimeout = 300ms;
 
 // A first-in first-out list of frames in a FramePool.
 struct FrameList {

@@ -18,9 +18,17 @@ class LinkMonitor {
   bool is_peer_mac(const MacAddress& mac) const;
 
  private:
+  struct Peer {
+    Ipv4Address address{};
+    NeighborIndex next_hop = NeighborIndex::none;
+  };
+
+  void update_peers();
+  void send_requests(bool includes_all_neighbors);
+
   WorkerContext& context_;
   NeighborTable& neighbors_;
-  std::vector<NeighborIndex> peers_;
+  std::array<Peer, kMaxPeerCount> peers_{};
   NeighborIndex gateway_;
   std::size_t neighbor_cursor_ = 0;
   TimePoint check_time_ = context_.now;

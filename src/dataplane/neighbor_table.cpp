@@ -65,6 +65,10 @@ NeighborIndex NeighborTable::add_neighbor(Ipv4Address address) {
   return indexes_[address] = static_cast<NeighborIndex>(entry - neighbors_.begin());
 }
 
+void NeighborTable::hold_frame(Neighbor& neighbor, Bytes frame) {
+  pool_.hold_frame(neighbor.held_frames, frame, kReplyHoldTimeout, kMaxHeldFrameCount);
+}
+
 // A neighbor that stops answering keeps its last MAC: sending there is never worse than dropping.
 void NeighborTable::send_due_request(Neighbor& neighbor) {
   if (context_.now < neighbor.next_request_time) return;

@@ -46,6 +46,8 @@ struct SharedState {
   alignas(kCacheLineSize) TransmitPermission permission;
   std::atomic<bool> is_control_wake_pending = false;
   std::atomic<bool> is_media_link_up = true;
+  // Unused elements are 0. Workers poll it.
+  std::array<std::atomic<Ipv4Address>, kMaxPeerCount> peer_media_addresses{};
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
   std::atomic<std::uint64_t> probe_sequence_number = 0;
   std::atomic<bool> is_probe_requested = false;

@@ -49,8 +49,8 @@ Duration Worker::poll_queues() {
   transmitter_.flush_frames();
 
   if (has_applied_commands || !frames.empty() || (disposition != Disposition::hold && !backlog_.is_empty())) return {};
-  const bool is_waiting = is_forwarding ? legs_.has_queued_proposals() || transmitter_.has_held_frames()
-                                        : context_.role.is_active;
+  const bool is_waiting =
+      is_forwarding ? legs_.has_queued_proposals() || transmitter_.has_held_frames() : context_.role.is_active;
   return is_waiting || channel.commands.read_available() > 0 ? kRetryInterval : kMaxWorkerSleep;
 }
 
@@ -60,7 +60,8 @@ bool Worker::apply_commands() {
   std::size_t index = 0;
   // A command emits at most one event.
   for (; index < command_count && channel.events.write_available() > 0; ++index) {
-    channel.commands.consume_one([&](Command& command) { std::visit([&](auto& body) { apply_command(body); }, command); });
+    channel.commands.consume_one(
+        [&](Command& command) { std::visit([&](auto& body) { apply_command(body); }, command); });
   }
   return index > 0;
 }
@@ -75,7 +76,6 @@ void Worker::apply_command(const SetRole& command) {
     transmitter_.drop_held_frames();
     context_.activation_time = context_.now;
     announced_epoch_ = {};
-    // Their proposals ended with the previous role.
     legs_.release_all_held_frames();
   }
   context_.role = command;

@@ -1,0 +1,91 @@
+#include <gtest/gtest.h>
+
+#include "tests/continuity/stream_harness.hpp"
+
+namespace pomona::continuity {
+namespace {
+
+constexpr int kDigitPacketCount = 12;
+constexpr int kNever = -1;
+
+// Whether audio is interleaved, and the packet indexes before which the engine and the relay change.
+class DigitTest : public testing::TestWithParam<std::tuple<bool, int, int>>, protected StreamHarness {};
+
+// rtpengine issue 1812.
+TEST_P(DigitTest, IsHeardOnce) {
+  const auto [interleaves_audio, repin_index, takeover_index] = GetParam();
+  Source source{Ssrc{1}, 65520, 1000};
+  send_audio(source, 10);
+  for (int digit_count = 1; digit_count <= 2; ++digit_count) {
+    const StreamTime start_time = context.now + 20ms;
+    for (int index = 0; index < kDigitPacketCount; ++index) {
+      advance_time(20ms);
+      if (digit_count == 1 && index == takeover_index) take_over();
+      if (digit_count == 1 && index == repin_index) {
+        repin_call();
+        source = {Ssrc{2}, 7, 1U << 31};
+      }
+      if (interleaves_audio) send_packet(source.make_audio(context.now));
+      send_packet(source.make_event(5, start_time, index));
+    }
+    send_audio(source, 2);
+    EXPECT_EQ(count_digits(), digit_count);
+  }
+  EXPECT_EQ(find_violation(), "");
+  // After a re-pin and then a takeover, the digit's timestamp may be unknown, and its rest is dropped.
+  if (repin_index == kNever || takeover_index < repin_index) {
+    EXPECT_EQ(std::ranges::count_if(output, [](const TestPacket& packet) { return packet.event.has_value(); }),
+              2 * kDigitPacketCount);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryInstant, DigitTest,
+                         testing::Combine(testing::Bool(), testing::Range(kNever, kDigitPacketCount),
+                                          testing::Range(kNever, kDigitPacketCount)));
+
+// The parameter is the index of the event packet before which the relay changes.
+class SecondSsrcTest : public testing::TestWithParam<int>, protected StreamHarness {};
+
+// rtpengine issue 1569.
+TEST_P(SecondSsrcTest, MergesDigitsIntoTheAudioStream) {
+  Source audio{Ssrc{1}, 100, 1000};
+  Source events{Ssrc{2}, 50000, 999'999};
+  for (int digit = 0; digit < 3; ++digit) {
+    send_audio(audio, 10);
+    events.sequence_number += 30000;
+    const StreamTime start_time = context.now;
+    for (int index = 0; index < kDigitPacketCount; ++index) {
+      if (digit * kDigitPacketCount + index == GetParam()) take_over();
+      const TestPacket packet = events.make_event(1, start_time, index);
+      send_packet(packet);
+      EXPECT_NE(send_packet(packet), Verdict::forward);
+      send_audio(audio, 1);
+    }
+  }
+  EXPECT_EQ(count_digits(), 3);
+  EXPECT_EQ(find_violation(), "");
+  EXPECT_EQ(output.size(), 3U * (10 + 2 * kDigitPacketCount));
+  if (GetParam() == kNever) {
+    EXPECT_EQ(commit_count, 4);
+    EXPECT_EQ(output.back().header.sequence_number - output.front().header.sequence_number + 1, std::ssize(output));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryInstant, SecondSsrcTest, testing::Range(kNever, 2 * kDigitPacketCount));
+
+TEST(Event, MayBeTheFirstPacketOfAStream) {
+  StreamHarness harness;
+  Source source{Ssrc{1}, 5, 6};
+  const StreamTime start_time = harness.context.now;
+  for (int index = 0; index < kDigitPacketCount; ++index) {
+    harness.send_packet(source.make_event(9, start_time, index));
+    harness.advance_time(20ms);
+  }
+  harness.send_audio(source, 3);
+  EXPECT_EQ(harness.output.size(), 15U);
+  EXPECT_EQ(harness.count_digits(), 1);
+  EXPECT_EQ(harness.get_timestamp_step(kDigitPacketCount), kDigitPacketCount * 160);
+}
+
+}  // namespace
+}  // namespace pomona::continuity

@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "tests/continuity/stream_harness.hpp"
+
+namespace pomona::continuity {
+namespace {
+
+enum class Action : std::uint8_t {
+  send_audio,
+  send_scaled_audio,
+  send_fast_audio,
+  lose_audio,
+  stay_silent,
+  send_stray_packet,
+  send_digit,
+  send_digit_on_second_ssrc,
+  change_source,
+  restart_counters,
+  repin_call,
+  take_over,
+  delay_commits,
+  count
+};
+
+class RandomCall : public StreamHarness {
+ public:
+  void apply_action(Action action, std::uint32_t value) {
+    switch (action) {
+      case Action::send_audio:
+        return send_audio(source, value % 1000);
+      case Action::send_scaled_audio:
+        return send_audio(source, value % 30, 2s);
+      case Action::send_fast_audio:
+        return send_audio(source, value % 3000, 10ms);
+      case Action::lose_audio:
+        source.sequence_number += value % 4000;
+        return advance_time(20ms * (value % 4000));
+      case Action::stay_silent:
+        return advance_time(1ms * (value % 200'000));
+      case Action::send_stray_packet:
+        send_packet(make_source(source.ssrc, value).make_audio(context.now));
+        return;
+      case Action::send_digit:
+        return send_digit(source, value);
+      case Action::send_digit_on_second_ssrc:
+        return send_digit(event_source_, value);
+      case Action::repin_call:
+        repin_call();
+        [[fallthrough]];
+      case Action::change_source:
+        source = make_source(Ssrc{value}, value);
+        return;
+      case Action::restart_counters:
+        source = make_source(source.ssrc, value);
+        return;
+      case Action::take_over:
+        context.now += 30ms;
+        return take_over(value % 2 == 0);
+      default:
+        commits_at_once = false;
+        send_audio(source, value % 5);
+        commits_at_once = true;
+    }
+  }
+
+  Source source{Ssrc{1}, 65000, UINT32_MAX - 100'000};
+
+ private:
+  static Source make_source(Ssrc ssrc, std::uint32_t value) {
+    return {ssrc, static_cast<std::uint16_t>(value), value * 2654435761U};
+  }
+
+  void send_digit(Source& sender, std::uint32_t value) {
+    const StreamTime start_time = context.now + 20ms;
+    for (std::uint32_t index = 0; index <= value % 12; ++index) {
+      advance_time(20ms);
+      send_packet(sender.make_event(value % 16, start_time, index));
+      if (value % 5 == 0) send_packet(source.make_audio(context.now));
+    }
+  }
+
+  Source event_source_{Ssrc{2}, 123, 456};
+};
+
+TEST(StreamProperty, OutputMovesForwardAndResumesUnderAnySchedule) {
+  EXPECT_TRUE(rc::check([] {
+    const auto step_generator = rc::gen::resize(
+        rc::kNominalSize,
+        rc::gen::pair(rc::gen::inRange<int>(0, to_underlying(Action::count)), rc::gen::arbitrary<std::uint32_t>()));
+    RandomCall call;
+    for (const auto& [action, value] :
+         *rc::gen::container<std::vector<std::pair<int, std::uint32_t>>>(rc::gen::noShrink(step_generator))) {
+      call.apply_action(static_cast<Action>(action), value);
+    }
+    call.send_audio(call.source, 15);
+    const std::size_t packet_count = call.output.size();
+    call.send_audio(call.source, 10);
+    RC_ASSERT(call.output.size() == packet_count + 10);
+    RC_ASSERT(call.find_violation() == std::string{});
+  }));
+}
+
+}  // namespace
+}  // namespace pomona::continuity
