@@ -140,10 +140,10 @@ void Segment::run_listener(const std::stop_token& stop) {
 
 // The workers stay locked until the listener is empty, so that a queue's first datagrams precede those in its socket.
 void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
+  auto datagrams = receiver.receive_datagrams(listener_);
+  if (datagrams.empty()) return;
   const auto locks = lock_workers(workers_.size());
-  for (int batch_count = 0; batch_count < kMaxDrainBatchCount; ++batch_count) {
-    const auto datagrams = receiver.receive_datagrams(listener_);
-    if (datagrams.empty()) break;
+  for (int batch_count = 1; !datagrams.empty(); ++batch_count) {
     for (const auto& [source, bytes] : datagrams) {
       const auto header = port::parse_datagram_header(bytes);
       Attachment* input = header ? attach_queue(*header, source) : nullptr;
@@ -153,6 +153,8 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
         input->backlog.emplace_back(bytes.begin() + port::kDatagramHeaderSize, bytes.end());
       }
     }
+    if (batch_count == kMaxDrainBatchCount) break;
+    datagrams = receiver.receive_datagrams(listener_);
   }
   resolve_backlogs();
   for (const auto& input : attachments_) {

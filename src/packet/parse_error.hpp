@@ -4,7 +4,8 @@
 #include <boost/describe/enum_to_string.hpp>
 #include <cstdint>
 #include <string_view>
-#include <tl/expected.hpp>
+
+#include "common/result.hpp"
 
 namespace pomona::packet {
 
@@ -22,8 +23,35 @@ inline constexpr std::size_t kParseErrorCount =
 // Returns the enumerator's name, for use as a metric label.
 inline std::string_view to_string(ParseError error) { return boost::describe::enum_to_string(error, "unknown"); }
 
-// Spans in a parsed value point into the parser's input.
+// A value, whose spans point into the parser's input, or a ParseError.
+//
+// This is not tl::expected, because GCC keeps a union in memory and copies it with loads that stall on the narrower
+// stores before them. See journal/packet-parsing.md.
 template <typename Value>
-using Parsed = tl::expected<Value, ParseError>;
+class Parsed {
+ public:
+  Parsed(Value value) : value_(value), has_value_(true) {}
+  Parsed(tl::unexpected<ParseError> error) : error_(error.value()) {}
+
+  bool has_value() const { return has_value_; }
+  explicit operator bool() const { return has_value_; }
+  ParseError error() const { return error_; }
+
+  Value& operator*() { return value_; }
+  const Value& operator*() const { return value_; }
+  Value* operator->() { return &value_; }
+  const Value* operator->() const { return &value_; }
+
+  Value value() const {
+    check_invariant(has_value_, "the input was parsed");
+    return value_;
+  }
+
+ private:
+  Value value_{};
+  ParseError error_{};
+  // GCC 12 keeps a const object in memory unless it has a mutable member.
+  mutable bool has_value_ = false;
+};
 
 }  // namespace pomona::packet

@@ -47,6 +47,8 @@ class RtcpCompound {
     bool operator==(std::default_sentinel_t) const { return remaining.empty(); }
   };
 
+  RtcpCompound() = default;
+
   Iterator begin() const { return {bytes_}; }
   std::default_sentinel_t end() const { return {}; }
 

@@ -1,0 +1,1 @@
+pomona_add_program(packet_benchmark lab_segment benchmark::benchmark_main)
