@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/address.hpp"
+#include "common/time.hpp"
+
+namespace pomona::engine {
+
+// For each group that the engine may serve, the endpoints at which its relays accept engines.
+using GroupTable = std::map<GroupId, std::vector<Endpoint>>;
+
+struct Config {
+  // Unique in the pool.
+  std::string name;
+  Ipv4Address media_address{};
+  // In cost units, for all groups together.
+  std::uint32_t capacity = 0;
+  std::string failure_domain;
+  GroupTable groups;
+  // The engine offers quota to at most this many groups, and is connected to at most kExtraGroupCount more.
+  std::uint32_t max_served_group_count = 3;
+  // How long the engine waits for a group to move its calls elsewhere before it drops them.
+  Duration leave_timeout = 30s;
+};
+
+// Groups that the engine is visiting, or whose last calls it is finishing.
+inline constexpr std::uint32_t kExtraGroupCount = 1;
+
+}  // namespace pomona::engine

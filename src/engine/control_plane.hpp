@@ -1,0 +1,82 @@
+// The control half of the engine protocol, as a state machine without I/O: it chooses the groups to serve and divides
+// the capacity among them. The quotas that the groups hold never sum to more than the capacity.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "engine/membership.hpp"
+
+namespace pomona::engine {
+
+class ControlPlane {
+ public:
+  // The caller calls handle_tick at once, and then at this interval.
+  static constexpr Duration kTickInterval = 100ms;
+
+  // `seed` determines the incarnations, so it must differ between runs of an engine.
+  ControlPlane(Config config, std::uint64_t seed);
+
+  void handle_tick(TimePoint now, Effects& effects);
+  void handle_connected(RelayAddress relay, Effects& effects);
+  void handle_disconnected(RelayAddress relay);
+  void handle_message(RelayAddress relay, const proto::RelayMessage& message, TimePoint now, Effects& effects);
+
+  // Replaces Config::groups. The engine asks each group that is no longer listed to move its calls elsewhere, so an
+  // empty table leaves the pool.
+  void set_groups(GroupTable groups, TimePoint now, Effects& effects);
+  // Drops all sessions and registers again as a new incarnation. For an engine that has lost its sessions' state.
+  void renew_incarnation(TimePoint now, Effects& effects);
+
+  // Returns the number of groups to which the engine is connected or connecting.
+  std::size_t get_group_count() const { return groups_.size(); }
+  std::uint64_t get_held_quota() const;
+
+ private:
+  enum class Phase : std::uint8_t {
+    // Offers nothing, and waits for the group's Demand.
+    visiting,
+    serving,
+    // Offers nothing, and waits for the group's calls to end.
+    retiring,
+    // Has asked the group to move its calls.
+    leaving,
+  };
+
+  struct Group {
+    Membership membership;
+    Phase phase;
+    TimePoint leave_deadline = TimePoint::max();
+  };
+
+  struct ServedGroups {
+    std::vector<Group*> groups;
+    std::vector<GroupDemand> demands;
+  };
+
+  void add_group(GroupId id, Phase phase, TimePoint now, Effects& effects);
+  void add_initial_groups(TimePoint now, Effects& effects);
+  void remove_finished_groups(TimePoint now, Effects& effects);
+  bool is_finished(const Group& group, TimePoint now) const;
+
+  std::optional<GroupId> select_next_candidate();
+  void start_visit(TimePoint now, Effects& effects);
+  void evaluate_candidate(GroupId id, Group& candidate);
+
+  void update_offers(Effects& effects);
+  void update_offer(Group& group, std::uint32_t target, double tolerance, Effects& effects);
+
+  std::size_t count_groups(Phase phase) const;
+  bool can_serve_all_groups() const { return config_.groups.size() <= config_.max_served_group_count; }
+  // Returns the groups in Phase::serving that have an active relay.
+  ServedGroups list_served_groups();
+
+  Config config_;
+  std::mt19937_64 random_;
+  std::map<GroupId, Group> groups_;
+  // The rest of a random permutation of the configured groups.
+  std::vector<GroupId> candidates_;
+  std::optional<TimePoint> next_visit_time_;
+};
+
+}  // namespace pomona::engine

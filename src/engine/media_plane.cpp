@@ -1,0 +1,177 @@
+#include "engine/media_plane.hpp"
+
+#include <algorithm>
+
+#include "common/virtual_endpoint_space.hpp"
+#include "packet/probe.hpp"
+
+namespace pomona::engine {
+
+using packet::TunnelType;
+
+MediaPlane::MediaPlane(Ipv4Address media_address, std::string_view secret, Application& application)
+    : media_address_(media_address), probe_key_(secret, packet::kProbeKeyPurpose), application_(application) {}
+
+void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
+  std::ranges::move(commands, std::back_inserter(pending_commands_));
+}
+
+bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
+  const std::span<const Datagram> datagrams = transport.receive_datagrams();
+  const bool is_healthy = application_.is_healthy(now);
+  Group* group = nullptr;
+  for (const Datagram& datagram : datagrams) {
+    const auto tunnel = packet::parse_tunnel(datagram.payload);
+    if (!tunnel || tunnel->header.type == TunnelType::probe_reply) {
+      ++drops_.malformed;
+      continue;
+    }
+    if (group == nullptr || group->id != tunnel->header.group) group = find_attached_group(tunnel->header.group);
+    if (group == nullptr) {
+      ++drops_.unknown_group;
+    } else if (tunnel->header.type == TunnelType::probe) {
+      answer_probe(*group, transport, datagram);
+    } else if (accept_media(*group, *tunnel, datagram.source.address, now) && is_healthy) {
+      ++group->consumed_packet_count;
+    }
+  }
+  deliver_packets(now);
+  return !datagrams.empty();
+}
+
+MediaPlane::Group* MediaPlane::find_attached_group(GroupId id) {
+  const auto entry = groups_.find(id);
+  return entry != groups_.end() && entry->second.incarnation != Incarnation{} ? &entry->second : nullptr;
+}
+
+void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram& datagram) {
+  const auto probe = packet::parse_probe(datagram.payload, datagram.source.address, probe_key_);
+  if (!probe) {
+    ++drops_.malformed;
+    return;
+  }
+  group.epoch = std::max(group.epoch, probe->epoch);
+  const std::pair order{probe->epoch, probe->echo.sequence_number};
+  if (probe->is_active && order > group.return_path.probe_order) {
+    group.return_path = {&transport, datagram.source, order};
+  }
+  // A probe of an older epoch is answered too: the reply tells its sender that it has been replaced.
+  if (std::uint8_t* reply =
+          transport.allocate_datagram(datagram.source, datagram.source_port, packet::kProbeReplySize)) {
+    packet::write_probe_reply(reply,
+                              {group.id, group.epoch, probe->echo, group.incarnation, group.consumed_packet_count},
+                              media_address_, probe_key_);
+  }
+}
+
+bool MediaPlane::accept_media(Group& group, const packet::TunnelPacket& tunnel, Ipv4Address source, TimePoint now) {
+  if (group.return_path.transport == nullptr || source != group.return_path.peer.address) [[unlikely]] {
+    ++drops_.wrong_source;
+    return false;
+  }
+  // A higher epoch passes, but does not raise `group.epoch`: media is not authenticated.
+  if (tunnel.header.epoch < group.epoch) [[unlikely]] {
+    ++drops_.stale_epoch;
+    return false;
+  }
+  if (const auto session = group.sessions.find(tunnel.header.pin_token); session != group.sessions.end()) [[likely]] {
+    return append_packet(session->second, tunnel.header, tunnel.payload);
+  }
+  // The canary that precedes each probe lets the relay judge an engine that has no calls.
+  if (tunnel.header.pin_token == PinToken::none) return true;
+  if (!group.hold_buffer.hold_packet(tunnel, now)) ++drops_.unknown_session;
+  return false;
+}
+
+bool MediaPlane::append_packet(SessionKey session, const packet::TunnelHeader& header, Bytes bytes) {
+  if (header.leg_index >= session.leg_count) [[unlikely]] {
+    ++drops_.unknown_session;
+    return false;
+  }
+  packets_.push_back({bytes, session.index, header.epoch, header.leg_index, header.type});
+  return true;
+}
+
+void MediaPlane::deliver_packets(TimePoint now) {
+  if (packets_.empty()) return;
+  application_.handle_packets(packets_, now, *this);
+  packets_.clear();
+}
+
+std::uint8_t* MediaPlane::allocate_packet(SessionIndex session, std::uint8_t leg_index, TunnelType type,
+                                          std::size_t size) {
+  const auto& [group, pin_token, leg_slots] = sessions_[session];
+  check_invariant(group != nullptr, "allocate_packet was called for a stopped session");
+  const ReturnPath& path = group->return_path;
+  if (path.transport == nullptr || size > kMaxMediaPacketSize) return nullptr;
+  const LegSlot slot = leg_slots[leg_index];
+  std::uint8_t* datagram =
+      path.transport->allocate_datagram(path.peer, get_tunnel_port(slot), packet::kTunnelHeaderSize + size);
+  if (datagram == nullptr) return nullptr;
+  return packet::write_tunnel_header(datagram, {type, leg_index, group->id, group->epoch, slot, pin_token});
+}
+
+void MediaPlane::handle_tick(TimePoint now) {
+  // Expire first, so that a thread that resumes after a long pause does not deliver old packets.
+  for (auto& [id, group] : groups_) drops_.unknown_session += group.hold_buffer.expire_packets(now);
+  for (std::size_t count = 0; count < kMaxCommandsPerTick && !pending_commands_.empty(); ++count) {
+    const MediaCommand& command = pending_commands_.front();
+    Group& group = groups_[command.group];
+    group.id = command.group;
+    std::visit([&](const auto& body) { apply_command(group, body, now); }, command.body);
+    pending_commands_.pop_front();
+  }
+  application_.handle_tick(now, *this);
+}
+
+void MediaPlane::apply_command(Group& group, const AttachGroup& command, TimePoint) {
+  group.incarnation = command.incarnation;
+}
+
+void MediaPlane::apply_command(Group& group, const DetachGroup&, TimePoint now) {
+  for (const Session& session : sessions_) {
+    if (session.group == &group) apply_command(group, DeleteSession{session.pin_token}, now);
+  }
+  group.incarnation = {};
+}
+
+void MediaPlane::apply_command(Group& group, const RaiseEpoch& command, TimePoint) {
+  group.epoch = std::max(group.epoch, command.epoch);
+}
+
+void MediaPlane::apply_command(Group& group, const SetSession& command, TimePoint now) {
+  const SessionDescription& description = *command.description;
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(sessions_.size());
+    sessions_.emplace_back();
+  }
+  const auto [entry, is_new] = group.sessions.try_emplace(description.pin_token, SessionKey{free_indexes_.back()});
+  SessionKey& session = entry->second;
+  session.leg_count = description.call.legs_size();
+  sessions_[session.index] = {&group, description.pin_token, description.leg_slots};
+  if (!is_new) return application_.update_session(session.index, description, now);
+
+  free_indexes_.pop_back();
+  application_.start_session(session.index, description, now);
+  const std::vector<HoldBuffer::Packet> held_packets = group.hold_buffer.take_packets(description.pin_token);
+  for (const auto& [header, bytes] : held_packets) {
+    if (header.epoch < group.epoch) {
+      ++drops_.stale_epoch;
+    } else {
+      append_packet(session, header, bytes);
+    }
+  }
+  deliver_packets(now);
+}
+
+void MediaPlane::apply_command(Group& group, const DeleteSession& command, TimePoint now) {
+  const auto node = group.sessions.extract(command.pin_token);
+  if (node.empty()) return;
+  const SessionIndex index = node.mapped().index;
+  application_.stop_session(index, now);
+  sessions_[index] = {};
+  free_indexes_.push_back(index);
+  group.hold_buffer.mark_deleted(command.pin_token, now);
+}
+
+}  // namespace pomona::engine

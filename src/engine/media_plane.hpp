@@ -1,0 +1,104 @@
+// The media half of the engine protocol: probes, epoch fencing, and the tunnel in both directions. It reads no clock
+// and does I/O only through Transport.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "common/keyed_hash.hpp"
+#include "engine/hold_buffer.hpp"
+#include "engine/media_commands.hpp"
+#include "engine/transport.hpp"
+
+namespace pomona::engine {
+
+struct DropCounters {
+  std::uint64_t malformed = 0;
+  std::uint64_t unknown_group = 0;
+  std::uint64_t wrong_source = 0;
+  std::uint64_t stale_epoch = 0;
+  std::uint64_t unknown_session = 0;
+};
+
+class MediaPlane final : public MediaOutput {
+ public:
+  // Bounds the time that a probe waits while a large batch of sessions is applied.
+  static constexpr std::size_t kMaxCommandsPerTick = 128;
+
+  MediaPlane(Ipv4Address media_address, std::string_view secret, Application& application);
+
+  // Queues `commands` for handle_tick.
+  void submit_commands(std::vector<MediaCommand> commands);
+  bool has_pending_commands() const { return !pending_commands_.empty(); }
+
+  // Processes one batch from `transport`, which must outlive this object. Returns whether there was any datagram.
+  // After this function and handle_tick, the caller calls transmit_datagrams on every transport.
+  bool receive_packets(Transport& transport, TimePoint now);
+  void handle_tick(TimePoint now);
+
+  std::uint8_t* allocate_packet(SessionIndex session, std::uint8_t leg_index, packet::TunnelType type,
+                                std::size_t size) override;
+
+  const DropCounters& get_drop_counters() const { return drops_; }
+
+ private:
+  // The sender of the newest probe of an active relay.
+  struct ReturnPath {
+    Transport* transport = nullptr;
+    PeerAddress peer;
+    // The probe's epoch and sequence number.
+    std::pair<Epoch, std::uint64_t> probe_order{};
+  };
+
+  // Repeats the leg count, so that receiving a packet reads only the hash table.
+  struct SessionKey {
+    SessionIndex index = 0;
+    std::uint8_t leg_count = 0;
+  };
+
+  // Kept after DetachGroup, so that the epoch never goes back.
+  struct Group {
+    GroupId id{};
+    // 0 while detached.
+    Incarnation incarnation{};
+    Epoch epoch{};
+    ReturnPath return_path;
+    std::uint64_t consumed_packet_count = 0;
+    absl::flat_hash_map<PinToken, SessionKey> sessions;
+    HoldBuffer hold_buffer;
+  };
+
+  struct Session {
+    const Group* group = nullptr;
+    PinToken pin_token{};
+    std::array<LegSlot, kMaxLegCount> leg_slots{};
+  };
+
+  Group* find_attached_group(GroupId id);
+  void answer_probe(Group& group, Transport& transport, const Datagram& datagram);
+  // Returns whether `tunnel` counts as consumed.
+  bool accept_media(Group& group, const packet::TunnelPacket& tunnel, Ipv4Address source, TimePoint now);
+  bool append_packet(SessionKey session, const packet::TunnelHeader& header, Bytes bytes);
+  void deliver_packets(TimePoint now);
+
+  void apply_command(Group& group, const AttachGroup& command, TimePoint now);
+  void apply_command(Group& group, const DetachGroup& command, TimePoint now);
+  void apply_command(Group& group, const RaiseEpoch& command, TimePoint now);
+  void apply_command(Group& group, const SetSession& command, TimePoint now);
+  void apply_command(Group& group, const DeleteSession& command, TimePoint now);
+
+  Ipv4Address media_address_;
+  KeyedHash probe_key_;
+  Application& application_;
+  std::map<GroupId, Group> groups_;
+  std::vector<Session> sessions_;
+  std::vector<SessionIndex> free_indexes_;
+  std::deque<MediaCommand> pending_commands_;
+  std::vector<MediaPacket> packets_;
+  DropCounters drops_;
+};
+
+}  // namespace pomona::engine

@@ -1,0 +1,59 @@
+#include "engine/media_thread.hpp"
+
+#include <poll.h>
+#include <pthread.h>
+
+namespace pomona::engine {
+namespace {
+
+// Bounds the time for which one busy transport delays the others and the transmission of probe replies.
+constexpr int kMaxBatchesPerTick = 8;
+
+}  // namespace
+
+MediaThread::MediaThread(MediaPlane& plane, std::vector<std::unique_ptr<Transport>> transports, Duration tick_interval)
+    : plane_(plane),
+      transports_(std::move(transports)),
+      tick_interval_(tick_interval),
+      thread_([this](const std::stop_token& stop_token) { run_ticks(stop_token); }) {}
+
+void MediaThread::submit_commands(std::vector<MediaCommand>& commands) {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::move(commands, std::back_inserter(commands_));
+  commands.clear();
+}
+
+std::size_t MediaThread::get_queued_command_count() {
+  const std::scoped_lock lock(mutex_);
+  return commands_.size();
+}
+
+void MediaThread::run_ticks(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "engine-media");
+  std::vector<pollfd> descriptors;
+  descriptors.reserve(transports_.size());
+  for (const auto& transport : transports_) descriptors.push_back({transport->get_descriptor(), POLLIN});
+
+  while (!stop_token.stop_requested()) {
+    const TimePoint start_time = Clock::now();
+    bool has_backlog = false;
+    // Packets come before commands: a packet that is early for its session is held, but a late one is lost.
+    poll(descriptors.data(), descriptors.size(), 0);
+    for (std::size_t index = 0; index < transports_.size(); ++index) {
+      if (descriptors[index].revents == 0) continue;
+      int batch_count = 0;
+      while (batch_count < kMaxBatchesPerTick && plane_.receive_packets(*transports_[index], Clock::now()))
+        ++batch_count;
+      has_backlog |= batch_count == kMaxBatchesPerTick;
+    }
+    // A control thread that is preempted inside submit_commands must not delay the probe replies.
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && !plane_.has_pending_commands()) {
+      plane_.submit_commands(std::exchange(commands_, {}));
+    }
+    plane_.handle_tick(Clock::now());
+    for (const auto& transport : transports_) transport->transmit_datagrams();
+    if (!has_backlog && !plane_.has_pending_commands()) std::this_thread::sleep_until(start_time + tick_interval_);
+  }
+}
+
+}  // namespace pomona::engine

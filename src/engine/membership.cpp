@@ -1,0 +1,142 @@
+#include "engine/membership.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace pomona::engine {
+namespace {
+
+// Keeps `start_time` far from the limits of the clock's representation.
+constexpr std::uint64_t kMaxElapsedUs = std::chrono::microseconds(std::chrono::years(10)).count();
+
+Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const proto::Session& session, TimePoint now) {
+  auto description = std::make_unique<SessionDescription>();
+  description->group = group;
+  description->pin_token = PinToken{session.pin_token()};
+  description->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
+  if (description->pin_token == PinToken::none) return make_error("pin_token is 0");
+  if (!description->call.ParseFromString(session.call())) return make_error("call is not a Call message");
+  const int leg_count = description->call.legs_size();
+  if (leg_count == 0 || leg_count > int{kMaxLegCount} || leg_count != session.leg_slots_size()) {
+    return make_error("call has {} legs and leg_slots has {} entries", leg_count, session.leg_slots_size());
+  }
+  for (int index = 0; index < leg_count; ++index) description->leg_slots[index] = LegSlot{session.leg_slots(index)};
+  return description;
+}
+
+}  // namespace
+
+Membership::Membership(const Config& config, GroupId group, Incarnation incarnation, TimePoint now, Effects& effects)
+    : group_(group), last_contact_time_(now) {
+  registration_.set_protocol_version(kProtocolVersion);
+  registration_.set_group_id(to_underlying(group));
+  registration_.set_name(config.name);
+  registration_.set_incarnation(to_underlying(incarnation));
+  registration_.set_media_address(to_underlying(config.media_address));
+  registration_.set_capacity(config.capacity);
+  registration_.set_failure_domain(config.failure_domain);
+  effects.media_commands.push_back({group, AttachGroup{incarnation}});
+  set_relays(config.groups.at(group), effects);
+}
+
+void Membership::set_relays(const std::vector<Endpoint>& relays, Effects& effects) {
+  for (const Endpoint& relay : relays_) {
+    if (std::ranges::count(relays, relay) != 0) continue;
+    effects.relay_effects.push_back({{group_, relay}, Disconnect{}});
+    handle_disconnected(relay);
+  }
+  for (const Endpoint& relay : relays) {
+    if (std::ranges::count(relays_, relay) == 0) effects.relay_effects.push_back({{group_, relay}, Dial{}});
+  }
+  relays_ = relays;
+}
+
+void Membership::detach(Effects& effects) {
+  set_relays({}, effects);
+  effects.media_commands.push_back({group_, DetachGroup{}});
+}
+
+void Membership::handle_connected(Endpoint relay, Effects& effects) {
+  *add_message(relay, effects).mutable_registration() = registration_;
+}
+
+void Membership::handle_disconnected(Endpoint relay) {
+  if (active_relay_ == relay) active_relay_.reset();
+}
+
+void Membership::handle_message(Endpoint relay, const proto::RelayMessage& message, TimePoint now, Effects& effects) {
+  if (message.has_rejection()) {
+    const std::string& reason = message.rejection().reason();
+    if (std::exchange(last_rejection_reason_, reason) != reason) {
+      spdlog::error("event=registration_rejected relay={} reason={:?}", to_string(relay), reason);
+    }
+    return;
+  }
+  const Epoch epoch{message.epoch()};
+  if (message.has_activate() && epoch >= epoch_) handle_activate(relay, epoch, effects);
+  if (epoch != epoch_ || relay != active_relay_) return;
+
+  last_contact_time_ = now;
+  if (message.has_session_batch()) handle_sessions(message.session_batch(), now, effects);
+  if (message.has_quota_commit()) handle_commit(message.quota_commit());
+  if (message.has_demand()) {
+    const proto::Demand& demand = message.demand();
+    demand_ = {.required_quota = static_cast<double>(demand.load() + demand.reserve()),
+               .total_quota = static_cast<double>(demand.quota()),
+               .own_quota = static_cast<double>(committed_quota_)};
+    add_message(relay, effects).mutable_demand_receipt();
+  }
+}
+
+void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) {
+  epoch_ = epoch;
+  active_relay_ = relay;
+  offer_.reset();
+  effects.media_commands.push_back({group_, RaiseEpoch{epoch}});
+  auto& pin_tokens = *add_message(relay, effects).mutable_inventory()->mutable_pin_tokens();
+  for (const auto& [pin_token, cost] : session_costs_) pin_tokens.Add(to_underlying(pin_token));
+  std::sort(pin_tokens.begin(), pin_tokens.end());
+}
+
+void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects) {
+  for (const std::uint64_t pin_token : batch.deleted_pin_tokens()) {
+    const auto node = session_costs_.extract(PinToken{pin_token});
+    if (node.empty()) continue;
+    load_ -= node.mapped();
+    effects.media_commands.push_back({group_, DeleteSession{node.key()}});
+  }
+  for (const proto::Session& session : batch.sessions()) {
+    auto description = parse_session(group_, session, now);
+    if (!description) {
+      spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
+      continue;
+    }
+    const std::uint32_t cost = (*description)->call.cost();
+    load_ += cost - std::exchange(session_costs_[(*description)->pin_token], cost);
+    effects.media_commands.push_back({group_, SetSession{std::move(*description)}});
+  }
+}
+
+void Membership::handle_commit(const proto::QuotaCommit& commit) {
+  committed_quota_ = commit.quota();
+  if (commit.sequence_number() == last_sequence_number_) unconfirmed_quota_ = 0;
+}
+
+void Membership::send_offer(std::uint32_t quota, bool is_leaving, Effects& effects) {
+  unconfirmed_quota_ = std::max(unconfirmed_quota_, quota);
+  offer_.emplace();
+  offer_->set_sequence_number(++last_sequence_number_);
+  offer_->set_quota(quota);
+  offer_->set_is_leaving(is_leaving);
+  *add_message(*active_relay_, effects).mutable_quota_offer() = *offer_;
+}
+
+proto::EngineMessage& Membership::add_message(Endpoint relay, Effects& effects) const {
+  effects.relay_effects.push_back({{group_, relay}, proto::EngineMessage{}});
+  auto& message = std::get<proto::EngineMessage>(effects.relay_effects.back().body);
+  message.set_epoch(to_underlying(epoch_));
+  return message;
+}
+
+}  // namespace pomona::engine

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "engine/config.hpp"
+#include "engine/effects.hpp"
+#include "engine/quota_policy.hpp"
+
+namespace pomona::engine {
+
+inline constexpr std::uint32_t kProtocolVersion = 1;
+
+// The control protocol with one group: registration, epoch fencing, sessions and the quota ledger.
+//
+// Each membership registers as a new incarnation. Ending one is therefore always safe: whatever quota the group's log
+// still records belongs to an incarnation that never accepts a session again.
+class Membership {
+ public:
+  Membership(const Config& config, GroupId group, Incarnation incarnation, TimePoint now, Effects& effects);
+
+  // Dials the `relays` that are new and disconnects from those that are no longer listed.
+  void set_relays(const std::vector<Endpoint>& relays, Effects& effects);
+  // Disconnects and stops all sessions. Only the destructor may follow.
+  void detach(Effects& effects);
+
+  void handle_connected(Endpoint relay, Effects& effects);
+  void handle_disconnected(Endpoint relay);
+  void handle_message(Endpoint relay, const proto::RelayMessage& message, TimePoint now, Effects& effects);
+
+  // Requires has_active_relay().
+  void send_offer(std::uint32_t quota, bool is_leaving, Effects& effects);
+
+  bool has_active_relay() const { return active_relay_.has_value(); }
+  // Returns when the active last sent a message, or when the membership began.
+  TimePoint get_last_contact_time() const { return last_contact_time_; }
+  // Returns the most that the group may place on this engine, whichever of the offers its log holds.
+  std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
+  bool has_sessions() const { return !session_costs_.empty(); }
+  // Returns the last offer to the present active. Without one, the active is waiting for it.
+  const std::optional<proto::QuotaOffer>& get_offer() const { return offer_; }
+  const std::optional<GroupDemand>& get_demand() const { return demand_; }
+
+ private:
+  proto::EngineMessage& add_message(Endpoint relay, Effects& effects) const;
+  void handle_activate(Endpoint relay, Epoch epoch, Effects& effects);
+  void handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects);
+  void handle_commit(const proto::QuotaCommit& commit);
+
+  GroupId group_;
+  proto::Register registration_;
+  std::vector<Endpoint> relays_;
+  std::optional<Endpoint> active_relay_;
+  Epoch epoch_{};
+  TimePoint last_contact_time_;
+  std::string last_rejection_reason_;
+
+  absl::flat_hash_map<PinToken, std::uint32_t> session_costs_;
+  std::uint32_t load_ = 0;
+
+  std::optional<proto::QuotaOffer> offer_;
+  std::uint64_t last_sequence_number_ = 0;
+  // The largest offer since the newest offer was last confirmed.
+  std::uint32_t unconfirmed_quota_ = 0;
+  std::uint32_t committed_quota_ = 0;
+  std::optional<GroupDemand> demand_;
+};
+
+}  // namespace pomona::engine

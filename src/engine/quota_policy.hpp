@@ -1,0 +1,35 @@
+// How an engine divides its capacity among groups, and which groups it serves, from what their Demand messages say.
+// journal/quotas.md has the reasoning and the alternatives.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace pomona::engine {
+
+// A group's totals over all its engines, in cost units, with this engine's part at the same instant.
+struct GroupDemand {
+  // Load plus reserve.
+  double required_quota = 0;
+  double total_quota = 0;
+  double own_quota = 0;
+
+  // Returns the fraction of the group's quota that it does not require. It is negative if the group is short.
+  double get_headroom() const;
+  // Returns this engine's proportional part of `required_quota`.
+  double get_own_requirement() const { return own_quota * (1 - get_headroom()); }
+};
+
+// Returns a quota for each of `groups`; their sum is at most `capacity`. Each group gets its own requirement and an
+// equal part of the remainder, or, if `capacity` is too small, the same fraction of its own requirement.
+std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<const GroupDemand> groups);
+
+// Returns whether `candidate` is so much tighter than the `served` groups that the engine should serve it too.
+bool should_serve_group(const GroupDemand& candidate, std::span<const GroupDemand> served, std::uint32_t capacity);
+
+// Returns the index in `served` of the group to give up in favor of `candidate`, if one can spare this engine.
+std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, std::span<const GroupDemand> served);
+
+}  // namespace pomona::engine
