@@ -19,40 +19,41 @@ inline constexpr std::size_t kMaxMediaPacketSize =
 // Less than the peak number of sessions, so it can index an array. It is reused after stop_session.
 using SessionIndex = std::uint32_t;
 
-struct SessionDescription {
+// How the relay names a session in tunnel headers.
+struct SessionAddress {
   GroupId group{};
   PinToken pin_token{};
+  std::array<LegSlot, kMaxLegCount> leg_slots{};
+
+  packet::TunnelHeader make_header(std::size_t leg_index, packet::TunnelType type) const {
+    return {type, static_cast<std::uint8_t>(leg_index), group, Epoch{}, leg_slots[leg_index], pin_token};
+  }
+};
+
+struct SessionDescription {
+  SessionAddress address;
   // Has 1 to kMaxLegCount legs.
   proto::Call call;
-  std::array<LegSlot, kMaxLegCount> leg_slots{};
   // When the call's service started, on the local clock. It lies in the past after a re-pin.
   TimePoint start_time;
 };
 
 struct MediaPacket {
-  // An RTP or RTCP packet, not yet validated.
-  Bytes bytes;
   SessionIndex session = 0;
-  // The epoch of the relay that forwarded it.
-  Epoch epoch{};
-  // Less than the session's leg count.
-  std::uint8_t leg_index = 0;
-  packet::TunnelType type = packet::TunnelType::rtp;
+  // Its leg_index is less than the session's leg count. Its payload, RTP or RTCP, has not been validated.
+  packet::TunnelPacket tunnel;
 };
 
 class MediaOutput {
  public:
   virtual ~MediaOutput() = default;
 
-  // Queues a packet of `size` bytes toward the SBC and returns its buffer, which must be filled before the next call.
-  // Returns nullptr if the packet is dropped: no active relay is known, or `size` exceeds kMaxMediaPacketSize.
-  virtual std::uint8_t* allocate_packet(SessionIndex session, std::uint8_t leg_index, packet::TunnelType type,
-                                        std::size_t size) = 0;
+  // Queues a packet of `size` bytes toward the SBC, under `header` with the epoch filled in. Returns its buffer, which
+  // must be filled before the next call, or nullptr if no active relay is known or `size` exceeds kMaxMediaPacketSize.
+  virtual std::uint8_t* allocate_packet(const packet::TunnelHeader& header, std::size_t size) = 0;
 
-  void send_packet(SessionIndex session, std::uint8_t leg_index, packet::TunnelType type, Bytes bytes) {
-    if (std::uint8_t* buffer = allocate_packet(session, leg_index, type, bytes.size())) {
-      std::ranges::copy(bytes, buffer);
-    }
+  void send_packet(const packet::TunnelHeader& header, Bytes bytes) {
+    if (std::uint8_t* buffer = allocate_packet(header, bytes.size())) std::ranges::copy(bytes, buffer);
   }
 };
 
@@ -66,6 +67,8 @@ class Application {
   virtual void stop_session(SessionIndex session, TimePoint now) = 0;
 
   virtual void handle_packets(std::span<const MediaPacket> packets, TimePoint now, MediaOutput& output) = 0;
+  // For diagnostics: reports, on arrival, a packet that names no session. The library holds or drops it.
+  virtual void handle_unmatched_packet(const packet::TunnelPacket& /*tunnel*/, TimePoint /*now*/) {}
   // Called at least once per tick interval.
   virtual void handle_tick(TimePoint now, MediaOutput& output) = 0;
 

@@ -19,14 +19,13 @@ void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
 bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   const std::span<const Datagram> datagrams = transport.receive_datagrams();
   const bool is_healthy = application_.is_healthy(now);
-  Group* group = nullptr;
   for (const Datagram& datagram : datagrams) {
     const auto tunnel = packet::parse_tunnel(datagram.payload);
     if (!tunnel || tunnel->header.type == TunnelType::probe_reply) {
       ++drops_.malformed;
       continue;
     }
-    if (group == nullptr || group->id != tunnel->header.group) group = find_attached_group(tunnel->header.group);
+    Group* group = find_attached_group(tunnel->header.group);
     if (group == nullptr) {
       ++drops_.unknown_group;
     } else if (tunnel->header.type == TunnelType::probe) {
@@ -40,8 +39,12 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
 }
 
 MediaPlane::Group* MediaPlane::find_attached_group(GroupId id) {
-  const auto entry = groups_.find(id);
-  return entry != groups_.end() && entry->second.incarnation != Incarnation{} ? &entry->second : nullptr;
+  if (last_used_group_ == nullptr || last_used_group_->id != id) [[unlikely]] {
+    const auto entry = groups_.find(id);
+    if (entry == groups_.end()) return nullptr;
+    last_used_group_ = &entry->second;
+  }
+  return last_used_group_->incarnation != Incarnation{} ? last_used_group_ : nullptr;
 }
 
 void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram& datagram) {
@@ -75,7 +78,7 @@ bool MediaPlane::accept_media(Group& group, const packet::TunnelPacket& tunnel, 
     return false;
   }
   if (const auto session = group.sessions.find(tunnel.header.pin_token); session != group.sessions.end()) [[likely]] {
-    return append_packet(session->second, tunnel.header, tunnel.payload);
+    return append_packet(session->second, tunnel);
   }
   // The canary that precedes each probe lets the relay judge an engine that has no calls.
   if (tunnel.header.pin_token == PinToken::none) return true;
@@ -83,12 +86,12 @@ bool MediaPlane::accept_media(Group& group, const packet::TunnelPacket& tunnel, 
   return false;
 }
 
-bool MediaPlane::append_packet(SessionKey session, const packet::TunnelHeader& header, Bytes bytes) {
-  if (header.leg_index >= session.leg_count) [[unlikely]] {
+bool MediaPlane::append_packet(SessionKey session, const packet::TunnelPacket& tunnel) {
+  if (tunnel.header.leg_index >= session.leg_count) [[unlikely]] {
     ++drops_.unknown_session;
     return false;
   }
-  packets_.push_back({bytes, session.index, header.epoch, header.leg_index, header.type});
+  packets_.push_back({session.index, tunnel});
   return true;
 }
 
@@ -98,17 +101,15 @@ void MediaPlane::deliver_packets(TimePoint now) {
   packets_.clear();
 }
 
-std::uint8_t* MediaPlane::allocate_packet(SessionIndex session, std::uint8_t leg_index, TunnelType type,
-                                          std::size_t size) {
-  const auto& [group, pin_token, leg_slots] = sessions_[session];
-  check_invariant(group != nullptr, "allocate_packet was called for a stopped session");
+std::uint8_t* MediaPlane::allocate_packet(const packet::TunnelHeader& header, std::size_t size) {
+  const Group* group = find_attached_group(header.group);
+  if (group == nullptr || group->return_path.transport == nullptr || size > kMaxMediaPacketSize) return nullptr;
   const ReturnPath& path = group->return_path;
-  if (path.transport == nullptr || size > kMaxMediaPacketSize) return nullptr;
-  const LegSlot slot = leg_slots[leg_index];
   std::uint8_t* datagram =
-      path.transport->allocate_datagram(path.peer, get_tunnel_port(slot), packet::kTunnelHeaderSize + size);
+      path.transport->allocate_datagram(path.peer, get_tunnel_port(header.slot), packet::kTunnelHeaderSize + size);
   if (datagram == nullptr) return nullptr;
-  return packet::write_tunnel_header(datagram, {type, leg_index, group->id, group->epoch, slot, pin_token});
+  return packet::write_tunnel_header(
+      datagram, {header.type, header.leg_index, header.group, group->epoch, header.slot, header.pin_token});
 }
 
 void MediaPlane::handle_tick(TimePoint now) {
@@ -129,9 +130,11 @@ void MediaPlane::apply_command(Group& group, const AttachGroup& command, TimePoi
 }
 
 void MediaPlane::apply_command(Group& group, const DetachGroup&, TimePoint now) {
-  for (const Session& session : sessions_) {
-    if (session.group == &group) apply_command(group, DeleteSession{session.pin_token}, now);
-  }
+  std::vector<PinToken> pin_tokens;
+  pin_tokens.reserve(group.sessions.size());
+  for (const auto& [pin_token, session] : group.sessions) pin_tokens.push_back(pin_token);
+  std::ranges::sort(pin_tokens);
+  for (const PinToken pin_token : pin_tokens) apply_command(group, DeleteSession{pin_token}, now);
   group.incarnation = {};
 }
 
@@ -141,24 +144,21 @@ void MediaPlane::apply_command(Group& group, const RaiseEpoch& command, TimePoin
 
 void MediaPlane::apply_command(Group& group, const SetSession& command, TimePoint now) {
   const SessionDescription& description = *command.description;
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(sessions_.size());
-    sessions_.emplace_back();
-  }
-  const auto [entry, is_new] = group.sessions.try_emplace(description.pin_token, SessionKey{free_indexes_.back()});
+  if (free_indexes_.empty()) free_indexes_.push_back(index_count_++);
+  const auto [entry, is_new] =
+      group.sessions.try_emplace(description.address.pin_token, SessionKey{free_indexes_.back()});
   SessionKey& session = entry->second;
   session.leg_count = description.call.legs_size();
-  sessions_[session.index] = {&group, description.pin_token, description.leg_slots};
   if (!is_new) return application_.update_session(session.index, description, now);
 
   free_indexes_.pop_back();
   application_.start_session(session.index, description, now);
-  const std::vector<HoldBuffer::Packet> held_packets = group.hold_buffer.take_packets(description.pin_token);
+  const std::vector<HoldBuffer::Packet> held_packets = group.hold_buffer.take_packets(description.address.pin_token);
   for (const auto& [header, bytes] : held_packets) {
     if (header.epoch < group.epoch) {
       ++drops_.stale_epoch;
     } else {
-      append_packet(session, header, bytes);
+      append_packet(session, {header, bytes});
     }
   }
   deliver_packets(now);
@@ -169,7 +169,6 @@ void MediaPlane::apply_command(Group& group, const DeleteSession& command, TimeP
   if (node.empty()) return;
   const SessionIndex index = node.mapped().index;
   application_.stop_session(index, now);
-  sessions_[index] = {};
   free_indexes_.push_back(index);
   group.hold_buffer.mark_deleted(command.pin_token, now);
 }

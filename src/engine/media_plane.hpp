@@ -39,8 +39,7 @@ class MediaPlane final : public MediaOutput {
   bool receive_packets(Transport& transport, TimePoint now);
   void handle_tick(TimePoint now);
 
-  std::uint8_t* allocate_packet(SessionIndex session, std::uint8_t leg_index, packet::TunnelType type,
-                                std::size_t size) override;
+  std::uint8_t* allocate_packet(const packet::TunnelHeader& header, std::size_t size) override;
 
   const DropCounters& get_drop_counters() const { return drops_; }
 
@@ -71,17 +70,11 @@ class MediaPlane final : public MediaOutput {
     HoldBuffer hold_buffer;
   };
 
-  struct Session {
-    const Group* group = nullptr;
-    PinToken pin_token{};
-    std::array<LegSlot, kMaxLegCount> leg_slots{};
-  };
-
   Group* find_attached_group(GroupId id);
   void answer_probe(Group& group, Transport& transport, const Datagram& datagram);
   // Returns whether `tunnel` counts as consumed.
   bool accept_media(Group& group, const packet::TunnelPacket& tunnel, Ipv4Address source, TimePoint now);
-  bool append_packet(SessionKey session, const packet::TunnelHeader& header, Bytes bytes);
+  bool append_packet(SessionKey session, const packet::TunnelPacket& tunnel);
   void deliver_packets(TimePoint now);
 
   void apply_command(Group& group, const AttachGroup& command, TimePoint now);
@@ -94,7 +87,8 @@ class MediaPlane final : public MediaOutput {
   KeyedHash probe_key_;
   Application& application_;
   std::map<GroupId, Group> groups_;
-  std::vector<Session> sessions_;
+  Group* last_used_group_ = nullptr;
+  SessionIndex index_count_ = 0;
   std::vector<SessionIndex> free_indexes_;
   std::deque<MediaCommand> pending_commands_;
   std::vector<MediaPacket> packets_;

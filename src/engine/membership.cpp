@@ -12,16 +12,17 @@ constexpr std::uint64_t kMaxElapsedUs = std::chrono::microseconds(std::chrono::y
 
 Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const proto::Session& session, TimePoint now) {
   auto description = std::make_unique<SessionDescription>();
-  description->group = group;
-  description->pin_token = PinToken{session.pin_token()};
+  description->address.group = group;
+  description->address.pin_token = PinToken{session.pin_token()};
   description->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
-  if (description->pin_token == PinToken::none) return make_error("pin_token is 0");
+  if (description->address.pin_token == PinToken::none) return make_error("pin_token is 0");
   if (!description->call.ParseFromString(session.call())) return make_error("call is not a Call message");
   const int leg_count = description->call.legs_size();
   if (leg_count == 0 || leg_count > int{kMaxLegCount} || leg_count != session.leg_slots_size()) {
     return make_error("call has {} legs and leg_slots has {} entries", leg_count, session.leg_slots_size());
   }
-  for (int index = 0; index < leg_count; ++index) description->leg_slots[index] = LegSlot{session.leg_slots(index)};
+  std::ranges::transform(session.leg_slots(), description->address.leg_slots.begin(),
+                         [](std::uint32_t slot) { return LegSlot{slot}; });
   return description;
 }
 
@@ -113,7 +114,7 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now
       continue;
     }
     const std::uint32_t cost = (*description)->call.cost();
-    load_ += cost - std::exchange(session_costs_[(*description)->pin_token], cost);
+    load_ += cost - std::exchange(session_costs_[(*description)->address.pin_token], cost);
     effects.media_commands.push_back({group_, SetSession{std::move(*description)}});
   }
 }
