@@ -1,1 +1,1 @@
-pomona_add_library(pomona_failover pomona_common)
+pomona_add_library(pomona_failover pomona_common pomona_heartbeat_proto Boost::json)

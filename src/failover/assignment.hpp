@@ -37,7 +37,6 @@ enum class SwitchoverPhase : std::uint8_t {
 };
 
 std::string_view to_string(Role role);
-std::string_view to_string(FollowerStage stage);
 
 struct Follower {
   Member member;
@@ -52,7 +51,7 @@ struct Assignment {
   std::uint64_t version = 0;
   Role role = Role::joining;
   Epoch epoch{};
-  // Empty while no view is known, or the known one is superseded.
+  // Empty while no view is known, and on a previous active that has seen a higher epoch but not its view.
   std::optional<Member> active;
   // Only in the active role. Ordered by relay.
   std::vector<Follower> followers;
@@ -72,8 +71,8 @@ struct Assignment {
 
 struct FollowerProgress {
   Member member;
-  // Close enough to the end of the log that commits may wait for it.
-  bool is_caught_up = false;
+  // It has a complete state and receives the log.
+  bool is_streaming = false;
   // Commits wait for it, it holds every committed entry, and all that it has applied is committed.
   bool is_confirmed = false;
   // Age of the oldest entry that it has not confirmed, without the control thread's own stalls.

@@ -10,6 +10,7 @@
 namespace pomona::failover {
 
 inline constexpr std::size_t kMaxApiUrlSize = 256;
+inline constexpr Duration kMaxGrantDuration = 60s;
 
 // The relays of a group may use different values: the active names the lease duration in each heartbeat.
 struct Timers {
@@ -24,12 +25,16 @@ struct Timers {
   Duration max_round_trip = 200ms;
   // The active evicts a standby that leaves a log entry unconfirmed for this long.
   Duration log_lag_timeout = 250ms;
+  // Commits start to wait for a joining relay when its log lag is at most this, plus the round trip.
+  Duration caught_up_lag = 10ms;
   // The active stops sending the log to an unlisted relay after this much silence.
   Duration follower_timeout = 1s;
   // Standbys stop granting to an active that reports no lease for this long.
   Duration missing_lease_timeout = 100ms;
   // An active hands over to a standby that has been healthier for this long.
   Duration handover_delay = 50ms;
+  // The least time between two handovers, in case the fault follows the active role.
+  Duration handover_interval = 1s;
   // A relay waits this much longer before it evicts or replaces a healthier one, which therefore acts first.
   Duration unhealthy_delay = 150ms;
   // The delay before an evicted relay is listed again doubles between these limits while it flaps.

@@ -1,20 +1,21 @@
 // Decides which relay of a group is active and which are standbys (docs/failover.md). No I/O and no clock.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/bytes.hpp"
+#include "failover/active_role.hpp"
 #include "failover/assignment.hpp"
+#include "failover/clock_tracker.hpp"
 #include "failover/config.hpp"
+#include "failover/follower_role.hpp"
+#include "failover/heartbeat_codec.hpp"
 #include "failover/status.hpp"
 #include "failover/view_store.hpp"
 
 namespace pomona::failover {
-
-inline constexpr std::size_t kMaxHeartbeatSize = 1400;
 
 struct Datagram {
   RelayId destination{};
@@ -39,6 +40,8 @@ class Coordinator {
  public:
   // `config` must pass validate_config.
   Coordinator(Config config, TimePoint now);
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
 
   // Accepts any bytes from any source, duplicated or reordered. The error says why `datagram` is invalid.
   Result<> handle_datagram(Bytes datagram, TimePoint now);
@@ -62,6 +65,41 @@ class Coordinator {
 
   Effects poll_effects(TimePoint now);
   Status get_status() const;
+
+ private:
+  struct PassOn {
+    Member successor;
+    TimePoint deadline;
+  };
+
+  Result<> handle_heartbeat(const proto::Heartbeat& heartbeat);
+  // `heartbeat` is the newest from `peer`, and of the current epoch.
+  void dispatch_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat);
+  // Brings the role up to date with the tracker's view.
+  void apply_view();
+  void begin_epoch();
+  void end_active_role();
+  void consider_epoch_repair();
+  void make_decisions();
+  Assignment make_assignment() const;
+  // Returns the assignment if it has changed.
+  std::optional<Assignment> update_assignment();
+  proto::Heartbeat make_heartbeat(Peer& peer) const;
+  TimePoint get_lease_deadline() const;
+
+  GroupState state_;
+  HeartbeatCodec codec_;
+  ClockTracker clock_tracker_;
+  std::optional<View> applied_view_;
+  // At most one is set. Neither is without a view, or on the view's active after it has seen a higher epoch.
+  std::optional<ActiveRole> active_role_;
+  std::optional<FollowerRole> follower_role_;
+  std::optional<PassOn> pass_on_;
+  // The last one passed to the control thread.
+  Assignment assignment_;
+  Epoch last_active_epoch_{};
+  bool is_waiting_for_table_ = false;
+  Counters counters_;
 };
 
 }  // namespace pomona::failover

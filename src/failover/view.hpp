@@ -49,6 +49,8 @@ struct View {
   std::vector<Member> standbys;
 
   bool has_standby(Member member) const;
+  // The standbys and the active.
+  std::vector<Member> get_members() const;
   bool operator==(const View&) const = default;
 };
 

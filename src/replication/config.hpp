@@ -21,8 +21,6 @@ struct Config {
   std::size_t retention_size = std::size_t{16} << 20;
   // The log may grow to this size while a follower that is catching up still needs its oldest entry.
   std::size_t catch_up_retention_size = std::size_t{128} << 20;
-  // A follower is caught up when its lag is at most this. The round trip to it must be shorter.
-  Duration caught_up_lag = 10ms;
   // A longer interval between two calls that pass `now` is a stall of this thread, and does not count as lag.
   Duration stall_threshold = 20ms;
 };

@@ -1,12 +1,16 @@
 // Primary-backup replication of a log of opaque entries (docs/failover.md). No I/O and no clock.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "failover/assignment.hpp"
 #include "replication/config.hpp"
+#include "replication/log_receiver.hpp"
+#include "replication/log_sender.hpp"
 #include "replication/state_machine.hpp"
 
 namespace pomona::replication {
@@ -21,6 +25,8 @@ struct OutgoingMessage {
 class Replica {
  public:
   Replica(const Config& config, StateMachine& state_machine);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
 
   // When an epoch begins in the active role, applies the rest of the log (or resets the state, if the epoch starts
   // empty) and appends an internal entry. When the active role ends, the outcome of uncommitted entries is unknown:
@@ -52,6 +58,22 @@ class Replica {
   bool has_standby() const;
   // True while too much is uncommitted. The caller must then defer or refuse requests, which bounds the log.
   bool is_backlogged() const;
+
+ private:
+  bool is_active() const { return assignment_.role == failover::Role::active; }
+  void begin_active_epoch();
+  void update_senders();
+  void advance_commit();
+  LogIndex append_to_log(std::string payload);
+  OutgoingMessage encode_message(Message& message, failover::Member destination) const;
+
+  ReplicaState state_;
+  failover::Assignment assignment_;
+  std::map<failover::Member, LogSender> senders_;
+  std::optional<LogReceiver> receiver_;
+  std::uint64_t session_counter_ = 0;
+  LogIndex epoch_start_index_ = 0;
+  bool is_switchover_confirmed_ = false;
 };
 
 }  // namespace pomona::replication

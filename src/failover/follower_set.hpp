@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "failover/group_state.hpp"
+
+namespace pomona::failover {
+
+// The active's followers in one epoch: their grants (rule 2), their eviction (rule 3) and their admission (rule 5).
+class FollowerSet {
+ public:
+  explicit FollowerSet(GroupState& state) : state_(state) {}
+
+  // Returns the number of standbys that the new view has evicted.
+  std::size_t handle_view_change();
+  void handle_grant(Peer& peer, const proto::Heartbeat::Grant& grant);
+  // Makes the changes that need no compare-and-swap.
+  void update_unlisted_followers();
+  // Proposes a view without the failed standbys or with the confirmed followers, if there are any.
+  void propose_standbys();
+
+  TimePoint get_lease_deadline() const;
+  std::vector<Follower> get_followers() const;
+
+ private:
+  struct FollowerState : Follower {
+    TimePoint granted_heartbeat_sent_at = TimePoint::min();
+    TimePoint lease_deadline = TimePoint::min();
+    RunningTime granted_at;
+    TimePoint required_at;
+    std::optional<RunningTime> demoted_at;
+    Duration backoff{};
+  };
+
+  FollowerState& add_follower(Member member);
+  void demote_follower(FollowerState& follower);
+  // Returns why nothing may depend on `follower` any longer.
+  std::optional<std::string_view> detect_failure(const FollowerState& follower);
+  bool can_require(const FollowerState& follower);
+  FollowerProgress get_progress(Member member) const;
+
+  GroupState& state_;
+  std::map<RelayId, FollowerState> followers_;
+};
+
+}  // namespace pomona::failover

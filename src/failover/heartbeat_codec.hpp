@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "common/keyed_hash.hpp"
+#include "failover/config.hpp"
+#include "proto/heartbeat.pb.h"
+
+namespace pomona::failover {
+
+inline constexpr std::size_t kMaxHeartbeatSize = 1400;
+
+// Converts between heartbeats and authenticated datagrams. Replays are detected later, by Peer.
+class HeartbeatCodec {
+ public:
+  explicit HeartbeatCodec(std::string_view cluster_secret) : hash_(cluster_secret, "heartbeat") {}
+
+  // Sets the protocol version.
+  std::string encode_heartbeat(proto::Heartbeat heartbeat) const;
+  // Checks the tag before parsing, then the version and the range of each field.
+  Result<proto::Heartbeat> decode_heartbeat(Bytes datagram) const;
+
+ private:
+  KeyedHash hash_;
+};
+
+inline std::int64_t to_timestamp(TimePoint time) { return time.time_since_epoch().count(); }
+inline TimePoint from_timestamp(std::int64_t timestamp) { return TimePoint(std::chrono::nanoseconds(timestamp)); }
+
+}  // namespace pomona::failover

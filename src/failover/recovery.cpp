@@ -1,0 +1,70 @@
+#include "failover/recovery.hpp"
+
+namespace pomona::failover {
+namespace {
+
+bool has_ended(const GroupState& state, Member member) {
+  if (member.relay == state.config.self.relay) {
+    return member != state.config.self;
+  }
+  const auto entry = state.peers.find(member.relay);
+  return entry != state.peers.end() &&
+         entry->second.has_replaced(member.incarnation, state.tracker.get_adoption_time());
+}
+
+// The store may have been emptied or restored, so its view counts only after the peers have had time to name a newer
+// one. Once all have, the relay with the lowest number goes first.
+bool has_consulted_peers(GroupState& state) {
+  return state.check_timeout(RunningTime{}, state.config.timers.bootstrap_delay) ||
+         std::ranges::all_of(state.peers, [&](const auto& entry) {
+           return entry.first > state.config.self.relay && state.is_reachable(entry.second.get_member());
+         });
+}
+
+// Returns a member of the view that is this relay or has answered recently.
+std::optional<Member> find_table_holder(const GroupState& state) {
+  for (const Member member : state.get_view().get_members()) {
+    const Peer* peer = state.find_peer(member);
+    if (member == state.config.self ||
+        (peer != nullptr && state.get_running_time() - peer->get_answer_time() < state.config.timers.bootstrap_delay)) {
+      return member;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void consider_empty_start(GroupState& state) {
+  const std::optional<View>& view = state.tracker.get_view();
+  if (state.is_leaving || state.tracker.get_proposal() ||
+      (view && !std::ranges::all_of(view->get_members(), [&](Member member) { return has_ended(state, member); }))) {
+    return;
+  }
+  if (has_consulted_peers(state) && state.tracker.verify_store(TimePoint::min(), state.now)) {
+    state.tracker.propose_view(
+        state.make_successor_view(state.config.self, view ? EpochCause::table_lost : EpochCause::bootstrap));
+  }
+}
+
+Result<> force_empty_start(GroupState& state) {
+  if (!state.tracker.get_view() || state.tracker.get_proposal() || !state.tracker.is_store_reachable(state.now)) {
+    return make_error("the view store has not answered");
+  }
+  if (const auto holder = find_table_holder(state)) {
+    return make_error("relay {} is running and holds the table", to_underlying(holder->relay));
+  }
+  if (!is_waiting_for_table(state)) {
+    return make_error("this relay has listened for its peers for less than bootstrap_delay ({} ms)",
+                      to_milliseconds(state.config.timers.bootstrap_delay));
+  }
+  state.tracker.propose_view(state.make_successor_view(state.config.self, EpochCause::operator_recovery));
+  return {};
+}
+
+bool is_waiting_for_table(const GroupState& state) {
+  return state.tracker.get_view() && state.get_running_time() >= RunningTime(state.config.timers.bootstrap_delay) &&
+         !find_table_holder(state);
+}
+
+}  // namespace pomona::failover

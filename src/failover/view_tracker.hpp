@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "failover/config.hpp"
+#include "failover/view_store.hpp"
+
+namespace pomona::failover {
+
+// Keeps the newest view known to have been stored, and conducts all exchanges with the view store: periodic reads, one
+// proposal that is repeated until a newer view settles it (rule 6), and the repair of a store that went back.
+class ViewTracker {
+ public:
+  ViewTracker(const Timers& timers, TimePoint now);
+
+  // Adopts `text`, a value that has been in the store, if it is newer than the known view.
+  Result<> learn_view(const std::string& text, TimePoint now);
+  void handle_result(const StoreResult& result, TimePoint now);
+  // Starts a compare-and-swap from the known view to `view`, and sets its sequence. No proposal may be pending.
+  void propose_view(View view);
+  // Returns true if the store has recently shown the known view, in answer to a request sent at or after `since`.
+  // Otherwise requests a read.
+  bool verify_store(TimePoint since, TimePoint now);
+  // Returns the request that is due. `has_lease` proves that no later epoch exists, so that a repair need not wait.
+  std::optional<StoreRequest> take_request(bool has_lease, TimePoint now);
+
+  const std::optional<View>& get_view() const { return view_; }
+  const std::optional<std::string>& get_text() const { return text_; }
+  TimePoint get_adoption_time() const { return adopted_at_; }
+  // While it is set, the store holds either this view or the known one, or has moved on.
+  const std::optional<View>& get_proposal() const { return proposal_; }
+  bool is_store_reachable(TimePoint now) const;
+  const std::string& get_store_error() const { return store_error_; }
+  std::uint64_t get_failure_count() const { return failure_count_; }
+  std::uint64_t get_regression_count() const { return regression_count_; }
+
+ private:
+  // The store holds an older view than the known one, or none.
+  struct Regression {
+    TimePoint detected_at;
+    std::optional<std::string> stored_value;
+  };
+
+  Timers timers_;
+  // A request's identifier is its send time, in nanoseconds after this time.
+  TimePoint id_origin_;
+  std::optional<View> view_;
+  std::optional<std::string> text_;
+  TimePoint adopted_at_ = TimePoint::min();
+  // A request sent up to this time may correctly return an older view than the known one.
+  TimePoint sent_before_adoption_ = TimePoint::min();
+  std::optional<View> proposal_;
+  std::optional<Regression> regression_;
+  bool is_read_requested_ = false;
+  TimePoint sent_at_ = TimePoint::min();
+  TimePoint retry_at_ = TimePoint::min();
+  TimePoint answered_request_sent_at_ = TimePoint::min();
+  TimePoint answered_at_ = TimePoint::min();
+  std::string store_error_;
+  std::uint64_t failure_count_ = 0;
+  std::uint64_t regression_count_ = 0;
+};
+
+}  // namespace pomona::failover

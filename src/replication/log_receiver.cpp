@@ -1,0 +1,100 @@
+#include "replication/log_receiver.hpp"
+
+#include <utility>
+
+namespace pomona::replication {
+namespace {
+
+// Keeps index arithmetic from wrapping around.
+constexpr LogIndex kMaxSnapshotIndex = LogIndex{1} << 62;
+
+}  // namespace
+
+Result<> LogReceiver::handle_message(Message& message) {
+  if (message.has_probe() && message.session() > session_) {
+    session_ = message.session();
+    sequence_ = 0;
+    is_session_open_ = is_reply_due_ = true;
+    return {};
+  }
+  if (!is_session_open_ || message.session() != session_ || message.sequence() <= sequence_) {
+    return {};
+  }
+  if (message.sequence() != ++sequence_) {
+    is_session_open_ = false;
+    is_reply_due_ = true;
+    return {};
+  }
+  // Nothing waits for the confirmation of a mere commit notification, except the active's window.
+  const bool is_notification = message.has_append() && message.append().payloads().empty();
+  Result<> result = handle_body(message);
+  is_session_open_ = result.has_value();
+  is_reply_due_ = is_reply_due_ || !result || !is_notification || sequence_ > replied_sequence_ + 1;
+  return result;
+}
+
+Result<> LogReceiver::handle_body(Message& message) {
+  if (message.has_append() && !state_.is_restoring) {
+    return handle_append(*message.mutable_append());
+  }
+  if (message.has_snapshot_begin() && message.snapshot_begin().index() <= kMaxSnapshotIndex) {
+    state_.reset_to(decode_entry_id(message.snapshot_begin()));
+    state_.is_restoring = true;
+    return {};
+  }
+  if (message.has_snapshot_chunk() && state_.is_restoring) {
+    return state_.state_machine.restore_chunk(message.snapshot_chunk());
+  }
+  if (message.has_snapshot_end() && state_.is_restoring) {
+    state_.is_restoring = false;
+    state_.state_machine.finish_restore();
+    return {};
+  }
+  return make_error("body {} is invalid at sequence {} of session {}", static_cast<int>(message.body_case()), sequence_,
+                    session_);
+}
+
+Result<> LogReceiver::handle_append(Message::Append& append) {
+  Log& log = state_.log;
+  if (append.previous_index() < state_.applied_index || append.previous_index() > log.get_last_index()) {
+    return make_error("previous_index is {}, expected {} to {}", append.previous_index(), state_.applied_index,
+                      log.get_last_index());
+  }
+  const LogIndex last_index = append.previous_index() + append.payloads().size();
+  if (append.commit_index() > last_index) {
+    return make_error("commit_index is {}, expected at most {}", append.commit_index(), last_index);
+  }
+  log.truncate_after(append.previous_index());
+  for (std::string& payload : *append.mutable_payloads()) {
+    log.append_entry(decode_term(append.term()), std::move(payload), state_.clock.get_time());
+  }
+  state_.commit_index = std::max(state_.commit_index, append.commit_index());
+  state_.apply_entries(state_.commit_index);
+  log.discard_prefix(state_.commit_index, state_.config.retention_size);
+  return {};
+}
+
+std::optional<Message> LogReceiver::take_reply() {
+  if (!std::exchange(is_reply_due_, false)) {
+    return std::nullopt;
+  }
+  replied_sequence_ = sequence_;
+  Message reply;
+  reply.set_session(session_);
+  reply.set_sequence(sequence_);
+  if (!is_session_open_) {
+    reply.mutable_probe_request();
+  } else if (sequence_ != 0) {
+    reply.mutable_confirmation()->set_last_index(state_.is_restoring ? 0 : state_.log.get_last_index());
+  } else {
+    reply.mutable_position()->set_applied_index(state_.applied_index);
+    if (!state_.is_restoring) {
+      for (const EntryId& term_end : state_.log.get_term_ends()) {
+        encode_entry_id(term_end, *reply.mutable_position()->add_term_ends());
+      }
+    }
+  }
+  return reply;
+}
+
+}  // namespace pomona::replication

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/message.hpp"
+#include "replication/replica_state.hpp"
+
+namespace pomona::replication {
+
+// A follower's side of the replication, in one epoch. It handles the messages of the newest session in sequence, so
+// that a message that arrives late on a replaced connection can neither truncate the log nor reset the state.
+class LogReceiver {
+ public:
+  explicit LogReceiver(ReplicaState& state) : state_(state) {}
+
+  // Moves the payloads out of `message`.
+  Result<> handle_message(Message& message);
+  // Each reply supersedes the earlier ones, so repeating the last one makes up for any that were lost.
+  void repeat_reply() { is_reply_due_ = true; }
+  // The reply lacks the fields that identify the group, epoch and incarnations.
+  std::optional<Message> take_reply();
+
+ private:
+  Result<> handle_body(Message& message);
+  Result<> handle_append(Message::Append& append);
+
+  ReplicaState& state_;
+  std::uint64_t session_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t replied_sequence_ = 0;
+  bool is_session_open_ = false;
+  // The active's first probe may have arrived before this relay's assignment.
+  bool is_reply_due_ = true;
+};
+
+}  // namespace pomona::replication

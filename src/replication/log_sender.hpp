@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "failover/assignment.hpp"
+#include "replication/message.hpp"
+#include "replication/replica_state.hpp"
+
+namespace pomona::replication {
+
+// The active's side of the replication to one follower, in one epoch.
+class LogSender {
+ public:
+  // `session_counter` is shared by all senders, so that a follower that is added again gets a higher session.
+  LogSender(ReplicaState& state, failover::Member member, std::uint64_t& session_counter);
+
+  void set_required(bool is_required);
+  // Abandons the messages in flight, and asks the follower for its position.
+  void start_session();
+  Result<> handle_message(const Message& message);
+  // The messages lack the fields that identify the group, epoch and incarnations.
+  std::vector<Message> take_messages();
+
+  bool is_required() const { return is_required_; }
+  // The follower's log equals the active's up to this index.
+  LogIndex get_match_index() const { return match_index_; }
+  // The follower is known to need the entries after this index.
+  LogIndex get_retention_index() const;
+  failover::FollowerProgress get_progress() const;
+
+ private:
+  enum class Phase : std::uint8_t { probing, snapshot, streaming };
+
+  struct Session {
+    std::uint64_t id = 0;
+    Phase phase = Phase::probing;
+    bool is_probe_due = true;
+    std::unique_ptr<SnapshotSource> snapshot;
+    // The sequence of the last snapshot message, if there was a snapshot.
+    std::uint64_t snapshot_end_sequence = 0;
+    LogIndex start_index = 0;
+    LogIndex sent_index = 0;
+    LogIndex sent_commit_index = 0;
+    std::uint64_t confirmed_sequence = 0;
+    // Of the messages after confirmed_sequence.
+    std::deque<std::size_t> in_flight_sizes;
+    std::size_t in_flight_size = 0;
+
+    std::uint64_t get_sent_sequence() const { return confirmed_sequence + in_flight_sizes.size(); }
+  };
+
+  void handle_position(const Message::Position& position);
+  Result<> handle_confirmation(std::uint64_t sequence, LogIndex last_index);
+  // These two return the size that the message occupies in the window.
+  std::size_t fill_snapshot_message(Message& message);
+  std::size_t fill_append(Message::Append& append);
+  bool has_unsent_data() const;
+  Duration compute_lag() const;
+
+  ReplicaState& state_;
+  failover::Member member_;
+  std::uint64_t& session_counter_;
+  Session session_;
+  LogIndex match_index_ = 0;
+  bool is_required_ = false;
+  failover::RunningTime required_at_;
+  // Entries up to this index may have been committed without the follower, or applied by it before their commit.
+  LogIndex barrier_index_ = 0;
+};
+
+}  // namespace pomona::replication
