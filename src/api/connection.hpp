@@ -28,6 +28,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_events(std::string_view text);
 
   bool is_open() const { return socket_.is_open(); }
+  bool is_event_stream() const { return state_ == State::streaming_events; }
   bool is_authenticated() const { return is_authenticated_; }
 
  private:

@@ -14,6 +14,20 @@ std::optional<std::string> find_query_parameter(const Exchange& exchange, std::s
   return match == parameters.end() ? std::nullopt : std::optional((*match).value);
 }
 
+// Returns the group with the longest prefix that contains `address`, or no group.
+std::vector<GroupDescription> select_owner(const std::vector<GroupDescription>& groups, Ipv4Address address) {
+  std::vector<GroupDescription> owner;
+  int longest_length = -1;
+  for (const GroupDescription& group : groups) {
+    for (const Ipv4Prefix& prefix : group.prefixes) {
+      if (!prefix.contains(address) || prefix.length <= longest_length) continue;
+      longest_length = prefix.length;
+      owner = {group};
+    }
+  }
+  return owner;
+}
+
 }  // namespace
 
 void list_engines(Exchange& exchange) {
@@ -51,9 +65,7 @@ void list_groups(Exchange& exchange) {
   if (const auto text = find_query_parameter(exchange, "address")) {
     const Result<Ipv4Address> address = parse_ipv4_address(*text);
     if (!address) return exchange.send_response(make_invalid_response("address: " + address.error()));
-    std::erase_if(groups, [&](const GroupDescription& group) {
-      return std::ranges::none_of(group.prefixes, [&](const Ipv4Prefix& prefix) { return prefix.contains(*address); });
-    });
+    groups = select_owner(groups, *address);
   }
   exchange.send_response(make_json_response({{"groups", format_array(groups, format_group)}}));
 }

@@ -115,10 +115,12 @@ void dispatch_request(const HandlerContext& context, const HttpRequest& request,
 
 }  // namespace
 
-Router::Router(const HandlerContext& context)
-    : context_(context),
-      token_digest_(compute_digest(context.config.token)),
-      read_only_token_digest_(compute_digest(context.config.read_only_token)) {}
+Router::Router(const HandlerContext& context) : context_(context) { update_tokens(); }
+
+void Router::update_tokens() {
+  token_digest_ = compute_digest(context_.config.token);
+  read_only_token_digest_ = compute_digest(context_.config.read_only_token);
+}
 
 Access Router::route_request(const HttpRequest& request, Responder send_response) const {
   const Access access = authenticate_request(request);

@@ -13,6 +13,9 @@ class Router {
  public:
   explicit Router(const HandlerContext& context);
 
+  // Call after a change to the tokens of the context's configuration.
+  void update_tokens();
+
   // Returns the access that the token of `request` grants.
   Access route_request(const HttpRequest& request, Responder send_response) const;
 
@@ -26,8 +29,8 @@ class Router {
   Access authenticate_request(const HttpRequest& request) const;
 
   HandlerContext context_;
-  TokenDigest token_digest_;
-  TokenDigest read_only_token_digest_;
+  TokenDigest token_digest_{};
+  TokenDigest read_only_token_digest_{};
 };
 
 }  // namespace pomona::api

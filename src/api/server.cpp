@@ -20,16 +20,14 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr std::size_t kMaxQueuedEventCount = 16384;
 
 struct SharedState {
-  ServerConfig config;
   Backend& backend;
-  std::unique_ptr<asio::ssl::context> tls_context;
   FailoverHistory failovers;
   std::atomic<std::size_t> connection_count = 0;
 };
 
-std::unique_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config) {
+std::shared_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config) {
   if (config.tls_certificate_file.empty() && config.tls_key_file.empty()) return nullptr;
-  auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   ErrorCode error;
   context->use_certificate_chain_file(config.tls_certificate_file, error);
@@ -41,11 +39,24 @@ std::unique_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config)
   return context;
 }
 
+// A validated configuration. Each thread has a copy, which it reads without a lock.
+struct Settings {
+  explicit Settings(const ServerConfig& config) : config(config), tls_context(make_tls_context(config)) {
+    if (config.token.empty()) throw std::runtime_error("the API token is empty");
+    if (config.thread_count == 0) throw std::runtime_error("the API thread count is 0");
+  }
+
+  ServerConfig config;
+  std::shared_ptr<asio::ssl::context> tls_context;
+};
+
 // One thread and its connections.
 class ServerThread {
  public:
-  explicit ServerThread(SharedState& shared)
-      : shared_(shared), router_({shared.config, shared.backend, loop_, shared.failovers}) {
+  ServerThread(SharedState& shared, Settings settings)
+      : shared_(shared),
+        settings_(std::move(settings)),
+        router_({settings_.config, shared.backend, loop_, shared.failovers}) {
     schedule_timeout_check();
   }
 
@@ -57,12 +68,23 @@ class ServerThread {
   void add_connection(Socket socket) {
     remove_closed_connections();
     const auto connection = connections_.emplace_back(
-        std::make_shared<Connection>(std::move(socket), shared_.tls_context.get(), router_, shared_.config));
+        std::make_shared<Connection>(std::move(socket), settings_.tls_context.get(), router_, settings_.config));
     connection->start();
-    if (++shared_.connection_count > shared_.config.max_connection_count) {
+    if (++shared_.connection_count > settings_.config.max_connection_count) {
       (*std::ranges::find_if_not(connections_, &Connection::is_authenticated))->close();
       remove_closed_connections();
     }
+  }
+
+  void update_settings(const Settings& settings) {
+    if (settings.config.token != settings_.config.token ||
+        settings.config.read_only_token != settings_.config.read_only_token) {
+      for (const auto& connection : connections_) {
+        if (connection->is_event_stream()) connection->close();
+      }
+    }
+    settings_ = settings;
+    router_.update_tokens();
   }
 
   void send_events(std::string_view text) {
@@ -86,6 +108,7 @@ class ServerThread {
   }
 
   SharedState& shared_;
+  Settings settings_;
   EventLoop loop_;
   Router router_;
   asio::steady_timer timer_{loop_.get_context()};
@@ -93,12 +116,10 @@ class ServerThread {
   std::vector<std::shared_ptr<Connection>> connections_;
 };
 
-std::deque<ServerThread> make_threads(SharedState& shared) {
-  if (shared.config.token.empty()) throw std::runtime_error("the API token is empty");
-  if (shared.config.thread_count == 0) throw std::runtime_error("the API thread count is 0");
+std::deque<ServerThread> make_threads(SharedState& shared, const Settings& settings) {
   check_invariant(sodium_init() >= 0, "libsodium initializes");
   std::deque<ServerThread> threads;
-  while (threads.size() < shared.config.thread_count) threads.emplace_back(shared);
+  while (threads.size() < settings.config.thread_count) threads.emplace_back(shared, settings);
   return threads;
 }
 
@@ -115,8 +136,10 @@ asio::ip::tcp::acceptor open_acceptor(asio::io_context& context, Endpoint endpoi
 
 class Server::Implementation {
  public:
-  Implementation(ServerConfig config, Backend& backend) : shared_{std::move(config), backend} {
-    shared_.tls_context = make_tls_context(shared_.config);
+  Implementation(const ServerConfig& config, Backend& backend)
+      : shared_{backend},
+        threads_(make_threads(shared_, Settings(config))),
+        acceptor_(open_acceptor(loop_.get_context(), config.listen)) {
     accept_connection();
     loop_.start_thread("api-accept");
     for (ServerThread& thread : threads_) thread.get_loop().start_thread("api");
@@ -128,6 +151,12 @@ class Server::Implementation {
   }
 
   std::uint16_t get_port() const { return port_; }
+
+  void update_settings(const Settings& settings) {
+    for (ServerThread& thread : threads_) {
+      asio::post(thread.get_context(), [&thread, settings] { thread.update_settings(settings); });
+    }
+  }
 
   void publish_event(control::Event event) {
     TimedEvent timed_event{std::chrono::system_clock::now(), std::move(event)};
@@ -164,10 +193,10 @@ class Server::Implementation {
   }
 
   SharedState shared_;
-  std::deque<ServerThread> threads_ = make_threads(shared_);
+  std::deque<ServerThread> threads_;
   // Accepts connections and formats events. Destroyed before threads_, whose socket its pending accept owns.
   EventLoop loop_;
-  asio::ip::tcp::acceptor acceptor_ = open_acceptor(loop_.get_context(), shared_.config.listen);
+  asio::ip::tcp::acceptor acceptor_;
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   asio::steady_timer accept_timer_{loop_.get_context()};
   std::size_t accept_count_ = 0;
@@ -176,13 +205,15 @@ class Server::Implementation {
   std::atomic<std::uint64_t> dropped_event_count_ = 0;
 };
 
-Server::Server(ServerConfig config, Backend& backend)
-    : implementation_(std::make_unique<Implementation>(std::move(config), backend)) {}
+Server::Server(const ServerConfig& config, Backend& backend)
+    : implementation_(std::make_unique<Implementation>(config, backend)) {}
 
 Server::~Server() = default;
 
 std::uint16_t Server::get_port() const { return implementation_->get_port(); }
 
 void Server::publish_event(control::Event event) { implementation_->publish_event(std::move(event)); }
+
+void Server::update_config(const ServerConfig& config) { implementation_->update_settings(Settings(config)); }
 
 }  // namespace pomona::api

@@ -11,13 +11,16 @@ namespace pomona::api {
 class Server {
  public:
   // Listens and starts the threads. Throws std::runtime_error if the endpoint or the TLS files cannot be used.
-  Server(ServerConfig config, Backend& backend);
+  Server(const ServerConfig& config, Backend& backend);
   // Stops the threads. `backend` may still call or destroy the handlers that it holds.
   ~Server();
 
   std::uint16_t get_port() const;
   // Sends `event` to the subscribers of /v1/events and records failovers for /v1/status. Thread-safe; does no I/O.
   void publish_event(control::Event event);
+  // Applies all of `config` except `listen` and `thread_count`, and reloads the TLS files. Thread-safe. Throws as the
+  // constructor does, and then changes nothing.
+  void update_config(const ServerConfig& config);
 
  private:
   class Implementation;
