@@ -1,0 +1,75 @@
+#include "lab/engine/engine_node.hpp"
+
+#include "engine/frame_transport.hpp"
+#include "engine/runtime.hpp"
+#include "lab/engine/reference_engine.hpp"
+#include "lab/segment/node_ports.hpp"
+
+namespace pomona::lab {
+namespace {
+
+engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
+  engine::Config config{.name = node.name, .media_address = node.media_address, .capacity = node.capacity};
+  for (const std::uint32_t group : node.groups) {
+    for (const RelayPlan& relay : plan.groups[group].relays) {
+      config.groups[plan.groups[group].id].push_back(plan.get_route(node, relay.engine_endpoint));
+    }
+  }
+  return config;
+}
+
+// Engines that share a machine wake about 1,500 times per second and core in all, within the limits below.
+Duration compute_tick_interval(const ClusterPlan& plan) {
+  const std::size_t core_count = plan.settings.core_count * std::max<std::size_t>(plan.settings.hosts.size(), 1);
+  return std::clamp<Duration>(667us * plan.engines.size() / core_count, 1ms, 3ms);
+}
+
+std::vector<std::unique_ptr<engine::Transport>> make_transports(const std::vector<std::unique_ptr<port::Port>>& ports,
+                                                                Ipv4Address media_address) {
+  std::vector<std::unique_ptr<engine::Transport>> transports;
+  for (const auto& port : ports) {
+    for (std::size_t queue_index = 0; queue_index < port->get_queue_count(); ++queue_index) {
+      transports.push_back(std::make_unique<engine::FrameTransport>(*port, queue_index, media_address));
+    }
+  }
+  return transports;
+}
+
+class EngineNode final : public Node {
+ public:
+  EngineNode(const ClusterPlan& plan, const EnginePlan& node)
+      : records_(plan.get_record_path(node)),
+        // A restarted engine must not repeat its SSRCs, so the scenario's seed is not used.
+        engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory()},
+                records_),
+        ports_(open_node_ports(plan, node)),
+        runtime_(loop_, make_config(plan, node), {plan.settings.cluster_secret, compute_tick_interval(plan)},
+                 make_transports(ports_, node.media_address), engine_) {}
+
+  ~EngineNode() override { loop_.stop(); }
+
+  Progress get_progress() override {
+    return {.call_count = engine_.get_session_count(),
+            .cost_in_use = engine_.get_cost_in_use(),
+            .received_packet_count = engine_.get_received_packet_count()};
+  }
+
+  void set_media_stalled(bool is_stalled) override { engine_.set_media_stalled(is_stalled); }
+
+ private:
+  RecordStore records_;
+  ReferenceEngine engine_;
+  std::vector<std::unique_ptr<port::Port>> ports_;
+  net::EventLoop loop_;
+  engine::Runtime runtime_;
+  std::jthread control_thread_{[this] { loop_.run(); }};
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_engine_node(const ClusterPlan& plan, std::uint32_t index) {
+  std::filesystem::create_directories(plan.get_recording_directory());
+  return std::make_unique<EngineNode>(plan, plan.engines.at(index));
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "common/result.hpp"
+#include "lab/engine/audio_codec.hpp"
+#include "lab/engine/disk_thread.hpp"
+
+namespace pomona::lab {
+
+struct Prompt {
+  // `samples` may be read once this is set. They stay empty if the file cannot be loaded.
+  std::atomic<bool> is_loaded = false;
+  Samples samples;
+};
+
+// Reads the file `name` in `directory`, at any sample rate and channel count. `name` may not name another directory.
+Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name);
+
+// Loads prompts in the background, and shares each among the calls that are playing it.
+class PromptLibrary {
+ public:
+  PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread);
+
+  // An empty `name` selects the built-in tone: one second at 440 Hz.
+  std::shared_ptr<const Prompt> get_prompt(const std::string& name);
+
+ private:
+  std::filesystem::path directory_;
+  DiskThread& disk_thread_;
+  std::shared_ptr<Prompt> tone_ = std::make_shared<Prompt>();
+  std::map<std::string, std::weak_ptr<Prompt>> prompts_;
+};
+
+}  // namespace pomona::lab

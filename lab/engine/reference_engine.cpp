@@ -1,0 +1,90 @@
+#include "lab/engine/reference_engine.hpp"
+
+#include "lab/node/lab_clock.hpp"
+
+namespace pomona::lab {
+namespace {
+
+constexpr std::size_t kPrefetchDistance = 8;
+// Bounds the time for which a backlog of due packets delays reception and probe replies.
+constexpr int kMaxSendBatchesPerTick = 32;
+
+TimePoint to_lab_time(TimePoint now) { return now + lab_clock_offset.load(std::memory_order_relaxed); }
+
+}  // namespace
+
+ReferenceEngine::ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records)
+    : random_(config.seed),
+      prompts_(config.prompt_directory, disk_thread_),
+      audio_resources_{disk_thread_, prompts_, config.recording_directory},
+      traffic_(config.engine_index, config.seed, records, [this](const packet::TunnelHeader& header, std::size_t size) {
+        return output_->allocate_packet(header, size);
+      }) {}
+
+void ReferenceEngine::start_session(engine::SessionIndex index, const engine::SessionDescription& description,
+                                    TimePoint now) {
+  if (index >= sessions_.size()) sessions_.resize(index + 1);
+  const std::size_t leg_count = description.call.legs_size();
+  const std::optional<CallProfile> profile = parse_call_profile(description.call.service().engine_parameters());
+  if (profile && profile->leg_count == leg_count) {
+    const auto& [group, pin_token, leg_slots] = description.address;
+    sessions_[index].load =
+        traffic_.open_session(*profile, group, pin_token, std::span(leg_slots).first(leg_count), to_lab_time(now));
+  } else {
+    audio_calls_.try_emplace(index, audio_resources_, random_());
+  }
+  ++session_count_;
+  update_session(index, description, now);
+}
+
+void ReferenceEngine::update_session(engine::SessionIndex index, const engine::SessionDescription& description,
+                                     TimePoint now) {
+  Session& session = sessions_[index];
+  cost_in_use_ += std::uint64_t{description.call.cost()} - std::exchange(session.cost, description.call.cost());
+  if (!session.is_load_call()) audio_calls_.at(index).set_description(description, now);
+}
+
+void ReferenceEngine::stop_session(engine::SessionIndex index, TimePoint now) {
+  const Session session = std::exchange(sessions_[index], {});
+  if (session.is_load_call()) traffic_.close_session(session.load, to_lab_time(now));
+  audio_calls_.erase(index);
+  cost_in_use_ -= session.cost;
+  --session_count_;
+}
+
+void ReferenceEngine::handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
+                                     engine::MediaOutput& output) {
+  if (is_stalled_) return;
+  const TimePoint lab_time = to_lab_time(now);
+  for (std::size_t position = 0; position < packets.size(); ++position) {
+    if (position + kPrefetchDistance < packets.size()) {
+      const auto& [index, tunnel] = packets[position + kPrefetchDistance];
+      const LoadSession& load = sessions_[index].load;
+      if (tunnel.header.leg_index < load.leg_count) traffic_.prefetch_leg(load, tunnel.header.leg_index);
+    }
+    const auto& [index, tunnel] = packets[position];
+    const Session& session = sessions_[index];
+    if (tunnel.header.leg_index < session.load.leg_count) {
+      traffic_.receive_packet(session.load, tunnel, lab_time);
+    } else if (!session.is_load_call()) {
+      audio_calls_.at(index).handle_packet(tunnel, now, output);
+    }
+  }
+  received_packet_count_ += packets.size();
+}
+
+void ReferenceEngine::handle_unmatched_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
+  traffic_.receive_unmatched_packet(tunnel, to_lab_time(now));
+}
+
+void ReferenceEngine::handle_tick(TimePoint now, engine::MediaOutput& output) {
+  if (is_stalled_) return;
+  output_ = &output;
+  const TimePoint lab_time = to_lab_time(now);
+  for (int batch = 0; batch < kMaxSendBatchesPerTick; ++batch) {
+    if (traffic_.send_due_packets(lab_time) > lab_time) break;
+  }
+  for (auto& [index, call] : audio_calls_) call.handle_tick(now, output);
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "lab/engine/audio_call.hpp"
+#include "lab/traffic/engine_traffic.hpp"
+
+namespace pomona::lab {
+
+struct ReferenceEngineConfig {
+  std::uint32_t engine_index = 0;
+  std::uint64_t seed = 0;
+  std::filesystem::path prompt_directory;
+  std::filesystem::path recording_directory;
+};
+
+// Serves load calls, whose engine_parameters hold a CallProfile, with tagged payloads, and all others with real audio.
+class ReferenceEngine final : public engine::Application {
+ public:
+  ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records);
+
+  void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
+  void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
+                      TimePoint now) override;
+  void stop_session(engine::SessionIndex index, TimePoint now) override;
+  void handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
+                      engine::MediaOutput& output) override;
+  void handle_unmatched_packet(const packet::TunnelPacket& tunnel, TimePoint now) override;
+  void handle_tick(TimePoint now, engine::MediaOutput& output) override;
+  bool is_healthy(TimePoint) const override { return !is_stalled_; }
+
+  // Any thread may call these.
+  void set_media_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  std::uint64_t get_session_count() const { return session_count_; }
+  std::uint64_t get_cost_in_use() const { return cost_in_use_; }
+  std::uint64_t get_received_packet_count() const { return received_packet_count_; }
+
+ private:
+  struct Session {
+    // Has no legs for an AudioCall.
+    LoadSession load;
+    std::uint32_t cost = 0;
+
+    bool is_load_call() const { return load.leg_count != 0; }
+  };
+
+  std::mt19937_64 random_;
+  DiskThread disk_thread_;
+  PromptLibrary prompts_;
+  AudioResources audio_resources_;
+  // Valid during handle_tick.
+  engine::MediaOutput* output_ = nullptr;
+  EngineTraffic traffic_;
+  std::vector<Session> sessions_;
+  std::map<engine::SessionIndex, AudioCall> audio_calls_;
+
+  std::atomic<bool> is_stalled_ = false;
+  std::atomic<std::uint64_t> session_count_ = 0;
+  std::atomic<std::uint64_t> cost_in_use_ = 0;
+  std::atomic<std::uint64_t> received_packet_count_ = 0;
+};
+
+}  // namespace pomona::lab
