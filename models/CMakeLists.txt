@@ -7,7 +7,7 @@ function(add_model_test name expected_output)
 endfunction()
 
 add_model_test(lease "errors: 0" -DCHECK_LEASE)
-# Four view changes and a restart together take several minutes (journal/spin-model.md).
+# Four view changes and a restart together take 90 s and 2 GB (journal/spin-model.md).
 add_model_test(log "errors: 0" -DCHECK_LOG -DMAX_RESTART_COUNT=0)
 add_model_test(log_with_restart "errors: 0" -DCHECK_LOG -DMAX_SEQUENCE=3)
 

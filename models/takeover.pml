@@ -177,7 +177,10 @@ inline expire_grant(peer) {
 inline evict_standby(peer) {
   propose_view(VIEW(self).epoch, VIEW(self).standbys & ~INCARNATIONS(peer));
 #ifdef WITHOUT_RULE_3_CAS_FIRST
-  SET_REQUIRED(required[self] & ~INCARNATIONS(peer))
+  if
+  :: CAN_ASSIGN -> SET_REQUIRED(required[self] & ~INCARNATIONS(peer))
+  :: else
+  fi
 #endif
 }
 

@@ -30,7 +30,8 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
     return make_error("successor {} has health {}", to_underlying(peer->get_member().relay),
                       to_string(peer->get_health()));
   }
-  switchover_ = Switchover{.successor = peer->get_member(), .started_at = state_.now};
+  switchover_ =
+      Switchover{.successor = peer->get_member(), .successor_mac = peer->get_media_mac(), .started_at = state_.now};
   ++switchover_id_;
   return {};
 }
@@ -128,6 +129,7 @@ void ActiveRole::fill_assignment(Assignment& assignment) const {
   if (switchover_ && switchover_->is_draining) {
     assignment.switchover_phase = SwitchoverPhase::draining;
     assignment.successor = switchover_->successor.relay;
+    assignment.successor_mac = switchover_->successor_mac;
   }
 }
 

@@ -28,6 +28,7 @@ class ActiveRole {
  private:
   struct Switchover {
     Member successor;
+    MacAddress successor_mac{};
     TimePoint started_at;
     bool is_successor_ready = false;
     bool is_draining = false;

@@ -104,6 +104,15 @@ void Coordinator::handle_epoch_hint(Epoch epoch, TimePoint now) {
 
 void Coordinator::set_health(Health health) { state_.health = health; }
 
+Result<> Coordinator::set_peers(std::vector<RelayId> peers) {
+  Config config = state_.config;
+  config.peers = std::move(peers);
+  return validate_config(config).map([&] {
+    state_.config.peers = config.peers;
+    state_.update_peers();
+  });
+}
+
 Result<> Coordinator::start_switchover(std::optional<RelayId> successor, TimePoint now) {
   state_.advance_time(now);
   if (!active_role_) {
@@ -257,9 +266,7 @@ Assignment Coordinator::make_assignment() const {
   if (pass_on_) {
     assignment.switchover_phase = SwitchoverPhase::passing_on;
     assignment.successor = pass_on_->successor.relay;
-  }
-  if (pass_on_ || assignment.switchover_phase == SwitchoverPhase::draining) {
-    assignment.successor_mac = state_.peers.at(assignment.successor).get_media_mac();
+    assignment.successor_mac = assignment_.successor_mac;
   }
   return assignment;
 }

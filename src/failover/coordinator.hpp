@@ -44,6 +44,7 @@ class Coordinator {
   Coordinator& operator=(const Coordinator&) = delete;
 
   // Accepts any bytes from any source, duplicated or reordered. The error says why `datagram` is invalid.
+  // A grant counts from `now`, which must therefore be read after the datagram was received.
   Result<> handle_datagram(Bytes datagram, TimePoint now);
   void handle_store_result(const StoreResult& result, TimePoint now);
   void handle_progress(Progress progress);
@@ -51,6 +52,8 @@ class Coordinator {
   void handle_epoch_hint(Epoch epoch, TimePoint now);
   // Initially Health::healthy.
   void set_health(Health health);
+  // Replaces Config::peers, unless `peers` is invalid. A removed peer counts as failed.
+  Result<> set_peers(std::vector<RelayId> peers);
 
   // Starts a switchover to `successor`, or to the healthiest standby. Fails unless this relay is active and such a
   // standby is listed. It has ended when Status::is_switchover_in_progress is false; the role then tells the outcome.

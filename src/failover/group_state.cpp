@@ -9,6 +9,11 @@ GroupState::GroupState(Config initial_config, TimePoint start_time)
       running_clock(2 * config.timers.heartbeat_interval),
       tracker(config.timers, start_time) {
   running_clock.advance_to(now);
+  update_peers();
+}
+
+void GroupState::update_peers() {
+  std::erase_if(peers, [&](const auto& entry) { return std::ranges::count(config.peers, entry.first) == 0; });
   for (const RelayId relay : config.peers) {
     peers.emplace(relay, relay);
   }

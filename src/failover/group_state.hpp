@@ -14,6 +14,8 @@ namespace pomona::failover {
 struct GroupState {
   GroupState(Config initial_config, TimePoint start_time);
 
+  // Makes `peers` match config.peers.
+  void update_peers();
   void advance_time(TimePoint time);
   RunningTime get_running_time() const { return running_clock.get_time(); }
   // Returns whether `timeout` has elapsed since `start`. If not, schedules a poll for when it will have.

@@ -1,0 +1,2 @@
+add_executable(replication_benchmark replication_benchmark.cpp)
+target_link_libraries(replication_benchmark PRIVATE pomona_replication benchmark::benchmark_main)

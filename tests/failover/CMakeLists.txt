@@ -1,0 +1,4 @@
+pomona_add_test(failover_test pomona_replication)
+target_sources(failover_test PRIVATE simulated_group.cpp)
+pomona_add_fuzzer(view_fuzzer pomona_failover)
+pomona_add_fuzzer(heartbeat_fuzzer pomona_failover)

@@ -1,0 +1,370 @@
+#include <gmock/gmock.h>
+
+#include "tests/failover/simulated_group.hpp"
+
+namespace pomona::failover {
+namespace {
+
+using testing::HasSubstr;
+
+// Starts with relay 0 active in epoch 1, two standbys, and more entries than the log retains.
+class GroupTest : public testing::Test, public SimulatedGroup {
+ protected:
+  GroupTest() : SimulatedGroup(1) {}
+
+  void SetUp() override {
+    ASSERT_LT(wait_until_settled(), 30ms);
+    advance_time(500ms);
+    initial_view = get_stored_view();
+    ASSERT_EQ(initial_view.epoch, Epoch{1});
+    ASSERT_EQ(get_active_index(), 0);
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(violation, "");
+    EXPECT_FALSE(HasFailure()) << trace;
+  }
+
+  Duration wait_until_settled() {
+    return wait_until([&] { return is_settled(); });
+  }
+  Duration wait_until_takeover() {
+    return wait_until([&] { return is_serving(1) || is_serving(2); });
+  }
+  // Runs for 5 s if relay 0 serves throughout.
+  bool is_service_interrupted() {
+    return wait_until([&] { return !is_serving(0); }) != Duration::max();
+  }
+  Coordinator& get_coordinator(int index) { return get_relay(index).coordinator; }
+  GroupTime get_group_time(int index) { return get_relay(index).assignment.clock.to_group_time(get_local_time(index)); }
+
+  void make_active_sole_member() {
+    kill_relay(1);
+    kill_relay(2);
+    ASSERT_LT(wait_until_settled(), 35ms);
+  }
+
+  View initial_view;
+};
+
+TEST_F(GroupTest, TakeoverKeepsTheOtherStandbyAndTheGroupClock) {
+  const GroupTime group_time = get_group_time(0);
+  kill_relay(0);
+  const Duration takeover_time = wait_until_takeover();
+  EXPECT_LT(takeover_time, 33ms);
+  EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
+  const Relay& active = get_relay(get_active_index());
+  EXPECT_TRUE(active.replica.has_standby());
+  EXPECT_EQ(active.assignment.cause, EpochCause::active_silent);
+  EXPECT_GE(get_local_time(active.index) - active.assignment.previous_active_heard_at, 30ms);
+  EXPECT_LT(abs(get_group_time(active.index) - group_time - takeover_time), 1ms);
+  EXPECT_EQ(get_relay(1).machine.reset_count + get_relay(2).machine.reset_count, 0);
+}
+
+TEST(ShortTimers, TakeoverNeedsOnlyTheLeaseAndOneStoreRequest) {
+  SimulatedGroup group(1, make_timers(1ms, 12ms));
+  group.advance_time(200ms);
+  group.kill_relay(0);
+  EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), 15ms);
+  EXPECT_EQ(group.violation, "");
+}
+
+TEST_F(GroupTest, LastRelayTakesOverWithOneViewChange) {
+  kill_relay(0);
+  kill_relay(1);
+  EXPECT_LT(wait_until_takeover(), 33ms);
+  EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
+  EXPECT_FALSE(get_relay(2).replica.has_standby());
+}
+
+TEST_F(GroupTest, StandbyIsEvictedBeforeTheLeaseEnds) {
+  kill_relay(1);
+  EXPECT_FALSE(is_service_interrupted());
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(get_coordinator(0).get_status().counters.eviction_count, 1U);
+}
+
+TEST_F(GroupTest, PeerCanBeRemovedAndAddedAtRunTime) {
+  EXPECT_FALSE(get_coordinator(0).set_peers({RelayId{0}}));
+  ASSERT_TRUE(get_coordinator(0).set_peers({RelayId{1}}));
+  advance_time(10ms);
+  EXPECT_EQ(get_stored_view().standbys, std::vector{get_relay(1).member});
+  ASSERT_TRUE(get_coordinator(0).set_peers({RelayId{1}, RelayId{2}}));
+  EXPECT_LT(wait_until_settled(), 30ms);
+}
+
+TEST_F(GroupTest, ActiveThatRestartsFasterThanDetectionBecomesAStandby) {
+  start_relay(0);
+  EXPECT_LT(wait_until_settled(), 50ms);
+  EXPECT_NE(get_active_index(), 0);
+  EXPECT_GT(acknowledged.size(), 500U);
+}
+
+TEST_F(GroupTest, DeposedActiveWithAnIntactTableRejoinsWithoutASnapshot) {
+  is_appending = false;
+  const int reset_count = get_relay(0).machine.reset_count;
+  pause_relay(0, 3s);
+  advance_time(3s);
+  EXPECT_LT(wait_until_settled(), 20ms);
+  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+  EXPECT_EQ(get_relay(0).machine.reset_count, reset_count);
+}
+
+TEST_F(GroupTest, StallOfAllRelaysChangesNothing) {
+  for (int index = 0; index < kRelayCount; ++index) {
+    pause_relay(index, 200ms + index * 2ms);
+  }
+  advance_time(1s);
+  EXPECT_EQ(get_stored_view(), initial_view);
+}
+
+TEST_F(GroupTest, StallDuringAStoreOutageDoesNotFreezeTheGroup) {
+  store.is_reachable = {};
+  for (const int index : {0, 1}) {
+    pause_relay(index, 300ms);
+    advance_time(310ms);
+    const std::size_t acknowledged_count = acknowledged.size();
+    EXPECT_FALSE(is_service_interrupted());
+    EXPECT_GT(acknowledged.size(), acknowledged_count + 4900);
+  }
+}
+
+TEST_F(GroupTest, TakeoverSucceedsOnASlowStoreThatLosesResults) {
+  store.max_delay = 100ms;
+  store.unknown_probability = 0.5;
+  kill_relay(0);
+  EXPECT_LT(wait_until_takeover(), 500ms);
+}
+
+TEST_F(GroupTest, StandbyReplacesAnActiveThatCannotEvict) {
+  store.is_reachable[0] = false;
+  kill_relay(2);
+  EXPECT_LT(wait_until_takeover(), 180ms);
+  EXPECT_EQ(get_stored_view().cause, EpochCause::active_without_lease);
+}
+
+TEST_F(GroupTest, OneWayCutEvictsTheStandbyOnce) {
+  for (Link* link : {&links[0][1], &links[1][0]}) {
+    const std::uint64_t sequence = get_stored_view().sequence;
+    link->is_cut = true;
+    EXPECT_FALSE(is_service_interrupted());
+    EXPECT_EQ(get_stored_view().sequence, sequence + 1);
+    link->is_cut = false;
+    EXPECT_LT(wait_until_settled(), 100ms);
+  }
+}
+
+TEST_F(GroupTest, LossDuplicationAndReorderingChangeNothing) {
+  for (auto& outgoing_links : links) {
+    for (Link& link : outgoing_links) {
+      link.loss = 0.05;
+      link.duplication = 0.2;
+      link.jitter = 4ms;
+    }
+  }
+  EXPECT_FALSE(is_service_interrupted());
+  EXPECT_EQ(get_stored_view(), initial_view);
+}
+
+TEST_F(GroupTest, GroupSettlesWhenTheRoundTripExceedsTheLease) {
+  for (auto& outgoing_links : links) {
+    for (Link& link : outgoing_links) {
+      link.delay = 25ms;
+    }
+  }
+  advance_time(1s);
+  EXPECT_EQ(wait_until([&] { return !is_settled(); }), Duration::max());
+}
+
+TEST_F(GroupTest, StandbyWhoseLogLagsIsEvicted) {
+  links[0][1].is_stream_stalled = true;
+  advance_time(1s);
+  EXPECT_THAT(trace, HasSubstr("event=eviction relay=1 cause=log_lag"));
+  EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
+  EXPECT_GT(acknowledged.size(), 1490U);
+}
+
+TEST_F(GroupTest, RejoinDelayDoublesWhileAStandbyFlaps) {
+  for (const Duration backoff : {0ms, 50ms, 100ms, 200ms, 400ms}) {
+    pause_relay(1, 35ms);
+    advance_time(35ms);
+    EXPECT_LT(abs(wait_until_settled() - backoff), 15ms);
+    advance_time(10ms);
+  }
+}
+
+TEST_F(GroupTest, UnhealthyActiveHandsOverWithoutItsControlThread) {
+  get_relay(0).control_thread.paused_until = TimePoint::max();
+  get_coordinator(0).set_health(Health::stalled);
+  get_coordinator(1).set_health(Health::no_media);
+  EXPECT_LT(wait_until_takeover(), 60ms);
+  EXPECT_EQ(get_active_index(), 2);
+  EXPECT_EQ(get_stored_view().cause, EpochCause::active_unhealthy);
+}
+
+TEST_F(GroupTest, UnhealthyActiveLosesAPartition) {
+  get_coordinator(0).set_health(Health::no_media);
+  set_isolated(0, true);
+  store.is_reachable[0] = true;
+  EXPECT_LT(wait_until_takeover(), 33ms);
+}
+
+TEST_F(GroupTest, UnhealthyStandbyTakesOverOnlyIfNoOtherDoes) {
+  get_coordinator(1).set_health(Health::no_media);
+  kill_relay(0);
+  EXPECT_LT(wait_until_takeover(), 33ms);
+  EXPECT_EQ(get_active_index(), 2);
+  kill_relay(2);
+  EXPECT_LT(wait_until_takeover(), 190ms);
+}
+
+TEST_F(GroupTest, EquallyUnhealthyRelaysKeepTheirRoles) {
+  for (int index = 0; index < kRelayCount; ++index) {
+    get_coordinator(index).set_health(Health::no_media);
+    advance_time(10ms);
+  }
+  EXPECT_FALSE(is_service_interrupted());
+}
+
+TEST_F(GroupTest, SwitchoverPreparesTheSuccessorFirstAndKeepsBothStandbys) {
+  const auto get_phase = [&](int index) { return get_relay(index).assignment.switchover_phase; };
+  ASSERT_TRUE(get_coordinator(0).start_switchover(RelayId{2}, get_local_time(0)));
+  ASSERT_LT(wait_until([&] { return get_phase(0) == SwitchoverPhase::draining; }), 10ms);
+  EXPECT_EQ(get_phase(2), SwitchoverPhase::receiving);
+  EXPECT_LT(wait_until_takeover(), 3ms);
+  EXPECT_EQ(get_phase(0), SwitchoverPhase::passing_on);
+  EXPECT_EQ(get_relay(0).assignment.successor_mac, (MacAddress{2, 0, 0, 0, 0, 2}));
+  advance_time(1100ms);
+  EXPECT_EQ(get_phase(0), SwitchoverPhase::none);
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
+  EXPECT_EQ(get_coordinator(0).get_status().active_api_url, "http://relay-2.invalid");
+}
+
+TEST_F(GroupTest, SwitchoverIsCancelledWhileTheStoreIsDown) {
+  store.is_reachable = {};
+  ASSERT_TRUE(get_coordinator(0).start_switchover(std::nullopt, get_local_time(0)));
+  EXPECT_EQ(wait_until([&] { return !is_serving(0) || !get_relay(0).replica.can_append(); }), Duration::max());
+  EXPECT_FALSE(get_coordinator(0).get_status().is_switchover_in_progress);
+}
+
+TEST_F(GroupTest, OperatorCommandsSayWhyTheyAreRefused) {
+  EXPECT_EQ(get_coordinator(1).start_switchover(std::nullopt, get_local_time(1)).error(), "relay 1 is not active");
+  EXPECT_EQ(get_coordinator(0).start_switchover(RelayId{7}, get_local_time(0)).error(),
+            "successor 7 is not a reachable standby");
+  EXPECT_THAT(get_coordinator(1).recover_group(get_local_time(1)).error(), HasSubstr("holds the table"));
+}
+
+TEST_F(GroupTest, RollingRestartAlwaysLeavesAStandby) {
+  for (int index = 0; index < kRelayCount; ++index) {
+    const Duration limit = index == get_active_index() ? 1020ms : 10ms;
+    get_coordinator(index).leave_group();
+    EXPECT_FALSE(get_coordinator(index).can_exit());
+    EXPECT_LT(wait_until([&] { return get_coordinator(index).can_exit() || get_stored_view().standbys.empty(); }),
+              limit);
+    kill_relay(index);
+    EXPECT_TRUE(is_settled());
+    start_relay(index);
+    EXPECT_LT(wait_until_settled(), 50ms);
+    advance_time(10ms);
+  }
+}
+
+TEST_F(GroupTest, GroupStartsEmptyOnlyOnceEveryMemberHasRestarted) {
+  start_relay(0);
+  start_relay(1);
+  kill_relay(2);
+  advance_time(3s);
+  EXPECT_EQ(get_stored_view(), initial_view);
+  EXPECT_TRUE(get_coordinator(0).get_status().is_waiting_for_table);
+  start_relay(2);
+  EXPECT_LT(wait_until_settled(), 50ms);
+  EXPECT_THAT(trace, HasSubstr("event=all_calls_lost epoch=2 cause=table_lost"));
+}
+
+TEST_F(GroupTest, ReplayedHeartbeatDoesNotDeclareAPausedSoleActiveEnded) {
+  // The datagram is from an earlier incarnation of relay 0, and echoes the current incarnation of relay 1.
+  const std::string old_datagram = links[0][1].last_datagram;
+  kill_relay(2);
+  start_relay(0);
+  advance_time(200ms);
+  ASSERT_TRUE(get_coordinator(1).start_switchover(RelayId{0}, get_local_time(1)));
+  advance_time(100ms);
+  links[1][0].is_cut = true;
+  advance_time(100ms);
+  const View view = get_stored_view();
+  ASSERT_EQ(view.get_members(), std::vector{get_relay(0).member});
+  pause_relay(0, 3s);
+  advance_time(10ms);
+  EXPECT_TRUE(get_coordinator(1).handle_datagram(to_bytes(old_datagram), get_local_time(1)));
+  advance_time(2s);
+  EXPECT_EQ(get_coordinator(1).get_status().peers.at(0).member, view.active);
+  EXPECT_EQ(get_stored_view(), view);
+}
+
+TEST_F(GroupTest, OperatorRecoversAGroupWhoseSoleActiveIsDead) {
+  make_active_sole_member();
+  kill_relay(0);
+  start_relay(1);
+  advance_time(100ms);
+  EXPECT_THAT(get_coordinator(1).recover_group(get_local_time(1)).error(), HasSubstr("bootstrap_delay"));
+  advance_time(1s);
+  ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
+  EXPECT_LT(wait_until_takeover(), 10ms);
+  EXPECT_TRUE(get_relay(1).assignment.starts_empty);
+  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+}
+
+TEST_F(GroupTest, LiveGroupRepairsARestoredOrEmptiedStore) {
+  const std::optional<std::string> backup = store.value;
+  kill_relay(0);
+  ASSERT_LT(wait_until_settled(), 50ms);
+  for (const std::optional<std::string>& value : {backup, std::optional<std::string>()}) {
+    store.value = value;
+    start_relay(0);
+    EXPECT_LT(wait_until_settled(), 150ms);
+    EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+  }
+  EXPECT_GT(acknowledged.size(), 500U);
+}
+
+TEST_F(GroupTest, StandbyTakesOverFromAnEmptiedStore) {
+  store.value.reset();
+  kill_relay(0);
+  EXPECT_LT(wait_until_takeover(), 400ms);
+  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+}
+
+TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
+  for (int index = 0; index < kRelayCount; ++index) {
+    get_coordinator(index).handle_epoch_hint(Epoch{7}, get_local_time(index));
+  }
+  EXPECT_EQ(get_coordinator(0).get_status().has_lease, false);
+  advance_time(400ms);
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(get_stored_view().epoch, Epoch{8});
+  EXPECT_GT(acknowledged.size(), 500U);
+}
+
+TEST_F(GroupTest, UndecodableStoredValueIsReportedAndLeftAlone) {
+  store.value = R"({"version": 2})";
+  EXPECT_FALSE(is_service_interrupted());
+  EXPECT_EQ(store.value, R"({"version": 2})");
+  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("version is 2"));
+}
+
+TEST_F(GroupTest, AlteredOrMisdirectedHeartbeatIsRefused) {
+  const std::string datagram = links[0][1].last_datagram;
+  for (std::size_t index = 0; index < datagram.size(); ++index) {
+    std::string altered = datagram;
+    altered[index] ^= 1;
+    EXPECT_FALSE(get_coordinator(1).handle_datagram(to_bytes(altered), get_local_time(1)));
+    EXPECT_FALSE(get_coordinator(1).handle_datagram(to_bytes(datagram).first(index), get_local_time(1)));
+  }
+  EXPECT_EQ(get_coordinator(1).get_status().counters.invalid_heartbeat_count, 2 * datagram.size());
+  EXPECT_THAT(get_coordinator(2).handle_datagram(to_bytes(datagram), get_local_time(2)).error(),
+              HasSubstr("from relay 0 to relay 1"));
+}
+
+}  // namespace
+}  // namespace pomona::failover

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+
+#include "failover/coordinator.hpp"
+#include "replication/replica.hpp"
+#include "tests/replication/list_machine.hpp"
+
+namespace pomona::failover {
+
+// Three relays (coordinator and replica), their network and the view store, in virtual time. The active appends an
+// entry every millisecond. A broken safety property is recorded in `violation`.
+class SimulatedGroup {
+ public:
+  static constexpr int kRelayCount = 3;
+  using Task = std::function<void()>;
+
+  struct Thread {
+    TimePoint paused_until;
+    std::deque<Task> inbox;
+    // Keeps the messages from the relay's other thread in order.
+    TimePoint last_delivery;
+  };
+
+  struct Relay {
+    Relay(const Config& config, const replication::Config& replication_config, TimePoint now);
+
+    int index;
+    Member member;
+    Duration clock_offset{};
+    replication::ListMachine machine;
+    Coordinator coordinator;
+    replication::Replica replica;
+    Thread heartbeat_thread;
+    Thread control_thread;
+    TimePoint poll_deadline;
+    TimePoint lease_deadline = TimePoint::min();
+    Epoch lease_epoch{};
+    // The last one that the control thread has handled.
+    Assignment assignment;
+    Progress progress;
+    // For each uncommitted entry of this epoch: its log index, and the number of values up to it.
+    std::deque<std::pair<replication::LogIndex, std::size_t>> unacknowledged;
+  };
+
+  // One direction.
+  struct Link {
+    bool is_cut = false;
+    bool is_stream_stalled = false;
+    Duration delay = 50us;
+    Duration jitter = 50us;
+    double loss = 0;
+    double duplication = 0;
+    std::deque<std::string> stream;
+    std::string last_datagram;
+  };
+
+  struct Store {
+    std::optional<std::string> value;
+    std::array<bool, kRelayCount> is_reachable{true, true, true};
+    // Each way.
+    Duration max_delay = 1ms;
+    // Of an error at once, while the request still takes effect later.
+    double unknown_probability = 0;
+  };
+
+  explicit SimulatedGroup(std::uint64_t seed, const Timers& timers = {});
+
+  void start_relay(int index);
+  void kill_relay(int index) { relays_.at(index).reset(); }
+  void pause_relay(int index, Duration duration);
+  void set_isolated(int index, bool is_isolated);
+  // Loses a suffix of the messages in flight; the rest arrives interleaved with those of the new connection.
+  void replace_connection(int source, int destination);
+  void schedule_task(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
+  void advance_time(Duration duration);
+  // Returns the time that passed, or Duration::max() if `condition` does not hold within 5 s.
+  Duration wait_until(const std::function<bool()>& condition);
+
+  TimePoint get_time() const { return now_; }
+  TimePoint get_local_time(int index) const { return now_ + get_relay(index).clock_offset; }
+  bool is_running(int index) const { return relays_.at(index) != nullptr; }
+  Relay& get_relay(int index) const { return *relays_.at(index); }
+  View get_stored_view() const { return decode_view(store.value.value_or("")).value_or(View{}); }
+  int get_active_index() const { return to_underlying(get_stored_view().active.relay); }
+  bool has_lease(int index) const {
+    return is_running(index) && get_local_time(index) < get_relay(index).lease_deadline;
+  }
+  bool is_serving(int index) const { return has_lease(index) && get_relay(index).replica.is_established(); }
+  // The stored view's active serves, and the view lists exactly the running relays.
+  bool is_settled() const;
+
+  int draw_index(int count) { return static_cast<int>(random_() % count); }
+  bool draw_event(double probability) { return draw_index(1'000'000) < probability * 1e6; }
+  Duration draw_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
+
+  std::array<std::array<Link, kRelayCount>, kRelayCount> links;
+  Store store;
+  Duration max_thread_delay = 50us;
+  bool is_appending = true;
+  // Since the last empty start.
+  std::vector<std::string> acknowledged;
+  std::string violation;
+  // The notices of all relays.
+  std::string trace;
+
+ private:
+  void post_task(const Relay& relay, Thread Relay::*thread, Duration delay, Task task);
+  void post_in_order(Relay& relay, Thread Relay::*thread, Task task);
+  void run_thread(Relay& relay, Thread Relay::*thread);
+  void run_millisecond_timer();
+  void poll_coordinator(Relay& relay);
+  void send_datagram(int source, const Datagram& datagram);
+  void send_store_request(Relay& relay, const StoreRequest& request);
+  StoreResult execute_store_request(const StoreRequest& request);
+  void handle_assignment(Relay& relay, const Assignment& assignment);
+  void poll_replica(Relay& relay);
+  void deliver_stream_message(int source, int destination);
+  void deliver_message(int destination, const std::string& message);
+  void acknowledge_entries(Relay& relay);
+  void check_leases();
+  void check_property(bool holds, std::string_view description);
+
+  Timers timers_;
+  std::mt19937_64 random_;
+  TimePoint now_;
+  std::multimap<TimePoint, Task> tasks_;
+  std::array<std::unique_ptr<Relay>, kRelayCount> relays_;
+  std::uint64_t entry_count_ = 0;
+  Epoch highest_stored_epoch_{};
+  Epoch empty_start_epoch_{};
+  Epoch acknowledged_epoch_{};
+};
+
+}  // namespace pomona::failover

@@ -1,0 +1,45 @@
+#include "failover/view.hpp"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+namespace pomona::failover {
+namespace {
+
+// A released format: this text must stay readable.
+constexpr const char* kVersion1Text =
+    R"({"version":1,"epoch":3,"sequence":9,"cause":"switchover","active":{"relay":1,"incarnation":"00000000000000ab"},)"
+    R"("standbys":[{"relay":0,"incarnation":"ffffffffffffffff"}]})";
+
+TEST(View, EncodesFormatVersion1) {
+  const View view{
+      Epoch{3}, 9, EpochCause::switchover, {RelayId{1}, Incarnation{0xab}}, {{RelayId{0}, Incarnation{~0ULL}}}};
+  EXPECT_EQ(encode_view(view), kVersion1Text);
+  EXPECT_EQ(decode_view(kVersion1Text), view);
+}
+
+TEST(View, AcceptsAdditionsOfALaterRelease) {
+  const auto view = decode_view(absl::StrReplaceAll(kVersion1Text, {{R"("switchover")", "\"new\",\n \"added\": [1]"}}));
+  ASSERT_TRUE(view);
+  EXPECT_EQ(view->cause, EpochCause::unknown);
+}
+
+TEST(View, ErrorNamesTheFieldAndValue) {
+  for (const auto& [original, replacement, expected] : std::initializer_list<std::array<std::string, 3>>{
+           {R"("version":1)", R"("version":2)", "version is 2"},
+           {R"("epoch":3)", R"("epoch":4294967296)", "epoch is 4294967296"},
+           {R"("sequence":9,)", "", "sequence is null"},
+           {"00ab", "00xy", R"(active: incarnation is "00000000000000xy")"},
+           {R"("relay":0)", R"("relay":-1)", "standbys: relay is -1"},
+           {R"("relay":0)", R"("relay":1)", "relay 1 is in the view twice"},
+           {"]}", "", "not JSON"},
+           {"switchover", std::string(1000, 'x'), "the limit is 768"},
+       }) {
+    const auto view = decode_view(absl::StrReplaceAll(kVersion1Text, {{original, replacement}}));
+    ASSERT_FALSE(view) << expected;
+    EXPECT_THAT(view.error(), testing::HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace pomona::failover

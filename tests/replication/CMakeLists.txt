@@ -1,0 +1,2 @@
+pomona_add_test(replication_test pomona_replication)
+pomona_add_fuzzer(replica_fuzzer pomona_replication)
