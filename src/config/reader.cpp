@@ -126,6 +126,10 @@ bool Table::contains(std::string_view key) const { return find_node(table_, key)
 
 bool Table::is_array(std::string_view key) const { return contains(key) && find_node(table_, key)->is_array(); }
 
+std::string Table::format_value(std::string_view key) const {
+  return fmt::to_string(fmt::streamed(toml::node_view(find_node(table_, key))));
+}
+
 Table Table::get_table(std::string_view key) const {
   const toml::node* node = document_->read_node(table_, key);
   if (node != nullptr && !node->is_table()) report_error(key, describe_mismatch("a table", node));

@@ -43,6 +43,8 @@ class Table {
 
   bool contains(std::string_view key) const;
   bool is_array(std::string_view key) const;
+  // Returns the value of `key` as normalized TOML, or an empty string if absent. This does not count as reading it.
+  std::string format_value(std::string_view key) const;
 
   // An absent table reads as an empty one.
   Table get_table(std::string_view key) const;

@@ -1,7 +1,5 @@
 #include "etcd/client.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
 #include "etcd/gateway_codec.hpp"
@@ -13,7 +11,6 @@ constexpr Duration kHedgeDelay = 5ms;
 // Long, because the coordinator repeats a request on its own timer and still uses a late answer.
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kStatusInterval = 2s;
-constexpr Duration kFailureLogInterval = 10s;
 
 }  // namespace
 
@@ -79,8 +76,7 @@ void Client::handle_answer(const std::shared_ptr<Operation>& operation, std::siz
   operation->hedge_timer.reset();
   if (result) {
     preferred_index_ = member_index;
-  } else if (const TimePoint now = Clock::now(); now >= next_failure_log_time_) {
-    next_failure_log_time_ = now + kFailureLogInterval;
+  } else if (failure_log_throttle_.try_acquire()) {
     spdlog::warn("event=etcd_request_failed reason={:?}", result.error());
   }
   handler_(result.value_or(failover::StoreResult{.id = operation->request.id}));

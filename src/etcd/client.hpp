@@ -5,6 +5,7 @@
 
 #include "failover/view_store.hpp"
 #include "net/http_client.hpp"
+#include "net/logging.hpp"
 
 namespace pomona::etcd {
 
@@ -47,7 +48,7 @@ class Client {
   std::vector<std::unique_ptr<net::HttpClient>> members_;
   std::size_t preferred_index_ = 0;
   net::Timer status_timer_;
-  TimePoint next_failure_log_time_;
+  net::LogThrottle failure_log_throttle_;
 };
 
 }  // namespace pomona::etcd

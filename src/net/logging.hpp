@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/result.hpp"
+#include "common/time.hpp"
 
 namespace pomona::net {
 
@@ -24,5 +25,19 @@ class LoggingScope {
 };
 
 std::size_t get_dropped_log_line_count();
+
+// Limits a log line that a remote host can provoke to one in 10 s.
+class LogThrottle {
+ public:
+  bool try_acquire() {
+    const TimePoint now = Clock::now();
+    if (now < next_time_) return false;
+    next_time_ = now + 10s;
+    return true;
+  }
+
+ private:
+  TimePoint next_time_;
+};
 
 }  // namespace pomona::net

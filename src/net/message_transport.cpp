@@ -1,12 +1,12 @@
 #include "net/message_transport.hpp"
 
 #include <absl/container/flat_hash_map.h>
-#include <spdlog/spdlog.h>
 
 #include <map>
 #include <set>
 
 #include "net/asio_address.hpp"
+#include "net/logging.hpp"
 #include "net/message_connection.hpp"
 
 namespace pomona::net {
@@ -18,7 +18,6 @@ using boost::system::error_code;
 constexpr Duration kRetryDelay = 100ms;
 // Beyond this many, the oldest inbound handshake is closed: clients without the secret cannot occupy every slot.
 constexpr std::size_t kMaxHandshakeCount = 256;
-constexpr Duration kRefusalLogInterval = 10s;
 
 }  // namespace
 
@@ -175,8 +174,7 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
       schedule_redial(*dialer, reason);
     } else if (was_open) {
       --inbound_count_;
-    } else if (const TimePoint now = Clock::now(); now >= next_refusal_log_time_) {
-      next_refusal_log_time_ = now + kRefusalLogInterval;
+    } else if (refusal_log_throttle_.try_acquire()) {
       spdlog::warn("event=connection_refused protocol={} remote={} reason={:?}", options_.purpose,
                    to_string(connection.get_remote()), reason);
     }
@@ -208,7 +206,7 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
   std::vector<std::shared_ptr<MessageConnection>> unflushed_connections_;
   bool is_flush_posted_ = false;
   bool is_shut_down_ = false;
-  TimePoint next_refusal_log_time_;
+  LogThrottle refusal_log_throttle_;
 };
 
 MessageTransport::MessageTransport(EventLoop& loop, TransportOptions options, TransportHandlers handlers)

@@ -1,0 +1,1 @@
+pomona_add_program(pomona pomona_relay pomona_ctl)

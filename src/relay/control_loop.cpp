@@ -1,0 +1,117 @@
+#include "relay/control_loop.hpp"
+
+#include "relay/event_log.hpp"
+#include "relay/poll_loop.hpp"
+
+namespace pomona::relay {
+namespace {
+
+constexpr std::size_t kRequestQueueCapacity = 65536;
+// Bounds how long requests can delay a confirmation, a probe round or a re-pin.
+constexpr std::size_t kMaxRequestsPerIteration = 128;
+
+// The status is published before responses and events leave, so that a client reads its own writes. Under sustained
+// load, that is limited to once per kStatusCost.
+constexpr Duration kMaxStatusAge = 50ms;
+constexpr Duration kStatusCost = 5ms;
+constexpr Duration kStatusBudget = 200 * kStatusCost;
+
+}  // namespace
+
+ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs)
+    : dataplane_(dataplane),
+      outputs_(std::move(outputs)),
+      requests_(kRequestQueueCapacity, [this] { wake(); }),
+      controller_(config.control, *this),
+      connections_(loop_, config, controller_) {}
+
+void ControlLoop::run(const std::stop_token& stop_token) {
+  run_poll_loop(loop_, stop_token, [this] { return run_iteration(); });
+}
+
+void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {
+  requests_.submit_request(std::move(request), std::move(handler));
+}
+
+void ControlLoop::post_assignment(failover::Assignment assignment) {
+  loop_.post_task([this, assignment = std::move(assignment)] {
+    epoch_ = assignment.epoch;
+    controller_.handle_assignment(assignment, Clock::now());
+  });
+}
+
+void ControlLoop::post_datagram(dataplane::ControlDatagram datagram) {
+  loop_.post_task([this, datagram = std::move(datagram)]() mutable { dataplane_.submit_command(std::move(datagram)); });
+}
+
+void ControlLoop::post_config(const RelayConfig& config) {
+  loop_.post_task([this, config] {
+    connections_.set_peers(config.peers);
+    controller_.set_group_prefixes(config.control.group_prefixes);
+    dataplane_.set_peer_media_addresses(config.dataplane.peer_media_addresses);
+  });
+}
+
+TimePoint ControlLoop::run_iteration() {
+  dataplane_.poll_events(dataplane_events_);
+  // Read after the events, because a drain interval counts from the time at which its barrier is handled.
+  const TimePoint now = Clock::now();
+  progress_time_.store(now, std::memory_order_relaxed);
+  handle_dataplane_events(now);
+  const bool has_more_requests = requests_.take_requests(kMaxRequestsPerIteration, request_batch_);
+  for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
+  const TimePoint next_poll_time = controller_.poll(Clock::now());
+
+  // In this order: workers and engines learn of a call before the client does.
+  dataplane_.flush_commands();
+  connections_.flush_messages();
+  publish_status(now);
+  requests_.deliver_responses();
+  for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
+  return has_more_requests ? now : next_poll_time;
+}
+
+void ControlLoop::handle_dataplane_events(TimePoint now) {
+  for (dataplane::Event& event : dataplane_events_) {
+    if (auto* datagram = std::get_if<dataplane::ControlDatagram>(&event)) {
+      outputs_.deliver_datagram(std::move(*datagram));
+    } else if (const auto* report = std::get_if<dataplane::HigherEpochSeen>(&event)) {
+      outputs_.report_higher_epoch(report->epoch);
+    } else {
+      controller_.handle_dataplane_event(event, now);
+    }
+    if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && reply->epoch > epoch_) {
+      outputs_.report_higher_epoch(reply->epoch);
+    }
+  }
+  dataplane_events_.clear();
+}
+
+void ControlLoop::publish_status(TimePoint now) {
+  const bool has_output = requests_.has_responses() || !events_.empty();
+  if (now < status_budget_time_ || (!has_output && now < status_time_ + kMaxStatusAge)) return;
+  status_time_ = now;
+  status_budget_time_ = std::max(status_budget_time_, now - kStatusBudget) + kStatusCost;
+  status_.store({controller_.get_status(), requests_.get_counters()});
+}
+
+void ControlLoop::send_to_peer(RelayId peer, std::string message) { connections_.send_to_peer(peer, message); }
+
+void ControlLoop::send_to_engine(control::ConnectionId connection, std::string message) {
+  connections_.send_to_engine(connection, message);
+}
+
+void ControlLoop::send_to_dataplane(dataplane::Command command) { dataplane_.submit_command(std::move(command)); }
+
+void ControlLoop::send_response(control::RequestId request, control::Response response) {
+  requests_.queue_response(request, std::move(response));
+}
+
+void ControlLoop::report_progress(failover::Progress progress) { outputs_.report_progress(std::move(progress)); }
+
+void ControlLoop::report_event(control::Event event) {
+  log_event(event);
+  events_.push_back(std::move(event));
+}
+
+}  // namespace pomona::relay

@@ -1,0 +1,73 @@
+// The heartbeat thread: runs failover::Coordinator between the peers, etcd and the relay's other threads.
+#pragma once
+
+#include "api/backend.hpp"
+#include "dataplane/dataplane.hpp"
+#include "failover/coordinator.hpp"
+#include "relay/heartbeat_sockets.hpp"
+#include "relay/shared_value.hpp"
+#include "relay/stall_detector.hpp"
+
+namespace pomona::relay {
+
+class HeartbeatLoop {
+ public:
+  // Called on the heartbeat thread. Neither may block.
+  struct ControlThread {
+    std::function<void(failover::Assignment)> post_assignment;
+    std::function<TimePoint()> get_progress_time;
+  };
+
+  HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, dataplane::Dataplane& dataplane,
+                ControlThread control_thread);
+
+  // The body of the thread.
+  void run(const std::stop_token& stop_token);
+
+  // For the control thread.
+  void post_progress(failover::Progress progress);
+
+  // The rest is for any thread.
+  void post_epoch_hint(Epoch epoch);
+  // Applies the peers of `config`.
+  void post_config(const RelayConfig& config);
+  void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler);
+  void recover_group(api::ResponseHandler handler);
+  // Calls `handler` once no peer depends on this relay.
+  void leave_group(std::function<void()> handler);
+  TimePoint get_progress_time() const { return progress_time_.load(std::memory_order_relaxed); }
+  failover::Status get_status() const { return status_.load(); }
+
+ private:
+  // Returns the time of the next iteration, unless an input arrives first.
+  TimePoint run_iteration();
+  void handle_datagram(Bytes datagram);
+  void update_health(TimePoint now);
+  void publish_status(TimePoint now);
+  // Returns the refusal, or nothing if the switchover has started.
+  std::optional<control::Response> start_switchover(std::optional<RelayId> successor);
+
+  dataplane::Dataplane& dataplane_;
+  const ControlThread control_thread_;
+  net::EventLoop loop_;
+  failover::Coordinator coordinator_;
+  HeartbeatSockets sockets_;
+  etcd::Client view_store_;
+  StallDetector control_stall_detector_;
+  StallDetector worker_stall_detector_;
+
+  Epoch epoch_{};
+  failover::Health health_ = failover::Health::healthy;
+  api::ResponseHandler switchover_handler_;
+  std::function<void()> leave_handler_;
+  net::LogThrottle invalid_heartbeat_log_throttle_;
+  TimePoint next_status_time_;
+
+  std::atomic<TimePoint> progress_time_;
+  SharedValue<failover::Status> status_;
+  SharedValue<failover::Progress> log_progress_;
+  // Used by the control thread only: the last progress that it posted, without the lags.
+  failover::Progress posted_progress_;
+};
+
+}  // namespace pomona::relay

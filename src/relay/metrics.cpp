@@ -1,0 +1,172 @@
+#include "relay/metrics.hpp"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "net/logging.hpp"
+
+namespace pomona::relay {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+using Labels = std::vector<ClientMetric::Label>;
+
+constexpr std::array kOutcomeNames{"ok",          "duplicate",        "not_found",   "invalid",    "conflict",
+                                   "deleted",     "version_mismatch", "wrong_group", "not_active", "no_standby",
+                                   "no_capacity", "no_ports",         "overloaded"};
+static_assert(kOutcomeNames.size() == RequestCounters{}.outcome_counts.size());
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+class MetricList {
+ public:
+  explicit MetricList(GroupId group) : group_label_{"group", std::to_string(to_underlying(group))} {}
+
+  ClientMetric& add_metric(MetricType type, const std::string& name, const std::string& help, Labels labels = {}) {
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {name, help, type, {}});
+    labels.insert(labels.begin(), group_label_);
+    return family->metric.emplace_back(ClientMetric{.label = std::move(labels)});
+  }
+
+  void add_gauge(const std::string& name, const std::string& help, double value, Labels labels = {}) {
+    add_metric(MetricType::Gauge, name, help, std::move(labels)).gauge.value = value;
+  }
+
+  void add_counter(const std::string& name, const std::string& help, double value, Labels labels = {}) {
+    add_metric(MetricType::Counter, name, help, std::move(labels)).counter.value = value;
+  }
+
+  std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  ClientMetric::Label group_label_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_failover_metrics(MetricList& list, const failover::Status& status) {
+  using failover::Health;
+  using failover::Role;
+  for (const Role role : {Role::joining, Role::standby, Role::active}) {
+    list.add_gauge("pomona_role", "1 for the role of this relay", status.role == role,
+                   {{"role", std::string(to_string(role))}});
+  }
+  for (const Health health : {Health::stalled, Health::no_media, Health::healthy}) {
+    list.add_gauge("pomona_health", "1 for the health of this relay", status.health == health,
+                   {{"health", std::string(to_string(health))}});
+  }
+  const failover::View view = status.view.value_or(failover::View{});
+  list.add_gauge("pomona_epoch", "Epoch of the view", to_underlying(view.epoch));
+  list.add_gauge("pomona_standbys", "Standbys that the view lists", view.standbys.size());
+  list.add_gauge("pomona_lease_held", "1 on an active that holds its lease", status.has_lease);
+  list.add_gauge("pomona_table_lost", "1 if no reachable relay holds the rule table", status.is_waiting_for_table);
+  list.add_gauge("pomona_etcd_up", "1 if etcd answers with a valid view",
+                 status.is_store_reachable && status.store_error.empty());
+  for (const failover::PeerStatus& peer : status.peers) {
+    const Labels labels{{"peer", std::to_string(to_underlying(peer.member.relay))}};
+    list.add_gauge("pomona_peer_up", "1 if heartbeats pass in both directions", peer.is_reachable, labels);
+    list.add_gauge("pomona_peer_round_trip_seconds", "Heartbeat round trip", to_seconds(peer.round_trip), labels);
+  }
+  const failover::Counters& counters = status.counters;
+  list.add_counter("pomona_evictions_total", "Standbys evicted by this relay", counters.eviction_count);
+  list.add_counter("pomona_etcd_failures_total", "Failed etcd requests", counters.store_failure_count);
+  list.add_counter("pomona_etcd_regressions_total", "Times that etcd held an older view",
+                   counters.store_regression_count);
+  list.add_counter("pomona_invalid_heartbeats_total", "Heartbeats refused", counters.invalid_heartbeat_count);
+}
+
+void add_call_metrics(MetricList& list, const control::Status& status) {
+  list.add_gauge("pomona_serving", "1 on an active that has committed in its epoch", status.is_serving);
+  list.add_gauge("pomona_calls", "Calls in the rule table", status.call_count);
+  list.add_gauge("pomona_unpinned_calls", "Calls that wait for an engine", status.unpinned_call_count);
+  list.add_gauge("pomona_free_endpoints", "Virtual endpoints without a leg", status.free_slot_count);
+  list.add_gauge("pomona_admissible_cost", "Cost units left for calls of normal priority", status.admissible_cost);
+  const control::Counters& counters = status.counters;
+  list.add_counter("pomona_created_calls_total", "Calls created", counters.created_call_count);
+  list.add_counter("pomona_deleted_calls_total", "Calls deleted", counters.deleted_call_count);
+  list.add_counter("pomona_reaped_calls_total", "Calls removed after their idle timeout", counters.reaped_call_count);
+  list.add_counter("pomona_detached_legs_total", "Legs whose endpoint a newer call took", counters.detached_leg_count);
+  list.add_counter("pomona_repinned_calls_total", "Calls moved to another engine", counters.repinned_call_count);
+  list.add_counter("pomona_engine_failures_total", "Engines declared down", counters.engine_failure_count);
+  list.add_counter("pomona_mapping_commits_total", "RTP anchors and checkpoints", counters.mapping_commit_count);
+  list.add_counter("pomona_takeovers_total", "Times that this relay became active", counters.takeover_count);
+}
+
+void add_engine_metrics(MetricList& list, const control::EngineStatus& engine) {
+  const Labels labels{{"engine", engine.name}};
+  list.add_gauge("pomona_engine_up", "1 if the engine processes media", engine.is_up, labels);
+  list.add_gauge("pomona_engine_draining", "1 if the engine is being emptied", engine.is_draining, labels);
+  list.add_gauge("pomona_engine_capacity", "Cost units for all groups", engine.capacity, labels);
+  list.add_gauge("pomona_engine_quota", "Cost units granted to this group", engine.quota, labels);
+  list.add_gauge("pomona_engine_load", "Cost units used by this group", engine.load, labels);
+  list.add_gauge("pomona_engine_calls", "Calls of this group on the engine", engine.call_count, labels);
+}
+
+void add_request_metrics(MetricList& list, const RequestCounters& counters, const ng::Counters& ng) {
+  for (std::size_t index = 0; index < kOutcomeNames.size(); ++index) {
+    list.add_counter("pomona_requests_total", "Control requests by outcome", counters.outcome_counts[index],
+                     {{"outcome", kOutcomeNames[index]}});
+  }
+  ClientMetric::Histogram& histogram =
+      list.add_metric(MetricType::Histogram, "pomona_setup_duration_seconds", "From parsed setup to commit").histogram;
+  histogram.sample_sum = to_seconds(counters.total_setup_duration);
+  for (std::size_t index = 0; index < counters.setup_counts.size(); ++index) {
+    histogram.sample_count += counters.setup_counts[index];
+    // The serializer adds the +Inf bucket.
+    if (index == kSetupDurationBounds.size()) break;
+    histogram.bucket.push_back({histogram.sample_count, to_seconds(kSetupDurationBounds[index])});
+  }
+  list.add_counter("pomona_ng_requests_total", "Requests in the ng protocol", ng.request_count);
+  list.add_counter("pomona_ng_errors_total", "Error replies in the ng protocol", ng.error_count);
+  list.add_counter("pomona_ng_dropped_total", "Unanswered ng datagrams", ng.dropped_count);
+}
+
+void add_media_metrics(MetricList& list, const dataplane::Counters& counters, const port::PortCounters& port) {
+  list.add_counter("pomona_received_frames_total", "Frames received on the media port", counters.received_frame_count);
+  const auto add_forwarded = [&](const char* destination, std::uint64_t count) {
+    list.add_counter("pomona_forwarded_packets_total", "Packets forwarded", count, {{"destination", destination}});
+  };
+  add_forwarded("engine", counters.to_engine_packet_count);
+  add_forwarded("sbc", counters.to_remote_packet_count);
+  add_forwarded("successor", counters.to_successor_frame_count);
+
+  const auto add_dropped = [&](std::string_view reason, std::uint64_t count) {
+    list.add_counter("pomona_dropped_packets_total", "Packets dropped", count, {{"reason", std::string(reason)}});
+  };
+  for (std::size_t index = 0; index < dataplane::kDropReasonCount; ++index) {
+    add_dropped(to_string(static_cast<dataplane::DropReason>(index)), counters.drop_counts[index]);
+  }
+  add_dropped("receive_overflow", port.receive_drop_count);
+  add_dropped("transmit_overflow", port.transmit_drop_count);
+}
+
+void add_process_metrics(MetricList& list) {
+  std::uint64_t virtual_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  list.add_gauge("process_resident_memory_bytes", "Resident memory", resident_page_count * getpagesize());
+  list.add_counter("process_cpu_seconds_total", "CPU time", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  list.add_counter("pomona_dropped_log_lines_total", "Log lines lost to a slow sink",
+                   net::get_dropped_log_line_count());
+  list.add_gauge("pomona_build_info", "Release of this relay", 1, {{"version", POMONA_VERSION}});
+}
+
+}  // namespace
+
+std::string format_metrics(const MetricSources& sources) {
+  MetricList list(sources.group);
+  add_failover_metrics(list, sources.failover);
+  add_call_metrics(list, sources.control);
+  for (const control::EngineStatus& engine : sources.control.engines) add_engine_metrics(list, engine);
+  add_request_metrics(list, sources.requests, sources.ng);
+  add_media_metrics(list, sources.dataplane, sources.port);
+  add_process_metrics(list);
+  return list.format_text();
+}
+
+}  // namespace pomona::relay

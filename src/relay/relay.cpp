@@ -1,0 +1,146 @@
+#include "relay/relay.hpp"
+
+#include <sys/resource.h>
+
+#include <future>
+#include <random>
+
+#include "relay/metrics.hpp"
+
+namespace pomona::relay {
+namespace {
+
+enum class Priority : std::uint8_t {
+  // For threads that can use a whole core, and so must not be able to starve the rest of the host.
+  high,
+  real_time,
+};
+
+bool set_thread_priority(Priority priority) {
+  if (priority == Priority::high) return setpriority(PRIO_PROCESS, gettid(), -10) == 0;
+  const sched_param parameters{.sched_priority = 10};
+  return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
+}
+
+std::jthread start_thread(std::string name, Priority priority, std::function<void(const std::stop_token&)> body) {
+  return std::jthread([name = std::move(name), priority, body = std::move(body)](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), name.c_str());
+    if (!set_thread_priority(priority)) spdlog::info("event=priority_not_permitted thread={}", name);
+    body(stop_token);
+  });
+}
+
+RelayConfig assign_incarnation(RelayConfig config) {
+  std::random_device device;
+  const Incarnation incarnation{std::uniform_int_distribution<std::uint64_t>(1)(device)};
+  config.failover.self.incarnation = config.control.replication.self.incarnation = incarnation;
+  config.dataplane.incarnation = incarnation;
+  return config;
+}
+
+std::unique_ptr<port::Port> open_media_port(const port::PortConfig& config) {
+  Result<std::unique_ptr<port::Port>> port = port::open_port(config);
+  if (!port) throw std::runtime_error(port.error());
+  return std::move(*port);
+}
+
+api::Role get_api_role(const failover::Status& status) {
+  if (status.role == failover::Role::active) return api::Role::active;
+  if (status.role == failover::Role::standby) return api::Role::standby;
+  return status.is_waiting_for_table ? api::Role::table_lost : api::Role::joining;
+}
+
+}  // namespace
+
+Relay::Relay(RelayConfig config)
+    : config_(assign_incarnation(std::move(config))),
+      port_(open_media_port(config_.port)),
+      dataplane_(config_.dataplane, *port_, Clock::now, [this] { control_.wake(); }),
+      control_(config_, dataplane_,
+               {.report_progress = std::bind_front(&HeartbeatLoop::post_progress, &heartbeat_),
+                .report_higher_epoch = std::bind_front(&HeartbeatLoop::post_epoch_hint, &heartbeat_),
+                .report_event = std::bind_front(&api::Server::publish_event, &api_server_),
+                .deliver_datagram = std::bind_front(&ng::Service::receive_datagram, &ng_service_)}),
+      heartbeat_(config_, port_->get_mac_address(), dataplane_,
+                 {.post_assignment = std::bind_front(&ControlLoop::post_assignment, &control_),
+                  .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
+      ng_service_({.allowed_sources = config_.dataplane.control_sources, .cluster_secret = config_.control.secret},
+                  *this, std::bind_front(&ControlLoop::post_datagram, &control_)),
+      api_server_(config_.api, *this) {
+  start_threads();
+  spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,
+               to_underlying(config_.failover.group), to_underlying(config_.failover.self.relay),
+               to_underlying(config_.failover.self.incarnation), config_.failover.api_url);
+}
+
+void Relay::start_threads() {
+  for (std::size_t index = 0; index < dataplane_.get_worker_count(); ++index) {
+    threads_.push_back(start_thread(fmt::format("worker-{}", index), Priority::high,
+                                    std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index)));
+  }
+  threads_.push_back(start_thread("control", Priority::high, std::bind_front(&ControlLoop::run, &control_)));
+  threads_.push_back(start_thread("heartbeat", Priority::real_time, std::bind_front(&HeartbeatLoop::run, &heartbeat_)));
+}
+
+Result<> Relay::reload_config(const RelayConfig& config) {
+  if (Result<> result = check_reloadable(config_, config); !result) return result;
+  try {
+    api_server_.update_config(config.api);
+  } catch (const std::runtime_error& error) {
+    return make_error("{}", error.what());
+  }
+  spdlog::set_level(config.log_level);
+  control_.post_config(config);
+  heartbeat_.post_config(config);
+  return {};
+}
+
+bool Relay::leave_group(Duration timeout) {
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> future = promise->get_future();
+  heartbeat_.leave_group([promise] { promise->set_value(); });
+  return future.wait_for(timeout) == std::future_status::ready;
+}
+
+TimePoint Relay::get_progress_time() const {
+  return std::min({dataplane_.get_progress_time(), control_.get_progress_time(), heartbeat_.get_progress_time()});
+}
+
+void Relay::submit_request(control::Request request, api::ResponseHandler handler) {
+  control_.submit_request(std::move(request), std::move(handler));
+}
+
+api::RelayStatus Relay::get_status() {
+  const failover::Status failover = heartbeat_.get_status();
+  const failover::View view = failover.view.value_or(failover::View{});
+  api::RelayStatus status{.name = format_relay_name(config_.failover.self.relay),
+                          .group = config_.failover.group,
+                          .role = get_api_role(failover),
+                          .epoch = view.epoch,
+                          .active = failover.view ? format_relay_name(view.active.relay) : "",
+                          .is_arbiter_reachable = failover.is_store_reachable,
+                          .control = control_.get_status().controller};
+  for (const failover::Member& standby : view.standbys) status.standbys.push_back(format_relay_name(standby.relay));
+  if (failover.role == failover::Role::joining) status.joining.push_back(status.name);
+  for (const failover::PeerStatus& peer : failover.peers) {
+    if (peer.is_reachable && peer.member != view.active && !view.has_standby(peer.member)) {
+      status.joining.push_back(format_relay_name(peer.member.relay));
+    }
+  }
+  return status;
+}
+
+std::string Relay::collect_metrics() {
+  ControlStatus control = control_.get_status();
+  return format_metrics({config_.failover.group, heartbeat_.get_status(), std::move(control.controller),
+                         control.requests, dataplane_.get_counters(), port_->get_counters(),
+                         ng_service_.get_counters()});
+}
+
+void Relay::request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) {
+  heartbeat_.request_switchover(successor, std::move(handler));
+}
+
+void Relay::recover_group(api::ResponseHandler handler) { heartbeat_.recover_group(std::move(handler)); }
+
+}  // namespace pomona::relay

@@ -1,0 +1,46 @@
+// One running relay: its threads and what connects them (journal/relay-threads.md).
+#pragma once
+
+#include <thread>
+
+#include "api/server.hpp"
+#include "ng/service.hpp"
+#include "relay/control_loop.hpp"
+#include "relay/heartbeat_loop.hpp"
+
+namespace pomona::relay {
+
+class Relay final : private api::Backend {
+ public:
+  // Opens the port and the listeners and starts the threads, as a new incarnation. Throws std::runtime_error.
+  explicit Relay(RelayConfig config);
+
+  // Applies all of `config`, or none of it if a changed key needs a restart.
+  Result<> reload_config(const RelayConfig& config);
+  // Hands over or has this relay evicted. Returns false if a peer still depends on it after `timeout`.
+  bool leave_group(Duration timeout);
+  // Returns the last time at which the slowest of the workers, the control thread and the heartbeat thread ran.
+  TimePoint get_progress_time() const;
+
+ private:
+  void start_threads();
+
+  void submit_request(control::Request request, api::ResponseHandler handler) override;
+  api::RelayStatus get_status() override;
+  std::string collect_metrics() override;
+  void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) override;
+  void recover_group(api::ResponseHandler handler) override;
+
+  // As of start-up.
+  const RelayConfig config_;
+  const std::unique_ptr<port::Port> port_;
+  dataplane::Dataplane dataplane_;
+  ControlLoop control_;
+  HeartbeatLoop heartbeat_;
+  ng::Service ng_service_;
+  api::Server api_server_;
+  // Last, so that they stop before anything that they use is destroyed.
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace pomona::relay

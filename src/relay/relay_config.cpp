@@ -1,0 +1,294 @@
+#include "relay/relay_config.hpp"
+
+#include <absl/strings/ascii.h>
+
+namespace pomona::relay {
+namespace {
+
+using config::kRequired;
+using config::Table;
+
+constexpr std::size_t kMinTokenSize = 16;
+constexpr std::uint16_t kPortAlignment = 2 * kSteeringBucketCount;
+constexpr std::uint16_t kTunnelPortEnd = kFirstTunnelPort + kPortAlignment;
+constexpr std::uint32_t kPortEnd = 65536;
+
+Result<net::Url> parse_origin(std::string_view text) {
+  Result<net::Url> url = net::parse_url(text);
+  if (url && url->target.size() > 1) return make_error("expected a URL without a path, got {:?}", text);
+  return url;
+}
+
+Result<std::string> parse_api_url(std::string_view text) { return parse_origin(text).map(&net::Url::get_origin); }
+
+// Parses "ADDRESS/LENGTH" and keeps the host bits.
+Result<Ipv4Prefix> parse_interface_address(std::string_view text) {
+  const std::size_t slash_index = std::min(text.find('/'), text.size());
+  const auto address = parse_ipv4_address(text.substr(0, slash_index));
+  const auto prefix = parse_ipv4_prefix(fmt::format("0.0.0.0{}", text.substr(slash_index)));
+  if (!address || !prefix || slash_index == text.size()) return make_error("expected ADDRESS/LENGTH, got {:?}", text);
+  return Ipv4Prefix{*address, prefix->length};
+}
+
+// Reads certificate_file and key_file, and checks that they and `ca_file` can be loaded.
+net::TlsClientConfig read_tls_files(const Table& table, const std::filesystem::path& ca_file) {
+  net::TlsClientConfig files{ca_file, table.get_path("certificate_file"), table.get_path("key_file")};
+  const Result<> result = files == net::TlsClientConfig{} ? Result<>() : net::check_tls_config(files);
+  if (!result)
+    table.report_error(files.certificate_file.empty() && !ca_file.empty() ? "ca_file" : "certificate_file",
+                       result.error());
+  return files;
+}
+
+void read_identity(const Table& root, RelayConfig& config) {
+  const GroupId group{root.get_integer<std::uint16_t>("group", 0)};
+  config.failover.group = config.control.replication.group = config.dataplane.group = group;
+  config.failover.self.relay = RelayId{root.get_integer<std::uint8_t>("id", kRequired)};
+  config.control.replication.self = config.failover.self;
+  config.control.secret = config::read_cluster_secret(root);
+  config.failover.cluster_secret = config.dataplane.cluster_secret = config.control.secret;
+}
+
+void read_listeners(const Table& table, RelayConfig& config) {
+  config.heartbeat_listen = table.get_parsed("heartbeat", kRequired, parse_endpoint);
+  config.replication_listen = table.get_parsed("replication", kRequired, parse_endpoint);
+  config.engine_listen = table.get_parsed("engines", kRequired, parse_endpoint);
+}
+
+void read_etcd(const Table& table, RelayConfig& config) {
+  config.etcd.endpoints = table.get_parsed_list("endpoints", parse_origin);
+  if (config.etcd.endpoints.empty()) table.report_error("endpoints", "expected at least one URL");
+  config.etcd.key =
+      fmt::format("{}/groups/{}/view", table.get_string("key_prefix", "/pomona"), to_underlying(config.failover.group));
+  config.etcd.tls = read_tls_files(table, table.get_path("ca_file"));
+  if (config.etcd.tls != net::TlsClientConfig{} && !std::ranges::all_of(config.etcd.endpoints, &net::Url::uses_tls)) {
+    table.report_error("endpoints", "expected https URLs, because TLS files are set");
+  }
+}
+
+VirtualEndpointSpace read_virtual_endpoints(const Table& table) {
+  const auto read_aligned = [&](std::string_view key, std::uint32_t default_value, config::Range<std::uint32_t> range) {
+    const auto value = table.get_integer<std::uint32_t>(key, default_value, range);
+    if (value % kPortAlignment != 0) {
+      table.report_error(key, fmt::format("expected a multiple of {}, got {}", kPortAlignment, value));
+    }
+    return value;
+  };
+  VirtualEndpointSpace space;
+  space.first_address = table.get_parsed("first_address", kRequired, parse_ipv4_address);
+  space.address_count = table.get_integer<std::uint32_t>("address_count", space.address_count, {1, 256});
+  space.first_port = read_aligned("first_port", space.first_port, {kTunnelPortEnd, kPortEnd - kPortAlignment});
+  space.port_count =
+      read_aligned("port_count", kPortEnd - space.first_port, {kPortAlignment, kPortEnd - space.first_port});
+  return space;
+}
+
+void check_not_virtual(const Table& table, std::string_view key, Ipv4Address address, const RelayConfig& config) {
+  if (config.dataplane.endpoint_space.contains(address)) {
+    table.report_error(key, fmt::format("{} is one of the virtual IPs", to_string(address)));
+  }
+}
+
+void read_media(const Table& table, RelayConfig& config) {
+  dataplane::DataplaneConfig& media = config.dataplane;
+  const auto [address, length] = table.get_parsed("address", kRequired, parse_interface_address);
+  check_not_virtual(table, "address", address, config);
+  media.media_address = address;
+  const auto mask = static_cast<std::uint32_t>(~std::uint64_t{0} << (32 - length));
+  media.on_link_prefix = {Ipv4Address{to_underlying(address) & mask}, length};
+  if (table.contains("gateway")) {
+    media.gateway = table.get_parsed("gateway", kRequired, parse_ipv4_address);
+    check_not_virtual(table, "gateway", *media.gateway, config);
+    if (!media.on_link_prefix.contains(*media.gateway)) {
+      table.report_error("gateway",
+                         fmt::format("{} is outside {}", to_string(*media.gateway), to_string(media.on_link_prefix)));
+    }
+  }
+  media.vlan_id = table.get_integer<std::uint16_t>("vlan", 0, {0, 4094});
+  media.is_behind_guard = table.get_boolean("guard", false);
+  media.batch_interval = table.get_duration("batch_interval_us", media.batch_interval, {0us, 5ms});
+  media.emits_udp_checksums = config.port.type != port::PortType::segment;
+  config.port.name = format_relay_name(config.failover.self.relay);
+  config.port.queue_count = table.get_integer<std::size_t>("workers", 1, {1, kSteeringBucketCount});
+  config.port.local_addresses = {{address}, {media.endpoint_space.first_address, media.endpoint_space.address_count}};
+}
+
+std::string read_token(const Table& table, std::string_view key) {
+  std::string token = table.get_file_content(key, kRequired);
+  if (token.size() < kMinTokenSize || !std::ranges::all_of(token, absl::ascii_isgraph)) {
+    table.report_error(key,
+                       fmt::format("expected one token of at least {} ASCII characters without spaces", kMinTokenSize));
+  }
+  return token;
+}
+
+void read_api(const Table& table, RelayConfig& config) {
+  api::ServerConfig& api = config.api;
+  api.listen = table.get_parsed("listen", *parse_endpoint("127.0.0.1:8400"), parse_endpoint);
+  api.token = read_token(table, "token_file");
+  if (table.contains("read_only_token_file")) {
+    api.read_only_token = read_token(table, "read_only_token_file");
+    if (api.read_only_token == api.token)
+      table.report_error("read_only_token_file", "holds the same token as token_file");
+  }
+  const net::TlsClientConfig tls = read_tls_files(table, {});
+  api.tls_certificate_file = tls.certificate_file;
+  api.tls_key_file = tls.key_file;
+  api.thread_count = table.get_integer<std::uint32_t>("threads", api.thread_count, {1, 64});
+  api.max_connection_count = table.get_integer<std::uint32_t>("max_connections", api.max_connection_count, {1, 65536});
+
+  const std::string listen_url = (tls.key_file.empty() ? "http://" : "https://") + to_string(api.listen);
+  const bool is_wildcard = api.listen.address == Ipv4Address{};
+  config.failover.api_url = table.get_parsed("url", is_wildcard ? kRequired : std::optional(listen_url), parse_api_url);
+  const RelayId id = config.failover.self.relay;
+  api.relays.push_back({id, format_relay_name(id), config.failover.api_url});
+  for (const char* key : {"listen", "url", "certificate_file", "key_file", "threads", "max_connections"}) {
+    config.fixed_values[fmt::format("api.{}", key)] = table.format_value(key);
+  }
+}
+
+void read_peer(const Table& table, RelayConfig& config) {
+  const RelayId id{table.get_integer<std::uint8_t>("id", kRequired)};
+  if (std::ranges::count(config.api.relays, id, &api::RelayDescription::id) != 0) {
+    table.report_error("id", fmt::format("{} is the id of this relay or of another peer", to_underlying(id)));
+  }
+  config.peers.push_back({id, table.get_parsed("heartbeat", kRequired, parse_endpoint),
+                          table.get_parsed("replication", kRequired, parse_endpoint)});
+  config.failover.peers.push_back(id);
+  config.api.relays.push_back({id, format_relay_name(id), table.get_parsed("api_url", kRequired, parse_api_url)});
+
+  const Ipv4Address address = table.get_parsed("media_address", kRequired, parse_ipv4_address);
+  std::vector<Ipv4Address>& addresses = config.dataplane.peer_media_addresses;
+  check_not_virtual(table, "media_address", address, config);
+  if (address == config.dataplane.media_address || std::ranges::count(addresses, address) != 0) {
+    table.report_error("media_address", fmt::format("{} belongs to another relay", to_string(address)));
+  }
+  addresses.push_back(address);
+}
+
+void read_peers(const Table& root, RelayConfig& config) {
+  const std::vector<Table> tables = root.get_tables("peers");
+  if (tables.size() >= failover::kMaxRelayCount) {
+    return root.report_error("peers",
+                             fmt::format("expected at most {}, got {}", failover::kMaxRelayCount - 1, tables.size()));
+  }
+  for (const Table& table : tables) read_peer(table, config);
+}
+
+void read_groups(const Table& root, RelayConfig& config) {
+  std::vector<control::GroupPrefix>& prefixes = config.control.group_prefixes;
+  for (const Table& table : root.get_tables("groups")) {
+    const api::GroupDescription group{GroupId{table.get_integer<std::uint16_t>("id", kRequired)},
+                                      table.get_parsed_list("sbc_prefixes", parse_ipv4_prefix),
+                                      table.get_parsed_list("api_urls", parse_api_url)};
+    if (std::ranges::count(config.api.groups, group.id, &api::GroupDescription::id) != 0) {
+      table.report_error("id", fmt::format("group {} is listed twice", to_underlying(group.id)));
+    }
+    for (const Ipv4Prefix& prefix : group.prefixes) {
+      if (std::ranges::count(prefixes, prefix, &control::GroupPrefix::prefix) != 0) {
+        table.report_error("sbc_prefixes", fmt::format("{} is listed twice", to_string(prefix)));
+      }
+      prefixes.push_back({prefix, group.id});
+    }
+    if (!table.contains("sbc_prefixes")) table.report_error("sbc_prefixes", "missing; expected an array of prefixes");
+    config.api.groups.push_back(group);
+  }
+  if (std::ranges::count(config.api.groups, config.failover.group, &api::GroupDescription::id) == 0) {
+    root.report_error("groups", fmt::format("expected an entry with id = {}", to_underlying(config.failover.group)));
+  }
+}
+
+void read_ng(const Table& table, dataplane::DataplaneConfig& media) {
+  const auto port = table.get_integer<std::uint16_t>("port", 2223, {1, 65535});
+  if ((port >= kFirstTunnelPort && port < kTunnelPortEnd) ||
+      media.endpoint_space.find_slot({media.endpoint_space.first_address, port})) {
+    table.report_error("port", fmt::format("{} is a tunnel port or a virtual endpoint's port", port));
+  }
+  media.control_sources = table.get_parsed_list("allowed_sources", parse_ipv4_prefix);
+  if (!media.control_sources.empty()) media.control_ports = {port};
+}
+
+// Leaves `value` at its default if `key` is absent.
+template <typename Value>
+void read_duration(const Table& table, std::string_view key, Value& value, config::Range<Duration> range) {
+  value = std::chrono::ceil<Value>(table.get_duration(key, std::max<Duration>(value, range.minimum), range));
+}
+
+void read_timers(const Table& table, RelayConfig& config) {
+  failover::Timers timers;
+  read_duration(table, "heartbeat_interval_ms", timers.heartbeat_interval, {1ms, 100ms});
+  read_duration(table, "lease_ms", timers.lease_duration, {4 * timers.heartbeat_interval, 1s});
+  config.failover.timers = failover::make_timers(timers.heartbeat_interval, timers.lease_duration);
+  read_duration(table, "stall_timeout_ms", config.stall_timeout, {50ms, 10s});
+  read_duration(table, "media_link_timeout_ms", config.dataplane.media_link_timeout, {100ms, 10s});
+
+  placement::HealthConfig& health = config.control.engine_health;
+  read_duration(table, "probe_interval_ms", health.probe_interval, {1ms, 20ms});
+  read_duration(table, "min_engine_timeout_ms", health.min_timeout, {3 * health.probe_interval, 10s});
+  read_duration(table, "max_engine_timeout_ms", health.max_timeout, {health.min_timeout, 10s});
+}
+
+void read_calls(const Table& table, control::Config& control) {
+  using placement::ReservePolicy;
+  read_duration(table, "drain_interval_ms", control.drain_interval, {1ms, 5s});
+  read_duration(table, "port_quarantine_s", control.port_quarantine, {1s, 1h});
+  read_duration(table, "tombstone_lifetime_s", control.tombstone_lifetime, {1s, 1h});
+  read_duration(table, "admission_timeout_ms", control.admission_timeout, {0ms, 10s});
+  read_duration(table, "idle_timeout_s", control.idle_timeout, {1s, 24h});
+  read_duration(table, "hold_timeout_s", control.hold_timeout, {1s, 24h});
+  control.reserve_policy =
+      table.get_choice<ReservePolicy>("reserve", control.reserve_policy,
+                                      {{"largest_engine", ReservePolicy::largest_engine},
+                                       {"largest_failure_domain", ReservePolicy::largest_failure_domain}});
+}
+
+RelayConfig read_relay_config(const Table& root) {
+  RelayConfig config;
+  config.log_level = root.get_parsed("log_level", config.log_level, net::parse_log_level);
+  read_identity(root, config);
+  read_listeners(root.get_table("listen"), config);
+  read_etcd(root.get_table("etcd"), config);
+  config.port = port::read_port_config(root.get_table("port"));
+  config.dataplane.endpoint_space = read_virtual_endpoints(root.get_table("virtual_endpoints"));
+  config.control.virtual_endpoints = config.dataplane.endpoint_space;
+  read_media(root.get_table("media"), config);
+  read_api(root.get_table("api"), config);
+  read_peers(root, config);
+  read_groups(root, config);
+  read_ng(root.get_table("ng"), config.dataplane);
+  read_timers(root.get_table("timers"), config);
+  read_calls(root.get_table("calls"), config.control);
+
+  config.fixed_values["secret_file"] = config.control.secret;
+  for (const char* key :
+       {"group", "id", "listen", "etcd", "port", "virtual_endpoints", "media", "ng", "timers", "calls"}) {
+    config.fixed_values[key] = root.format_value(key);
+  }
+  return config;
+}
+
+}  // namespace
+
+Result<RelayConfig> parse_relay_config(std::string_view text, const std::filesystem::path& source_path) {
+  Result<RelayConfig> config = config::read_text(text, source_path, read_relay_config);
+  const Result<> validity = config ? failover::validate_config(config->failover) : Result<>();
+  if (!validity) return make_error("{}: {}", source_path.string(), validity.error());
+  return config;
+}
+
+Result<RelayConfig> load_relay_config(const std::filesystem::path& path) {
+  return config::load_file(path).and_then([&](const std::string& text) { return parse_relay_config(text, path); });
+}
+
+Result<> check_reloadable(const RelayConfig& current, const RelayConfig& next) {
+  std::vector<std::string_view> changed_keys;
+  for (const auto& [key, value] : current.fixed_values) {
+    if (next.fixed_values.at(key) != value) changed_keys.push_back(key);
+  }
+  if (changed_keys.empty()) return {};
+  return make_error("a change of {} needs a restart", fmt::join(changed_keys, ", "));
+}
+
+std::string format_relay_name(RelayId id) { return fmt::format("relay-{}", to_underlying(id)); }
+
+}  // namespace pomona::relay

@@ -1,0 +1,53 @@
+// The relay's configuration file (docs/configuration.md).
+#pragma once
+
+#include <map>
+
+#include "api/server_config.hpp"
+#include "control/config.hpp"
+#include "dataplane/config.hpp"
+#include "etcd/client.hpp"
+#include "failover/config.hpp"
+#include "net/logging.hpp"
+#include "port/port_config.hpp"
+
+namespace pomona::relay {
+
+struct PeerConfig {
+  RelayId id{};
+  Endpoint heartbeat;
+  Endpoint replication;
+
+  bool operator==(const PeerConfig&) const = default;
+};
+
+// The incarnations in `failover` and `control` are not set.
+struct RelayConfig {
+  spdlog::level::level_enum log_level = spdlog::level::info;
+  Endpoint heartbeat_listen;
+  Endpoint replication_listen;
+  Endpoint engine_listen;
+  std::vector<PeerConfig> peers;
+  // A worker or control thread that makes no progress for this long counts as hung.
+  Duration stall_timeout = 150ms;
+
+  etcd::ClientConfig etcd;
+  port::PortConfig port;
+  dataplane::DataplaneConfig dataplane;
+  failover::Config failover;
+  control::Config control;
+  api::ServerConfig api;
+
+  // The value of each key that a reload cannot change.
+  std::map<std::string, std::string> fixed_values;
+};
+
+Result<RelayConfig> parse_relay_config(std::string_view text, const std::filesystem::path& source_path);
+Result<RelayConfig> load_relay_config(const std::filesystem::path& path);
+
+// Returns an error that names the keys in which `next` differs from `current` and that need a restart.
+Result<> check_reloadable(const RelayConfig& current, const RelayConfig& next);
+
+std::string format_relay_name(RelayId id);
+
+}  // namespace pomona::relay
