@@ -3,9 +3,10 @@
 #include <samplerate.h>
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-#include <numbers>
 #include <sndfile.hh>
+
+#include "engine/file_names.hpp"
+#include "engine/tone.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -29,12 +30,9 @@ Result<std::vector<float>> resample_audio(const std::vector<float>& input, doubl
 }  // namespace
 
 Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name) {
-  if (directory.empty()) return make_error("no prompt directory is configured");
-  if (name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
-    return make_error("the name contains '/' or a null character");
-  }
-  if (std::error_code error; !is_regular_file(directory / name, error)) return make_error("there is no such file");
-  SndfileHandle file((directory / name).c_str());
+  const Result<std::filesystem::path> path = engine::find_prompt_file(directory, name);
+  if (!path) return tl::make_unexpected(path.error());
+  SndfileHandle file(path->c_str());
   if (file.error() != 0) return make_error("{}", file.strError());
   const double ratio = double{kSampleRate} / file.samplerate();
   if (file.frames() * std::max<double>(file.channels(), ratio) > kMaxSampleCount) {
@@ -55,11 +53,7 @@ Result<Samples> load_prompt(const std::filesystem::path& directory, const std::s
 
 PromptLibrary::PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread)
     : directory_(std::move(directory)), disk_thread_(disk_thread) {
-  constexpr double kToneFrequency = 440;
-  constexpr double kToneAmplitude = 8000;
-  for (int index = 0; index < kSampleRate; ++index) {
-    tone_->samples.push_back(kToneAmplitude * std::sin(2 * std::numbers::pi * kToneFrequency * index / kSampleRate));
-  }
+  tone_->samples = engine::generate_tone(kSampleRate);
   tone_->is_loaded = true;
 }
 

@@ -23,7 +23,7 @@ class PromptLibrary {
  public:
   PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread);
 
-  // An empty `name` selects the built-in tone: one second at 440 Hz.
+  // An empty `name` selects the built-in tone.
   std::shared_ptr<const Prompt> get_prompt(const std::string& name);
 
  private:

@@ -1,14 +1,14 @@
 #include "lab/engine/recorder.hpp"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <sndfile.hh>
 
+#include "engine/file_names.hpp"
+
 namespace pomona::lab {
 namespace {
 
-constexpr std::size_t kMaxEncodedIdSize = 160;
 constexpr std::int64_t kFlushSampleCount = count_samples(100ms);
 // A shorter lag is jitter, and inserts no silence.
 constexpr std::int64_t kMaxLagSampleCount = count_samples(200ms);
@@ -16,14 +16,8 @@ constexpr std::int64_t kMaxLagSampleCount = count_samples(200ms);
 }  // namespace
 
 std::string make_recording_name(const engine::SessionDescription& description, std::size_t leg_index, TimePoint now) {
-  std::string id;
-  for (const unsigned char character : description.call.id()) {
-    if (id.size() >= kMaxEncodedIdSize) break;
-    const bool is_safe = absl::ascii_isalnum(character) || character == '_' || (character == '-' && !id.empty());
-    id += is_safe ? std::string(1, character) : fmt::format("%{:02X}", character);
-  }
-  return fmt::format("{}.leg{}.{:09}ms.{:016x}.wav", id, leg_index, (now - description.start_time) / 1ms,
-                     to_underlying(description.address.pin_token));
+  return fmt::format("{}.leg{}.{:09}ms.{:016x}.wav", engine::encode_call_id(description.call.id()), leg_index,
+                     (now - description.start_time) / 1ms, to_underlying(description.address.pin_token));
 }
 
 // Used on the disk thread only.

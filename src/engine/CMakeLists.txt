@@ -1,1 +1,1 @@
-pomona_add_library(pomona_engine pomona_common pomona_net pomona_packet pomona_call_proto pomona_engine_proto)
+pomona_add_library(pomona_engine pomona_common pomona_net pomona_packet pomona_port pomona_call_proto pomona_engine_proto)

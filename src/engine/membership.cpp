@@ -95,16 +95,18 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
   active_relay_ = relay;
   offer_.reset();
   effects.media_commands.push_back({group_, RaiseEpoch{epoch}});
-  auto& pin_tokens = *add_message(relay, effects).mutable_inventory()->mutable_pin_tokens();
-  for (const auto& [pin_token, cost] : session_costs_) pin_tokens.Add(to_underlying(pin_token));
+  proto::Inventory& inventory = *add_message(relay, effects).mutable_inventory();
+  auto& pin_tokens = *inventory.mutable_pin_tokens();
+  for (const auto& [pin_token, session] : sessions_) pin_tokens.Add(to_underlying(pin_token));
   std::sort(pin_tokens.begin(), pin_tokens.end());
+  for (const std::uint64_t pin_token : pin_tokens) inventory.add_versions(sessions_.at(PinToken{pin_token}).version);
 }
 
 void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects) {
   for (const std::uint64_t pin_token : batch.deleted_pin_tokens()) {
-    const auto node = session_costs_.extract(PinToken{pin_token});
+    const auto node = sessions_.extract(PinToken{pin_token});
     if (node.empty()) continue;
-    load_ -= node.mapped();
+    load_ -= node.mapped().cost;
     effects.media_commands.push_back({group_, DeleteSession{node.key()}});
   }
   for (const proto::Session& session : batch.sessions()) {
@@ -114,7 +116,7 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now
       continue;
     }
     const std::uint32_t cost = (*description)->call.cost();
-    load_ += cost - std::exchange(session_costs_[(*description)->address.pin_token], cost);
+    load_ += cost - std::exchange(sessions_[(*description)->address.pin_token], Session{session.version(), cost}).cost;
     effects.media_commands.push_back({group_, SetSession{std::move(*description)}});
   }
 }

@@ -37,12 +37,17 @@ class Membership {
   TimePoint get_last_contact_time() const { return last_contact_time_; }
   // Returns the most that the group may place on this engine, whichever of the offers its log holds.
   std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
-  bool has_sessions() const { return !session_costs_.empty(); }
+  bool has_sessions() const { return !sessions_.empty(); }
   // Returns the last offer to the present active. Without one, the active is waiting for it.
   const std::optional<proto::QuotaOffer>& get_offer() const { return offer_; }
   const std::optional<GroupDemand>& get_demand() const { return demand_; }
 
  private:
+  struct Session {
+    std::uint64_t version = 0;
+    std::uint32_t cost = 0;
+  };
+
   proto::EngineMessage& add_message(Endpoint relay, Effects& effects) const;
   void handle_activate(Endpoint relay, Epoch epoch, Effects& effects);
   void handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects);
@@ -56,7 +61,7 @@ class Membership {
   TimePoint last_contact_time_;
   std::string last_rejection_reason_;
 
-  absl::flat_hash_map<PinToken, std::uint32_t> session_costs_;
+  absl::flat_hash_map<PinToken, Session> sessions_;
   std::uint32_t load_ = 0;
 
   std::optional<proto::QuotaOffer> offer_;

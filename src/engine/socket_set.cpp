@@ -1,0 +1,44 @@
+#include "engine/socket_set.hpp"
+
+#include <sys/epoll.h>
+
+#include <boost/asio/ip/udp.hpp>
+
+#include "net/asio_address.hpp"
+#include "packet/ipv4.hpp"
+
+namespace pomona::engine {
+namespace {
+
+constexpr std::size_t kSocketBufferSize = 1 << 20;
+constexpr std::size_t kMaxSocketsPerCall = 128;
+
+}  // namespace
+
+SocketSet::Socket::Socket(SocketSet& set, Endpoint local, Handler handler)
+    : socket_(kSocketBufferSize), handler_(std::move(handler)) {
+  const int type_of_service = packet::kDscpExpeditedForwarding << 2;
+  port::check_system_call(
+      setsockopt(socket_.get_descriptor(), IPPROTO_IP, IP_TOS, &type_of_service, sizeof(type_of_service)),
+      "set IP_TOS");
+  socket_.bind_to(local);
+  port::add_to_epoll(set.epoll_, socket_.get_descriptor(), this);
+}
+
+void SocketSet::Socket::send_datagram(Endpoint destination, Bytes payload) {
+  const auto address = net::to_asio_endpoint<boost::asio::ip::udp>(destination);
+  sendto(socket_.get_descriptor(), payload.data(), payload.size(), 0, address.data(), address.size());
+}
+
+bool SocketSet::receive_datagrams() {
+  std::array<epoll_event, kMaxSocketsPerCall> events;
+  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  for (int index = 0; index < event_count; ++index) {
+    const Socket& socket = *static_cast<Socket*>(events[index].data.ptr);
+    for (const port::ReceivedDatagram& datagram : receiver_.receive_datagrams(socket.socket_))
+      socket.handler_(datagram);
+  }
+  return event_count > 0;
+}
+
+}  // namespace pomona::engine
