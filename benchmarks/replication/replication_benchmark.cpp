@@ -32,7 +32,8 @@ void commit_entries(benchmark::State& state) {
     // The entries and their confirmations, then the commit notification.
     for (const int source : {0, 1, 2, 0, 1, 2}) {
       for (const OutgoingMessage& message : replicas[source].take_messages()) {
-        replicas[to_underlying(message.destination)].handle_message(message.payload, {}).value();
+        const Result<> result = replicas[to_underlying(message.destination)].handle_message(message.payload, {});
+        check_invariant(result.has_value(), "a message is refused");
         ++message_count;
       }
     }

@@ -112,7 +112,7 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
   const Timers& timers = state_.config.timers;
   const Peer* peer = state_.find_peer(follower.member);
   if (peer == nullptr) {
-    return "restarted";
+    return "restarted_or_removed";
   }
   if (peer->is_leaving()) {
     return "leaving";

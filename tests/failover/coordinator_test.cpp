@@ -87,9 +87,12 @@ TEST_F(GroupTest, StandbyIsEvictedBeforeTheLeaseEnds) {
 TEST_F(GroupTest, PeerCanBeRemovedAndAddedAtRunTime) {
   EXPECT_FALSE(get_coordinator(0).set_peers({RelayId{0}}));
   ASSERT_TRUE(get_coordinator(0).set_peers({RelayId{1}}));
+  EXPECT_FALSE(get_coordinator(0).handle_datagram(to_bytes(links[2][0].last_datagram), get_local_time(0)));
+  links[2][0].is_cut = true;
   advance_time(10ms);
   EXPECT_EQ(get_stored_view().standbys, std::vector{get_relay(1).member});
   ASSERT_TRUE(get_coordinator(0).set_peers({RelayId{1}, RelayId{2}}));
+  links[2][0].is_cut = false;
   EXPECT_LT(wait_until_settled(), 30ms);
 }
 
