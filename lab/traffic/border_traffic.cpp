@@ -38,12 +38,18 @@ void BorderTraffic::prepare_leg(LegSlot slot, const CallProfile& profile, std::u
 }
 
 void BorderTraffic::cancel_leg(LegSlot slot) {
-  legs_.release_leg(*std::exchange(endpoints_[to_underlying(slot)].prepared_leg, nullptr));
+  EndpointState& endpoint = endpoints_[to_underlying(slot)];
+  replaced_legs_.emplace_back(&endpoint, std::exchange(endpoint.prepared_leg, nullptr));
+}
+
+void BorderTraffic::release_replaced_legs() {
+  for (const auto& [endpoint, leg] : replaced_legs_) legs_.release_leg(*leg);
+  replaced_legs_.clear();
 }
 
 void BorderTraffic::start_leg(LegSlot slot, Endpoint virtual_endpoint, Ssrc ssrc, TimePoint now) {
   EndpointState& endpoint = endpoints_[to_underlying(slot)];
-  if (endpoint.owner != nullptr) legs_.release_leg(*endpoint.owner);
+  if (endpoint.owner != nullptr) replaced_legs_.emplace_back(&endpoint, endpoint.owner);
   endpoint.owner = std::exchange(endpoint.prepared_leg, nullptr);
   LegRecord& leg = *endpoint.owner;
   check_source(leg, virtual_endpoint, now, legs_.get_recorder());
@@ -80,12 +86,22 @@ inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::fu
   __builtin_prefetch(datagram.endpoint);
 }
 
-inline void BorderTraffic::check_datagram(const Datagram& datagram) {
+inline LegRecord* BorderTraffic::find_leg(const Datagram& datagram) const {
   const auto [owner, prepared_leg] = *datagram.endpoint;
+  if (owner != nullptr && owner->route.remote == datagram.source) [[likely]] {
+    return owner;
+  }
+  if (prepared_leg != nullptr) return prepared_leg;
+  for (const auto& [endpoint, leg] : replaced_legs_) {
+    if (endpoint == datagram.endpoint && leg->route.remote == datagram.source) return leg;
+  }
+  return owner;
+}
+
+inline void BorderTraffic::check_datagram(const Datagram& datagram) {
   const TimePoint now = datagram.packet.arrival_time;
   Recorder& recorder = legs_.get_recorder();
-  const bool is_for_owner = prepared_leg == nullptr || (owner != nullptr && owner->route.remote == datagram.source);
-  LegRecord* leg = is_for_owner ? owner : prepared_leg;
+  LegRecord* leg = find_leg(datagram);
   if (leg == nullptr) [[unlikely]] {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, to_integer(datagram.source)});
   }

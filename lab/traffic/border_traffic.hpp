@@ -28,6 +28,10 @@ class BorderTraffic {
   void receive_frames(std::span<const MutableBytes> frames, TimePoint now,
                       const std::function<void(Bytes)>& handle_arp);
 
+  // Call it whenever the receive queue is empty. Until then a packet for a replaced leg may have arrived before the
+  // acknowledgment that replaced it, and is not misdelivered.
+  void release_replaced_legs();
+
   TimePoint send_due_packets(TimePoint now) { return legs_.send_due_packets(now); }
 
  private:
@@ -44,12 +48,14 @@ class BorderTraffic {
   };
 
   void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp);
+  LegRecord* find_leg(const Datagram& datagram) const;
   void check_datagram(const Datagram& datagram);
   bool is_stale(const ReceivedPacket& packet, const LegRecord& leg);
 
   VirtualEndpointSpace local_endpoints_;
   LegTable legs_;
   std::vector<EndpointState> endpoints_;
+  std::vector<std::pair<const EndpointState*, LegRecord*>> replaced_legs_;
   std::vector<Datagram> datagrams_;
   // The highest epoch in a received IPv4 Identification, and when it first arrived. Only the checks use them.
   std::uint16_t epoch_ = 0;

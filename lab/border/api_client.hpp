@@ -1,0 +1,58 @@
+// Sends requests to whichever relay of a group is active, and repeats each until it is answered.
+#pragma once
+
+#include <deque>
+
+#include "lab/border/http_pipeline.hpp"
+#include "lab/node/plan.hpp"
+
+namespace pomona::lab {
+
+// Responses on a connection keep their order, so each class of requests has its own connection.
+enum class RequestClass : std::uint8_t { immediate, after_drain, background };
+
+class ApiClient {
+ public:
+  // With `was_repeated`, an earlier attempt may have taken effect.
+  using ResponseHandler = std::function<void(const PipelinedResponse& response, bool was_repeated)>;
+
+  ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border);
+
+  // `text` is a whole serialized request. `handler` sees no redirect.
+  void send_request(RequestClass request_class, std::string text, ResponseHandler handler);
+
+ private:
+  struct Request {
+    RequestClass request_class{};
+    std::string text;
+    ResponseHandler handler;
+    bool was_repeated = false;
+  };
+
+  struct Connection {
+    Connection(ApiClient& client, net::EventLoop& loop, std::size_t relay_index, Endpoint server);
+
+    std::size_t relay_index;
+    HttpPipeline pipeline;
+    std::deque<Request> requests;
+    // Timer ticks rather than time, so that a stall of this process does not count against the relay.
+    std::uint32_t silent_tick_count = 0;
+  };
+
+  void transmit_request(Request request);
+  void handle_response(Connection& connection, const PipelinedResponse& response);
+  void abandon_connection(Connection& connection);
+  // Selects the relay at `location`, or else the one after `failed_index`, unless another has been selected already.
+  void select_relay(std::size_t failed_index, std::string_view location);
+  void handle_tick();
+
+  std::vector<std::string> relay_urls_;
+  std::size_t selected_index_ = 0;
+  // By relay, then by RequestClass.
+  std::deque<Connection> connections_;
+  std::vector<Request> repeats_;
+  Duration timeout_;
+  net::Timer timer_;
+};
+
+}  // namespace pomona::lab

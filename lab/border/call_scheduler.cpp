@@ -1,0 +1,145 @@
+#include "lab/border/call_scheduler.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// A fixed rate makes t = 0 predictable, which start_near_wrap needs.
+constexpr double kInitialSetupsPerGroupPerS = 40'000;
+constexpr Duration kExpectedStartDelay = 500ms;
+// Limits the requests outstanding before and after the measured phase, which alone is open loop.
+constexpr std::size_t kRequestWindow = 512;
+constexpr Duration kPollInterval = 1ms;
+// At a high rate, arrivals within this time share one wake-up and one write.
+constexpr Duration kMinWakeInterval = 100us;
+// After the measured phase, requests count as unanswered once no response has arrived for this long.
+constexpr Duration kFinalResponseTimeout = 5s;
+
+Duration compute_ramp_duration(const ClusterPlan& plan) {
+  std::vector<std::uint32_t> call_counts(plan.groups.size());
+  for (const BorderPlan& border : plan.borders) call_counts.at(border.groups.at(0)) += border.initial_call_count;
+  return from_seconds(std::ranges::max(call_counts) / kInitialSetupsPerGroupPerS);
+}
+
+TimePoint get_first_time(const auto& queue) { return queue.empty() ? kNever : queue.top().first; }
+
+}  // namespace
+
+CallScheduler::CallScheduler(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border,
+                             RecordStore& store, std::function<void(const LegCommand&)> post_command)
+    : plan_(plan),
+      border_(border),
+      workload_(plan, border),
+      agent_(loop, plan, border, store,
+             {std::move(post_command), std::bind_front(&CallScheduler::schedule_teardown, this)}),
+      generator_(plan.settings.seed << 32 | border.index),
+      ramp_duration_(compute_ramp_duration(plan)),
+      timer_(loop, [this] { run_phase(); }) {}
+
+void CallScheduler::establish_calls() {
+  phase_ = Phase::establishing;
+  ramp_start_time_ = get_lab_time();
+  run_phase();
+}
+
+void CallScheduler::start_measurement(TimePoint start_time) {
+  workload_.start_arrivals(start_time);
+  if (phase_ == Phase::idle) {
+    // A restarted border avoids the call numbers and endpoints of its predecessor, whose calls the relay still holds.
+    for (; initial_call_count_ < border_.initial_call_count; ++initial_call_count_) workload_.draw_initial_call({});
+    while (workload_.get_next_arrival_time() < get_lab_time()) workload_.take_arrival();
+    agent_.reverse_endpoint_order();
+  }
+  for (const auto& [hold_time, call] : std::exchange(initial_hold_times_, {}))
+    teardowns_.emplace(start_time + hold_time, call);
+  for (const Burst& burst : plan_.scenario.bursts) {
+    if (burst.teardown_fraction > 0)
+      teardown_fractions_.emplace(start_time + from_seconds(burst.at_s), burst.teardown_fraction);
+  }
+  phase_ = Phase::measuring;
+  run_phase();
+}
+
+void CallScheduler::stop_measurement(TimePoint end_time) {
+  end_time_ = end_time;
+  run_phase();
+}
+
+Progress CallScheduler::get_progress() const {
+  Progress progress = agent_.get_progress();
+  progress.is_established = phase_ >= Phase::established;
+  progress.is_finished = phase_ == Phase::finished;
+  return progress;
+}
+
+void CallScheduler::run_phase() {
+  const TimePoint now = get_lab_time();
+  TimePoint next_time = kNever;
+  if (phase_ == Phase::establishing) next_time = start_initial_calls(now);
+  if (phase_ == Phase::measuring) next_time = run_churn(now);
+  if (phase_ == Phase::draining || phase_ == Phase::verifying) next_time = verify_calls(now);
+  if (next_time != kNever) timer_.schedule_at(std::max(next_time, now + kMinWakeInterval) - lab_clock_offset.load());
+}
+
+TimePoint CallScheduler::start_initial_calls(TimePoint now) {
+  for (; initial_call_count_ < border_.initial_call_count; ++initial_call_count_) {
+    const TimePoint due_time = ramp_start_time_ + ramp_duration_ / border_.initial_call_count * initial_call_count_;
+    if (due_time > now || agent_.get_outstanding_request_count() >= kRequestWindow) return now + kPollInterval;
+    agent_.start_call(workload_.draw_initial_call(ramp_start_time_ + ramp_duration_ + kExpectedStartDelay), now);
+  }
+  if (agent_.get_outstanding_request_count() > 0) return now + kPollInterval;
+  phase_ = Phase::established;
+  return kNever;
+}
+
+TimePoint CallScheduler::run_churn(TimePoint now) {
+  const TimePoint limit = std::min(now, end_time_);
+  while (workload_.get_next_arrival_time() <= limit) {
+    const TimePoint scheduled_time = workload_.get_next_arrival_time();
+    agent_.start_call(workload_.take_arrival(), scheduled_time);
+  }
+  for (; get_first_time(teardowns_) <= limit; teardowns_.pop()) agent_.end_call(teardowns_.top().second);
+  for (; get_first_time(teardown_fractions_) <= limit; teardown_fractions_.pop()) {
+    end_random_calls(teardown_fractions_.top().second);
+  }
+  if (now >= end_time_) phase_ = Phase::draining;
+  return std::min(
+      {workload_.get_next_arrival_time(), get_first_time(teardowns_), get_first_time(teardown_fractions_), end_time_});
+}
+
+TimePoint CallScheduler::verify_calls(TimePoint now) {
+  if (phase_ == Phase::draining && agent_.get_outstanding_request_count() == 0) {
+    phase_ = Phase::verifying;
+    agent_.stop_duplicates();
+    unverified_calls_ = agent_.list_live_calls();
+  }
+  for (; !unverified_calls_.empty() && agent_.get_outstanding_request_count() < kRequestWindow;
+       unverified_calls_.pop_back()) {
+    agent_.verify_call(unverified_calls_.back());
+  }
+  const bool has_timed_out = now > std::max(agent_.get_last_response_time(), end_time_) + kFinalResponseTimeout;
+  if (agent_.get_outstanding_request_count() > 0 && !has_timed_out) return now + kPollInterval;
+  agent_.record_unanswered_requests();
+  phase_ = Phase::finished;
+  return kNever;
+}
+
+void CallScheduler::schedule_teardown(CallNumber call, std::optional<Duration> hold_time) {
+  if (!hold_time) return;
+  if (phase_ == Phase::establishing) {
+    initial_hold_times_.emplace_back(*hold_time, call);
+    return;
+  }
+  const TimePoint end_time = get_lab_time() + *hold_time;
+  const bool is_next_event = end_time < std::min(get_first_time(teardowns_), workload_.get_next_arrival_time());
+  teardowns_.emplace(end_time, call);
+  if (is_next_event) timer_.schedule_at(Clock::now());
+}
+
+void CallScheduler::end_random_calls(double fraction) {
+  std::vector<CallNumber> calls = agent_.list_live_calls();
+  std::ranges::shuffle(calls, generator_);
+  calls.resize(std::lround(fraction * static_cast<double>(calls.size())));
+  for (const CallNumber call : calls) agent_.end_call(call);
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "lab/border/call_messages.hpp"
+
+namespace pomona::lab {
+
+// From the signaling thread to the media thread that serves `slot`. See BorderTraffic for each type.
+struct LegCommand {
+  enum class Type : std::uint8_t { prepare, cancel, start, end };
+
+  Type type{};
+  std::uint8_t leg_index = 0;
+  LegSlot slot{};
+  CallProfile profile;
+  LegAnswer answer;
+};
+
+// Returns the RTP endpoints of `border`.
+inline VirtualEndpointSpace get_local_endpoints(const BorderPlan& border) {
+  return {.first_address = border.media_address, .address_count = border.address_count};
+}
+
+}  // namespace pomona::lab

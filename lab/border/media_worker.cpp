@@ -1,0 +1,136 @@
+#include "lab/border/media_worker.hpp"
+
+#include "lab/node/lab_clock.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// While frames keep arriving, the thread sleeps this long instead of waking for each batch.
+constexpr Duration kBatchInterval = 500us;
+constexpr Duration kArpRequestInterval = 200ms;
+
+}  // namespace
+
+MediaWorker::MediaWorker(const BorderPlan& border, port::Queue& queue, ArpCache& arp_cache, RecordStore& store,
+                         std::uint64_t seed)
+    : mac_address_(border.mac_address),
+      local_endpoints_(get_local_endpoints(border)),
+      queue_(queue),
+      arp_cache_(arp_cache),
+      traffic_(local_endpoints_, seed, store,
+               [this](const LegRoute& route, bool is_rtcp, std::size_t size) {
+                 return allocate_packet(route, is_rtcp, size);
+               }),
+      thread_([this](const std::stop_token& stop) { run_loop(stop); }) {}
+
+void MediaWorker::post_command(const LegCommand& command) {
+  std::unique_lock lock(mutex_);
+  posted_commands_.push_back(command);
+  const bool is_first = posted_commands_.size() == 1;
+  lock.unlock();
+  if (is_first) queue_.wake();
+}
+
+void MediaWorker::run_loop(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "border-media");
+  const std::stop_callback wake_on_stop(stop, [this] { queue_.wake(); });
+  TimePoint arp_request_time;
+  while (!stop.stop_requested()) {
+    const std::uint64_t previous_frame_count = received_frame_count_;
+    TimePoint due_time;
+    for (bool is_busy = true; is_busy && !stop.stop_requested();) {
+      is_busy = receive_frames();
+      const TimePoint now = get_lab_time();
+      if (now >= arp_request_time) {
+        for (const Ipv4Address address : arp_cache_.list_unresolved_addresses()) {
+          send_arp(packet::ArpOperation::request, local_endpoints_.first_address, packet::kBroadcastMac, address);
+        }
+        arp_request_time = now + kArpRequestInterval;
+      }
+      due_time = traffic_.send_due_packets(now);
+      queue_.transmit_frames();
+      is_busy |= due_time <= now;
+    }
+    const Duration timeout = std::max(due_time - get_lab_time(), Duration{});
+    if (received_frame_count_ == previous_frame_count) {
+      queue_.wait_for_frames(timeout);
+    } else {
+      std::this_thread::sleep_for(std::min(timeout, kBatchInterval));
+    }
+  }
+}
+
+bool MediaWorker::receive_frames() {
+  const std::span<const MutableBytes> frames = queue_.receive_frames();
+  const TimePoint now = get_lab_time();
+  if (frames.empty()) traffic_.release_replaced_legs();
+  // A leg is prepared before its setup is sent, so reading the commands after the frames finds every leg they need.
+  apply_commands(now);
+  traffic_.receive_frames(frames, now, [this](Bytes payload) { handle_arp(payload); });
+  received_frame_count_ += frames.size();
+  return !frames.empty();
+}
+
+void MediaWorker::apply_commands(TimePoint now) {
+  commands_.clear();
+  {
+    const std::scoped_lock lock(mutex_);
+    commands_.swap(posted_commands_);
+  }
+  for (const LegCommand& command : commands_) {
+    switch (command.type) {
+      case LegCommand::Type::prepare:
+        traffic_.prepare_leg(command.slot, command.profile, command.leg_index);
+        break;
+      case LegCommand::Type::cancel:
+        traffic_.cancel_leg(command.slot);
+        break;
+      case LegCommand::Type::start:
+        traffic_.start_leg(command.slot, command.answer.virtual_endpoint, command.answer.ssrc, now);
+        break;
+      case LegCommand::Type::end:
+        traffic_.end_leg(command.slot, now);
+        break;
+    }
+  }
+}
+
+void MediaWorker::handle_arp(Bytes payload) {
+  const auto arp = packet::parse_arp(payload);
+  if (!arp) return;
+  const packet::ArpMessage& message = arp->message;
+  arp_cache_.learn_sender(message);
+  if (message.operation == packet::ArpOperation::request && local_endpoints_.contains(message.target_address)) {
+    send_arp(packet::ArpOperation::reply, message.target_address, message.sender_mac, message.sender_address);
+  }
+}
+
+void MediaWorker::send_arp(packet::ArpOperation operation, Ipv4Address sender, const MacAddress& target_mac,
+                           Ipv4Address target) {
+  const packet::EthernetHeader ethernet{target_mac, mac_address_};
+  packet::write_arp_frame(allocate_frame(packet::get_arp_frame_size(ethernet)), ethernet,
+                          {{operation, mac_address_, sender, target_mac, target}});
+}
+
+inline std::uint8_t* MediaWorker::allocate_packet(const LegRoute& route, bool is_rtcp, std::size_t size) {
+  const std::optional<MacAddress> destination = arp_cache_.find_mac_address(route.remote.address);
+  if (!destination) return nullptr;
+  packet::UdpFrameHeader header{.ethernet = {*destination, mac_address_},
+                                .source = route.local,
+                                .destination = route.remote,
+                                .dscp = packet::kDscpExpeditedForwarding};
+  header.source.port += is_rtcp;
+  header.destination.port += is_rtcp;
+  return packet::write_udp_frame_header(allocate_frame(header.get_size() + size), header, size);
+}
+
+inline std::uint8_t* MediaWorker::allocate_frame(std::size_t size) {
+  if (std::uint8_t* frame = queue_.allocate_frame(size)) return frame;
+  queue_.transmit_frames();
+  // A real interface may still have no free buffer. The frame is then lost.
+  thread_local std::array<std::uint8_t, port::kMaxFrameSize> lost_frame;
+  std::uint8_t* frame = queue_.allocate_frame(size);
+  return frame != nullptr ? frame : lost_frame.data();
+}
+
+}  // namespace pomona::lab
