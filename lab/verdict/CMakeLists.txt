@@ -1,0 +1,1 @@
+pomona_add_library(lab_verdict lab_traffic lab_node Boost::json)

@@ -1,0 +1,66 @@
+#include "lab/verdict/fault_windows.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// The length of the window of a fault that must affect no stream.
+constexpr Duration kObservationTime = 1s;
+
+// Returns when `call` left `engine`, if it was pinned there during `range`.
+std::optional<TimePoint> find_pin_end_time(const CallEvidence& call, const NodePlan& engine, TimeRange range) {
+  const std::span<const LegEvidence> sessions = call.find_sessions();
+  // A failed engine does not learn that its session has ended, so a pin also ends with the start of the next.
+  const auto get_start_time = [&](std::size_t index) {
+    return index < sessions.size() ? sessions[index].lifetime.start : kNever;
+  };
+  std::optional<TimePoint> end_time;
+  // Nor does it open the session of a call that is acknowledged before its failure is detected.
+  const bool has_first_session = !sessions.empty() && sessions.front().process->node == &engine;
+  if (call.engine_index == engine.index && !has_first_session &&
+      range.overlaps({call.request_time, get_start_time(0)})) {
+    end_time = get_start_time(0);
+  }
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    const TimeRange pin{index == 0 ? call.request_time : sessions[index].lifetime.start,
+                        std::min(sessions[index].lifetime.end, get_start_time(index + 1))};
+    if (sessions[index].process->node == &engine && range.overlaps(pin)) end_time = pin.end;
+  }
+  return end_time;
+}
+
+// Returns until when a fault on `target` during `range` applies to `call`, if it does.
+std::optional<TimePoint> find_exposure_end_time(const CallEvidence& call, const NodePlan& target, TimeRange range) {
+  if (target.type == NodeType::engine) return find_pin_end_time(call, target, range);
+  const NodePlan& border = *call.process->node;
+  const bool applies = target.type == NodeType::border
+                           ? &target == &border
+                           : target.type == NodeType::arbiter || target.groups == border.groups;
+  return applies ? std::optional(kNever) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<FaultWindow> find_fault_windows(const RunLog& log, const CallEvidence& call) {
+  std::vector<FaultWindow> windows;
+  for (std::size_t index = 0; index < log.faults.size(); ++index) {
+    const AppliedFault& applied = log.faults[index];
+    const Duration max_recovery = from_seconds(applied.fault.max_recovery_ms / 1000);
+    const Duration recovery_time = max_recovery > Duration{} ? max_recovery : kObservationTime;
+    const bool bounds_each_gap =
+        applied.fault.action == FaultAction::impair || applied.fault.action == FaultAction::drain;
+    const TimePoint end_time = bounds_each_gap ? std::min(applied.end_time, log.end_time) : applied.start_time;
+    const TimeRange range{applied.start_time, end_time + recovery_time};
+    if (!range.overlaps({call.request_time, call.get_lifetime().end})) continue;
+    for (const NodePlan* target : applied.targets) {
+      if (const std::optional<TimePoint> exposure_end_time = find_exposure_end_time(call, *target, range)) {
+        const TimePoint deadline = std::min(end_time, *exposure_end_time) + recovery_time;
+        windows.push_back({index, applied.start_time, deadline, max_recovery, bounds_each_gap});
+        break;
+      }
+    }
+  }
+  std::ranges::sort(windows, {}, &FaultWindow::start_time);
+  return windows;
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "lab/verdict/evidence.hpp"
+
+namespace pomona::lab {
+
+// The period in which a fault may interrupt one call.
+struct FaultWindow {
+  // Position in RunLog::faults.
+  std::size_t fault_index = 0;
+  TimePoint start_time;
+  TimePoint deadline;
+  // 0: the fault must not affect the call. The window then only attributes gaps and losses to it in the report.
+  Duration max_recovery{};
+  // For impair and drain, `max_recovery` bounds each gap in the window.
+  bool bounds_each_gap = false;
+
+  bool affects_streams() const { return max_recovery > Duration{}; }
+  // Includes the packets that were in flight at `start_time`.
+  TimeRange get_range() const { return {start_time - kMaxUnaffectedGap, deadline}; }
+};
+
+// Returns the windows of the faults that apply to `call` between its request and its end, by start time.
+std::vector<FaultWindow> find_fault_windows(const RunLog& log, const CallEvidence& call);
+
+}  // namespace pomona::lab

@@ -1,0 +1,196 @@
+#include "lab/verdict/interruptions.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// A tag's send time is rounded down by up to this much.
+constexpr Duration kSendTimeResolution{1 << kSendTimeShift};
+
+Duration get_latency(const Reception& reception) { return reception.arrival_time - reception.send_time; }
+
+class StreamAnalyzer {
+ public:
+  StreamAnalyzer(const RunLog& log, const Evidence& evidence, const CallEvidence& call, StreamId stream)
+      : log_(log),
+        evidence_(evidence),
+        call_(call),
+        stream_(stream),
+        schedule_(call.profile, stream),
+        interval_(call.profile.get_interval()),
+        senders_(call.find_receivers(get_reverse_stream(stream))),
+        range_{std::max(call.response_time, log.start_time), std::min(call.get_lifetime().end, log.end_time)} {}
+
+  std::vector<Interruption> analyze_stream() && {
+    std::vector<const LegEvidence*> receivers;
+    for (const LegEvidence& leg : call_.find_receivers(stream_)) {
+      if (leg.last_reception.has_arrived()) receivers.push_back(&leg);
+    }
+    std::ranges::sort(receivers, {}, [](const LegEvidence* leg) { return leg->first_reception.send_time; });
+    Reception last;
+    for (std::size_t index = 0; index < receivers.size(); ++index) {
+      // What a paused engine reads from its queue after another has taken over the call is not heard.
+      const TimePoint limit =
+          index + 1 < receivers.size() ? receivers[index + 1]->first_reception.arrival_time : kNever;
+      if (receivers[index]->first_reception.arrival_time - kMaxUnaffectedGap > limit) continue;
+      analyze_pair(last, receivers[index]->first_reception, /*changes_receiver=*/last.has_arrived());
+      last = analyze_receiver(*receivers[index], limit);
+    }
+    analyze_pair(last, {}, /*changes_receiver=*/false);
+    return std::move(interruptions_);
+  }
+
+ private:
+  // Returns the last packet that `receiver` got before it was replaced at `limit`.
+  Reception analyze_receiver(const LegEvidence& receiver, TimePoint limit) {
+    const TimeRange arrivals{receiver.first_reception.arrival_time, receiver.last_reception.arrival_time};
+    for (const GapEvidence& gap : call_.gaps) {
+      if (gap.stream != stream_ || gap.process != receiver.process || !arrivals.contains(gap.next.arrival_time))
+        continue;
+      if (gap.next.arrival_time > limit) return gap.previous;
+      analyze_pair(gap.previous, gap.next, /*changes_receiver=*/false);
+    }
+    return receiver.last_reception;
+  }
+
+  // `previous` has not arrived at the start of the stream, nor `next` at its end.
+  void analyze_pair(const Reception& previous, Reception next, bool changes_receiver) {
+    if (next.arrival_time < range_.start || (previous.has_arrived() && previous.send_time > range_.end)) return;
+    const LegEvidence* previous_sender = find_sender(previous);
+    const LegEvidence* next_sender = find_sender(next);
+    Interruption interruption{.changes_path = changes_receiver};
+    if (previous_sender != nullptr && next_sender != nullptr) {
+      interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
+      interruption.has_stale_sender = next_sender < previous_sender && !is_injected(next, 0, next.send_time);
+    }
+    if (next_sender == nullptr || next.send_time > range_.end) {
+      add_unserved_time(previous, range_.end, interruption);
+      interruption.range.end = range_.end;
+    } else {
+      if (previous_sender == next_sender) {
+        add_sent_packets(previous.send_time + interval_, next.packet_index - previous.packet_index - 1, next,
+                         interruption);
+      } else {
+        add_unserved_time(previous, next_sender->first_send_time, interruption);
+        interruption.gap -=
+            next_sender->process->measure_stalls({next_sender->lifetime.start, next_sender->first_send_time});
+        add_sent_packets(next_sender->first_send_time, next.packet_index, next, interruption);
+      }
+      add_delay(previous, next, interruption);
+    }
+    store_interruption(std::move(interruption));
+  }
+
+  // Adds the `count` packets before `next` from the same sender. The first was due at about `due_time`. Any other time
+  // between them is sender silence, unless a fault suspended the sender.
+  void add_sent_packets(TimePoint due_time, std::uint16_t count, const Reception& next,
+                        Interruption& interruption) const {
+    if (const TimeRange range{due_time, next.send_time}; is_suspended(log_, find_sender(next)->process->node, range)) {
+      interruption.gap += std::max(measure_audio(range) - count * interval_, Duration{});
+    }
+    for (int remaining_count = count; remaining_count > 0; --remaining_count, due_time += interval_) {
+      due_time = std::min(schedule_.find_audio_time(due_time), next.send_time - remaining_count * interval_);
+      if (is_injected(next, -remaining_count, due_time)) continue;
+      interruption.gap += interval_;
+      if (!evidence_.has_arrived_late(make_tag(next, -remaining_count, due_time))) {
+        interruption.loss_times.push_back(std::max(due_time, find_sender(next)->first_send_time));
+      }
+    }
+  }
+
+  // Adds the audio that was due after `previous` and before `end_time`, none of which arrived.
+  void add_unserved_time(const Reception& previous, TimePoint end_time, Interruption& interruption) const {
+    const LegEvidence* sender = find_sender(previous);
+    TimePoint start_time = call_.response_time;
+    if (sender != nullptr) {
+      // A sender's second packet has a random phase.
+      start_time =
+          previous.send_time + interval_ + (previous.packet_index == 0 ? call_.profile.get_ptime() : Duration{});
+    } else if (get_direction(stream_) == Direction::to_engine) {
+      start_time = senders_.empty() ? kNever : senders_.front().first_send_time;
+    }
+    if (start_time >= end_time) return;
+    const auto measure_stalls = [&](TimeRange range) {
+      return sender != nullptr ? sender->process->measure_stalls(range) : Duration{};
+    };
+    Duration gap = measure_audio({start_time, end_time}) - measure_stalls({start_time, end_time});
+    int index_offset = 0;
+    for (TimePoint time = schedule_.find_audio_time(start_time); time < end_time;
+         time = schedule_.find_audio_time(time + interval_)) {
+      if (measure_stalls({time, time + 1ms}) > Duration{}) continue;
+      if (sender != nullptr && is_injected(previous, ++index_offset, time)) {
+        gap -= interval_;
+      } else {
+        interruption.loss_times.push_back(time);
+      }
+    }
+    interruption.gap += std::max(gap, Duration{});
+  }
+
+  void add_delay(const Reception& previous, const Reception& next, Interruption& interruption) const {
+    const TimePoint arrival_time = std::min(next.arrival_time, range_.end);
+    const Duration delay =
+        arrival_time - next.send_time - (previous.has_arrived() ? get_latency(previous) : Duration{});
+    interruption.gap += delay;
+    interruption.range.end = arrival_time;
+    if (!interruption.loss_times.empty() && delay < GapRecord::kMinDelay) {
+      interruption.range.end = std::min(arrival_time, interruption.loss_times.back() + interval_ + get_latency(next));
+    }
+  }
+
+  void store_interruption(Interruption interruption) {
+    // The teardown may overtake the last packets.
+    std::erase_if(interruption.loss_times,
+                  [&](TimePoint time) { return time < range_.start || time > range_.end - kMaxUnaffectedGap; });
+    interruption.gap = std::max(std::min(interruption.gap, interruption.range.end - range_.start), Duration{});
+    interruption.range.start = interruption.range.end - interruption.gap;
+    if (!interruption.loss_times.empty()) {
+      interruption.range.start = std::min(interruption.range.start, interruption.loss_times.front());
+    }
+    if (interruption.gap > Duration{} || !interruption.loss_times.empty() || interruption.changes_path) {
+      interruptions_.push_back(std::move(interruption));
+    }
+  }
+
+  // Returns the leg that sent the packet, or nullptr if there is no packet.
+  const LegEvidence* find_sender(const Reception& reception) const {
+    const LegEvidence* sender = nullptr;
+    for (const LegEvidence& leg : senders_) {
+      if (reception.has_arrived() && (!leg.is_at_engine() || leg.process->node->index == reception.sender) &&
+          leg.first_send_time <= reception.send_time + kSendTimeResolution) {
+        sender = &leg;
+      }
+    }
+    return sender;
+  }
+
+  Duration measure_audio(TimeRange range) const { return range.get_overlap(range) - schedule_.measure_silence(range); }
+
+  PayloadTag make_tag(const Reception& reference, int index_offset, TimePoint time) const {
+    return {stream_, reference.sender, static_cast<std::uint16_t>(reference.packet_index + index_offset), time};
+  }
+
+  bool is_injected(const Reception& reference, int index_offset, TimePoint time) const {
+    return evidence_.is_loss_injected(make_tag(reference, index_offset, time));
+  }
+
+  const RunLog& log_;
+  const Evidence& evidence_;
+  const CallEvidence& call_;
+  StreamId stream_;
+  StreamSchedule schedule_;
+  Duration interval_;
+  // By start time.
+  std::span<const LegEvidence> senders_;
+  // The period that is judged.
+  TimeRange range_;
+  std::vector<Interruption> interruptions_;
+};
+
+}  // namespace
+
+std::vector<Interruption> find_interruptions(const RunLog& log, const Evidence& evidence, const CallEvidence& call,
+                                             StreamId stream) {
+  return StreamAnalyzer(log, evidence, call, stream).analyze_stream();
+}
+
+}  // namespace pomona::lab

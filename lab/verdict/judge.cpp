@@ -1,0 +1,38 @@
+#include "lab/verdict/judge.hpp"
+
+#include <boost/describe/members.hpp>
+
+#include "lab/verdict/judgment.hpp"
+
+namespace pomona::lab {
+
+void Judgment::add_example(ViolationCounter counter, TimePoint time, StreamId stream, std::string_view details) {
+  ViolationExample& example = report.examples.emplace_back();
+  boost::mp11::mp_for_each<boost::describe::describe_members<Violations, boost::describe::mod_public>>(
+      [&](auto member) {
+        if (member.pointer == counter) example.counter = member.name;
+      });
+  example.at_s = to_scenario_seconds(time);
+  if (stream != kNoStream) {
+    example.description =
+        fmt::format("call load-{} leg {} to {}: ", to_underlying(get_call_number(stream)), get_leg_index(stream),
+                    get_direction(stream) == Direction::to_engine ? "engine" : "SBC");
+  }
+  example.description += details;
+}
+
+Report judge_run(const ClusterPlan& plan, const RunLog& log) {
+  const Evidence evidence(log);
+  Judgment judgment{plan, log, evidence};
+  judge_packets(judgment);
+  judge_calls(judgment);
+  judge_capacity(judgment);
+  measure_load(judgment, judge_streams(judgment));
+  Report& report = judgment.report;
+  report.series.interval_s = to_seconds(SampleRecord::kInterval);
+  report.passed = report.violations == Violations{} && report.load.generated;
+  std::ranges::stable_sort(report.examples, {}, &ViolationExample::at_s);
+  return std::move(report);
+}
+
+}  // namespace pomona::lab

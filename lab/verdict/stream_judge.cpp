@@ -1,0 +1,184 @@
+#include "lab/verdict/fault_windows.hpp"
+#include "lab/verdict/interruptions.hpp"
+#include "lab/verdict/judgment.hpp"
+
+namespace pomona::lab {
+namespace {
+
+// Judges the streams of one acknowledged call.
+class StreamJudge {
+ public:
+  StreamJudge(Judgment& judgment, const CallEvidence& call)
+      : judgment_(judgment), report_(judgment.report), call_(call), windows_(find_fault_windows(judgment.log, call)) {}
+
+  // Returns the number of packets lost outside the recovery windows.
+  std::uint64_t judge_stream(StreamId stream) {
+    for (const FaultWindow& window : windows_) {
+      if (window.affects_streams()) ++report_.faults[window.fault_index].affected_streams;
+    }
+    std::uint64_t lost_packet_count = 0;
+    bool is_lossless = std::ranges::none_of(windows_, &FaultWindow::affects_streams);
+    for (const Interruption& interruption : find_interruptions(judgment_.log, judgment_.evidence, call_, stream)) {
+      const std::vector<TimePoint> unexplained_losses = attribute_losses(interruption);
+      lost_packet_count += unexplained_losses.size();
+      is_lossless &= interruption.loss_times.empty() && !interruption.changes_path;
+      if (interruption.has_stale_sender) {
+        judgment_.add_violation(&Violations::wrong_engine_packets, interruption.range.end, stream,
+                                [] { return "audio came from an engine that the call had left"; });
+      }
+      if (call_.profile.is_full_rate()) {
+        judge_gap(stream, interruption);
+      } else if (!interruption.loss_times.empty()) {
+        judge_scaled_losses(stream, interruption, unexplained_losses);
+      }
+    }
+    judge_digits(stream, is_lossless);
+    return lost_packet_count;
+  }
+
+ private:
+  // Adds the losses to their faults, and returns those outside the recovery windows.
+  std::vector<TimePoint> attribute_losses(const Interruption& interruption) {
+    std::vector<TimePoint> unexplained_losses;
+    for (const TimePoint time : interruption.loss_times) {
+      bool is_explained = false;
+      for (const FaultWindow& window : windows_) {
+        if (!window.get_range().contains(time)) continue;
+        ++report_.faults[window.fault_index].lost_packets;
+        is_explained |= window.affects_streams();
+      }
+      if (!is_explained) unexplained_losses.push_back(time);
+    }
+    return unexplained_losses;
+  }
+
+  void judge_gap(StreamId stream, const Interruption& interruption) {
+    const auto raise_worst_gap = [&](double& worst_ms) {
+      worst_ms = std::max(worst_ms, to_milliseconds(interruption.gap));
+    };
+    raise_worst_gap(report_.series.worst_gap_ms[judgment_.get_series_index(interruption.range.start)]);
+    std::vector<FaultWindow> windows;
+    for (const FaultWindow& window : windows_) {
+      if (!interruption.range.overlaps({window.start_time, window.deadline})) continue;
+      raise_worst_gap(report_.faults[window.fault_index].worst_gap_ms);
+      if (window.affects_streams()) windows.push_back(window);
+    }
+    if (windows.empty()) raise_worst_gap(report_.media.worst_unaffected_gap_ms);
+    if (windows.empty() ? interruption.gap <= kMaxUnaffectedGap : meets_deadline(interruption, windows)) return;
+    judgment_.add_violation(
+        windows.empty() ? &Violations::unaffected_stream_gaps : &Violations::recovery_deadline_misses,
+        interruption.range.start, stream, [&] {
+          return fmt::format("gap of {:.1f} ms until {:.3f} s, {} packets lost, {}", to_milliseconds(interruption.gap),
+                             judgment_.to_scenario_seconds(interruption.range.end), interruption.loss_times.size(),
+                             describe_call());
+        });
+  }
+
+  bool meets_deadline(const Interruption& interruption, std::span<const FaultWindow> windows) const {
+    std::optional<TimeRange> recovery;
+    for (const FaultWindow& window : windows) {
+      if (window.bounds_each_gap) {
+        if (interruption.gap <= window.max_recovery) return true;
+      } else if (!recovery) {
+        recovery = {window.start_time, window.deadline};
+      } else if (window.start_time <= recovery->end) {
+        // A later fault extends the deadline only if it had not passed already.
+        recovery->end = std::max(recovery->end, window.deadline);
+      }
+    }
+    if (!recovery || interruption.gap > recovery->end - recovery->start) return false;
+    // A stream that has recovered may have an ordinary short gap across the deadline.
+    return interruption.range.end <= recovery->end + call_.profile.get_ptime() || interruption.gap <= kMaxUnaffectedGap;
+  }
+
+  void judge_scaled_losses(StreamId stream, const Interruption& interruption,
+                           std::span<const TimePoint> unexplained_losses) {
+    const std::span<const TimePoint> losses = unexplained_losses.empty() ? interruption.loss_times : unexplained_losses;
+    // The outage that successive losses prove.
+    const TimeRange outage{losses.front(), losses.back()};
+    const Duration gap = outage.end - outage.start;
+    const auto has_window = [&](auto predicate) {
+      return std::ranges::any_of(
+          windows_, [&](const FaultWindow& window) { return window.affects_streams() && predicate(window); });
+    };
+    ViolationCounter counter = &Violations::recovery_deadline_misses;
+    if (unexplained_losses.empty()) {
+      const auto allows_outage = [&](const FaultWindow& window) {
+        return window.get_range().overlaps(outage) && (!window.bounds_each_gap || gap <= window.max_recovery);
+      };
+      if (has_window(allows_outage)) return;
+    } else {
+      // A takeover or re-pin that no fault caused is judged as on a full-rate stream, not against an old deadline.
+      const TimePoint previous_packet_time = interruption.loss_times.front() - call_.profile.get_interval();
+      const auto is_missed = [&](const FaultWindow& window) {
+        return window.deadline < outage.end && (!interruption.changes_path || window.deadline > previous_packet_time);
+      };
+      if (!has_window(is_missed)) {
+        if (gap <= kMaxUnaffectedGap) return;
+        counter = &Violations::unaffected_stream_gaps;
+      }
+    }
+    judgment_.add_violation(counter, outage.start, stream, [&] {
+      return fmt::format("{} packets of a scaled stream lost until {:.3f} s, {}", losses.size(),
+                         judgment_.to_scenario_seconds(outage.end), describe_call());
+    });
+  }
+
+  void judge_digits(StreamId stream, bool is_lossless) {
+    const TimePoint end_time = std::min(call_.get_lifetime().end, judgment_.log.end_time);
+    std::uint32_t required_count = 0;
+    std::uint32_t received_count = 0;
+    for (const LegEvidence& sender : call_.find_receivers(get_reverse_stream(stream))) {
+      report_.media.sent_digits += sender.sent_digit_count;
+      // Only the time of the last digit is known, and digits after the end need not arrive.
+      if (sender.last_digit_time < end_time - kMaxUnaffectedGap) required_count += sender.sent_digit_count;
+    }
+    for (const LegEvidence& receiver : call_.find_receivers(stream)) received_count += receiver.received_digit_count;
+    report_.media.received_digits += received_count;
+    if (!is_lossless || call_.find_sessions().size() > 1 || received_count >= required_count) return;
+    judgment_.add_violation(&Violations::dtmf_violations, end_time, stream, [&] {
+      return fmt::format("{} of {} digits arrived although no audio was lost", received_count, required_count);
+    });
+  }
+
+  std::string describe_call() const {
+    std::string text =
+        fmt::format("{} from {:.3f} s", call_.process->node->name, judgment_.to_scenario_seconds(call_.response_time));
+    for (const LegEvidence& session : call_.find_sessions()) {
+      text += fmt::format(", {} from {:.3f} s", session.process->node->name,
+                          judgment_.to_scenario_seconds(session.lifetime.start));
+    }
+    return text;
+  }
+
+  Judgment& judgment_;
+  Report& report_;
+  const CallEvidence& call_;
+  std::vector<FaultWindow> windows_;
+};
+
+}  // namespace
+
+std::uint64_t judge_streams(Judgment& judgment) {
+  judgment.report.series.worst_gap_ms.resize(judgment.get_series_size());
+  for (const AppliedFault& applied : judgment.log.faults) {
+    const Fault& fault = applied.fault;
+    FaultReport entry{fault.at_s, to_string(fault.action), to_string(fault.target), {}, fault.max_recovery_ms};
+    for (const NodePlan* node : applied.targets) entry.nodes.push_back(node->name);
+    judgment.report.faults.push_back(std::move(entry));
+  }
+  std::uint64_t lost_packet_count = 0;
+  for (const CallEvidence& call : judgment.evidence.calls) {
+    if (call.outcome != SetupOutcome::acknowledged || !call.get_lifetime().overlaps(judgment.get_measured_range()))
+      continue;
+    StreamJudge judge(judgment, call);
+    for (std::uint32_t leg_index = 0; leg_index < call.profile.leg_count; ++leg_index) {
+      for (const Direction direction : {Direction::to_engine, Direction::to_border}) {
+        lost_packet_count += judge.judge_stream(make_stream_id(call.profile.call, leg_index, direction));
+      }
+    }
+  }
+  return lost_packet_count;
+}
+
+}  // namespace pomona::lab
