@@ -25,10 +25,7 @@ void commit_entries(benchmark::State& state) {
         .handle_assignment(assignment, {});
   }
   double message_count = 0;
-  for ([[maybe_unused]] const auto iteration : state) {
-    for (std::int64_t index = 0; index < batch_size; ++index) {
-      replicas[0].append_entry(payload, {});
-    }
+  const auto exchange_messages = [&] {
     // The entries and their confirmations, then the commit notification.
     for (const int source : {0, 1, 2, 0, 1, 2}) {
       for (const OutgoingMessage& message : replicas[source].take_messages()) {
@@ -37,6 +34,13 @@ void commit_entries(benchmark::State& state) {
         ++message_count;
       }
     }
+  };
+  exchange_messages();  // opens the sessions
+  for ([[maybe_unused]] const auto iteration : state) {
+    for (std::int64_t index = 0; index < batch_size; ++index) {
+      replicas[0].append_entry(payload, {});
+    }
+    exchange_messages();
     for (const int follower : {1, 2}) {
       check_invariant(std::ranges::count(machines[follower].values, payload) == batch_size, "a standby lacks an entry");
       machines[follower].values.clear();

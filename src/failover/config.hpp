@@ -39,7 +39,7 @@ struct Timers {
   Duration unhealthy_delay = 150ms;
   // The delay before an evicted relay is listed again doubles between these limits while it flaps.
   Duration min_rejoin_backoff = 50ms;
-  Duration max_rejoin_backoff = 2s;
+  Duration max_rejoin_backoff = 1s;
   // An eviction counts as flapping if it follows the previous one within this time.
   Duration flap_interval = 5s;
   // A switchover that has not reached its compare-and-swap after this long is cancelled.

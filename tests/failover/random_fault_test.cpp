@@ -113,5 +113,7 @@ TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) {
   }
 }
 
+TEST(RandomFaults, StandbyThatFlappedRejoinsSoonAfterTheLastFault) { run_schedule(4284); }
+
 }  // namespace
 }  // namespace pomona::failover
