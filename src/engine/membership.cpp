@@ -83,9 +83,11 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
   if (message.has_demand()) {
     const proto::Demand& demand = message.demand();
+    // The total counts offers, not a load that exceeds them.
+    const std::uint32_t own_quota = offer_ ? std::min(offer_->quota(), committed_quota_) : committed_quota_;
     demand_ = {.required_quota = static_cast<double>(demand.load() + demand.reserve()),
                .total_quota = static_cast<double>(demand.quota()),
-               .own_quota = static_cast<double>(committed_quota_)};
+               .own_quota = static_cast<double>(own_quota)};
     add_message(relay, effects).mutable_demand_receipt();
   }
 }

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "agent/health_check.hpp"
+#include "engine/application.hpp"
+
+namespace pomona::agent {
+
+struct AdapterConfig {
+  // The agent's address toward the engine.
+  Ipv4Address local_address{0x7f000001};
+  Duration health_timeout = 60ms;
+};
+
+// Serves the relay's sessions with a third-party engine. Each session is a call of two parties:
+//
+//   bridge  party N is leg N
+//   echo    the leg sends as party 0, and receives what party 1 does
+//   prompt  the leg is party 0; what party 1 receives is discarded
+class Adapter final : public engine::Application {
+ public:
+  // `handle_restart` is called on the media thread when the engine has lost its calls.
+  Adapter(const AdapterConfig& config, const BackendFactory& make_backend, std::function<void()> handle_restart);
+
+  void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
+  void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
+                      TimePoint now) override;
+  void stop_session(engine::SessionIndex index, TimePoint) override { sessions_.erase(index); }
+  void handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now, engine::MediaOutput&) override;
+  void handle_tick(TimePoint now, engine::MediaOutput& output) override;
+  bool is_healthy(TimePoint now) const override { return health_check_.is_healthy(now); }
+
+ private:
+  struct Session {
+    engine::SessionDescription description;
+    std::optional<BackendCall> call;
+    TimePoint last_receive_time;
+  };
+
+  void create_call(Session& session);
+  void forward_to_relay(const Session& session, std::size_t party_index, Bytes packet);
+  void repair_calls(TimePoint now);
+
+  BackendDriver driver_;
+  HealthCheck health_check_;
+  std::map<engine::SessionIndex, Session> sessions_;
+  TimePoint next_repair_time_;
+  // Valid during handle_tick.
+  engine::MediaOutput* output_ = nullptr;
+};
+
+}  // namespace pomona::agent

@@ -1,0 +1,40 @@
+#include "agent/agent.hpp"
+
+#include <sys/resource.h>
+
+#include "engine/socket_transport.hpp"
+
+namespace pomona::agent {
+namespace {
+
+// For the tunnel ports, the relay connections and the event loops.
+constexpr rlim_t kFixedDescriptorCount = 256;
+
+void reserve_descriptors(std::uint32_t capacity) {
+  const rlim_t required_count = kPartyCount * capacity + kFixedDescriptorCount;
+  rlimit limit{};
+  port::check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "read RLIMIT_NOFILE");
+  if (limit.rlim_max <= required_count) {
+    throw std::runtime_error(fmt::format("capacity {} needs more than {} file descriptors, but RLIMIT_NOFILE is {}",
+                                         capacity, required_count, limit.rlim_max));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  port::check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
+}
+
+std::vector<std::unique_ptr<engine::Transport>> open_transports(Ipv4Address media_address) {
+  std::vector<std::unique_ptr<engine::Transport>> transports;
+  transports.push_back(std::make_unique<engine::SocketTransport>(media_address));
+  return transports;
+}
+
+}  // namespace
+
+Agent::Agent(net::EventLoop& loop, const Config& config)
+    : adapter_(config.adapter, std::bind_front(make_rtpengine_backend, config.rtpengine),
+               [this, &loop] { loop.post_task([this] { runtime_.renew_incarnation(); }); }),
+      runtime_(loop, config.engine, {config.secret}, open_transports(config.engine.media_address), adapter_) {
+  reserve_descriptors(config.engine.capacity);
+}
+
+}  // namespace pomona::agent

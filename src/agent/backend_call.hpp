@@ -1,0 +1,74 @@
+// The media thread's view of a Backend.
+#pragma once
+
+#include <deque>
+#include <thread>
+
+#include "agent/backend.hpp"
+#include "engine/socket_set.hpp"
+
+namespace pomona::agent {
+
+// Runs a Backend on its own thread, and receives for all BackendCall objects, which it must outlive.
+class BackendDriver {
+ public:
+  // `local_address` is the agent's address toward the engine.
+  BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address);
+  ~BackendDriver();
+
+  // Delivers the backend's results and the engine's packets to the calls.
+  void dispatch_events();
+
+ private:
+  friend class BackendCall;
+
+  Ipv4Address local_address_;
+  // Starts at a random value, because the engine may still have the calls of an earlier agent process.
+  std::uint64_t next_call_number_;
+  engine::SocketSet sockets_;
+  net::EventLoop result_loop_;
+  net::EventLoop backend_loop_;
+  std::unique_ptr<Backend> backend_;
+  std::jthread backend_thread_;
+};
+
+// One call in the engine, with the agent's sockets for its parties. The destructor deletes the call.
+//
+// Each party has a socket of its own and accepts only its engine endpoint. A late packet of a deleted call therefore
+// reaches no other call, even if the engine reuses the port at once.
+class BackendCall {
+ public:
+  enum class Status : std::uint8_t { pending, ready, failed, lost };
+  using PacketHandler = std::function<void(std::size_t party_index, Bytes packet)>;
+
+  // Makes `request.name` unique and fills in the parties' endpoints.
+  BackendCall(BackendDriver& driver, CallRequest request, PacketHandler handle_packet);
+  BackendCall(const BackendCall&) = delete;
+  ~BackendCall();
+
+  Status get_status() const { return status_; }
+  // Sends RTP or RTCP as the party. The newest few packets are held while the status is pending.
+  void send_packet(std::size_t party_index, Bytes packet);
+  // Asks the engine whether it still has the call. If not, the status becomes lost.
+  void check_existence();
+
+ private:
+  // Returns a function for the backend's thread that calls `member` on the media thread, if this object still exists.
+  template <typename... Arguments>
+  std::function<void(Arguments...)> bind_result(void (BackendCall::*member)(Arguments...));
+
+  void handle_result(Result<CallBinding> binding);
+  void handle_lost() { status_ = Status::lost; }
+  void handle_datagram(std::size_t party_index, const port::ReceivedDatagram& datagram);
+
+  BackendDriver& driver_;
+  std::string name_;
+  PacketHandler handle_packet_;
+  Status status_ = Status::pending;
+  std::array<std::optional<engine::SocketSet::Socket>, kPartyCount> sockets_;
+  CallBinding binding_;
+  std::deque<std::pair<std::size_t, std::string>> held_packets_;
+  std::shared_ptr<BackendCall*> self_ = std::make_shared<BackendCall*>(this);
+};
+
+}  // namespace pomona::agent

@@ -1,0 +1,49 @@
+#include "agent/command.hpp"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "agent/agent.hpp"
+
+namespace pomona::agent {
+namespace {
+
+void reload_groups(const std::filesystem::path& config_path, engine::Runtime& runtime) {
+  const Result<Config> config = config::read_file(config_path, read_config);
+  if (!config) return spdlog::error("event=reload_failed reason={:?}", config.error());
+  runtime.set_groups(config->engine.groups);
+  spdlog::info("event=groups_reloaded group_count={}", config->engine.groups.size());
+}
+
+void run_agent(const std::string& config_path) {
+  const Result<Config> config = config::read_file(config_path, read_config);
+  if (!config) throw std::runtime_error(config.error());
+  const net::LoggingScope logging(config->log_level);
+  net::EventLoop loop;
+  boost::asio::signal_set signals(loop.get_context(), SIGHUP, SIGINT, SIGTERM);
+  Agent agent(loop, *config);
+
+  bool is_leaving = false;
+  const std::function<void(boost::system::error_code, int)> handle_signal = [&](auto error, int signal_number) {
+    if (error) return;
+    signals.async_wait(handle_signal);
+    if (signal_number == SIGHUP) return reload_groups(config_path, agent.get_runtime());
+    if (std::exchange(is_leaving, true)) return loop.stop();
+    spdlog::info("event=leaving");
+    agent.get_runtime().leave_pool([&] { loop.stop(); });
+  };
+  signals.async_wait(handle_signal);
+  spdlog::info("event=started engine={:?} capacity={}", config->engine.name, config->engine.capacity);
+  loop.run();
+}
+
+}  // namespace
+
+void add_agent_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("agent", "Put an unmodified rtpengine behind the relays as an engine");
+  const auto config_path = std::make_shared<std::string>("/etc/pomona/agent.toml");
+  command->add_option("-c,--config", *config_path, "Configuration file")->capture_default_str();
+  command->callback([config_path] { run_agent(*config_path); });
+}
+
+}  // namespace pomona::agent

@@ -1,0 +1,62 @@
+#include "agent/config.hpp"
+
+#include <set>
+
+namespace pomona::agent {
+namespace {
+
+// The relay's limit.
+constexpr std::size_t kMaxNameSize = 128;
+
+Result<std::string> parse_name(std::string_view text) {
+  if (text.empty() || text.size() > kMaxNameSize)
+    return make_error("expected 1 to {} bytes, got {:?}", kMaxNameSize, text);
+  return std::string(text);
+}
+
+Result<Ipv4Address> parse_host_address(std::string_view text) {
+  Result<Ipv4Address> address = parse_ipv4_address(text);
+  if (address == Ipv4Address{}) return make_error("expected one address of this host, got {:?}", text);
+  return address;
+}
+
+engine::GroupTable read_groups(const config::Table& root) {
+  engine::GroupTable groups;
+  for (const config::Table& table : root.get_tables("groups")) {
+    const auto id = table.get_integer<std::uint16_t>("id", config::kRequired);
+    const std::vector<Endpoint> relays = table.get_parsed_list("relays", parse_endpoint);
+    if (relays.empty() || std::set(relays.begin(), relays.end()).size() != relays.size()) {
+      table.report_error("relays", "expected the engine endpoint of each relay of the group, once");
+    }
+    if (!groups.emplace(GroupId{id}, relays).second)
+      table.report_error("id", fmt::format("group {} is listed twice", id));
+  }
+  if (groups.empty()) root.report_error("groups", "expected at least one [[groups]] table");
+  return groups;
+}
+
+}  // namespace
+
+Config read_config(const config::Table& root) {
+  Config result;
+  auto& [engine, secret, log_level, adapter, rtpengine] = result;
+  engine.name = root.get_parsed("name", config::kRequired, parse_name);
+  engine.media_address = root.get_parsed("media_address", config::kRequired, parse_host_address);
+  engine.capacity = root.get_integer<std::uint32_t>("capacity", config::kRequired, {.minimum = 1});
+  engine.failure_domain = root.get_parsed("failure_domain", engine.failure_domain, parse_name);
+  engine.max_served_group_count =
+      root.get_integer<std::uint32_t>("max_served_groups", engine.max_served_group_count, {1, 64});
+  engine.leave_timeout = root.get_duration("leave_timeout_s", engine.leave_timeout, {0s, 24h});
+  engine.groups = read_groups(root);
+  secret = config::read_cluster_secret(root);
+  log_level = root.get_parsed("log_level", log_level, net::parse_log_level);
+  adapter.local_address = root.get_parsed("local_address", adapter.local_address, parse_host_address);
+  adapter.health_timeout = root.get_duration("health_timeout_ms", adapter.health_timeout, {15ms, 10s});
+
+  const config::Table table = root.get_table("rtpengine");
+  rtpengine.ng_endpoint = table.get_parsed("ng", rtpengine.ng_endpoint, parse_endpoint);
+  rtpengine.prompt_directory = table.get_path("prompt_directory");
+  return result;
+}
+
+}  // namespace pomona::agent
