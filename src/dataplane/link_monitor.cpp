@@ -22,6 +22,7 @@ void LinkMonitor::record_round_trip() { silence_ = {}; }
 
 void LinkMonitor::check_link() {
   update_peers();
+  if (!context_.is_first_worker()) return;
   const Duration timeout = context_.config.media_link_timeout;
   const Duration request_interval = timeout / kRequestRoundsPerTimeout;
   const bool is_up = silence_ < timeout;

@@ -122,7 +122,7 @@ void Worker::run_timers(bool is_forwarding) {
   }
   pool_.expire_frames(returned_frames_, DropReason::not_active);
   neighbors_.refresh_neighbors();
-  if (context_.is_first_worker()) link_monitor_.check_link();
+  link_monitor_.check_link();
 }
 
 void Worker::wake_control_thread() {

@@ -55,8 +55,7 @@ class RandomCall : public StreamHarness {
         source = make_source(source.ssrc, value);
         return;
       case Action::take_over:
-        context.now += 30ms;
-        return take_over(value % 2 == 0);
+        return fail_relay(value % 2 == 0);
       default:
         commits_at_once = false;
         send_audio(source, value % 5);
@@ -71,6 +70,16 @@ class RandomCall : public StreamHarness {
     return {ssrc, static_cast<std::uint16_t>(value), value * 2654435761U};
   }
 
+  // Each takeover that cannot know the last packet adds one band to the step, so the limits on the step hold for two
+  // takeovers between audio packets: the most that three relays survive at once.
+  void fail_relay(bool has_pending_proposal) {
+    const auto audio_count = std::ranges::count_if(output, [](const TestPacket& packet) { return !packet.event; });
+    if (std::ranges::count(takeover_audio_counts_, audio_count) == 2) return;
+    takeover_audio_counts_.push_back(audio_count);
+    context.now += 30ms;
+    take_over(has_pending_proposal);
+  }
+
   void send_digit(Source& sender, std::uint32_t value) {
     const StreamTime start_time = context.now + 20ms;
     for (std::uint32_t index = 0; index <= value % 12; ++index) {
@@ -80,6 +89,7 @@ class RandomCall : public StreamHarness {
     }
   }
 
+  std::vector<std::ptrdiff_t> takeover_audio_counts_;
   Source event_source_{Ssrc{2}, 123, 456};
 };
 

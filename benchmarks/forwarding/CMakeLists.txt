@@ -1,0 +1,1 @@
+pomona_add_program(forwarding_benchmark pomona_dataplane pomona_port CLI11::CLI11)

@@ -1,0 +1,155 @@
+// Announcements, neighbor resolution and the link check.
+#include <gtest/gtest.h>
+
+#include "tests/dataplane/relay_harness.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+using packet::ArpOperation;
+
+class ArpTest : public testing::Test, protected RelayHarness {
+ protected:
+  std::size_t count_claims(const MacAddress& destination, Duration duration) {
+    sent = {};
+    advance_time(duration);
+    return std::ranges::count(sent.claims, destination, &SentArp::destination);
+  }
+
+  void receive_request(Ipv4Address target) {
+    receive_frame(make_arp_frame({{ArpOperation::request, kBorder.mac, kBorder.address, {}, target}}));
+  }
+
+  const std::size_t round_size = 2 * config.endpoint_space.address_count;
+};
+
+TEST_F(ArpTest, AnswersForVirtualAddressesOnlyWhileActive) {
+  sent = {};
+  receive_request(kRelay.address);
+  receive_request(kFirstVirtualAddress + 3);
+  EXPECT_EQ(sent.own_arp.size(), 1U);
+  EXPECT_TRUE(sent.claims.empty());
+
+  activate_relay();
+  sent = {};
+  receive_request(kFirstVirtualAddress + 3);
+  receive_request(kFirstVirtualAddress + 16);
+  ASSERT_EQ(sent.claims.size(), 1U);
+  const packet::ArpMessage reply{ArpOperation::reply, kRelay.mac, kFirstVirtualAddress + 3, kBorder.mac,
+                                 kBorder.address};
+  EXPECT_EQ(sent.claims[0].packet, packet::sign_arp(reply, kGroup, kEpoch, {"secret", packet::kArpKeyPurpose}));
+}
+
+// kube-vip issue 80.
+TEST_F(ArpTest, AnnouncesEveryAddressInBothFormsAndRepeatsTheBurst) {
+  activate_relay();
+  for (std::uint32_t index = 0; index < config.endpoint_space.address_count; ++index) {
+    const Ipv4Address address = kFirstVirtualAddress + index;
+    EXPECT_EQ(sent.claims.at(2 * index).packet.message,
+              (packet::ArpMessage{ArpOperation::request, kRelay.mac, address, {}, address}));
+    EXPECT_EQ(sent.claims.at(2 * index + 1).packet.message,
+              (packet::ArpMessage{ArpOperation::reply, kRelay.mac, address, kRelay.mac, address}));
+  }
+  EXPECT_GE(count_claims(packet::kBroadcastMac, 100ms), 4 * round_size);
+}
+
+TEST_F(ArpTest, AnnouncesOnEachQueueBeforeItsFirstMedia) {
+  const SetLeg leg = make_leg(1);
+  submit_command(leg);
+  receive_frame(make_remote_frame(leg, make_rtp(1)));
+  dataplane.set_lease(kEpoch, TimePoint::max());
+  dataplane.submit_command(SetRole{true, kEpoch});
+  dataplane.poll_worker(1);
+  const auto frames = port.take_transmitted_frames();
+  EXPECT_EQ(packet::parse_ethernet(frames.at(0))->ether_type, packet::EtherType::arp);
+  EXPECT_EQ(packet::parse_tunnel(packet::parse_udp_frame(frames.back())->payload)->header.pin_token, leg.pin_token);
+}
+
+// MetalLB issue 2910.
+TEST_F(ArpTest, KeepsAnnouncingWhileIdle) {
+  activate_relay();
+  advance_time(10s);
+  for (int second = 0; second < 3; ++second) EXPECT_EQ(count_claims(packet::kBroadcastMac, 1s), round_size);
+}
+
+// keepalived issue 166.
+TEST_F(ArpTest, AnswersARivalAtOnceButAtALimitedRate) {
+  activate_relay();
+  advance_time(10'500ms);
+  sent = {};
+  for (int index = 0; index < 100; ++index) {
+    receive_frame(make_arp_frame({{ArpOperation::request, kPeer.mac, kFirstVirtualAddress, {}, kBorder.address}}));
+  }
+  advance_time(1ms);
+  EXPECT_EQ(sent.claims.size(), round_size);
+}
+
+TEST_F(ArpTest, AnnouncesByUnicastUntilANeighborSendsDirectly) {
+  const SetLeg leg = make_leg(30001);
+  submit_command(leg);
+  activate_relay();
+  advance_time(5ms);
+  Frame passed_frame = make_remote_frame(leg, make_rtp(1));
+  packet::set_mac_addresses(passed_frame.data(), kRelay.mac, kPeer.mac);
+  receive_frame(passed_frame);
+  EXPECT_EQ(count_claims(kBorder.mac, 100ms), 20U);
+  receive_frame(make_remote_frame(leg, make_rtp(2)));
+  EXPECT_EQ(count_claims(kBorder.mac, 100ms), 0U);
+}
+
+TEST_F(ArpTest, KeepsNeighborsResolvedOnAStandby) {
+  const SetLeg leg = make_leg(1);
+  submit_command(leg);
+  const Host replacement{make_host(99).mac, kBorder.address};
+  hosts = {replacement};
+  advance_time(11s);
+  EXPECT_TRUE(sent.claims.empty());
+  hosts = {};
+  activate_relay();
+  receive_frame(make_engine_frame(leg, make_rtp(1)));
+  EXPECT_EQ(sent.to_remote.at(0).header.ethernet.destination, replacement.mac);
+}
+
+TEST_F(ArpTest, HoldsPacketsWhileResolving) {
+  hosts = {};
+  const SetLeg leg = make_leg(1);
+  submit_command(leg);
+  activate_relay();
+  for (std::uint16_t index = 0; index < 3; ++index) {
+    receive_frame(make_engine_frame(leg, make_rtp(index)));
+    advance_time(20ms);
+  }
+  EXPECT_TRUE(sent.to_remote.empty());
+  hosts = {kBorder};
+  advance_time(20ms);
+  EXPECT_EQ(sent.to_remote.size(), 3U);
+}
+
+TEST_F(ArpTest, ReportsTheLinkUpWhileAnyHostAnswers) {
+  for (const Host& host : {kPeer, kEngine}) {
+    hosts = {};
+    advance_time(150ms);
+    EXPECT_FALSE(dataplane.is_media_link_up());
+    hosts = {host};
+    advance_time(100ms);
+    for (int step = 0; step < 100; ++step, advance_time(10ms)) ASSERT_TRUE(dataplane.is_media_link_up());
+  }
+}
+
+TEST_F(ArpTest, ReportsALinkThatOnlyReceivesAsDown) {
+  hosts = {};
+  for (int step = 0; step < 20; ++step, advance_time(10ms)) receive_request(kRelay.address);
+  EXPECT_FALSE(dataplane.is_media_link_up());
+}
+
+TEST_F(ArpTest, DoesNotCountItsOwnStallAgainstTheLink) {
+  hosts = {};
+  now += 3s;
+  EXPECT_EQ(dataplane.get_progress_time(), now - 3s);
+  advance_time(20ms);
+  EXPECT_TRUE(dataplane.is_media_link_up());
+  EXPECT_EQ(dataplane.get_progress_time(), now);
+}
+
+}  // namespace
+}  // namespace pomona::dataplane

@@ -1,0 +1,210 @@
+// The lease, epochs, probes and role changes.
+#include <gtest/gtest.h>
+
+#include "tests/dataplane/relay_harness.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+constexpr Epoch kNextEpoch{to_underlying(kEpoch) + 1};
+
+class FencingTest : public testing::Test, protected RelayHarness {
+ protected:
+  explicit FencingTest(const DataplaneConfig& initial_config = make_config()) : RelayHarness(initial_config) {
+    submit_command(leg);
+  }
+
+  void receive_media(std::uint16_t index) {
+    receive_frame(make_remote_frame(leg, make_rtp(index)));
+    receive_frame(make_engine_frame(leg, make_rtp(index)));
+  }
+
+  std::size_t count_sent_media() const { return sent.to_engine.size() + sent.to_remote.size(); }
+
+  packet::Probe get_last_probe() const {
+    return packet::parse_probe(sent.probes.back().payload, sent.probes.back().header.source.address,
+                               {config.cluster_secret, packet::kProbeKeyPurpose})
+        .value();
+  }
+
+  // Sends a probe and returns the engine's reply.
+  Frame probe_engine(Epoch engine_epoch, std::string_view secret = "secret") {
+    submit_command(SendProbes{++probe_count_});
+    Frame payload(packet::kProbeReplySize);
+    packet::write_probe_reply(payload.data(), {kGroup, engine_epoch, get_last_probe().echo, Incarnation{8}, 44},
+                              kEngine.address, {secret, packet::kProbeKeyPurpose});
+    return make_udp_frame(kEngine, kFirstTunnelPort, sent.probes.back().header.source, payload);
+  }
+
+  const SetLeg leg = make_leg(1);
+
+ private:
+  std::uint64_t probe_count_ = 0;
+};
+
+TEST_F(FencingTest, HoldsPacketsWhileTheLeaseIsBrieflyMissing) {
+  activate_relay();
+  dataplane.set_lease(kEpoch, now);
+  sent = {};
+  receive_media(1);
+  advance_time(50ms);
+  EXPECT_EQ(count_sent_media() + sent.claims.size(), 0U);
+  dataplane.set_lease(kEpoch, now + 30ms);
+  receive_media(2);
+  EXPECT_EQ(count_sent_media(), 4U);
+}
+
+TEST_F(FencingTest, IgnoresALeaseForAnotherEpoch) {
+  dataplane.set_lease(kNextEpoch, TimePoint::max());
+  submit_command(SetRole{true, kEpoch});
+  receive_media(1);
+  advance_time(1s);
+  EXPECT_EQ(count_sent_media() + sent.claims.size(), 0U);
+  EXPECT_EQ(get_drop_count(DropReason::no_lease), 2U);
+}
+
+TEST_F(FencingTest, ChecksTheLeaseAgainAfterBuildingABatch) {
+  activate_relay();
+  for (const bool has_barrier : {false, true}) {
+    sent = {};
+    dataplane.set_lease(kEpoch, now + 30ms);
+    inject_frame(make_remote_frame(leg, make_rtp(1)));
+    clock_step = 40ms;
+    dataplane.poll_worker(1);
+    clock_step = {};
+    EXPECT_TRUE(port.take_transmitted_frames().empty());
+    if (has_barrier) submit_command(Barrier{1});
+    activate_relay();
+    EXPECT_EQ(count_sent_media(), has_barrier ? 0U : 1U);
+  }
+}
+
+TEST_F(FencingTest, StopsAtAnAuthenticHigherEpochDespiteItsLease) {
+  activate_relay();
+  const packet::ArpMessage claim{
+      packet::ArpOperation::request, kPeer.mac, kFirstVirtualAddress, {}, kFirstVirtualAddress};
+  receive_frame(make_arp_frame(packet::sign_arp(claim, kGroup, kNextEpoch, {"other", packet::kArpKeyPurpose})));
+  receive_media(1);
+  EXPECT_EQ(count_sent_media(), 2U);
+
+  receive_frame(make_arp_frame(packet::sign_arp(claim, kGroup, kNextEpoch, {"secret", packet::kArpKeyPurpose})));
+  sent = {};
+  receive_media(2);
+  advance_time(3s);
+  EXPECT_EQ(count_sent_media() + sent.claims.size(), 0U);
+  ASSERT_EQ(get_events<HigherEpochSeen>().size(), 1U);
+  EXPECT_EQ(get_events<HigherEpochSeen>()[0].epoch, kNextEpoch);
+}
+
+TEST_F(FencingTest, ProbesFromTheAddressOfItsRole) {
+  receive_frame(probe_engine(kEpoch));
+  EXPECT_EQ(sent.probes.back().header.source.address, kRelay.address);
+  EXPECT_FALSE(get_last_probe().is_active);
+
+  activate_relay();
+  EXPECT_EQ(sent.probes.back().header.source.address, kFirstVirtualAddress);
+  EXPECT_TRUE(get_last_probe().is_active);
+  EXPECT_EQ(get_last_probe().epoch, kEpoch);
+  EXPECT_EQ(get_events<ProbeReply>().at(0).consumed_packet_count, 44U);
+}
+
+TEST_F(FencingTest, IgnoresReplayedAndUnauthenticatedProbeReplies) {
+  activate_relay();
+  const Frame reply = probe_engine(kEpoch);
+  receive_frame(reply);
+  receive_frame(reply);
+  receive_frame(probe_engine(kNextEpoch, "other"));
+  receive_media(1);
+  EXPECT_EQ(get_events<ProbeReply>().size(), 1U);
+  EXPECT_EQ(count_sent_media(), 2U);
+}
+
+TEST_F(FencingTest, ProbeRepliesDoNotReplaceTheLeaseWithoutAGuard) {
+  activate_relay();
+  receive_frame(probe_engine(kEpoch));
+  dataplane.set_lease(kEpoch, now);
+  receive_media(1);
+  EXPECT_EQ(count_sent_media(), 0U);
+}
+
+TEST_F(FencingTest, ForwardsWhatArrivedJustBeforeItBecameActiveInOrder) {
+  receive_media(0);
+  advance_time(1s);
+  EXPECT_EQ(get_drop_count(DropReason::not_active), 2U);
+  for (std::uint16_t index = 0; index < 20'000; ++index) {
+    if (index == 10'000) run_until_idle();
+    inject_frame(make_remote_frame(leg, make_rtp(index)));
+  }
+  EXPECT_EQ(count_sent_media() + sent.claims.size(), 0U);
+  activate_relay(kNextEpoch);
+  ASSERT_EQ(sent.to_engine.size(), 20'000U);
+  for (std::uint16_t index = 0; index < 20'000; ++index) {
+    ASSERT_TRUE(std::ranges::equal(packet::parse_tunnel(sent.to_engine[index].payload)->payload, make_rtp(index)));
+  }
+}
+
+TEST_F(FencingTest, DropsHeldEnginePacketsIfAnotherRelayWasActiveMeanwhile) {
+  receive_media(1);
+  activate_relay(Epoch{to_underlying(kEpoch) + 2});
+  EXPECT_EQ(sent.to_engine.size(), 1U);
+  EXPECT_TRUE(sent.to_remote.empty());
+}
+
+TEST_F(FencingTest, PassesHeldAndNewFramesToTheSuccessor) {
+  activate_relay();
+  commits_at_once = false;
+  std::vector frames{make_engine_frame(leg, make_rtp(1)), make_remote_frame(leg, make_rtp(1))};
+  receive_frame(frames[0]);
+  submit_command(SetRole{false, kEpoch, kPeer.mac});
+  dataplane.set_lease(kEpoch, TimePoint::min());
+  receive_frame(frames[1]);
+
+  Frame returned_frame = frames[1];
+  packet::set_mac_addresses(returned_frame.data(), kRelay.mac, kPeer.mac);
+  receive_frame(returned_frame);
+  for (Frame& frame : frames) packet::set_mac_addresses(frame.data(), kPeer.mac, kRelay.mac);
+  EXPECT_EQ(sent.to_peer, frames);
+  EXPECT_EQ(count_sent_media(), 0U);
+}
+
+TEST_F(FencingTest, ProposesAgainAfterACanceledSwitchover) {
+  activate_relay();
+  commits_at_once = false;
+  receive_media(1);
+  submit_command(SetRole{false, kEpoch, kPeer.mac});
+  commits_at_once = true;
+  activate_relay();
+  receive_media(2);
+  EXPECT_EQ(sent.to_remote.size(), 1U);
+}
+
+class GuardedTest : public FencingTest {
+ protected:
+  GuardedTest() : FencingTest(make_guarded_config()) { submit_command(SetRole{true, kEpoch}); }
+
+  static DataplaneConfig make_guarded_config() {
+    DataplaneConfig guarded_config = make_config();
+    guarded_config.is_behind_guard = true;
+    return guarded_config;
+  }
+};
+
+TEST_F(GuardedTest, ForwardsWithoutALeaseWhileEnginesNameItsEpoch) {
+  receive_frame(probe_engine(kEpoch));
+  receive_media(1);
+  EXPECT_EQ(count_sent_media(), 2U);
+  receive_frame(probe_engine(kNextEpoch));
+  receive_media(2);
+  EXPECT_EQ(count_sent_media(), 2U);
+}
+
+TEST_F(GuardedTest, DoesNotTrustAReplyThatWasQueuedDuringAPause) {
+  const Frame reply = probe_engine(kEpoch);
+  now += 3s;
+  receive_frame(reply);
+  receive_media(1);
+  EXPECT_EQ(count_sent_media() + sent.claims.size(), 0U);
+}
+
+}  // namespace
+}  // namespace pomona::dataplane

@@ -1,0 +1,149 @@
+// A data plane on an in-memory port, with virtual time, hosts that answer ARP and a control plane that commits.
+#pragma once
+
+#include "dataplane/dataplane.hpp"
+#include "packet/probe.hpp"
+#include "tests/dataplane/test_network.hpp"
+#include "tests/support/memory_port.hpp"
+
+namespace pomona::dataplane {
+
+struct SentDatagram {
+  packet::UdpFrameHeader header;
+  Frame payload;
+
+  packet::RtpHeader get_rtp_header() const { return packet::parse_rtp(payload).value().header; }
+};
+
+struct SentArp {
+  MacAddress destination{};
+  packet::ArpPacket packet;
+  TimePoint time;
+};
+
+// What a relay has transmitted, by kind.
+struct SentFrames {
+  std::vector<SentDatagram> to_remote;
+  std::vector<SentDatagram> to_engine;
+  // Probes and their canaries.
+  std::vector<SentDatagram> probes;
+  std::vector<Frame> to_peer;
+  std::vector<Frame> fragments;
+  // ARP whose sender is a virtual IP.
+  std::vector<SentArp> claims;
+  std::vector<SentArp> own_arp;
+};
+
+class RelayHarness {
+ public:
+  explicit RelayHarness(const DataplaneConfig& initial_config = make_config(), std::size_t worker_count = 2)
+      : config(initial_config), port(kRelay.mac, worker_count) {
+    submit_command(SetEngine{EngineIndex{0}, kEngine.address});
+  }
+
+  void submit_command(const Command& command) {
+    dataplane.submit_command(command);
+    run_until_idle();
+  }
+
+  void activate_relay(Epoch epoch = kEpoch) {
+    dataplane.set_lease(epoch, TimePoint::max());
+    submit_command(SetRole{true, epoch});
+  }
+
+  // Adds the configured VLAN tag.
+  void inject_frame(Frame frame) {
+    if (config.vlan_id != 0) frame.insert(frame.begin() + 12, {0x81, 0, 0, static_cast<std::uint8_t>(config.vlan_id)});
+    port.inject_frame(frame);
+  }
+
+  void receive_frame(const Frame& frame) {
+    inject_frame(frame);
+    run_until_idle();
+  }
+
+  void run_until_idle() {
+    for (bool is_busy = true; is_busy;) {
+      dataplane.flush_commands();
+      is_busy = false;
+      for (std::size_t index = 0; index < dataplane.get_worker_count(); ++index) {
+        is_busy |= dataplane.poll_worker(index) == Duration::zero();
+      }
+      for (const Frame& frame : port.take_transmitted_frames()) record_frame(frame);
+      if (std::exchange(is_control_awake_, false)) {
+        handle_events();
+        is_busy = true;
+      }
+      is_busy |= port.has_pending_frames();
+    }
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; run_until_idle())
+      now = std::min(now + 5ms, end_time);
+  }
+
+  template <typename Body>
+  std::vector<Body> get_events() const {
+    std::vector<Body> bodies;
+    for (const Event& event : events) {
+      if (const Body* body = std::get_if<Body>(&event)) bodies.push_back(*body);
+    }
+    return bodies;
+  }
+
+  std::uint64_t get_drop_count(DropReason reason) const { return dataplane.get_counters().get_drop_count(reason); }
+
+  const DataplaneConfig config;
+  TimePoint now{100s};
+  // Added to `now` after each reading of the clock.
+  Duration clock_step{};
+  port::MemoryPort port;
+  Dataplane dataplane{config, port, [this] { return std::exchange(now, now + clock_step); },
+                      [this] { is_control_awake_ = true; }};
+  // The hosts that answer ARP requests.
+  std::vector<Host> hosts{kPeer, kBorder, kEngine};
+  bool commits_at_once = true;
+  std::vector<Event> events;
+  SentFrames sent;
+
+ private:
+  void handle_events() {
+    std::size_t index = events.size();
+    for (dataplane.poll_events(events); commits_at_once && index < events.size(); ++index) {
+      if (const auto* proposal = std::get_if<MappingProposal>(&events[index])) {
+        dataplane.submit_command(SetMapping{proposal->slot, proposal->mapping});
+      }
+    }
+  }
+
+  // Throws or aborts unless `frame` is well formed.
+  void record_frame(const Frame& frame) {
+    const auto ethernet = packet::parse_ethernet(frame).value();
+    check_invariant(ethernet.header.source == kRelay.mac && ethernet.header.vlan_id == config.vlan_id,
+                    "a transmitted frame has the relay's MAC and VLAN");
+    if (ethernet.ether_type == packet::EtherType::arp) {
+      return record_arp({ethernet.header.destination, packet::parse_arp(ethernet.payload).value(), now});
+    }
+    if (ethernet.header.destination == kPeer.mac) return sent.to_peer.push_back(frame);
+    if (packet::parse_ipv4(ethernet.payload).value().header.is_fragment()) return sent.fragments.push_back(frame);
+    const auto [header, payload] = packet::parse_udp_frame(frame).value();
+    const SentDatagram datagram{header, {payload.begin(), payload.end()}};
+    if (header.destination.address != kEngine.address) return sent.to_remote.push_back(datagram);
+    const packet::TunnelHeader tunnel = packet::parse_tunnel(payload).value().header;
+    const bool is_probe = tunnel.type == packet::TunnelType::probe || tunnel.pin_token == PinToken::none;
+    (is_probe ? sent.probes : sent.to_engine).push_back(datagram);
+  }
+
+  void record_arp(const SentArp& arp) {
+    const packet::ArpMessage& message = arp.packet.message;
+    if (message.sender_address != kRelay.address) return sent.claims.push_back(arp);
+    sent.own_arp.push_back(arp);
+    const auto host = std::ranges::find(hosts, message.target_address, &Host::address);
+    if (message.operation == packet::ArpOperation::request && host != hosts.end()) inject_frame(make_arp_reply(*host));
+  }
+
+  bool is_control_awake_ = false;
+};
+
+}  // namespace pomona::dataplane

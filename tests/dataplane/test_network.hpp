@@ -1,0 +1,90 @@
+// The hosts around a relay, and the frames that they send it.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "control/dataplane_messages.hpp"
+#include "dataplane/config.hpp"
+#include "packet/arp.hpp"
+#include "packet/rtp.hpp"
+#include "packet/tunnel.hpp"
+#include "packet/udp.hpp"
+
+namespace pomona::dataplane {
+
+using Frame = std::vector<std::uint8_t>;
+
+struct Host {
+  MacAddress mac{};
+  Ipv4Address address{};
+};
+
+constexpr Host make_host(std::uint8_t number) { return {{2, 0, 0, 0, 0, number}, Ipv4Address{0xc6120000} + number}; }
+
+inline constexpr Host kRelay = make_host(1);
+inline constexpr Host kPeer = make_host(2);
+inline constexpr Host kBorder = make_host(10);
+inline constexpr Host kEngine = make_host(20);
+inline constexpr Ipv4Address kFirstVirtualAddress{0xc6120100};
+inline constexpr GroupId kGroup{3};
+inline constexpr Epoch kEpoch{0x10005};
+inline constexpr std::size_t kAudioSize = 160;
+
+inline DataplaneConfig make_config() {
+  return {.group = kGroup,
+          .incarnation = Incarnation{77},
+          .cluster_secret = "secret",
+          .endpoint_space = {.first_address = kFirstVirtualAddress},
+          .media_address = kRelay.address,
+          .peer_media_addresses = {kPeer.address}};
+}
+
+inline Endpoint get_local_endpoint(LegSlot slot) {
+  return VirtualEndpointSpace{kFirstVirtualAddress}.get_endpoint(slot);
+}
+
+inline SetLeg make_leg(std::uint32_t slot) {
+  const auto port = static_cast<std::uint16_t>(2000 + slot % 30000 * 2);
+  return {.slot = LegSlot{slot},
+          .first_slot = LegSlot{slot},
+          .remote = {kBorder.address, port},
+          .remote_rtcp = {kBorder.address, static_cast<std::uint16_t>(port + 1)},
+          .ssrc = Ssrc{1000 + slot},
+          .pin_token = PinToken{1 + slot}};
+}
+
+// Returns packet `index` of a PCMU stream with a ptime of 20 ms.
+inline Frame make_rtp(std::uint16_t index, Ssrc ssrc = Ssrc{9}) {
+  Frame bytes(packet::kRtpHeaderSize + kAudioSize, static_cast<std::uint8_t>(index));
+  packet::write_rtp_header(bytes.data(), {.sequence_number = index, .timestamp = index * 160U, .ssrc = ssrc});
+  return bytes;
+}
+
+inline Frame make_udp_frame(const Host& sender, std::uint16_t source_port, Endpoint destination, Bytes payload) {
+  return packet::build_udp_frame({{kRelay.mac, sender.mac}, {sender.address, source_port}, destination}, payload);
+}
+
+inline Frame make_remote_frame(const SetLeg& leg, Bytes media) {
+  return make_udp_frame({kBorder.mac, leg.remote.address}, leg.remote.port, get_local_endpoint(leg.slot), media);
+}
+
+inline Frame make_engine_frame(const SetLeg& leg, Bytes media, const Host& engine = kEngine) {
+  Frame payload(packet::kTunnelHeaderSize + media.size());
+  const packet::TunnelHeader header{packet::TunnelType::rtp, leg.leg_index, kGroup, kEpoch, leg.slot, leg.pin_token};
+  std::ranges::copy(media, packet::write_tunnel_header(payload.data(), header));
+  return make_udp_frame(engine, kFirstTunnelPort, {kFirstVirtualAddress, get_tunnel_port(leg.slot)}, payload);
+}
+
+inline Frame make_arp_frame(const packet::ArpPacket& packet) {
+  const packet::EthernetHeader ethernet{packet::kBroadcastMac, packet.message.sender_mac};
+  Frame frame(packet::get_arp_frame_size(ethernet));
+  packet::write_arp_frame(frame.data(), ethernet, packet);
+  return frame;
+}
+
+inline Frame make_arp_reply(const Host& host) {
+  return make_arp_frame({{packet::ArpOperation::reply, host.mac, host.address, kRelay.mac, kRelay.address}});
+}
+
+}  // namespace pomona::dataplane
