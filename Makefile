@@ -3,7 +3,7 @@ CMAKE_OPTIONS ?=
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src lab tests benchmarks -name '*.cpp' -o -name '*.hpp')
 
-.PHONY: build dependencies configure build-all test lint format
+.PHONY: build dependencies configure build-all test demo lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
@@ -20,6 +20,10 @@ build-all: configure
 
 test: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(shell nproc)
+	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin $(PYTHON) -m pytest -ra tests/system
+
+demo: build
+	$(BUILD_DIRECTORY)/bin/pomona-lab demo
 
 lint: build-all
 	clang-format-16 --dry-run --Werror $(CXX_FILES)

@@ -1,1 +1,1 @@
-pomona_add_library(lab_cluster lab_proxy pomona_config)
+pomona_add_library(lab_cluster lab_proxy pomona_port)

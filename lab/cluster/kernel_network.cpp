@@ -35,15 +35,25 @@ void add_bridge_port(const ClusterPlan& plan, const std::string& interface_name,
 
 }  // namespace
 
+std::vector<MacAddress> list_bridge_hosts(const ClusterPlan& plan) {
+  std::vector<MacAddress> addresses;
+  for (const NodePlan* node : plan.list_nodes()) {
+    if (!node->interface_name.empty()) addresses.push_back(node->mac_address);
+  }
+  if (!plan.settings.tap_name.empty()) addresses.push_back(make_mac_address(kClientAddress));
+  return addresses;
+}
+
 std::string get_bridge_port_name(const MacAddress& host_address) {
   return fmt::format("p{:02x}", fmt::join(host_address, ""));
 }
 
 void enter_bridge_namespace(const ClusterPlan& plan) {
-  check_system_call(::unshare(CLONE_NEWNET), "--network xdp: unshare");
-  // Each file exists only if the kernel has the feature. Both settings belong to the new namespace.
+  check_system_call(::unshare(CLONE_NEWNET), "create the network namespace for --network xdp");
+  // Each file exists only if the kernel has the feature. The settings belong to the new namespace.
   std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
   std::ofstream("/proc/sys/net/bridge/bridge-nf-call-iptables") << 0;
+  std::ofstream("/proc/sys/net/bridge/bridge-nf-call-arptables") << 0;
   run_commands(plan, {{"ip", "link", "set", "lo", "up"},
                       {"ip", "link", "add", std::string(kBridgeName), "up", "type", "bridge", "mcast_snooping", "0"}});
   for (const NodePlan* node : plan.list_nodes()) {

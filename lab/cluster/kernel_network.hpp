@@ -7,6 +7,9 @@ namespace pomona::lab {
 
 inline constexpr std::string_view kBridgeName = "media";
 
+// Returns the MAC address of every host on the bridge, including the client namespace.
+std::vector<MacAddress> list_bridge_hosts(const ClusterPlan& plan);
+
 // Returns the name of the bridge's end of the veth pair whose other end has `host_address`.
 std::string get_bridge_port_name(const MacAddress& host_address);
 

@@ -55,9 +55,9 @@ void check_privileges(const LabOptions& options) {
 // The proxy and the relays hold a connection per engine and relay, which exceeds the usual soft limit of 1,024.
 void raise_descriptor_limit() {
   rlimit limit{};
-  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "read the descriptor limit");
   limit.rlim_cur = limit.rlim_max;
-  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "raise the descriptor limit");
 }
 
 void remove_scratch_directory(const std::string& directory) {
@@ -97,7 +97,7 @@ class LocalCluster::AddressLock {
 
 std::uint32_t count_cores() {
   cpu_set_t cores;
-  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "read the CPU affinity");
   double quota = 0;
   double period = 0;
   const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);

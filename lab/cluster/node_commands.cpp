@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "lab/cluster/control_links.hpp"
+#include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/cluster/state_directory.hpp"
 
@@ -60,9 +61,11 @@ CommandLine make_etcd_command(const ClusterPlan& plan, const ArbiterPlan& arbite
   members.reserve(plan.arbiters.size());
   for (const ArbiterPlan& member : plan.arbiters)
     members.push_back(member.name + "=" + make_url(get_advertised_peer_endpoint(plan, member)));
+  const char* path = std::getenv("PATH");
   // etcd takes options and proxies from its environment, so it gets an empty one.
   return {"env",
           "--ignore-environment",
+          fmt::format("PATH={}", path != nullptr ? path : "/usr/bin"),
           "GOMAXPROCS=2",
           "ETCD_UNSUPPORTED_ARCH=arm64",
           "etcd",
@@ -76,6 +79,24 @@ CommandLine make_etcd_command(const ClusterPlan& plan, const ArbiterPlan& arbite
           "--heartbeat-interval=10",
           "--election-timeout=100",
           "--pre-vote"};
+}
+
+std::string format_guard_config(const GroupPlan& group) {
+  std::vector<std::string> interfaces;
+  interfaces.reserve(group.relays.size());
+  for (const RelayPlan& relay : group.relays) interfaces.push_back(get_bridge_port_name(relay.mac_address));
+  return fmt::format(
+      "state_file = \"{}-guard.toml\"\ninterfaces = {}\n\n[[groups]]\nid = {}\nfirst_address = {:?}\naddress_count = "
+      "{}\n",
+      group.segment.name, interfaces, to_underlying(group.id), to_string(group.virtual_endpoints.first_address),
+      group.virtual_endpoints.address_count);
+}
+
+CommandLine prepare_product_command(const ClusterPlan& plan, const NodePlan& node, const std::string& subcommand,
+                                    std::string_view config) {
+  const std::filesystem::path config_path = plan.state_directory / (node.name + ".toml");
+  write_private_file(config_path, config);
+  return {get_program_path("pomona"), subcommand, "--config", config_path};
 }
 
 }  // namespace
@@ -113,13 +134,15 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
 
 std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& node) {
   if (node.type == NodeType::arbiter) return {make_etcd_command(plan, plan.arbiters[node.index])};
-  if (node.type == NodeType::relay) {
-    const std::filesystem::path config_path = plan.state_directory / (node.name + ".toml");
-    write_private_file(config_path, format_relay_config(plan, static_cast<const RelayPlan&>(node)));
-    return {{get_program_path("pomona"), "relay", "--config", config_path}};
+  if (node.type == NodeType::relay)
+    return {
+        prepare_product_command(plan, node, "relay", format_relay_config(plan, static_cast<const RelayPlan&>(node)))};
+  std::vector<CommandLine> command_lines{{get_program_path("pomona-lab"), node.name.substr(0, node.name.find('-')),
+                                          "--state-dir", plan.state_directory, "--index", std::to_string(node.index)}};
+  if (node.type == NodeType::segment && plan.settings.network == NetworkType::xdp) {
+    command_lines.push_back(prepare_product_command(plan, node, "guard", format_guard_config(plan.groups[node.index])));
   }
-  return {{get_program_path("pomona-lab"), node.name.substr(0, node.name.find('-')), "--state-dir",
-           plan.state_directory, "--index", std::to_string(node.index)}};
+  return command_lines;
 }
 
 }  // namespace pomona::lab

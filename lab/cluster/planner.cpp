@@ -31,8 +31,8 @@ struct ThreadBudget {
   double core_share;
 };
 
-constexpr ThreadBudget kRelayBudget{2'000'000, 0.2};
-constexpr ThreadBudget kSegmentBudget{1'000'000, 0.3};
+constexpr ThreadBudget kRelayBudget{2'000'000, 0.125};
+constexpr ThreadBudget kSegmentBudget{1'000'000, 0.25};
 constexpr ThreadBudget kBorderBudget{750'000, 0.4};
 constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
 

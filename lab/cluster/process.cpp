@@ -42,16 +42,12 @@ std::atomic<bool> is_interrupted{false};
 
 }  // namespace
 
-int check_system_call(int result, const std::string& description) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), description);
-  return result;
-}
-
 ChildProcess::ChildProcess(const CommandLine& command_line, const std::filesystem::path& log_path) {
   std::vector<char*> arguments;
   for (const std::string& argument : command_line) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
-  const int log_descriptor = check_system_call(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), log_path);
+  const int log_descriptor =
+      check_system_call(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), "open " + log_path.string());
   const pid_t parent_pid = ::getpid();
   pid_ = ::fork();
   if (pid_ == 0) execute_child(arguments, log_descriptor, parent_pid);
@@ -120,7 +116,7 @@ std::string read_log_tail(const std::filesystem::path& log_path) {
 
 CleanupProcess::CleanupProcess(const std::function<void()>& cleanup) {
   std::array<int, 2> descriptors{};
-  check_system_call(::pipe(descriptors.data()), "pipe");
+  check_system_call(::pipe(descriptors.data()), "create a pipe");
   pipe_descriptor_ = descriptors[1];
   pid_ = check_system_call(::fork(), "fork");
   if (pid_ != 0) {

@@ -7,8 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "port/descriptor.hpp"
+
 namespace pomona::lab {
 
+using port::check_system_call;
 using CommandLine = std::vector<std::string>;
 
 // The kernel kills the child when the thread that constructed it ends, also if that is by SIGKILL.
@@ -60,8 +63,5 @@ class CleanupProcess {
 // From now on SIGINT, SIGTERM and SIGHUP make check_interrupt() throw, so that destructors run.
 void install_interrupt_handler();
 void check_interrupt();
-
-// Returns `result`, or throws std::system_error for errno if it is negative.
-int check_system_call(int result, const std::string& description);
 
 }  // namespace pomona::lab

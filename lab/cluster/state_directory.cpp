@@ -24,7 +24,7 @@ constexpr std::string_view kSettingsFileName = "lab-settings.json";
 
 void write_private_file(const std::filesystem::path& path, std::string_view content) {
   std::string temporary_path = path.string() + ".XXXXXX";
-  ::close(check_system_call(::mkstemp(temporary_path.data()), path));
+  ::close(check_system_call(::mkstemp(temporary_path.data()), "create " + path.string()));
   if (!(std::ofstream(temporary_path) << content << std::flush))
     throw_error(ExitCode::failure, "cannot write {}", path.string());
   std::filesystem::rename(temporary_path, path);
@@ -35,6 +35,8 @@ void write_state_directory(const ClusterPlan& plan, std::string_view scenario_te
   for (const auto& subdirectory : {directory / "logs", plan.get_prompt_directory(), plan.get_recording_directory()}) {
     std::filesystem::create_directories(subdirectory);
   }
+  // A new lab starts from epoch 1.
+  for (const GroupPlan& group : plan.groups) std::filesystem::remove(directory / (group.segment.name + "-guard.toml"));
   write_private_file(directory / kScenarioFileName, scenario_text);
   write_private_file(directory / kSettingsFileName, encode_json(plan.settings));
   write_private_file(directory / "cluster.secret", plan.settings.cluster_secret);

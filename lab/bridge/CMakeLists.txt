@@ -1,0 +1,1 @@
+pomona_add_library(lab_bridge lab_cluster lab_segment)

@@ -1,0 +1,50 @@
+#include "lab/bridge/ruleset.hpp"
+
+#include "lab/cluster/kernel_network.hpp"
+
+namespace pomona::lab {
+namespace {
+
+std::string format_port_match(std::string_view key, const std::optional<MacAddress>& host_address) {
+  return host_address ? fmt::format("{} {} ", key, get_bridge_port_name(*host_address)) : "";
+}
+
+// Creating the table first makes the deletion succeed the first time too.
+std::string format_table_replacement(std::string_view family, std::uint32_t group, std::string_view chain) {
+  std::string text = fmt::format("table {0} group{1}\ndelete table {0} group{1}\n", family, group);
+  if (!chain.empty()) text += fmt::format("table {} group{} {{\nchain faults {{\n{}}}\n}}\n", family, group, chain);
+  return text;
+}
+
+}  // namespace
+
+std::string format_ruleset(const ClusterPlan& plan, std::uint32_t group, const std::vector<LinkRule>& rules,
+                           std::string_view detour_name) {
+  std::vector<std::string> ports;
+  std::vector<std::string> relay_ports;
+  for (const MacAddress& address : list_bridge_hosts(plan)) ports.push_back(get_bridge_port_name(address));
+  for (const RelayPlan& relay : plan.groups[group].relays)
+    relay_ports.push_back(get_bridge_port_name(relay.mac_address));
+
+  const std::uint32_t mark = group + 1;
+  std::string forward_chain = rules.empty() ? "" : "type filter hook forward priority 0;\n";
+  std::string egress_chain;
+  for (const LinkRule& rule : rules) {
+    std::string statement = format_port_match("iifname", rule.source) + format_port_match("oifname", rule.destination);
+    if (rule.is_arp_only) statement += "ether type arp ";
+    if (rule.impairment.loss >= 1) {
+      statement += "drop";
+    } else {
+      statement += fmt::format("ether daddr != ff:ff:ff:ff:ff:ff meta mark set {}", mark);
+      egress_chain = fmt::format("type filter hook egress devices = {{ {} }} priority 0;\nmeta mark {} fwd to {:?}\n",
+                                 fmt::join(ports, ", "), mark, detour_name);
+    }
+    // All groups share the bridge. A link belongs to this group if one of its relays is at either end.
+    for (const std::string_view key : {"iifname", "oifname"})
+      forward_chain += fmt::format("{} {{ {} }} {}\n", key, fmt::join(relay_ports, ", "), statement);
+  }
+  return format_table_replacement("bridge", group, forward_chain) +
+         format_table_replacement("netdev", group, egress_chain);
+}
+
+}  // namespace pomona::lab

@@ -1,0 +1,2 @@
+pomona_add_test(lab_test lab_orchestrator)
+pomona_add_fuzzer(scenario_fuzzer lab_cluster)

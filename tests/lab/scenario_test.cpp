@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "lab/scenario/generator.hpp"
+#include "lab/scenario/names.hpp"
+#include "tests/lab/test_plan.hpp"
+
+namespace pomona::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(ScenarioReader, EmptyFileHasTheDocumentedDefaults) {
+  const Scenario scenario = parse_scenario("", "empty.toml").value();
+  EXPECT_EQ(scenario.duration_s, 30);
+  EXPECT_EQ(scenario.cluster.engine_capacity, std::vector<std::uint32_t>(20, 7000));
+  EXPECT_EQ(scenario.traffic.calls, 120'000U);
+  EXPECT_EQ(scenario.traffic.mix.size(), 1U);
+}
+
+TEST(ScenarioReader, AcceptsByteOrderMarkCarriageReturnsAndIntegersForFloats) {
+  const Scenario scenario =
+      make_test_plan(
+          "\xEF\xBB\xBF[cluster]\r\nengines = 2\r\nengine_capacity = 5\r\n[expect]\r\nrefusal_windows_s = [[1, 2.5]]")
+          .scenario;
+  EXPECT_THAT(scenario.cluster.engine_capacity, ElementsAre(5, 5));
+  EXPECT_THAT(scenario.refusal_windows_s, ElementsAre(std::pair(1.0, 2.5)));
+}
+
+TEST(ScenarioReader, DefaultDeadlineDependsOnTheTarget) {
+  const std::map<std::string, double> expected_deadlines = {
+      {"active", 500}, {"segment", 500}, {"border_controller:3", 500}, {"engine:19", 300}, {"engine:random", 300},
+      {"standby", 0},  {"spare", 0},     {"arbiter:leader", 0}};
+  for (const auto& [target, deadline] : expected_deadlines) {
+    const Fault fault = parse_scenario(fmt::format("[[faults]]\ntarget = '{}'", target), "").value().faults.at(0);
+    EXPECT_EQ(fault.max_recovery_ms, deadline) << target;
+    EXPECT_EQ(to_string(fault.target), target);
+  }
+}
+
+TEST(ScenarioReader, ErrorsNameTheKeyAndTheValue) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"[traffic]\ncals = 3", "bad.toml:2", "cals"},
+      {"duration_s = -1", "duration_s", "-1"},
+      {"[cluster]\nengine_capacity = [1, 2]", "engine_capacity", "2 entries"},
+      {"[cluster]\nengine_capacity = []", "engine_capacity", "0 entries"},
+      {"[[traffic.mix]]\ncodec = 'MP3'", "codec", "MP3"},
+      {"[[traffic.mix]]\nweight = 0", "weight", "0"},
+      {"[[faults]]\nat_s = 31", "at_s", "31"},
+      {"[[faults]]\naction = 'explode'", "action", "explode"},
+      {"[[faults]]\ntarget = 'engine:20'", "target", "engine:20"},
+      {"[[faults]]\ntarget = 'engine:1x'", "target", "engine:1x"},
+      {"[[faults]]\ntarget = 'engine:N'", "target", "got \"engine:N\""},
+      {"[[faults]]\naction = 'drain'", "target", "active"},
+      {"[[faults]]\ngroup = 1", "group", "1"},
+      {"[[faults]]\naction = 'cut_link'\ntarget = 'standby'", "peer", "standby"},
+      {"[cluster]\nrelays = 2\n[[faults]]\ntarget = 'spare'", "target", "spare"},
+      {"[expect]\nrefusal_windows_s = [[2, 1]]", "refusal_windows_s", "[2, 1]"},
+  };
+  for (const auto& [text, key, value] : cases) {
+    const Result<Scenario> scenario = parse_scenario(text, "bad.toml");
+    ASSERT_FALSE(scenario) << text;
+    EXPECT_THAT(scenario.error(), AllOf(HasSubstr(key), HasSubstr(value)));
+  }
+}
+
+TEST(ScenarioReader, EveryScenarioInTheRepositoryHasAPlan) {
+  for (const auto& entry : std::filesystem::directory_iterator("scenarios")) {
+    EXPECT_NO_THROW(make_test_plan(config::load_file(entry.path()).value())) << entry.path();
+  }
+}
+
+TEST(ScenarioGenerator, ScenariosAreValidRepeatableAndCoverEveryTarget) {
+  std::set<TargetType> targets;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    const std::string text = generate_scenario({.seed = seed});
+    ASSERT_EQ(text, generate_scenario({.seed = seed}));
+    for (const Fault& fault : make_test_plan(text).scenario.faults) targets.insert(fault.target.type);
+  }
+  EXPECT_EQ(targets.size(), kTargetNames.size());
+}
+
+TEST(ScenarioGenerator, DemoCallsFitWithoutOneEngineOnEveryMachine) {
+  for (std::uint32_t core_count = 1; core_count <= 256; ++core_count) {
+    const Scenario scenario = make_test_plan(make_demo_scenario(core_count)).scenario;
+    EXPECT_GT((scenario.cluster.engines - 1) * scenario.cluster.engine_capacity[0], scenario.traffic.calls);
+  }
+}
+
+}  // namespace
+}  // namespace pomona::lab

@@ -1,0 +1,61 @@
+import os
+import subprocess
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from lab import IDLE_SCENARIO, Cluster, run_lab
+
+
+def require_root(feature: str) -> None:
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
+        pytest.skip(f"{feature} needs root with permission to create network namespaces")
+
+
+@pytest.fixture(params=["segment", "xdp"])
+def network(request: pytest.FixtureRequest) -> str:
+    """Repeats a test for each value of --network."""
+    if request.param == "xdp":
+        require_root("--network xdp")
+    return str(request.param)
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Provides a function that starts a lab. Every lab is stopped after the test; its logs stay in `tmp_path`."""
+    clusters: list[Cluster] = []
+
+    def start_lab(scenario: str = IDLE_SCENARIO, network: str = "segment", has_client: bool = False) -> Cluster:
+        name = f"pomona-test-{uuid.uuid4().hex[:8]}"
+        scenario_path = tmp_path / f"{name}.toml"
+        scenario_path.write_text(scenario)
+        options = ["--network", network]
+        if has_client:
+            require_root("--client-namespace")
+            options += ["--client-namespace", name]
+        result = run_lab("up", scenario_path, "--state-dir", tmp_path / name, *options)
+        assert result.returncode == 0, result.stderr
+        clusters.append(Cluster(tmp_path / name, name if has_client else None))
+        return clusters[-1]
+
+    yield start_lab
+    results = [run_lab("down", "--state-dir", cluster.state_directory) for cluster in clusters]
+    assert [result.stderr for result in results if result.returncode != 0] == []
+
+
+@pytest.fixture
+def start_process() -> Iterator[Callable[..., subprocess.Popen[str]]]:
+    """Provides subprocess.Popen for processes that are killed after the test."""
+    processes: list[subprocess.Popen[str]] = []
+
+    def open_process(command: Sequence[str | Path], **options: Any) -> subprocess.Popen[str]:
+        processes.append(subprocess.Popen(command, text=True, **options))
+        return processes[-1]
+
+    yield open_process
+    for process in processes:
+        process.kill()
+        process.wait()

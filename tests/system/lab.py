@@ -1,0 +1,79 @@
+"""Drives pomona-lab and a running lab's call API, as a user would."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
+POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
+
+# A cluster with no traffic of its own.
+IDLE_SCENARIO = "[cluster]\nengines = 3\nborder_controllers = 1\n[traffic]\ncalls = 0\n"
+
+Value = TypeVar("Value")
+
+
+def run_lab(*arguments: str | Path, timeout_s: float = 180) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([POMONA_LAB, *arguments], capture_output=True, text=True, timeout=timeout_s)
+
+
+def wait_until(condition: Callable[[], Value | None], description: str, timeout_s: float = 10) -> Value:
+    """Returns the first true result of `condition`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"timeout after {timeout_s} s while waiting until {description}"
+        time.sleep(0.02)
+    return result
+
+
+def get_process_state(pid: int) -> str:
+    """Returns the state letter in /proc, such as "T" for a stopped process, or "Z" if the process has exited."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "Z"
+
+
+class Cluster:
+    """A lab that `pomona-lab up` has started."""
+
+    def __init__(self, state_directory: Path, client_namespace: str | None) -> None:
+        self.state_directory = state_directory
+        self.client_namespace = client_namespace
+
+    @property
+    def description(self) -> Any:
+        return json.loads((self.state_directory / "cluster.json").read_text())
+
+    def list_pids(self) -> list[int]:
+        description = self.description
+        node_types = ("relays", "engines", "arbiters", "segments", "borders")
+        return [node["pid"] for node_type in node_types for node in description[node_type]]
+
+    def apply_fault(self, action: str, target: str, *options: str) -> None:
+        result = run_lab("fault", "--state-dir", self.state_directory, action, target, *options)
+        assert result.returncode == 0, result.stderr
+
+    def call_api(self, method: str, path: str, body: object = None) -> Any:
+        """Sends a request with curl to a running relay, follows its redirect, and returns the parsed response."""
+        description = self.description
+        relay = next(relay for relay in description["relays"] if get_process_state(relay["pid"]) not in "TZ")
+        command = ["curl", "--silent", "--show-error", "--fail-with-body", "--location-trusted", "--noproxy", "*",
+                   "--max-time", "5", "--oauth2-bearer", description["api_token"], "--request", method]
+        if body is not None:
+            command += ["--json", json.dumps(body)]
+        result = subprocess.run([*command, relay["api_url"] + path], capture_output=True, text=True)
+        assert result.returncode == 0, result.stderr + result.stdout
+        return json.loads(result.stdout or "null")
+
+    def get_status(self) -> Any:
+        return self.call_api("GET", "/v1/status")
+
+    def make_client_command(self, *command: str | Path) -> list[str | Path]:
+        """Returns a command line that runs `command` in the client namespace."""
+        assert self.client_namespace is not None
+        return ["ip", "netns", "exec", self.client_namespace, *command]

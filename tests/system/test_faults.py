@@ -1,0 +1,113 @@
+"""Every action and target of the scenario format, on real processes under load."""
+
+from pathlib import Path
+
+import pytest
+
+from scenario import Table, make_fault, run_scenario, write_scenario
+
+# Each of these must interrupt some audio, which shows that it was applied, and still keep every promise.
+DISRUPTIVE_FAULTS = [
+    make_fault(1, "kill", "active"),
+    make_fault(1, "kill", "engine:busiest"),
+    make_fault(1, "restart", "active", duration_s=0.5),
+    make_fault(1, "restart", "engine:1", duration_s=0.5),
+    make_fault(1, "restart", "segment", duration_s=0.3, max_recovery_ms=800),
+    make_fault(1, "pause", "active", duration_s=1),
+    make_fault(1, "pause", "engine:random", duration_s=1),
+    make_fault(1, "isolate", "active", duration_s=1),
+    make_fault(1, "isolate", "engine:0", duration_s=1),
+    make_fault(1, "isolate", "border_controller:1", duration_s=0.3),
+    make_fault(1, "isolate", "segment", duration_s=0.3),
+    make_fault(1, "cut_link", "active", peer="segment", duration_s=1),
+    make_fault(1, "cut_link", "active", peer="segment", direction="to_peer", duration_s=1),
+    make_fault(1, "cut_link", "engine:2", peer="active", direction="to_peer", duration_s=1),
+    make_fault(1, "stall_media", "engine:busiest", duration_s=1),
+]
+
+# None of these may interrupt any stream.
+INAUDIBLE_FAULTS = [
+    make_fault(1, "kill", "standby"),
+    make_fault(1, "restart", "spare", duration_s=0.5),
+    make_fault(1, "isolate", "standby", duration_s=1),
+    make_fault(1, "isolate", "arbiter:leader", duration_s=1),
+    make_fault(1, "restart", "arbiter:all", duration_s=1),
+    make_fault(1, "switchover", "active", max_recovery_ms=0),
+    make_fault(1, "drain", "engine:0", max_recovery_ms=20),
+]
+
+
+def describe_fault(fault: Table) -> str:
+    return "-".join(str(fault[key]) for key in ("action", "target", "peer", "direction") if key in fault)
+
+
+@pytest.mark.parametrize("fault", DISRUPTIVE_FAULTS, ids=describe_fault)
+def test_audio_recovers_from_disruptive_fault(tmp_path: Path, fault: Table) -> None:
+    report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=[fault]))
+    assert report["faults"][0]["affected_streams"] > 0
+    assert report["faults"][0]["worst_gap_ms"] > 10
+
+
+@pytest.mark.parametrize("fault", INAUDIBLE_FAULTS, ids=describe_fault)
+def test_inaudible_fault_causes_no_unplanned_loss(tmp_path: Path, fault: Table) -> None:
+    report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=[fault]))
+    assert report["setups"]["refused"] == 0
+
+
+@pytest.mark.parametrize("direction", ["both", "to_peer"])
+def test_cut_between_two_relays_leaves_no_standby(tmp_path: Path, direction: str) -> None:
+    fault = make_fault(1, "cut_link", "active", peer="standby", direction=direction, duration_s=1)
+    report = run_scenario(write_scenario(tmp_path, duration_s=4, cluster={"relays": 2}, faults=[fault],
+                                         expect={"refusal_windows_s": [[1, 7]]}))
+    assert report["time_without_standby_ms"] > 700
+
+
+def test_impaired_links(tmp_path: Path, network: str) -> None:
+    impairment = {"duration_s": 1, "loss": 0.01, "duplicate": 0.01, "reorder": 0.01, "delay_ms": 2}
+    faults = [make_fault(1, "impair", "segment", **impairment), make_fault(3, "impair", "active", **impairment)]
+    report = run_scenario(write_scenario(tmp_path, duration_s=5, faults=faults), "--network", network)
+    assert all(fault["lost_packets"] > 0 for fault in report["faults"])
+
+
+def test_zombie_active_with_stale_arp_cache(tmp_path: Path, network: str) -> None:
+    faults = [make_fault(0.9, "drop_announcements", "border_controller:1", duration_s=1.5, max_recovery_ms=2000),
+              make_fault(1, "pause", "active", duration_s=1)]
+    report = run_scenario(write_scenario(tmp_path, duration_s=4, faults=faults), "--network", network)
+    assert report["violations"]["stale_epoch_packets"] == 0
+
+
+def test_two_relays_and_an_engine_fail_together(tmp_path: Path) -> None:
+    faults = [make_fault(1, "kill", target) for target in ("active", "standby", "engine:busiest")]
+    report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=faults, expect={"refusal_windows_s": [[1, 3]]}))
+    assert report["faults"][0]["nodes"] != report["faults"][1]["nodes"]
+    assert report["setups"]["refused"] > 0
+
+
+def test_two_groups_share_the_engines(tmp_path: Path, network: str) -> None:
+    faults = [make_fault(1, "kill", "active", group=1), make_fault(2, "kill", "engine:busiest")]
+    scenario_path = write_scenario(tmp_path, duration_s=3, cluster={"groups": 2}, faults=faults)
+    report = run_scenario(scenario_path, "--network", network)
+    assert report["faults"][0]["nodes"][0] in ("relay-3", "relay-4", "relay-5")
+
+
+def test_every_traffic_key(tmp_path: Path) -> None:
+    mix = [{"codec": codec, "ptime_ms": ptime_ms, "legs": 1 + index % 2, "cost": 1 + index % 2, "weight": 1 + index,
+            "priority": "emergency" if index == 0 else "normal", "silence_fraction": 0.3, "dtmf_per_minute": 20,
+            "source_changes_per_minute": 20, "start_near_wrap": True}
+           for index, (codec, ptime_ms) in enumerate([("PCMU", 20), ("PCMA", 30), ("G722", 20), ("G729", 10),
+                                                      ("AMR-WB", 40), ("opus", 20)])]
+    traffic: Table = {"mix": mix, "hold_time": "exponential", "border_controller_skew": 2, "endpoint_reuse": "fifo",
+                      "lost_teardown_fraction": 0.1, "duplicate_request_fraction": 0.2,
+                      "duplicate_request_delay_ms": 500, "late_media_ms": 200}
+    burst = {"at_s": 0.5, "duration_s": 2, "setups_per_s": 400, "mean_hold_time_s": 1, "teardown_fraction": 0.1}
+    faults = [make_fault(1.5, "kill", "active"), make_fault(3, "kill", "engine:busiest")]
+    report = run_scenario(write_scenario(tmp_path, duration_s=4, seed=7, cluster={"arbiters": 1}, traffic=traffic,
+                                         bursts=[burst], faults=faults))
+    assert report["peak_calls"] > 450
+
+
+def test_missed_deadline_exits_with_1(tmp_path: Path) -> None:
+    fault = make_fault(0.5, "isolate", "segment", duration_s=1)
+    report = run_scenario(write_scenario(tmp_path, duration_s=2.5, faults=[fault]), expected_exit_code=1)
+    assert not report["passed"]
+    assert report["violations"]["recovery_deadline_misses"] > 0
