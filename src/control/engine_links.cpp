@@ -1,7 +1,5 @@
 #include "control/engine_links.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 namespace pomona::control {
@@ -34,6 +32,7 @@ Result<> validate_registration(const proto::Register& registration, GroupId grou
 void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
   session.set_pin_token(to_underlying(rule.pin.token));
   session.set_call(rule.description);
+  session.set_version(rule.version);
   for (const rules::Leg& leg : rule.legs) session.add_leg_slots(to_underlying(leg.slot));
   session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
 }
@@ -163,18 +162,22 @@ void EngineLinks::activate_link(ConnectionId connection, Link& link) {
 void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory) {
   if (std::exchange(link.is_reconciled, true)) return;
   Transaction& transaction = state_.get_transaction();
-  absl::flat_hash_set<std::uint64_t> stale_tokens(inventory.pin_tokens().begin(), inventory.pin_tokens().end());
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> unmatched_versions(inventory.pin_tokens_size());
+  for (int index = 0; index < inventory.pin_tokens_size(); ++index) {
+    unmatched_versions[inventory.pin_tokens(index)] = index < inventory.versions_size() ? inventory.versions(index) : 0;
+  }
   if (const rules::Engine* engine = find_engine(link.registration.incarnation())) {
     for (const rules::Rule* rule : engine->calls.rules) {
-      if (stale_tokens.erase(to_underlying(rule->pin.token)) == 0) {
+      const auto session = unmatched_versions.extract(to_underlying(rule->pin.token));
+      if (!session || session.mapped() != rule->version) {
         transaction.session_changes.push_back({rule->pin, rule->get_first_slot()});
       }
     }
   }
-  if (stale_tokens.empty()) return;
+  if (unmatched_versions.empty()) return;
   proto::RelayMessage message = create_message();
   for (const std::uint64_t token : inventory.pin_tokens()) {
-    if (stale_tokens.contains(token)) message.mutable_session_batch()->add_deleted_pin_tokens(token);
+    if (unmatched_versions.contains(token)) message.mutable_session_batch()->add_deleted_pin_tokens(token);
   }
   transaction.engine_messages.emplace_back(connection, message.SerializeAsString());
 }

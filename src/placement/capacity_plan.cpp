@@ -29,11 +29,13 @@ CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
     const std::uint32_t quota = engine.record.quota();
     if (!engine.accepts_calls()) {
       displaced_cost_ += engine.calls.load;
-    } else if (quota > 0) {
+    } else if (quota == 0) {
+      total_quota_ += engine.calls.load;
+    } else {
       // The load exceeds the quota for a while after the engine has lowered it.
       const std::uint32_t free_cost = quota - std::min<std::uint64_t>(quota, engine.calls.load);
       candidates_.push_back({engine.get_index(), free_cost, 1.0F / static_cast<float>(quota)});
-      total_quota_ += quota;
+      total_quota_ += engine.calls.load + free_cost;
       free_cost_ += free_cost;
     }
   }

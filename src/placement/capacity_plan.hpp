@@ -28,6 +28,7 @@ class CapacityPlan {
   // Takes `cost` from the least utilized engine that has room for it.
   std::optional<EngineIndex> assign_cost(std::uint32_t cost);
 
+  // Includes load above a lowered quota, which the engine still carries.
   std::uint64_t get_total_quota() const { return total_quota_; }
   std::uint64_t get_free_cost() const { return free_cost_; }
   // Cost of calls that are pinned to engines that do not accept calls, and so need room elsewhere.
