@@ -6,7 +6,7 @@ namespace pomona::lab {
 namespace {
 
 // While frames keep arriving, the thread sleeps this long instead of waking for each batch.
-constexpr Duration kBatchInterval = 500us;
+constexpr Duration kBatchInterval = 1ms;
 constexpr Duration kArpRequestInterval = 200ms;
 
 }  // namespace

@@ -10,7 +10,7 @@ std::int64_t to_integer(Endpoint endpoint) {
 }
 
 // Sets the leg's remote endpoint, or checks it against that of earlier packets.
-bool check_source(LegRecord& leg, Endpoint source, TimePoint now, Recorder& recorder) {
+bool check_source(LegRecord& leg, Endpoint source, TimePoint now, EvidenceRecorder& recorder) {
   if (leg.route.remote == source) [[likely]] {
     return true;
   }
@@ -100,7 +100,7 @@ inline LegRecord* BorderTraffic::find_leg(const Datagram& datagram) const {
 
 inline void BorderTraffic::check_datagram(const Datagram& datagram) {
   const TimePoint now = datagram.packet.arrival_time;
-  Recorder& recorder = legs_.get_recorder();
+  EvidenceRecorder& recorder = legs_.get_recorder();
   LegRecord* leg = find_leg(datagram);
   if (leg == nullptr) [[unlikely]] {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, to_integer(datagram.source)});

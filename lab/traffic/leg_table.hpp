@@ -41,13 +41,13 @@ class LegTable {
   // Returns when the next packets are due: at most 100 ms ahead, and `now` if it stopped at its batch limit.
   TimePoint send_due_packets(TimePoint now);
 
-  Recorder& get_recorder() { return recorder_; }
+  EvidenceRecorder& get_recorder() { return recorder_; }
 
  private:
   // Returns false if no leg is due.
   bool refill_due_legs(TimePoint now);
 
-  Recorder recorder_;
+  EvidenceRecorder recorder_;
   SenderContext context_;
   RecordPool<LegRecord> pool_;
   TimingWheel<LegRecord*> wheel_;

@@ -24,12 +24,14 @@ bool has_intact_fill(Bytes payload) {
 std::optional<Digit> find_sent_digit(const StreamSchedule& schedule, packet::TelephoneEvent event, TimePoint now) {
   // The margin allows for the error of the lab clock between machines.
   const TimePoint latest_time = now + 50ms;
-  std::optional<Digit> match;
-  for (auto digit = schedule.find_digit({now - kMaxDigitAge, latest_time}); digit;
-       digit = schedule.find_digit({digit->start_time + 1ns, latest_time})) {
-    if (digit->code == event.code && digit->volume == event.volume) match = digit;
+  for (const Duration age : {Duration{1s}, kMaxDigitAge}) {
+    std::optional<Digit> match;
+    for (const Digit& digit : schedule.list_digits({now - age, latest_time})) {
+      if (digit.code == event.code && digit.volume == event.volume) match = digit;
+    }
+    if (match) return match;
   }
-  return match;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -40,7 +42,7 @@ StreamChecker::StreamChecker(const CallProfile& profile, StreamId stream)
       format_(get_audio_format(profile)),
       is_full_rate_(profile.is_full_rate()) {}
 
-void StreamChecker::check_ssrc(Ssrc ssrc, TimePoint now, Recorder& recorder) {
+void StreamChecker::check_ssrc(Ssrc ssrc, TimePoint now, EvidenceRecorder& recorder) {
   if (has_ssrc_ && ssrc != ssrc_) [[unlikely]] {
     recorder.record_anomaly({Anomaly::ssrc_change, stream_, now, to_underlying(ssrc_), to_underlying(ssrc)});
   }
@@ -48,7 +50,7 @@ void StreamChecker::check_ssrc(Ssrc ssrc, TimePoint now, Recorder& recorder) {
   has_ssrc_ = true;
 }
 
-inline void StreamChecker::check_header(const packet::RtpHeader& header, TimePoint now, Recorder& recorder) {
+inline void StreamChecker::check_header(const packet::RtpHeader& header, TimePoint now, EvidenceRecorder& recorder) {
   check_ssrc(header.ssrc, now, recorder);
   const auto step = static_cast<std::int16_t>(header.sequence_number - sequence_number_);
   if ((step < 1 || step > kMaxSequenceStep) && has_sequence_number_ && is_at_border()) [[unlikely]] {
@@ -60,7 +62,7 @@ inline void StreamChecker::check_header(const packet::RtpHeader& header, TimePoi
 }
 
 inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, const Reception& reception,
-                                           Recorder& recorder) const {
+                                           EvidenceRecorder& recorder) const {
   const auto step = static_cast<std::int32_t>(header.timestamp - timestamp_);
   const auto is_near = [&](Duration elapsed) {
     return std::chrono::abs(step * 1ms - elapsed * format_.ticks_per_ms) <= kMaxTimestampError * format_.ticks_per_ms;
@@ -73,7 +75,7 @@ inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, cons
 }
 
 inline void StreamChecker::check_audio(const packet::RtpPacket& rtp, const ReceivedPacket& packet,
-                                       const CallProfile& profile, Recorder& recorder) {
+                                       const CallProfile& profile, EvidenceRecorder& recorder) {
   const TimePoint now = packet.arrival_time;
   const PayloadTag tag = read_payload_tag(rtp.payload, now);
   if (tag.stream != stream_) [[unlikely]] {
@@ -98,7 +100,7 @@ inline void StreamChecker::check_audio(const packet::RtpPacket& rtp, const Recei
   }
 }
 
-void StreamChecker::check_packet(const ReceivedPacket& packet, const CallProfile& profile, Recorder& recorder) {
+void StreamChecker::check_packet(const ReceivedPacket& packet, const CallProfile& profile, EvidenceRecorder& recorder) {
   ++recorder.get_sample(packet.arrival_time).received_packet_count;
   if (packet.is_rtcp) return check_rtcp(packet, recorder);
   const auto rtp = packet::parse_rtp(packet.bytes);
@@ -112,7 +114,8 @@ void StreamChecker::check_packet(const ReceivedPacket& packet, const CallProfile
   }
 }
 
-bool StreamChecker::check_discontinuity(const Reception& reception, const CallProfile& profile, Recorder& recorder) {
+bool StreamChecker::check_discontinuity(const Reception& reception, const CallProfile& profile,
+                                        EvidenceRecorder& recorder) {
   if (!last_.has_arrived()) {
     first_ = reception;
     return true;
@@ -138,7 +141,7 @@ bool StreamChecker::check_discontinuity(const Reception& reception, const CallPr
 }
 
 void StreamChecker::check_digit(const packet::RtpPacket& rtp, TimePoint now, const CallProfile& profile,
-                                Recorder& recorder) {
+                                EvidenceRecorder& recorder) {
   const packet::TelephoneEvent event = *packet::parse_telephone_event(rtp.payload);
   const std::optional<Digit> digit = find_sent_digit(StreamSchedule(profile, stream_), event, now);
   if (!digit) return recorder.record_anomaly({Anomaly::unsent_digit, stream_, now, 0, event.code});
@@ -158,7 +161,7 @@ void StreamChecker::check_digit(const packet::RtpPacket& rtp, TimePoint now, con
   }
 }
 
-void StreamChecker::check_rtcp(const ReceivedPacket& packet, Recorder& recorder) {
+void StreamChecker::check_rtcp(const ReceivedPacket& packet, EvidenceRecorder& recorder) {
   const TimePoint now = packet.arrival_time;
   const auto compound = packet::parse_rtcp(packet.bytes);
   if (!compound) return recorder.record_anomaly({Anomaly::corrupted_packet, stream_, now});

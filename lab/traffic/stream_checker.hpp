@@ -1,7 +1,7 @@
 // Checks every received packet of one stream, and records whatever the verdict must judge.
 #pragma once
 
-#include "lab/traffic/recorder.hpp"
+#include "lab/traffic/evidence_recorder.hpp"
 #include "packet/rtp.hpp"
 
 namespace pomona::lab {
@@ -20,9 +20,9 @@ class StreamChecker {
   StreamChecker(const CallProfile& profile, StreamId stream);
 
   // Sets the stream's only valid SSRC, or checks it against that of earlier packets.
-  void check_ssrc(Ssrc ssrc, TimePoint now, Recorder& recorder);
+  void check_ssrc(Ssrc ssrc, TimePoint now, EvidenceRecorder& recorder);
   // `profile` is the constructor's. It is read only for unusual packets.
-  void check_packet(const ReceivedPacket& packet, const CallProfile& profile, Recorder& recorder);
+  void check_packet(const ReceivedPacket& packet, const CallProfile& profile, EvidenceRecorder& recorder);
 
   StreamId get_stream() const { return stream_; }
   const Reception& get_first_reception() const { return first_; }
@@ -31,13 +31,13 @@ class StreamChecker {
 
  private:
   void check_audio(const packet::RtpPacket& rtp, const ReceivedPacket& packet, const CallProfile& profile,
-                   Recorder& recorder);
-  void check_digit(const packet::RtpPacket& rtp, TimePoint now, const CallProfile& profile, Recorder& recorder);
-  void check_rtcp(const ReceivedPacket& packet, Recorder& recorder);
-  void check_header(const packet::RtpHeader& header, TimePoint now, Recorder& recorder);
-  void check_timestamp(const packet::RtpHeader& header, const Reception& reception, Recorder& recorder) const;
+                   EvidenceRecorder& recorder);
+  void check_digit(const packet::RtpPacket& rtp, TimePoint now, const CallProfile& profile, EvidenceRecorder& recorder);
+  void check_rtcp(const ReceivedPacket& packet, EvidenceRecorder& recorder);
+  void check_header(const packet::RtpHeader& header, TimePoint now, EvidenceRecorder& recorder);
+  void check_timestamp(const packet::RtpHeader& header, const Reception& reception, EvidenceRecorder& recorder) const;
   // Returns false if `reception` is older than the last.
-  bool check_discontinuity(const Reception& reception, const CallProfile& profile, Recorder& recorder);
+  bool check_discontinuity(const Reception& reception, const CallProfile& profile, EvidenceRecorder& recorder);
   bool is_at_border() const { return get_direction(stream_) == Direction::to_border; }
 
   // An audio packet in order reads only this first group, which fits in a cache line.

@@ -12,7 +12,7 @@ constexpr float kMaxSilenceFraction = 0.9999F;
 constexpr Duration kDigitPeriod = 500ms;
 constexpr std::uint32_t kToneDurationMs = 100;
 
-enum HashPurpose : std::uint8_t { talk_phase, talk_length, talk_offset, digit_phase, digit_value };
+enum HashPurpose : std::uint8_t { packet_phase, talk_phase, talk_length, talk_offset, digit_phase, digit_value };
 
 double to_fraction(std::uint64_t hash) { return static_cast<double>(hash >> 11) * 0x1p-53; }
 
@@ -54,13 +54,15 @@ TimeRange StreamSchedule::find_talkspurt(TimePoint time) const {
 }
 
 TimePoint StreamSchedule::find_audio_time(TimePoint time) const {
+  const Duration phase = scale_duration(interval_, to_fraction(hash_index(packet_phase, 0)));
   while (true) {
+    time += (interval_ - (time.time_since_epoch() + phase) % interval_) % interval_;
     TimePoint resume_time = find_talkspurt(time).start;
     if (const auto digit = find_digit({time - digit_duration_, time})) {
       resume_time = std::max(resume_time, digit->start_time + digit_duration_);
     }
     if (resume_time <= time) return time;
-    time += (resume_time - time + interval_ - 1ns) / interval_ * interval_;
+    time = resume_time;
   }
 }
 
@@ -70,9 +72,8 @@ Duration StreamSchedule::measure_silence(TimeRange range) const {
     const TimeRange talkspurt = find_talkspurt(time);
     const TimeRange talk{std::max(talkspurt.start, time), std::min(talkspurt.end, range.end)};
     silence -= talk.get_overlap(range);
-    for (auto digit = find_digit({talk.start - digit_duration_, talk.end}); digit;
-         digit = find_digit({digit->start_time + 1ns, talk.end})) {
-      silence += talk.get_overlap({digit->start_time, digit->start_time + digit_duration_});
+    for (const Digit& digit : list_digits({talk.start - digit_duration_, talk.end})) {
+      silence += talk.get_overlap({digit.start_time, digit.start_time + digit_duration_});
     }
     time = talkspurt.end;
   }
@@ -92,6 +93,13 @@ std::optional<Digit> StreamSchedule::find_digit(TimeRange range) const {
     }
   }
   return std::nullopt;
+}
+
+std::vector<Digit> StreamSchedule::list_digits(TimeRange range) const {
+  std::vector<Digit> digits;
+  while (const std::optional<Digit> digit = find_digit(range))
+    range.start = digits.emplace_back(*digit).start_time + 1ns;
+  return digits;
 }
 
 }  // namespace pomona::lab

@@ -1,6 +1,8 @@
-// The talkspurts and digits of a stream, as a pure function of lab time. Every engine that serves the call, the
-// receiver and the verdict compute the same schedule without exchanging anything.
+// The packet times, talkspurts and digits of a stream, as a pure function of lab time. Every engine that serves the
+// call, the receiver and the verdict compute the same schedule without exchanging anything.
 #pragma once
+
+#include <vector>
 
 #include "lab/traffic/call_profile.hpp"
 
@@ -33,13 +35,15 @@ class StreamSchedule {
 
   // Returns the first talkspurt that ends after `time`.
   TimeRange find_talkspurt(TimePoint time) const;
-  // Returns the first of `time`, `time` + interval, ... that is in a talkspurt and in no digit.
+  // Returns when the first audio packet from `time` on is due. Packets are one interval apart, with a phase that
+  // depends on the stream, in talkspurts and outside digits.
   TimePoint find_audio_time(TimePoint time) const;
   // Returns how much of `range` has no audio.
   Duration measure_silence(TimeRange range) const;
 
   // Returns the first digit that starts in `range`.
   std::optional<Digit> find_digit(TimeRange range) const;
+  std::vector<Digit> list_digits(TimeRange range) const;
   // A digit's packets are one ptime apart and replace the audio.
   std::uint32_t get_digit_packet_count() const { return digit_packet_count_; }
 

@@ -78,15 +78,10 @@ void StreamSender::send_scheduled_audio(const StreamSchedule& schedule, TimePoin
     report_time_ = now + draw_duration(kPacketsPerReport / 2 * interval, kPacketsPerReport * 3 / 2 * interval, context);
   }
 
-  TimePoint next_time = std::max(audio_time_ + (skipped_count + 1) * interval, media_time + ptime);
+  audio_time_ = schedule.find_audio_time(media_time + ptime);
+  marker_ = audio_time_ > media_time + interval;
   const bool is_first = first_send_time_ == kNever;
-  if (is_first) {
-    first_send_time_ = now;
-    // Sessions that were opened in one batch would otherwise stay in phase.
-    next_time = media_time + draw_duration(ptime, std::max(interval, 2 * ptime), context);
-  }
-  audio_time_ = schedule.find_audio_time(next_time);
-  marker_ = audio_time_ != next_time;
+  if (is_first) first_send_time_ = now;
   if (is_first || digit_time_ < media_time + ptime)
     schedule_digit(schedule, now + (is_first ? kFirstDigitDelay : ptime));
 }

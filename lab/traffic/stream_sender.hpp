@@ -5,7 +5,7 @@
 #include <random>
 
 #include "common/address.hpp"
-#include "lab/traffic/recorder.hpp"
+#include "lab/traffic/evidence_recorder.hpp"
 #include "lab/traffic/stream_schedule.hpp"
 
 namespace pomona::lab {
@@ -27,7 +27,7 @@ struct SenderContext {
   // PayloadTag::sender.
   std::uint16_t sender = 0;
   std::mt19937_64 generator;
-  Recorder& recorder;
+  EvidenceRecorder& recorder;
 };
 
 class StreamSender {
@@ -35,7 +35,8 @@ class StreamSender {
   StreamSender() = default;
   StreamSender(const CallProfile& profile, StreamId stream);
 
-  // Makes the first packet due at `now`, even during silence. The second has a random phase.
+  // Makes the first packet due at `now`, even during silence. The others follow the schedule, so sessions that are
+  // opened in one batch do not stay in phase.
   void start_stream(TimePoint now, SenderContext& context);
   // Makes the stream end after its late media.
   void end_stream(TimePoint now);

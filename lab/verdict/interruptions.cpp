@@ -67,33 +67,40 @@ class StreamAnalyzer {
       interruption.range.end = range_.end;
     } else {
       if (previous_sender == next_sender) {
-        add_sent_packets(previous.send_time + interval_, next.packet_index - previous.packet_index - 1, next,
+        add_sent_packets(*next_sender, previous.send_time, next.packet_index - previous.packet_index - 1, next,
                          interruption);
       } else {
         add_unserved_time(previous, next_sender->first_send_time, interruption);
         interruption.gap -=
             next_sender->process->measure_stalls({next_sender->lifetime.start, next_sender->first_send_time});
-        add_sent_packets(next_sender->first_send_time, next.packet_index, next, interruption);
+        add_sent_packets(*next_sender, std::nullopt, next.packet_index, next, interruption);
       }
       add_delay(previous, next, interruption);
     }
     store_interruption(std::move(interruption));
   }
 
-  // Adds the `count` packets before `next` from the same sender. The first was due at about `due_time`. Any other time
-  // between them is sender silence, unless a fault suspended the sender.
-  void add_sent_packets(TimePoint due_time, std::uint16_t count, const Reception& next,
-                        Interruption& interruption) const {
-    if (const TimeRange range{due_time, next.send_time}; is_suspended(log_, find_sender(next)->process->node, range)) {
+  // Returns when `sender` was to send the packet after the one at `send_time`, or its first.
+  TimePoint find_due_time(const LegEvidence& sender, std::optional<TimePoint> send_time) const {
+    if (!send_time) return sender.first_send_time;
+    return schedule_.find_audio_time(
+        std::max(*send_time + kSendTimeResolution, sender.lifetime.start + call_.profile.get_ptime()));
+  }
+
+  // Adds the `count` packets of `sender` between the one at `send_time` and `next`. Any other time between those is
+  // sender silence, unless a fault suspended the sender.
+  void add_sent_packets(const LegEvidence& sender, std::optional<TimePoint> send_time, std::uint16_t count,
+                        const Reception& next, Interruption& interruption) const {
+    if (const TimeRange range{find_due_time(sender, send_time), next.send_time};
+        is_suspended(log_, sender.process->node, range)) {
       interruption.gap += std::max(measure_audio(range) - count * interval_, Duration{});
     }
-    for (int remaining_count = count; remaining_count > 0; --remaining_count, due_time += interval_) {
-      due_time = std::min(schedule_.find_audio_time(due_time), next.send_time - remaining_count * interval_);
-      if (is_injected(next, -remaining_count, due_time)) continue;
+    for (int index_offset = -count; index_offset < 0; ++index_offset) {
+      send_time = std::min(find_due_time(sender, send_time), next.send_time);
+      if (is_injected(next, index_offset, *send_time)) continue;
       interruption.gap += interval_;
-      if (!evidence_.has_arrived_late(make_tag(next, -remaining_count, due_time))) {
-        interruption.loss_times.push_back(std::max(due_time, find_sender(next)->first_send_time));
-      }
+      if (!evidence_.has_arrived_late(make_tag(next, index_offset, *send_time)))
+        interruption.loss_times.push_back(*send_time);
     }
   }
 
@@ -102,9 +109,7 @@ class StreamAnalyzer {
     const LegEvidence* sender = find_sender(previous);
     TimePoint start_time = call_.response_time;
     if (sender != nullptr) {
-      // A sender's second packet has a random phase.
-      start_time =
-          previous.send_time + interval_ + (previous.packet_index == 0 ? call_.profile.get_ptime() : Duration{});
+      start_time = find_due_time(*sender, previous.send_time);
     } else if (get_direction(stream_) == Direction::to_engine) {
       start_time = senders_.empty() ? kNever : senders_.front().first_send_time;
     }
@@ -115,7 +120,7 @@ class StreamAnalyzer {
     Duration gap = measure_audio({start_time, end_time}) - measure_stalls({start_time, end_time});
     int index_offset = 0;
     for (TimePoint time = schedule_.find_audio_time(start_time); time < end_time;
-         time = schedule_.find_audio_time(time + interval_)) {
+         time = schedule_.find_audio_time(time + 1ns)) {
       if (measure_stalls({time, time + 1ms}) > Duration{}) continue;
       if (sender != nullptr && is_injected(previous, ++index_offset, time)) {
         gap -= interval_;

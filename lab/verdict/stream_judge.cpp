@@ -126,12 +126,14 @@ class StreamJudge {
 
   void judge_digits(StreamId stream, bool is_lossless) {
     const TimePoint end_time = std::min(call_.get_lifetime().end, judgment_.log.end_time);
-    std::uint32_t required_count = 0;
+    std::int64_t required_count = 0;
     std::uint32_t received_count = 0;
     for (const LegEvidence& sender : call_.find_receivers(get_reverse_stream(stream))) {
       report_.media.sent_digits += sender.sent_digit_count;
-      // Only the time of the last digit is known, and digits after the end need not arrive.
-      if (sender.last_digit_time < end_time - kMaxUnaffectedGap) required_count += sender.sent_digit_count;
+      required_count += sender.sent_digit_count;
+      // Digits that were in flight at the end, or sent after it, need not arrive.
+      const TimeRange final_range{end_time - kMaxUnaffectedGap - call_.profile.get_ptime(), sender.last_digit_time};
+      required_count -= std::ssize(StreamSchedule(call_.profile, stream).list_digits(final_range));
     }
     for (const LegEvidence& receiver : call_.find_receivers(stream)) received_count += receiver.received_digit_count;
     report_.media.received_digits += received_count;

@@ -5,9 +5,9 @@
 namespace pomona::lab {
 
 // Writes the records of one media thread.
-class Recorder {
+class EvidenceRecorder {
  public:
-  explicit Recorder(RecordStore& store) : writer_(store) {}
+  explicit EvidenceRecorder(RecordStore& store) : writer_(store) {}
 
   // Returns the sample that covers `now`, after storing the previous one if it has ended.
   SampleRecord& get_sample(TimePoint now) {

@@ -1,0 +1,78 @@
+#include "tests/verdict/fake_run.hpp"
+
+namespace pomona::lab {
+namespace {
+
+using CallCheck = FakeRun;
+
+TEST_F(CallCheck, FailsWithoutEvidence) { EXPECT_FALSE(judge_records().passed); }
+
+TEST_F(CallCheck, CountsEachDefectOfTheApi) {
+  using enum CallDefect;
+  for (const CallDefect defect :
+       {unanswered_request, unexpected_response, call_not_found, endpoints_changed, call_revived}) {
+    start_call().record->defect = defect;
+  }
+  advance_time(1s);
+  EXPECT_EQ(count_violations(), (Violations{.lost_calls = 2, .unanswered_requests = 1, .wrong_responses = 2}));
+}
+
+TEST_F(CallCheck, CountsAnAcknowledgedCallThatReachesNoEngine) {
+  acknowledge_call(prepare_call({.interval_us = 4'000'000}, LegSlot{}));
+  advance_time(200ms);
+  EXPECT_EQ(count_violations(), Violations{.lost_calls = 1});
+}
+
+TEST_F(CallCheck, CountsACallOnAnotherEngineThanAcknowledged) {
+  start_call().record->engine_index = 1;
+  advance_time(1s);
+  EXPECT_EQ(count_violations(), Violations{.wrong_engine_packets = 1});
+}
+
+TEST_F(CallCheck, CountsALoadAboveCapacity) {
+  start_call({.cost = kEngineCapacity - 1});
+  FakeCall& call = start_call();
+  advance_time(1s);
+  end_call(call);
+  start_call();
+  EXPECT_EQ(count_violations(), Violations{});
+  FakeCall& excess_call = start_call();
+  advance_time(1ms);
+  end_call(excess_call);
+  EXPECT_EQ(count_violations(), Violations{.capacity_overruns = 1});
+}
+
+TEST_F(CallCheck, JustifiesARefusalOnlyNearCapacity) {
+  // The threshold is 95% of two engines.
+  start_call({.cost = 100}, 0);
+  start_call({.cost = 89}, 1);
+  add_call_record({}, SetupOutcome::refused);
+  advance_time(1s);
+  start_call({}, 2);
+  add_call_record({}, SetupOutcome::refused);
+  const Report report = judge_records();
+  EXPECT_EQ(report.setups.refused, 2U);
+  EXPECT_EQ(report.violations, Violations{.unjustified_refusals = 1});
+}
+
+TEST_F(CallCheck, CountsAReturningEngineAsLiveAfterFiveSeconds) {
+  start_call({.cost = 95});
+  apply_fault(FaultAction::pause, plan.engines[2], 300ms, 1s);
+  advance_time(5900ms);
+  add_call_record({}, SetupOutcome::refused);
+  EXPECT_EQ(count_violations(), Violations{});
+  add_call_record({}, SetupOutcome::refused);
+  EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 1});
+}
+
+TEST_F(CallCheck, JustifiesARefusalInsideAWindow) {
+  plan.scenario.refusal_windows_s = {{0.5, 1.5}};
+  for (int count = 0; count < 3; ++count) {
+    add_call_record({}, SetupOutcome::refused);
+    advance_time(1s);
+  }
+  EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 2});
+}
+
+}  // namespace
+}  // namespace pomona::lab

@@ -1,0 +1,198 @@
+#include "tests/verdict/fake_run.hpp"
+
+namespace pomona::lab {
+namespace {
+
+class GapCheck : public FakeRun {
+ protected:
+  FakeCall& establish_call(const CallProfile& profile = {}) {
+    FakeCall& call = start_call(profile);
+    advance_time(1s);
+    return call;
+  }
+
+  void interrupt_media(Duration duration) {
+    advance_time(duration, drop_packet);
+    advance_time(2s);
+  }
+};
+
+TEST_F(GapCheck, LimitsTheGapOfAnUnaffectedStream) {
+  establish_call();
+  interrupt_media(80ms);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_NEAR(report.media.worst_unaffected_gap_ms, 80, 1);
+  EXPECT_NEAR(report.media.loss_fraction, 0.08 / 3.08, 0.001);
+  interrupt_media(120ms);
+  EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
+}
+
+TEST_F(GapCheck, CountsADelayWithoutLoss) {
+  establish_call();
+  const TimePoint release_time = now + 150ms;
+  advance_time(1s, [&](FakePacket& packet) { packet.delay = std::max(packet.delay, release_time - now); });
+  EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
+}
+
+TEST_F(GapCheck, CountsAStreamThatStartsLate) {
+  start_call();
+  interrupt_media(200ms);
+  EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
+}
+
+TEST_F(GapCheck, CountsStreamsThatNeverStartOrNeverResume) {
+  std::vector<FakeCall*> calls = {&establish_call(), &establish_call(kScaledProfile), &start_call(),
+                                  &start_call(kScaledProfile)};
+  advance_time(2s, drop_packet);
+  for (FakeCall* call : calls) end_call(*call);
+  EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 8});
+}
+
+TEST_F(GapCheck, ExcusesALateSenderAndReportsTheShortfall) {
+  establish_call();
+  // No packet is in flight while time jumps.
+  advance_time(2ms, drop_packet);
+  now += 700ms;
+  advance_time(1s);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_NEAR(report.load.longest_sender_stall_ms, 690, 11);
+  EXPECT_EQ(report.get_exit_code(), 3);
+  edit_next_audio(true, [](FakePacket& packet) { packet.source.port += 2; });
+  EXPECT_EQ(judge_records().get_exit_code(), 1);
+}
+
+TEST_F(GapCheck, MeasuresARelayFailure) {
+  establish_call();
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(480ms);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_NEAR(report.faults[0].worst_gap_ms, 480, 1);
+  EXPECT_EQ(report.faults[0].lost_packets, 48U);
+  EXPECT_EQ(report.media.loss_fraction, 0);
+}
+
+TEST_F(GapCheck, CountsARecoveryAfterTheDeadline) {
+  establish_call();
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(520ms);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
+  // The gap is shorter than max_recovery, but ends after the deadline.
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  advance_time(300ms);
+  interrupt_media(300ms);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 4});
+}
+
+TEST_F(GapCheck, SubtractsSilenceAcrossFailures) {
+  std::vector<FakeCall*> calls(60);
+  for (FakeCall*& call : calls) call = &start_call({.silence_fraction = 0.5, .dtmf_per_minute = 30});
+  advance_time(3s);
+  apply_fault(FaultAction::kill, get_relay(), 240ms);
+  interrupt_media(200ms);
+  apply_fault(FaultAction::kill, plan.engines[0], 240ms);
+  advance_time(200ms);
+  for (FakeCall* call : calls) pin_call(*call, 1);
+  advance_time(3s);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  for (const FaultReport& fault : report.faults) EXPECT_NEAR(fault.worst_gap_ms, 210, 11);
+  EXPECT_EQ(report.media.loss_fraction, 0);
+}
+
+TEST_F(GapCheck, JoinsTheRecordsOfTwoEngines) {
+  FakeCall& call = establish_call();
+  apply_fault(FaultAction::kill, plan.engines[0], 300ms);
+  advance_time(360ms);
+  pin_call(call, 1);
+  advance_time(1s);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{.recovery_deadline_misses = 2});
+  EXPECT_NEAR(report.faults[0].worst_gap_ms, 360, 20);
+}
+
+TEST_F(GapCheck, CountsACallThatIsNeverRepinned) {
+  establish_call();
+  establish_call(kScaledProfile);
+  apply_fault(FaultAction::kill, plan.engines[0], 300ms);
+  advance_time(2s);
+  // A later fault does not excuse it.
+  apply_fault(FaultAction::kill, get_relay(), 5s);
+  advance_time(1s);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 4});
+}
+
+TEST_F(GapCheck, AppliesAnEngineFaultToACallAcknowledgedOnTheDeadEngine) {
+  apply_fault(FaultAction::kill, plan.engines[0], 300ms);
+  advance_time(10ms);
+  FakeCall& call = prepare_call({}, LegSlot{});
+  acknowledge_call(call);
+  advance_time(200ms);
+  pin_call(call, 1);
+  advance_time(1s);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_EQ(report.faults[0].affected_streams, 2U);
+}
+
+TEST_F(GapCheck, IgnoresTheQueueOfAReplacedEngine) {
+  FakeCall& call = establish_call();
+  apply_fault(FaultAction::pause, plan.engines[0], 300ms, 2s);
+  advance_time(60ms);
+  pin_call(call, 1);
+  advance_time(3s);
+  EXPECT_EQ(judge_records().get_exit_code(), 0);
+}
+
+TEST_F(GapCheck, DoesNotExcuseAPausedEngineAsSilent) {
+  establish_call();
+  apply_fault(FaultAction::pause, plan.engines[0], 300ms, 400ms);
+  advance_time(2s);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
+}
+
+TEST_F(GapCheck, IgnoresFaultsThatDoNotAffectTheCall) {
+  establish_call();
+  apply_fault(FaultAction::kill, plan.engines[1], 300ms);
+  apply_fault(FaultAction::kill, plan.groups[1].relays[0], 500ms);
+  apply_fault(FaultAction::kill, get_relay(), 0ms);
+  interrupt_media(200ms);
+  EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
+}
+
+TEST_F(GapCheck, UsesTheLatestDeadline) {
+  establish_call();
+  apply_fault(FaultAction::drop_announcements, plan.borders[0], 2s);
+  advance_time(100ms);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(1800ms);
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
+TEST_F(GapCheck, RequiresScaledPacketsAfterTheDeadline) {
+  for (int count = 0; count < 50; ++count) start_call({.interval_us = 400'000, .silence_fraction = count % 2 * 0.5F});
+  advance_time(2s);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(495ms);
+  EXPECT_EQ(count_violations(), Violations{});
+  edit_next_audio(true, drop_packet);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 1});
+}
+
+TEST_F(GapCheck, BoundsEachGapUnderImpairLessTheInjectedLoss) {
+  establish_call();
+  apply_fault(FaultAction::impair, get_relay(), 50ms);
+  advance_time(400ms, [&](FakePacket& packet) {
+    drop_packet(packet);
+    log_impairment(packet, ImpairmentEffect::dropped);
+  });
+  interrupt_media(40ms);
+  EXPECT_EQ(count_violations(), Violations{});
+  interrupt_media(60ms);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
+}
+
+}  // namespace
+}  // namespace pomona::lab
