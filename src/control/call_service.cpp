@@ -226,7 +226,7 @@ std::optional<Response> CallService::check_endpoints(const proto::Call& call, co
 
 void CallService::detach_older_legs(const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) {
-    // Holders are in the order of their last change, and either all share the endpoint or there is one.
+    // `leg` is the last holder. If there are several before it, all of those share the endpoint.
     while (leg.holds_endpoint()) {
       const LegSlot slot = table_.find_endpoint_holders(leg.remote).front();
       const rules::Rule& holder = *table_.find_rule(slot);

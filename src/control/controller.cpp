@@ -20,8 +20,6 @@ constexpr std::size_t kMaxCommandsPerEntry = 4096;
 // Bounds the time that waiting requests take from one round.
 constexpr std::size_t kMaxRetriesPerRound = 512;
 
-bool is_refusal(Outcome outcome) { return outcome >= Outcome::no_standby; }
-
 }  // namespace
 
 Controller::Controller(Config config, Effects& effects) : config_(std::move(config)), effects_(effects) {}

@@ -78,6 +78,8 @@ enum class Outcome : std::uint8_t {
   overloaded,
 };
 
+constexpr bool is_refusal(Outcome outcome) { return outcome >= Outcome::no_standby; }
+
 struct LegRecord {
   Endpoint local;
   Ssrc ssrc{};

@@ -124,11 +124,11 @@ void RuleTable::set_mapping(const proto::SetMapping& command, TableObserver& obs
 
 void RuleTable::detach_leg(LegSlot slot, TableObserver& observer) {
   Rule& rule = modify_rule(slot);
-  remove_from_indexes(rule);
-  rule.get_leg(slot).is_detached = true;
-  add_to_indexes(rule);
+  Leg& leg = rule.get_leg(slot);
+  remove_endpoint_holder(leg);
+  leg.is_detached = true;
   observer.handle_rule_change(rule, rule.pin);
-  observer.handle_endpoint_release(rule.get_leg(slot).remote);
+  observer.handle_endpoint_release(leg.remote);
 }
 
 void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {
@@ -175,12 +175,15 @@ void RuleTable::remove_from_indexes(const Rule& rule) {
   rules_by_id_.get_shard(rule.id).erase(rule.id);
   get_call_set(rule.pin).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
-    if (!leg.holds_endpoint()) continue;
+    if (leg.holds_endpoint()) remove_endpoint_holder(leg);
+  }
+}
+
+void RuleTable::remove_endpoint_holder(const Leg& leg) {
     auto& shard = endpoint_holders_.get_shard(leg.remote);
     const auto entry = shard.find(leg.remote);
     entry->second.erase(std::ranges::find(entry->second, leg.slot));
     if (entry->second.empty()) shard.erase(entry);
-  }
 }
 
 CallSet& RuleTable::get_call_set(Pin pin) {

@@ -51,7 +51,7 @@ class RuleTable {
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
   const Rule* find_rule(std::string_view id) const;
-  // Returns the legs that send to `remote`: more than one only if all of them share it.
+  // Returns the legs that send to `remote`, in the order of their last PutRule: more than one only if all of them share it.
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const;
   bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
 
@@ -78,6 +78,7 @@ class RuleTable {
   Rule& modify_rule(LegSlot slot);
   void add_to_indexes(Rule& rule);
   void remove_from_indexes(const Rule& rule);
+  void remove_endpoint_holder(const Leg& leg);
   CallSet& get_call_set(Pin pin);
 
   TableConfig config_;
