@@ -1,0 +1,132 @@
+#include "tests/simulation/checker.hpp"
+
+#include <algorithm>
+
+namespace pomona::simulation {
+namespace {
+
+Tag get_tag(const packet::RtpPacket& packet) {
+  const std::optional<Tag> tag = read_tag(packet);
+  check_promise(tag.has_value(), "P2: a payload of {} bytes was never sent", packet.payload.size());
+  return *tag;
+}
+
+}  // namespace
+
+void Checker::set_expectations(Expectations expectations) {
+  check_running_gaps();
+  expectations_ = expectations;
+  expectations_time_ = scheduler_.get_time();
+}
+
+void Checker::record_acknowledgment(CallNumber call, const std::vector<Endpoint>& remotes,
+                                    const control::CallRecord& record) {
+  Call& state = calls_[call];
+  for (std::size_t index = 0; index < remotes.size(); ++index) {
+    Leg& leg = state.legs[index];
+    const control::LegRecord& answer = record.legs.at(index);
+    if (state.leg_count > 0) {
+      check_promise(answer.local == leg.record.local && answer.ssrc == leg.record.ssrc,
+                    "P1: call {} changed its virtual endpoint or SSRC", call);
+      continue;
+    }
+    if (const auto owner = endpoint_owners_.find(answer.local); owner != endpoint_owners_.end()) {
+      check_promise(!live_calls_.contains(owner->second.first), "P1: calls {} and {} both have {}", owner->second.first,
+                    call, to_string(answer.local));
+    }
+    leg.record = answer;
+    leg.to_border.last_arrival = leg.to_engine.last_arrival = scheduler_.get_time();
+    endpoint_owners_[remotes[index]] = endpoint_owners_[answer.local] = {call, index};
+    live_calls_.insert(call);
+  }
+  state.leg_count = remotes.size();
+}
+
+void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
+
+void Checker::record_deletion(CallNumber call) { calls_[call].is_deleted = true; }
+
+void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
+  std::uint16_t& highest_epoch = highest_epochs_[group];
+  check_promise(epoch >= highest_epoch, "P5: a frame of epoch {} followed one of epoch {}", epoch, highest_epoch);
+  highest_epoch = epoch;
+}
+
+void Checker::check_continuity(const packet::RtpPacket& packet) {
+  const Tag tag = get_tag(packet);
+  Leg& leg = calls_[tag.call].legs.at(tag.leg);
+  const Duration elapsed = scheduler_.get_time() - std::exchange(leg.last_header_time, scheduler_.get_time());
+  const std::optional<packet::RtpHeader> previous = std::exchange(leg.last_header, packet.header);
+  if (!previous) return;
+  const std::uint16_t sequence_step = packet.header.sequence_number - previous->sequence_number;
+  const Duration timestamp_step =
+      static_cast<std::int32_t>(packet.header.timestamp - previous->timestamp) * kTimestampUnit;
+  check_promise(packet.header.ssrc == previous->ssrc, "P4: call {} changed its SSRC", tag.call);
+  check_promise(sequence_step >= 1 && sequence_step < 3000, "P4: call {} has a sequence step of {}", tag.call,
+                static_cast<std::int16_t>(sequence_step));
+  check_promise(timestamp_step > 0s && std::chrono::abs(timestamp_step - elapsed) <= 500ms,
+                "P4: call {} has a timestamp step of {} ms after {} ms", tag.call, to_milliseconds(timestamp_step),
+                to_milliseconds(elapsed));
+}
+
+void Checker::check_border_packet(Endpoint source, Endpoint destination, const packet::RtpPacket& packet) {
+  const Tag tag = get_tag(packet);
+  Call& call = calls_[tag.call];
+  check_promise(!call.is_deleted, "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
+  // Media may overtake the acknowledgment of its own setup.
+  if (call.leg_count == 0) return;
+  Leg& leg = call.legs.at(tag.leg);
+  const auto [owner_call, owner_leg] = endpoint_owners_[destination];
+  check_promise(owner_call == tag.call && owner_leg == tag.leg && source == leg.record.local,
+                "P2: a packet of call {} leg {} from {} reached call {} leg {}", tag.call, tag.leg, to_string(source),
+                owner_call, owner_leg);
+  check_promise(packet.header.ssrc == leg.record.ssrc, "P4: call {} does not have its acknowledged SSRC", tag.call);
+  record_arrival(tag, leg.to_border, "border");
+}
+
+void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, const packet::RtpPacket& packet) {
+  const Tag tag = get_tag(packet);
+  check_promise(tag.call == session_call && tag.leg == leg, "P2: a packet of call {} leg {} reached session {} leg {}",
+                tag.call, tag.leg, session_call, leg);
+  record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
+}
+
+void Checker::check_running_gaps() const {
+  for (const CallNumber number : live_calls_) {
+    const Call& call = calls_.at(number);
+    for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
+      check_gap(number, leg.to_border, "border");
+      check_gap(number, leg.to_engine, "engine");
+    }
+  }
+}
+
+Duration Checker::get_longest_silence() const {
+  TimePoint oldest = scheduler_.get_time();
+  for (const CallNumber number : live_calls_) {
+    const Call& call = calls_.at(number);
+    for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
+      oldest = std::min({oldest, leg.to_border.last_arrival, leg.to_engine.last_arrival});
+    }
+  }
+  return scheduler_.get_time() - oldest;
+}
+
+void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view receiver) {
+  ++packet_count_;
+  if (!live_calls_.contains(tag.call)) return;
+  check_gap(tag.call, stream, receiver);
+  if (expectations_.forbids_loss && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender) {
+    check_promise(tag.packet_number == stream.last_tag.packet_number + 1, "P3: call {} lost a packet toward the {}",
+                  tag.call, receiver);
+  }
+  stream = {scheduler_.get_time(), tag};
+}
+
+void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
+  const Duration gap = scheduler_.get_time() - std::max(stream.last_arrival + kPtime, expectations_time_);
+  check_promise(gap <= expectations_.max_gap, "P3: call {} has a gap of {} ms at the {}", call, to_milliseconds(gap),
+                receiver);
+}
+
+}  // namespace pomona::simulation

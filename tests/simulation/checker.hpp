@@ -1,0 +1,92 @@
+// Checks the promises from what borders and engines send and receive. It never reads a relay's state.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <stdexcept>
+
+#include "control/requests.hpp"
+#include "tests/simulation/tagged_stream.hpp"
+
+namespace pomona::simulation {
+
+// A broken promise. The text starts with its name.
+struct Violation : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+template <typename... Arguments>
+void check_promise(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!holds) throw Violation(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// What the present faults leave of the liveness promises. The safety promises always apply.
+struct Expectations {
+  Duration max_gap = Duration::max();
+  bool forbids_loss = false;
+  bool forbids_refusals = false;
+};
+
+class Checker {
+ public:
+  explicit Checker(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // A gap that is running counts from now.
+  void set_expectations(Expectations expectations);
+  const Expectations& get_expectations() const { return expectations_; }
+
+  // Records a successful response that describes the call, whose legs have the SBC endpoints `remotes`.
+  void record_acknowledgment(CallNumber call, const std::vector<Endpoint>& remotes, const control::CallRecord& record);
+  // The border has stopped sending; it is about to delete the call or to lose its teardown.
+  void record_call_end(CallNumber call);
+  void record_deletion(CallNumber call);
+
+  // A frame from a virtual IP of `group` has passed the guard.
+  void check_epoch(std::size_t group, std::uint16_t epoch);
+  // RTP toward an SBC has passed the guard; the network may still lose, duplicate or reorder it.
+  void check_continuity(const packet::RtpPacket& packet);
+  void check_border_packet(Endpoint source, Endpoint destination, const packet::RtpPacket& packet);
+  void check_engine_packet(CallNumber session_call, std::size_t leg, const packet::RtpPacket& packet);
+  // Checks the gaps that no packet has ended yet.
+  void check_running_gaps() const;
+
+  // Returns the longest time for which a stream of a live call has had no packet.
+  Duration get_longest_silence() const;
+  std::uint64_t get_packet_count() const { return packet_count_; }
+
+ private:
+  struct Stream {
+    TimePoint last_arrival;
+    Tag last_tag;
+  };
+
+  struct Leg {
+    control::LegRecord record;
+    Stream to_border;
+    Stream to_engine;
+    std::optional<packet::RtpHeader> last_header;
+    TimePoint last_header_time;
+  };
+
+  struct Call {
+    std::array<Leg, kMaxLegCount> legs;
+    // 0 until the setup is acknowledged.
+    std::size_t leg_count = 0;
+    bool is_deleted = false;
+  };
+
+  void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
+  void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
+
+  Scheduler& scheduler_;
+  Expectations expectations_;
+  TimePoint expectations_time_;
+  std::map<CallNumber, Call> calls_;
+  std::set<CallNumber> live_calls_;
+  // The call that was last acknowledged with each SBC endpoint and each virtual endpoint.
+  std::map<Endpoint, std::pair<CallNumber, std::size_t>> endpoint_owners_;
+  std::map<std::size_t, std::uint16_t> highest_epochs_;
+  std::uint64_t packet_count_ = 0;
+};
+
+}  // namespace pomona::simulation

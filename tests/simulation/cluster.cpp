@@ -1,0 +1,117 @@
+#include "tests/simulation/cluster.hpp"
+
+#include <algorithm>
+
+namespace pomona::simulation {
+
+Cluster::Cluster(Scheduler& scheduler, Topology topology)
+    : environment(scheduler, std::move(topology)),
+      relays_(environment.topology.get_engine_host(0)),
+      engines_(environment.topology.engine_capacities.size()) {
+  for (HostIndex host = 0; host < environment.topology.get_border_host(0); ++host) start_process(host);
+  for (std::size_t group = 0; group < environment.topology.group_count; ++group) {
+    borders_.emplace_back(environment, relays_, group);
+  }
+  scheduler.repeat_task([this] { return maintain_connections(); });
+  environment.handle_view_change = [this](std::size_t group) { detect_table_loss(group); };
+}
+
+Process& Cluster::get_process(HostIndex host) const {
+  if (environment.topology.is_relay(host)) return get_relay(host);
+  return get_engine(host - relays_.size());
+}
+
+void Cluster::kill_process(HostIndex host) {
+  environment.scheduler.add_trace("kill host {}", host);
+  get_process(host).is_alive = false;
+  if (environment.topology.is_relay(host)) detect_table_loss(host / environment.topology.relay_count);
+}
+
+void Cluster::start_process(HostIndex host) {
+  const Topology& topology = environment.topology;
+  const bool is_restart = !borders_.empty();
+  if (is_restart) {
+    if (get_process(host).is_alive) return;
+    environment.scheduler.add_trace("start host {}", host);
+    reset_connections(host);
+  }
+  if (topology.is_relay(host)) {
+    relays_[host] =
+        &relay_processes_.emplace_back(environment, relays_, host / topology.relay_count, host % topology.relay_count);
+  } else {
+    engines_[host - relays_.size()] = &engine_processes_.emplace_back(environment, relays_, host - relays_.size());
+  }
+}
+
+void Cluster::reset_connections(HostIndex host) {
+  for (EngineProcess* engine : engines_) engine->reset_connections(host);
+  for (const auto& [hosts, connection] : peer_connections_) {
+    if (connection && (hosts.first == host || hosts.second == host)) connection->reset_connection();
+  }
+}
+
+HostIndex Cluster::get_active_host(std::size_t group) const {
+  const failover::View& view = environment.stored_views[group].latest_view;
+  return environment.topology.get_relay_host(group, to_underlying(view.active.relay));
+}
+
+std::vector<HostIndex> Cluster::list_standby_hosts(std::size_t group) const {
+  std::vector<HostIndex> hosts;
+  for (const failover::Member& member : environment.stored_views[group].latest_view.standbys) {
+    hosts.push_back(environment.topology.get_relay_host(group, to_underlying(member.relay)));
+  }
+  return hosts;
+}
+
+std::size_t Cluster::count_table_holders(std::size_t group) const {
+  return std::ranges::count_if(environment.stored_views[group].latest_view.get_members(), [&](const auto& member) {
+    const RelayProcess& relay = get_relay(environment.topology.get_relay_host(group, to_underlying(member.relay)));
+    return relay.is_alive && relay.get_member() == member;
+  });
+}
+
+bool Cluster::is_settled() const {
+  if (environment.checker.get_longest_silence() > kPtime + 1ms) return false;
+  for (std::size_t group = 0; group < environment.topology.group_count; ++group) {
+    if (!is_group_settled(group)) return false;
+  }
+  return true;
+}
+
+bool Cluster::is_group_settled(std::size_t group) const {
+  const StoredView& stored = environment.stored_views[group];
+  if (count_table_holders(group) < environment.topology.relay_count || stored.value != stored.history.back())
+    return false;
+  const control::Status status = get_relay(get_active_host(group)).get_status();
+  const auto is_usable = [](const control::EngineStatus& engine) { return engine.is_up && engine.is_connected; };
+  // An engine that several groups share need not give quota to each.
+  const std::size_t required_count = environment.topology.group_count == 1 ? engines_.size() : 1;
+  return status.is_serving && status.engines.size() >= required_count && std::ranges::all_of(status.engines, is_usable);
+}
+
+void Cluster::detect_table_loss(std::size_t group) {
+  if (count_table_holders(group) > 0) return;
+  environment.scheduler.add_trace("group {} has lost its table", group);
+  borders_[group].abandon_calls();
+}
+
+Duration Cluster::maintain_connections() {
+  constexpr Duration kInterval = 20ms;
+  const Topology& topology = environment.topology;
+  for (RelayProcess* source : relays_) {
+    for (RelayProcess* destination : relays_) {
+      if (source == destination || source->host / topology.relay_count != destination->host / topology.relay_count)
+        continue;
+      std::shared_ptr<Connection>& connection = peer_connections_[{source->host, destination->host}];
+      if (connection && connection->check_keepalive(kInterval)) continue;
+      if (source->is_running() && destination->is_running() &&
+          environment.network.is_connected(source->host, destination->host)) {
+        connection = source->connect_to_peer(*destination);
+      }
+    }
+  }
+  for (EngineProcess* engine : engines_) engine->maintain_connections(kInterval);
+  return kInterval;
+}
+
+}  // namespace pomona::simulation

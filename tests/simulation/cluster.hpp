@@ -1,0 +1,49 @@
+#pragma once
+
+#include "tests/simulation/border.hpp"
+#include "tests/simulation/engine_process.hpp"
+
+namespace pomona::simulation {
+
+// Starts every node of a topology, restarts nodes on request, and keeps them connected.
+class Cluster {
+ public:
+  Cluster(Scheduler& scheduler, Topology topology);
+
+  // The next three take the host of a relay or an engine.
+  Process& get_process(HostIndex host) const;
+  void kill_process(HostIndex host);
+  // Does nothing if the host's process is alive.
+  void start_process(HostIndex host);
+
+  RelayProcess& get_relay(HostIndex host) const { return *relays_.at(host); }
+  EngineProcess& get_engine(std::size_t index) const { return *engines_.at(index); }
+  Border& get_border(std::size_t group = 0) { return borders_.at(group); }
+  void reset_connections(HostIndex host);
+
+  // The next three go by the view that was stored last.
+  HostIndex get_active_host(std::size_t group = 0) const;
+  std::vector<HostIndex> list_standby_hosts(std::size_t group = 0) const;
+  // Returns the number of processes in the view that are alive.
+  std::size_t count_table_holders(std::size_t group) const;
+
+  // Every group has all its relays in the view and all its engines up, and every call has media.
+  bool is_settled() const;
+
+  Environment environment;
+
+ private:
+  // No promise covers the calls of a group once every relay in its view is dead.
+  void detect_table_loss(std::size_t group);
+  Duration maintain_connections();
+  bool is_group_settled(std::size_t group) const;
+
+  std::deque<RelayProcess> relay_processes_;
+  std::deque<EngineProcess> engine_processes_;
+  RelayProcess::RelayTable relays_;
+  std::vector<EngineProcess*> engines_;
+  std::deque<Border> borders_;
+  std::map<std::pair<HostIndex, HostIndex>, std::shared_ptr<Connection>> peer_connections_;
+};
+
+}  // namespace pomona::simulation

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "engine/control_plane.hpp"
+#include "engine/frame_transport.hpp"
+#include "engine/media_plane.hpp"
+#include "tests/simulation/relay_process.hpp"
+
+namespace pomona::simulation {
+
+// The production engine library around an application that sends and checks tagged streams.
+class EngineProcess final : public Process, private engine::Application {
+ public:
+  EngineProcess(Environment& environment, const RelayProcess::RelayTable& relays, std::size_t engine_index);
+
+  // Dials the relays that the library asked for and that have no open connection.
+  void maintain_connections(Duration elapsed);
+  // Resets the connections that have an end on `reset_host`.
+  void reset_connections(HostIndex reset_host);
+  std::size_t get_session_count() const { return sessions_.size(); }
+  const proto::Call* find_session(CallNumber call) const;
+
+  // While set, the engine answers control requests and probes, but neither sends nor consumes RTP.
+  TimePoint media_stalled_until;
+
+ private:
+  struct Session {
+    engine::SessionDescription description;
+    CallNumber call = 0;
+    std::vector<TaggedStream> streams;
+    TimePoint next_send_time;
+  };
+
+  Duration poll_thread();
+  void perform_effects();
+  void dial_relay(engine::RelayAddress address, RelayProcess& relay);
+  void check_capacity() const;
+
+  void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
+  void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
+                      TimePoint now) override;
+  void stop_session(engine::SessionIndex index, TimePoint now) override;
+  void handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
+                      engine::MediaOutput& output) override;
+  void handle_tick(TimePoint now, engine::MediaOutput& output) override;
+  bool is_healthy(TimePoint /*now*/) const override { return scheduler.get_time() >= media_stalled_until; }
+
+  struct Link {
+    std::shared_ptr<Connection> connection;
+    // Events of other connections are ignored.
+    std::uint64_t connection_number = 0;
+  };
+
+  Environment& environment_;
+  const RelayProcess::RelayTable& relays_;
+  std::uint32_t capacity_;
+  port::MemoryPort port_{get_host_mac(host)};
+  engine::FrameTransport transport_{port_, 0, get_host_address(host)};
+  engine::MediaPlane media_plane_{get_host_address(host), kClusterSecret, *this};
+  engine::ControlPlane control_plane_;
+  engine::Effects effects_;
+  Thread thread_{*this, [this] { return poll_thread(); }};
+  TimePoint next_tick_time_;
+  std::map<engine::RelayAddress, Link> links_;
+  std::uint64_t connection_count_ = 0;
+  std::map<engine::SessionIndex, Session> sessions_;
+};
+
+}  // namespace pomona::simulation

@@ -1,0 +1,147 @@
+#include "tests/simulation/faults.hpp"
+
+namespace pomona::simulation {
+
+void FaultInjector::restart_host(HostIndex host, Duration duration) {
+  cluster_.kill_process(host);
+  schedule_end(duration, [this, host] { cluster_.start_process(host); });
+}
+
+void FaultInjector::pause_host(HostIndex host, Duration duration) {
+  scheduler_.add_trace("pause host {} for {} ms", host, to_milliseconds(duration));
+  Process& process = cluster_.get_process(host);
+  process.paused_until = std::max(process.paused_until, scheduler_.get_time() + duration);
+  schedule_end(duration, [] {});
+}
+
+void FaultInjector::isolate_host(HostIndex host, Plane plane, Duration duration) {
+  cut_link({plane, host, Network::kAnyHost}, duration);
+  cut_link({plane, Network::kAnyHost, host}, duration);
+}
+
+void FaultInjector::cut_link(Network::Cut cut, Duration duration) {
+  const auto [plane, source, destination] = cut;
+  scheduler_.add_trace("cut {} from host {} to host {} for {} ms", plane == Plane::media ? "media" : "control",
+                       static_cast<int>(source), static_cast<int>(destination), to_milliseconds(duration));
+  schedule_end(duration,
+               [this, entry = environment_.network.cuts.insert(cut)] { environment_.network.cuts.erase(entry); });
+}
+
+void FaultInjector::stall_media(std::size_t engine_index, Duration duration) {
+  scheduler_.add_trace("stall the media of engine-{} for {} ms", engine_index, to_milliseconds(duration));
+  cluster_.get_engine(engine_index).media_stalled_until = scheduler_.get_time() + duration;
+  schedule_end(duration, [] {});
+}
+
+void FaultInjector::drop_announcements(std::size_t group, Duration duration) {
+  scheduler_.add_trace("drop announcements in group {} for {} ms", group, to_milliseconds(duration));
+  cluster_.get_border(group).announcements_dropped_until = scheduler_.get_time() + duration;
+  schedule_end(duration, [] {});
+}
+
+void FaultInjector::drain_engine(std::size_t group, std::size_t engine_index, Duration duration) {
+  const std::string name = fmt::format("engine-{}", engine_index);
+  scheduler_.add_trace("drain {} in group {} for {} ms", name, group, to_milliseconds(duration));
+  // Sent once and directly, so that no delayed copy can follow the request that ends the drain.
+  cluster_.get_relay(cluster_.get_active_host(group)).submit_request(control::SetEngineDraining{name}, [](const auto&) {
+  });
+  schedule_end(duration, [this, group, name] {
+    cluster_.get_border(group).send_request(control::SetEngineDraining{name, false}, [](const auto&) {});
+  });
+}
+
+void FaultInjector::restore_store(std::size_t group) {
+  StoredView& stored = environment_.stored_views[group];
+  const std::size_t index = scheduler_.draw_index(stored.history.size() + 1);
+  stored.value = index < stored.history.size() ? std::optional(stored.history[index]) : std::nullopt;
+  scheduler_.add_trace("restore the view of group {} to {}", group, stored.value.value_or("nothing"));
+}
+
+void FaultInjector::crash_host(HostIndex host, Duration duration) {
+  const Topology& topology = environment_.topology;
+  switch (scheduler_.draw_index(6)) {
+    case 0:
+      return pause_host(host, duration);
+    case 1:
+      isolate_host(host, Plane::control, duration);
+      [[fallthrough]];
+    case 2:
+      return isolate_host(host, Plane::media, duration);
+    case 3:
+      if (!topology.is_relay(host)) return stall_media(host - topology.get_engine_host(0), duration);
+      scheduler_.add_trace("stall thread {} of host {} for {} ms",
+                           cluster_.get_relay(host).stall_random_thread(duration), host, to_milliseconds(duration));
+      return schedule_end(duration, [] {});
+    default:
+      return restart_host(host, duration);
+  }
+}
+
+void FaultInjector::inject_random_fault() {
+  const Topology& topology = environment_.topology;
+  const Duration duration = draw_fault_duration();
+  const std::size_t group = scheduler_.draw_index(topology.group_count);
+  const HostIndex process_host = scheduler_.draw_event(0.35) ? cluster_.get_active_host(group)
+                                                             : scheduler_.draw_index(topology.get_border_host(0));
+  const HostIndex other_host =
+      scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_store_host() + 1);
+  const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
+  switch (scheduler_.draw_index(16)) {
+    case 0:
+      cut_link({plane, other_host, process_host}, duration);
+      [[fallthrough]];
+    case 1:
+      return cut_link({plane, process_host, other_host}, duration);
+    case 2:
+      return cut_link({plane, other_host, process_host}, duration);
+    case 3:
+      return impair_host(scheduler_.draw_event(0.8) ? process_host : topology.get_border_host(group), duration);
+    case 4:
+      return isolate_host(topology.get_store_host(), Plane::control, duration);
+    case 5:
+      return slow_store(duration);
+    case 6:
+      return drop_announcements(group, duration);
+    case 7:
+      return drain_engine(group, scheduler_.draw_index(topology.engine_capacities.size()), duration);
+    case 8:
+      scheduler_.add_trace("switch over group {}", group);
+      return cluster_.get_relay(cluster_.get_active_host(group)).request_switchover();
+    case 9:
+      scheduler_.add_trace("reset the connections of host {}", process_host);
+      return cluster_.reset_connections(process_host);
+    default:
+      return crash_host(process_host, duration);
+  }
+}
+
+void FaultInjector::impair_host(HostIndex host, Duration duration) {
+  const auto draw_share = [this] { return static_cast<double>(scheduler_.draw_index(4)) / 10; };
+  const Impairment impairment{draw_share(), draw_share(), draw_share(), scheduler_.draw_scaled_duration(50ms)};
+  scheduler_.add_trace("impair host {} for {} ms: loss {}, duplication {}, reordering {}, delay {} ms", host,
+                       to_milliseconds(duration), impairment.loss, impairment.duplication, impairment.reordering,
+                       to_milliseconds(impairment.delay));
+  environment_.network.impairments[host] = impairment;
+  schedule_end(duration, [this, host] { environment_.network.impairments.erase(host); });
+}
+
+void FaultInjector::slow_store(Duration duration) {
+  const Duration extra_delay = scheduler_.draw_duration(500ms);
+  scheduler_.add_trace("slow the store by up to {} ms for {} ms", to_milliseconds(extra_delay),
+                       to_milliseconds(duration));
+  environment_.max_store_delay += extra_delay;
+  schedule_end(duration, [this, extra_delay] { environment_.max_store_delay -= extra_delay; });
+  schedule_end(duration + environment_.max_store_delay, [] {});
+}
+
+void FaultInjector::schedule_end(Duration duration, Task end_fault) {
+  end_time_ = std::max(end_time_, scheduler_.get_time() + duration);
+  scheduler_.schedule_task(duration, std::move(end_fault));
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  constexpr std::array<Duration, 4> kMaxima{40ms, 200ms, 600ms, 1500ms};
+  return scheduler_.draw_duration(kMaxima[scheduler_.draw_index(kMaxima.size())]);
+}
+
+}  // namespace pomona::simulation

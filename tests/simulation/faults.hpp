@@ -1,0 +1,44 @@
+#pragma once
+
+#include "tests/simulation/cluster.hpp"
+
+namespace pomona::simulation {
+
+// Applies faults, each of which ends by itself after its duration.
+class FaultInjector {
+ public:
+  explicit FaultInjector(Cluster& cluster)
+      : cluster_(cluster), environment_(cluster.environment), scheduler_(environment_.scheduler) {}
+
+  void restart_host(HostIndex host, Duration duration);
+  void pause_host(HostIndex host, Duration duration);
+  void isolate_host(HostIndex host, Plane plane, Duration duration);
+  void cut_link(Network::Cut cut, Duration duration);
+  void stall_media(std::size_t engine_index, Duration duration);
+  void drop_announcements(std::size_t group, Duration duration);
+  void drain_engine(std::size_t group, std::size_t engine_index, Duration duration);
+  // Replaces the group's stored view by an earlier one, or by none.
+  void restore_store(std::size_t group);
+
+  // Makes a relay or engine fail in one of the ways that count as a crash.
+  void crash_host(HostIndex host, Duration duration);
+  // Applies any fault to any target.
+  void inject_random_fault();
+
+  // Returns the time until every fault has ended.
+  Duration get_remaining_time() const { return std::max<Duration>(end_time_ - scheduler_.get_time(), 0s); }
+
+ private:
+  void impair_host(HostIndex host, Duration duration);
+  void slow_store(Duration duration);
+  void schedule_end(Duration duration, Task end_fault);
+  // Favors durations near the timeouts.
+  Duration draw_fault_duration();
+
+  Cluster& cluster_;
+  Environment& environment_;
+  Scheduler& scheduler_;
+  TimePoint end_time_;
+};
+
+}  // namespace pomona::simulation

@@ -1,0 +1,37 @@
+// The hosts of a simulated cluster and their addresses.
+#pragma once
+
+#include "common/virtual_endpoint_space.hpp"
+#include "tests/simulation/scheduler.hpp"
+
+namespace pomona::simulation {
+
+inline constexpr std::string_view kClusterSecret = "simulation";
+inline constexpr Ipv4Address kFirstHostAddress{0xc6120001};     // 198.18.0.1
+inline constexpr Ipv4Address kFirstVirtualAddress{0xc6120101};  // 198.18.1.1
+
+// Hosts are numbered: relays by group, engines, one border per group, the view store.
+struct Topology {
+  std::size_t group_count = 1;
+  // Per group.
+  std::size_t relay_count = 3;
+  std::size_t worker_count = 1;
+  std::vector<std::uint32_t> engine_capacities{100, 100};
+  bool has_guard = true;
+  std::uint32_t virtual_port_count = 1024;
+
+  HostIndex get_relay_host(std::size_t group, std::size_t relay) const { return group * relay_count + relay; }
+  HostIndex get_engine_host(std::size_t engine) const { return group_count * relay_count + engine; }
+  HostIndex get_border_host(std::size_t group) const { return get_engine_host(engine_capacities.size()) + group; }
+  HostIndex get_store_host() const { return get_border_host(group_count); }
+  bool is_relay(HostIndex host) const { return host < get_engine_host(0); }
+
+  VirtualEndpointSpace get_endpoint_space(std::size_t group) const {
+    return {.first_address = kFirstVirtualAddress + group, .address_count = 1, .port_count = virtual_port_count};
+  }
+};
+
+inline Ipv4Address get_host_address(HostIndex host) { return kFirstHostAddress + host; }
+inline MacAddress get_host_mac(HostIndex host) { return {2, 0, 0, 0, 0, static_cast<std::uint8_t>(host)}; }
+
+}  // namespace pomona::simulation
