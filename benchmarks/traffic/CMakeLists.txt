@@ -1,0 +1,1 @@
+pomona_add_program(traffic_benchmark lab_traffic benchmark::benchmark_main)

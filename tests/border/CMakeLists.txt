@@ -1,0 +1,1 @@
+pomona_add_test(border_test lab_border pomona_api pomona_test_support)

@@ -1,0 +1,3 @@
+pomona_add_test(traffic_test lab_traffic)
+pomona_add_fuzzer(call_profile_fuzzer lab_traffic)
+pomona_add_fuzzer(stream_checker_fuzzer lab_traffic)
