@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
+#include "benchmarks/segment/cpu_time.hpp"
 #include "lab/segment/segment.hpp"
 #include "packet/arp.hpp"
 
@@ -45,18 +46,6 @@ struct Measurement {
   std::vector<Duration> latencies;
 };
 
-double read_cpu_seconds(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec + time.tv_nsec * 1e-9;
-}
-
-std::uint8_t* allocate_frame(port::Queue& queue, std::size_t size) {
-  if (std::uint8_t* frame = queue.allocate_frame(size)) return frame;
-  queue.transmit_frames();
-  return queue.allocate_frame(size);
-}
-
 // Calls `run_round` once per `interval` until `end_time`, and returns the thread's CPU time in seconds.
 double run_rounds(Duration interval, TimePoint end_time, const std::function<void(TimePoint)>& run_round) {
   for (TimePoint now = Clock::now(); now < end_time; now = Clock::now()) {
@@ -83,8 +72,9 @@ Measurement run_relay_queue(port::Port& relay, std::size_t queue_index, TimePoin
                                             input->header.destination,
                                             input->header.source,
                                             packet::to_identification(kEpoch)};
-        std::memcpy(packet::write_udp_frame_header(allocate_frame(queue, frame.size()), header, kPayloadSize),
-                    input->payload.data(), input->payload.size());
+        std::memcpy(
+            packet::write_udp_frame_header(port::allocate_frame_or_transmit(queue, frame.size()), header, kPayloadSize),
+            input->payload.data(), input->payload.size());
       }
       queue.transmit_frames();
     }
@@ -95,8 +85,8 @@ Measurement run_relay_queue(port::Port& relay, std::size_t queue_index, TimePoin
 void send_frame(port::Queue& queue, const MacAddress& source, const Payload& payload) {
   const std::uint16_t port = get_tunnel_port(static_cast<LegSlot>(payload.sequence_number));
   const packet::UdpFrameHeader header{{kRelayMac, source}, {kHostAddress, port}, {kVirtualAddress, port}};
-  std::uint8_t* output =
-      packet::write_udp_frame_header(allocate_frame(queue, header.get_size() + kPayloadSize), header, kPayloadSize);
+  std::uint8_t* output = packet::write_udp_frame_header(
+      port::allocate_frame_or_transmit(queue, header.get_size() + kPayloadSize), header, kPayloadSize);
   std::memcpy(output, &payload, sizeof(payload));
   output[kPayloadSize - 1] = payload.sequence_number;
 }

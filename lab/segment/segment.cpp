@@ -26,20 +26,21 @@ std::string format_drops(const SegmentCounters& counters) {
 Segment::Segment(SegmentConfig config)
     : config_(std::move(config)),
       switch_(config_.switch_config,
-              config_.state_file.empty() ? guard::EpochTable{} : guard::load_epochs(config_.state_file)),
+              config_.epoch_file.empty() ? guard::EpochTable{} : guard::load_epochs(config_.epoch_file)),
       worker_loads_(config_.thread_count) {
   check_invariant(config_.relay_thread_count >= 1 && config_.relay_thread_count <= config_.thread_count,
                   "relay_thread_count is 1 to thread_count");
   // In this order, binding fails if another segment has the endpoint.
   listener_.bind_to(config_.endpoint);
   listener_.enable_port_reuse();
-  if (!config_.state_file.empty()) {
-    epoch_writer_.emplace(config_.state_file, [this] { return switch_.get_guard().get_epochs(); });
+  if (!config_.epoch_file.empty()) {
+    epoch_writer_.emplace(config_.epoch_file, [this] { return switch_.get_guard().get_epochs(); });
   }
   for (std::size_t index = 0; index < config_.thread_count; ++index) {
     workers_.emplace_back(switch_, attachments_, config_.max_datagram_size,
                           config_.seed * config_.thread_count + index);
   }
+  restore_attachments();
   for (SegmentWorker& worker : workers_) {
     threads_.emplace_back([this, &worker](const std::stop_token& stop) { run_worker(worker, stop); });
   }
@@ -68,6 +69,7 @@ SegmentCounters Segment::get_counters() {
 
 void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
   const std::stop_callback wake_on_stop(stop, [&] { worker.wake(); });
+  TimePoint previous_start_time;
   while (!stop.stop_requested()) {
     std::unique_lock lock(worker);
     const TimePoint start_time = Clock::now();
@@ -82,7 +84,8 @@ void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
       resolve_backlogs();
     }
     // Datagrams accumulate during the sleep, and their senders do not pay for waking this thread.
-    std::this_thread::sleep_until(start_time + config_.batch_interval);
+    const bool is_busy = start_time - std::exchange(previous_start_time, start_time) < 2 * config_.batch_interval;
+    if (is_busy) std::this_thread::sleep_until(start_time + config_.batch_interval);
     worker.wait_for_input(deadline);
   }
 }
@@ -131,6 +134,7 @@ void Segment::run_listener(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     waiter.wait_until_readable(listener_.get_descriptor(), log_time - Clock::now());
     accept_datagrams(receiver);
+    attachment_log_.flush();
     if (Clock::now() < log_time) continue;
     log_time = Clock::now() + kDropLogInterval;
     const std::string drops = format_drops(get_counters());
@@ -163,10 +167,27 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
   for (SegmentWorker& worker : workers_) worker.flush_output();
 }
 
+void Segment::restore_attachments() {
+  std::ifstream file(config_.attachment_file);
+  std::string local_text, remote_text, mac_text;
+  unsigned queue_index = 0, queue_count = 0;
+  while (file >> local_text >> remote_text >> mac_text >> queue_index >> queue_count) {
+    const auto remote = parse_endpoint(remote_text);
+    const auto mac_address = port::parse_mac_address(mac_text);
+    if (local_text != to_string(get_endpoint()) || !remote || !mac_address || queue_index >= queue_count ||
+        queue_count > port::kMaxQueueCount) {
+      continue;
+    }
+    attach_queue({{*mac_address, static_cast<std::uint8_t>(queue_index)}, static_cast<std::uint8_t>(queue_count)},
+                 *remote);
+  }
+  attachment_log_.open(config_.attachment_file, std::ios::app);
+}
+
 Attachment* Segment::attach_queue(const port::DatagramHeader& header, Endpoint remote) {
-  const std::optional<PortIndex> port = switch_.attach_port(header.mac_address, header.queue_count);
+  const std::optional<PortIndex> port = switch_.attach_port(header.queue.mac_address, header.queue_count);
   if (!port) return nullptr;
-  const std::size_t index = get_attachment_index(*port, header.queue_index);
+  const std::size_t index = get_attachment_index(*port, header.queue.index);
   attachments_.resize(std::max(attachments_.size(), index + 1));
   std::unique_ptr<Attachment>& attachment = attachments_[index];
   if (attachment && attachment->remote == remote) return attachment.get();
@@ -179,8 +200,11 @@ Attachment* Segment::attach_queue(const port::DatagramHeader& header, Endpoint r
   }
   attachment->remote = remote;
   ++attached_queue_count_;
+  attachment_log_ << fmt::format("{} {} {} {} {}\n", to_string(get_endpoint()), to_string(remote),
+                                 pomona::to_string(header.queue.mac_address), header.queue.index, header.queue_count);
   spdlog::info("event=queue_attached port={:?} mac={} queue={} remote={} thread={}", header.port_name,
-               pomona::to_string(header.mac_address), header.queue_index, to_string(remote), attachment->worker_index);
+               pomona::to_string(header.queue.mac_address), header.queue.index, to_string(remote),
+               attachment->worker_index);
   return attachment.get();
 }
 
@@ -193,11 +217,11 @@ std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::Dat
   const bool is_relay = switch_.get_topology()->ports[port].is_relay;
   if (is_relay) {
     // Only one relay is active, so equal queue indexes can share a thread.
-    attachment->worker_index = header.queue_index % config_.relay_thread_count;
+    attachment->worker_index = header.queue.index % config_.relay_thread_count;
   } else {
     const auto least_load =
         std::min_element(worker_loads_.begin() + config_.relay_thread_count % workers_.size(), worker_loads_.end());
-    const auto port_load = config_.port_loads.find(header.mac_address);
+    const auto port_load = config_.port_loads.find(header.queue.mac_address);
     *least_load += (port_load == config_.port_loads.end() ? 1 : port_load->second) / header.queue_count;
     attachment->worker_index = least_load - worker_loads_.begin();
   }

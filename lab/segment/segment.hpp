@@ -1,6 +1,7 @@
 // A multi-threaded learning switch whose ports are segment ports (src/port).
 #pragma once
 
+#include <fstream>
 #include <thread>
 
 #include "guard/epoch_store.hpp"
@@ -13,7 +14,10 @@ struct SegmentConfig {
   Endpoint endpoint;
   SwitchConfig switch_config;
   // Where the guard keeps its epochs. Empty: in memory only.
-  std::filesystem::path state_file;
+  std::filesystem::path epoch_file;
+  // Where attached queues are recorded, so that after a restart they all work at once instead of after their next
+  // keepalive. Empty: in memory only.
+  std::filesystem::path attachment_file;
   std::uint64_t seed = 1;
 
   std::size_t thread_count = 1;
@@ -21,7 +25,7 @@ struct SegmentConfig {
   std::size_t relay_thread_count = 1;
   // The relative traffic of each port, for spreading queues over threads. A port that is not listed counts as 1.
   std::map<MacAddress, double> port_loads;
-  // A thread starts at most one round of receiving and sending per interval. See journal/segment-transport.md.
+  // A busy thread starts one round of receiving and sending per interval. See journal/segment-transport.md.
   Duration batch_interval = 400us;
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
 };
@@ -42,6 +46,7 @@ class Segment {
   void run_listener(const std::stop_token& stop);
   std::vector<std::unique_lock<SegmentWorker>> lock_workers(std::size_t worker_count);
   void resolve_backlogs();
+  void restore_attachments();
   void accept_datagrams(port::DatagramReceiver& receiver);
   Attachment* attach_queue(const port::DatagramHeader& header, Endpoint remote);
   std::unique_ptr<Attachment> create_attachment(PortIndex port, port::DatagramHeader header);
@@ -52,6 +57,7 @@ class Segment {
   Switch switch_;
   std::optional<guard::EpochWriter> epoch_writer_;
   AttachmentTable attachments_;
+  std::ofstream attachment_log_;
   std::vector<Attachment*> relay_attachments_;
   std::deque<SegmentWorker> workers_;
   std::vector<double> worker_loads_;

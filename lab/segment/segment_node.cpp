@@ -21,7 +21,8 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
   SegmentConfig config{
       .endpoint = group.segment.endpoint,
       .switch_config = {.guarded_groups = {{group.id, {space.first_address, space.address_count}}}},
-      .state_file = plan.state_directory / (group.segment.name + "-guard.toml"),
+      .epoch_file = plan.state_directory / (group.segment.name + "-guard.toml"),
+      .attachment_file = plan.state_directory / (group.segment.name + "-attachments.txt"),
       .seed = plan.settings.seed,
       .thread_count = group.segment.thread_count,
       // The active relay sends half of all frames.

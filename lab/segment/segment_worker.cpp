@@ -3,6 +3,21 @@
 #include <sys/epoll.h>
 
 namespace pomona::lab {
+namespace {
+
+bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
+  // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
+  const auto header = port::parse_datagram_header(datagram.bytes);
+  if (!header || datagram.source != input.remote) return false;
+  if (header->queue == input.header.queue) return true;
+  // The queue has closed and another has its UDP port. Connect the socket to itself, so that the listener gets the
+  // other queue's next datagram.
+  input.remote = {};
+  input.socket->connect_to(input.socket->get_local_endpoint());
+  return false;
+}
+
+}  // namespace
 
 SegmentWorker::SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
                              std::uint64_t seed)
@@ -37,8 +52,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
   if (!input.backlog.empty()) return false;
   const auto datagrams = receiver_.receive_datagrams(*input.socket);
   for (const port::ReceivedDatagram& datagram : datagrams) {
-    // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
-    if (datagram.source != input.remote || !port::parse_datagram_header(datagram.bytes)) {
+    if (!verify_sender(input, datagram)) {
       ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
       continue;
     }

@@ -51,20 +51,12 @@ void save_epochs(const std::filesystem::path& path, const EpochTable& epochs) {
 
 EpochWriter::EpochWriter(std::filesystem::path path, std::function<EpochTable()> get_epochs)
     : path_(std::move(path)), get_epochs_(std::move(get_epochs)), saved_epochs_(get_epochs_()) {
+  std::filesystem::create_directories(std::filesystem::absolute(path_).parent_path());
   save_epochs(path_, saved_epochs_);
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      waiter_.wait_for_wake(kPollInterval);
-      save_if_changed();
-    }
+    while (waiter_.wait_unless_stopped(kPollInterval, stop)) save_if_changed();
+    save_if_changed();
   });
-}
-
-EpochWriter::~EpochWriter() {
-  thread_.request_stop();
-  waiter_.wake();
-  thread_.join();
-  save_if_changed();
 }
 
 void EpochWriter::save_if_changed() {

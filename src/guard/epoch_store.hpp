@@ -21,7 +21,6 @@ class EpochWriter {
  public:
   // Saves once before it returns, and throws std::system_error if that fails.
   EpochWriter(std::filesystem::path path, std::function<EpochTable()> get_epochs);
-  ~EpochWriter();
 
   // Checks for a change now instead of at the next poll. Does not block.
   void request_save() { waiter_.wake(); }

@@ -35,6 +35,12 @@ void Waiter::wait_until_readable(int descriptor, Duration timeout) {
   }
 }
 
+bool Waiter::wait_unless_stopped(Duration timeout, const std::stop_token& stop) {
+  const std::stop_callback wake_on_stop(stop, [this] { wake(); });
+  wait_until_readable(-1, timeout);
+  return !stop.stop_requested();
+}
+
 void Waiter::wake() { eventfd_write(event_.get(), 1); }
 
 }  // namespace pomona::port

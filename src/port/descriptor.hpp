@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <stop_token>
 #include <string_view>
 #include <utility>
 
@@ -38,7 +39,8 @@ class Waiter {
 
   // Blocks until `descriptor` is readable, wake() is called or `timeout` passes. An earlier wake() is not lost.
   void wait_until_readable(int descriptor, Duration timeout);
-  void wait_for_wake(Duration timeout) { wait_until_readable(-1, timeout); }
+  // Blocks until wake() is called, `timeout` passes or a stop is requested. Returns false in the last case.
+  bool wait_unless_stopped(Duration timeout, const std::stop_token& stop);
   void wake();
 
  private:

@@ -12,6 +12,10 @@ namespace pomona::port {
 // Ethernet header, VLAN tag and 1,500 bytes of IPv4.
 inline constexpr std::size_t kMaxFrameSize = 1518;
 
+inline void check_frame_size(std::size_t size) {
+  check_invariant(size > 0 && size <= kMaxFrameSize, "a frame has 1 to kMaxFrameSize bytes");
+}
+
 // One receive and transmit queue. One thread uses it; only wake() may be called from others.
 //
 // An unfragmented UDP frame arrives on queue `get_steering_bucket(destination_port) % queue_count`, and every other
@@ -40,6 +44,13 @@ class Queue {
   // Returns a descriptor that polls readable while frames are pending, for a thread that serves several ports.
   virtual int get_descriptor() const = 0;
 };
+
+// Like Queue::allocate_frame, but transmits a full batch first. For a sender that has no lease to check.
+inline std::uint8_t* allocate_frame_or_transmit(Queue& queue, std::size_t size) {
+  if (std::uint8_t* frame = queue.allocate_frame(size)) return frame;
+  queue.transmit_frames();
+  return queue.allocate_frame(size);
+}
 
 // Losses inside the port since it was opened: frames for AF_XDP, datagrams of many frames for the segment port.
 struct PortCounters {

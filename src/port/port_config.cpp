@@ -7,6 +7,7 @@
 #include "port/segment_datagram.hpp"
 #include "port/segment_port.hpp"
 #include "port/steering.hpp"
+#include "port/xdp_port.hpp"
 
 namespace pomona::port {
 
@@ -45,8 +46,7 @@ Result<std::unique_ptr<Port>> open_port(const PortConfig& config) {
     return make_error("port: expected a queue_count of 1 to {}, got {}", kMaxQueueCount, config.queue_count);
   }
   try {
-    if (config.type == PortType::xdp) return make_error("port: type \"xdp\" is not implemented");
-    return open_segment_port(config);
+    return config.type == PortType::xdp ? open_xdp_port(config) : open_segment_port(config);
   } catch (const std::runtime_error& error) {
     return make_error("port: {}", error.what());
   }

@@ -31,13 +31,15 @@ struct PortConfig {
   // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port.
   std::size_t receive_buffer_size = kDefaultReceiveBufferSize;
 
-  // The owner sets these three; read_port_config does not.
+  // The owner sets these four; read_port_config does not.
   // Identifies the port in the segment's log, such as "relay-0".
   std::string name;
   // 1 to kSteeringBucketCount.
   std::size_t queue_count = 1;
-  // An xdp port takes IPv4 packets to these addresses, and a copy of every ARP frame. The kernel gets the rest.
+  // An xdp port takes UDP packets to these addresses, and a copy of every ARP frame. The kernel gets the rest.
   std::vector<AddressRange> local_addresses;
+  // Makes an xdp port refuse an interface that strips VLAN tags.
+  bool needs_vlan_tags = false;
 
   // For PortType::segment.
   Endpoint segment;

@@ -20,10 +20,11 @@ std::optional<DatagramHeader> parse_datagram_header(Bytes datagram) {
     return std::nullopt;
   }
   const std::string_view name = to_string_view(datagram.subspan(kNameOffset, kNameSize));
-  const DatagramHeader header{packet::load_mac_address(&datagram[kMacOffset]), datagram[kQueueIndexOffset],
-                              datagram[kQueueCountOffset], name.substr(0, name.find('\0'))};
-  if (header.queue_index >= header.queue_count || header.queue_count > kMaxQueueCount ||
-      packet::is_multicast(header.mac_address)) {
+  const DatagramHeader header{{packet::load_mac_address(&datagram[kMacOffset]), datagram[kQueueIndexOffset]},
+                              datagram[kQueueCountOffset],
+                              name.substr(0, name.find('\0'))};
+  if (header.queue.index >= header.queue_count || header.queue_count > kMaxQueueCount ||
+      packet::is_multicast(header.queue.mac_address)) {
     return std::nullopt;
   }
   return header;
@@ -34,8 +35,8 @@ DatagramWriter::DatagramWriter(const DatagramHeader& header, std::size_t max_dat
   check_invariant(capacity_ >= kMinDatagramSize && capacity_ <= kMaxDatagramSize, "max_datagram_size is in range");
   std::memset(buffer_.get(), 0, kDatagramHeaderSize);
   packet::store_big_endian(buffer_.get(), kMagic);
-  packet::store_mac_address(&buffer_[kMacOffset], header.mac_address);
-  buffer_[kQueueIndexOffset] = header.queue_index;
+  packet::store_mac_address(&buffer_[kMacOffset], header.queue.mac_address);
+  buffer_[kQueueIndexOffset] = header.queue.index;
   buffer_[kQueueCountOffset] = header.queue_count;
   header.port_name.copy(reinterpret_cast<char*>(&buffer_[kNameOffset]), kNameSize);
 }

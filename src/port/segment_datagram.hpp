@@ -17,10 +17,16 @@ inline constexpr std::size_t kFramePrefixSize = 2;
 inline constexpr std::size_t kMinDatagramSize = kDatagramHeaderSize + kFramePrefixSize + kMaxFrameSize;
 inline constexpr std::size_t kMaxDatagramSize = 65'507;
 
-// Names the port's queue, in both directions.
-struct DatagramHeader {
+struct QueueIdentity {
   MacAddress mac_address{};
-  std::uint8_t queue_index = 0;
+  std::uint8_t index = 0;
+
+  bool operator==(const QueueIdentity&) const = default;
+};
+
+struct DatagramHeader {
+  // The port's queue, in both directions.
+  QueueIdentity queue;
   std::uint8_t queue_count = 1;
   // For the log only. Its first 32 bytes are sent.
   std::string_view port_name;

@@ -1,21 +1,21 @@
 #include "port/segment_port.hpp"
 
-#include <deque>
+#include <thread>
 
 #include "port/datagram_socket.hpp"
-#include "port/periodic_thread.hpp"
+#include "port/multi_queue_port.hpp"
 
 namespace pomona::port {
 namespace {
 
 // A segment that starts late or restarts learns of a silent queue within two intervals.
-constexpr Duration kKeepaliveInterval = 50ms;
+constexpr Duration kKeepaliveInterval = 200ms;
 constexpr std::size_t kTransmitDatagramCount = 4;
 
 class SegmentQueue final : public Queue {
  public:
   SegmentQueue(const PortConfig& config, const DatagramHeader& header)
-      : socket_(config.receive_buffer_size), keepalive_(header, kMinDatagramSize) {
+      : identity_(header.queue), socket_(config.receive_buffer_size), keepalive_(header, kMinDatagramSize) {
     socket_.connect_to(config.segment);
     while (writers_.size() < kTransmitDatagramCount) writers_.emplace_back(header, config.max_datagram_size);
   }
@@ -29,7 +29,7 @@ class SegmentQueue final : public Queue {
   }
 
   std::uint8_t* allocate_frame(std::size_t size) override {
-    check_invariant(size > 0 && size <= kMaxFrameSize, "a frame has 1 to kMaxFrameSize bytes");
+    check_frame_size(size);
     if (std::uint8_t* frame = writers_[writer_index_].allocate_frame(size)) return frame;
     return writer_index_ + 1 < writers_.size() ? writers_[++writer_index_].allocate_frame(size) : nullptr;
   }
@@ -62,7 +62,8 @@ class SegmentQueue final : public Queue {
  private:
   // Returns whether all of `datagram` was well formed.
   bool append_frames(MutableBytes datagram) {
-    if (!parse_datagram_header(datagram)) return false;
+    const auto header = parse_datagram_header(datagram);
+    if (!header || header->queue != identity_) return false;
     MutableBytes body = datagram.subspan(kDatagramHeaderSize);
     for (MutableBytes frame = take_frame(body); !frame.empty(); frame = take_frame(body)) {
       frames_.emplace_back(frame.data(), frame.size());
@@ -70,6 +71,7 @@ class SegmentQueue final : public Queue {
     return body.empty();
   }
 
+  const QueueIdentity identity_;
   DatagramSocket socket_;
   Waiter waiter_;
   DatagramReceiver receiver_;
@@ -81,34 +83,25 @@ class SegmentQueue final : public Queue {
   std::atomic<std::uint64_t> malformed_datagram_count_ = 0;
 };
 
-class SegmentPort final : public Port {
+class SegmentPort final : public MultiQueuePort<SegmentQueue> {
  public:
-  explicit SegmentPort(const PortConfig& config) : mac_address_(config.mac_address) {
+  explicit SegmentPort(const PortConfig& config) : MultiQueuePort(config.mac_address) {
     const auto queue_count = static_cast<std::uint8_t>(config.queue_count);
     for (std::uint8_t index = 0; index < queue_count; ++index) {
-      queues_.emplace_back(config, DatagramHeader{mac_address_, index, queue_count, config.name});
+      queues.emplace_back(config, DatagramHeader{{config.mac_address, index}, queue_count, config.name});
     }
     send_keepalives();
-    keepalive_thread_ = start_periodic_thread(kKeepaliveInterval, [this] { send_keepalives(); });
-  }
-
-  MacAddress get_mac_address() const override { return mac_address_; }
-  std::size_t get_queue_count() const override { return queues_.size(); }
-  Queue& get_queue(std::size_t index) override { return queues_.at(index); }
-
-  PortCounters get_counters() const override {
-    PortCounters counters;
-    for (const SegmentQueue& queue : queues_) counters += queue.get_counters();
-    return counters;
+    keepalive_thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (waiter_.wait_unless_stopped(kKeepaliveInterval, stop)) send_keepalives();
+    });
   }
 
  private:
   void send_keepalives() {
-    for (SegmentQueue& queue : queues_) queue.send_keepalive_if_silent();
+    for (SegmentQueue& queue : queues) queue.send_keepalive_if_silent();
   }
 
-  MacAddress mac_address_;
-  std::deque<SegmentQueue> queues_;
+  Waiter waiter_;
   std::jthread keepalive_thread_;
 };
 

@@ -27,7 +27,7 @@ class MemoryPort::MemoryQueue final : public Queue {
   }
 
   std::uint8_t* allocate_frame(std::size_t size) override {
-    check_invariant(size > 0 && size <= kMaxFrameSize, "a frame has 1 to kMaxFrameSize bytes");
+    check_frame_size(size);
     // A real port's buffer is not zeroed either.
     return transmit_batch_.size() < port_.batch_size_ ? transmit_batch_.emplace_back(size, 0xa5).data() : nullptr;
   }

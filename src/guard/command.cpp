@@ -1,0 +1,59 @@
+#include "guard/command.hpp"
+
+#include <bpf/libbpf.h>
+#include <systemd/sd-daemon.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "guard/kernel_guard.hpp"
+#include "net/logging.hpp"
+
+namespace pomona::guard {
+namespace {
+
+// Runs until one of `stop_signals`, which are blocked, arrives.
+void run_guard(const GuardConfig& config, const sigset_t& stop_signals) {
+  KernelGuard guard(config);
+  spdlog::info("event=guard_started interfaces={} groups={}", config.interfaces.size(), config.groups.size());
+  sd_notify(0, "READY=1");
+
+  std::map<GroupId, std::uint64_t> logged_drop_counts;
+  const timespec check_interval{.tv_sec = 1};
+  while (sigtimedwait(&stop_signals, nullptr, &check_interval) < 0) {
+    guard.restore_filters();
+    for (const GuardedGroup& group : config.groups) {
+      const GroupState state = guard.get_group_state(group.id);
+      if (std::exchange(logged_drop_counts[group.id], state.drop_count) == state.drop_count) continue;
+      spdlog::info("event=guard_drops group={} epoch={} frames={}", to_underlying(group.id), state.epoch,
+                   state.drop_count);
+    }
+  }
+  spdlog::info("event=guard_stopped filters=installed");
+}
+
+void run_command(const std::string& config_path, bool removes_filters) {
+  const auto config = config::read_file(config_path, read_guard_config);
+  if (!config) throw std::runtime_error(config.error());
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const net::LoggingScope logging;
+  // libbpf prints expected results, such as an absent filter, as errors. Real failures become exceptions.
+  libbpf_set_print(nullptr);
+  removes_filters ? remove_filters(*config) : run_guard(*config, stop_signals);
+}
+
+}  // namespace
+
+void add_guard_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("guard", "Drop frames of old epochs on a Linux bridge's relay ports");
+  CLI::Option* config_path = command->add_option("-c,--config", "Configuration file")->type_name("FILE")->required();
+  CLI::Option* remove =
+      command->add_flag("--remove")->description("Remove the filters, which otherwise outlive the process, and exit");
+  command->callback([=] { run_command(config_path->as<std::string>(), remove->count() != 0); });
+}
+
+}  // namespace pomona::guard

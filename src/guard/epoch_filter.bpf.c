@@ -1,0 +1,86 @@
+// The rule of epoch_filter.hpp as a tc ingress filter. The kernel has already removed any VLAN tag.
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/ip.h>
+#include <linux/pkt_cls.h>
+// These need the kernel's types.
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+// The ARP layout is that of packet/arp.cpp.
+enum {
+  kArpSenderOffset = ETH_HLEN + 14,
+  kArpPaddingOffset = ETH_HLEN + 28,
+  kEpochMagic = 0x504f4d31,
+  kFragmentMask = 0x3fff,
+  kMaxRaiseAttempts = 4,
+};
+
+struct __attribute__((packed)) ArpPadding {
+  __be32 magic;
+  __be16 group;
+  __be32 epoch;
+  __be64 tag;
+};
+
+// The same as GroupState in kernel_guard.hpp.
+struct GroupState {
+  __u64 epoch;
+  __u64 drop_count;
+};
+
+// From a virtual IP, in host byte order, to its group.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __type(key, __u32);
+  __type(value, __u32);
+} address_groups SEC(".maps");
+
+// Indexed by group. A new process takes this map over by name, so a change of GroupState needs a new name.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(max_entries, 1 << 16);
+  __type(key, __u32);
+  __type(value, struct GroupState);
+} group_states_v1 SEC(".maps");
+
+static __always_inline int filter_arp(struct __sk_buff* frame, __u32 group, struct GroupState* state) {
+  struct ArpPadding padding;
+  if (bpf_skb_load_bytes(frame, kArpPaddingOffset, &padding, sizeof(padding)) != 0) return 0;
+  const __u64 epoch = bpf_ntohl(padding.epoch);
+  if (padding.magic != bpf_htonl(kEpochMagic) || bpf_ntohs(padding.group) != group || epoch == 0) return 0;
+  __u64 known_epoch = state->epoch;
+  for (int attempt = 0; attempt < kMaxRaiseAttempts && known_epoch < epoch; ++attempt) {
+    const __u64 previous_epoch = __sync_val_compare_and_swap(&state->epoch, known_epoch, epoch);
+    known_epoch = previous_epoch == known_epoch ? epoch : previous_epoch;
+  }
+  return known_epoch == epoch;
+}
+
+// TC_ACT_UNSPEC passes the frame on to the interface's other filters.
+SEC("tc")
+int filter_frame(struct __sk_buff* frame) {
+  const int is_arp = frame->protocol == bpf_htons(ETH_P_ARP);
+  struct iphdr ipv4 = {};
+  __u32 source = 0;
+  if (is_arp) {
+    if (bpf_skb_load_bytes(frame, kArpSenderOffset, &source, sizeof(source)) != 0) return TC_ACT_UNSPEC;
+  } else {
+    if (frame->protocol != bpf_htons(ETH_P_IP) || bpf_skb_load_bytes(frame, ETH_HLEN, &ipv4, sizeof(ipv4)) != 0 ||
+        (ipv4.frag_off & bpf_htons(kFragmentMask)) != 0) {
+      return TC_ACT_UNSPEC;
+    }
+    source = ipv4.saddr;
+  }
+  source = bpf_ntohl(source);
+  const __u32* group = bpf_map_lookup_elem(&address_groups, &source);
+  if (!group) return TC_ACT_UNSPEC;
+  struct GroupState* state = bpf_map_lookup_elem(&group_states_v1, group);
+  if (!state) return TC_ACT_SHOT;
+
+  if (is_arp ? filter_arp(frame, *group, state) : state->epoch != 0 && bpf_ntohs(ipv4.id) == (__u16)state->epoch) {
+    return TC_ACT_UNSPEC;
+  }
+  __sync_fetch_and_add(&state->drop_count, 1);
+  return TC_ACT_SHOT;
+}

@@ -1,0 +1,148 @@
+#include "guard/kernel_guard.hpp"
+
+#include <bpf/bpf.h>
+#include <epoch_filter.skel.h>
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+
+#include "port/interface.hpp"
+
+namespace pomona::guard {
+namespace {
+
+using port::check_system_call;
+using port::Descriptor;
+
+// Identifies the guard's filter on one interface.
+struct FilterLocation {
+  explicit FilterLocation(int interface_index) {
+    // libbpf requires zeroed padding too.
+    std::memset(&hook, 0, sizeof(hook));
+    std::memset(&options, 0, sizeof(options));
+    hook.sz = sizeof(hook);
+    hook.ifindex = interface_index;
+    hook.attach_point = BPF_TC_INGRESS;
+    options.sz = sizeof(options);
+    options.handle = 0x504f4d;
+    options.priority = 1;
+  }
+
+  bpf_tc_hook hook;
+  bpf_tc_opts options;
+};
+
+// Returns the program identifier of the guard's filter on the interface.
+std::optional<std::uint32_t> find_filter(int interface_index) {
+  auto [hook, options] = FilterLocation(interface_index);
+  return bpf_tc_query(&hook, &options) == 0 ? std::optional(options.prog_id) : std::nullopt;
+}
+
+std::optional<Descriptor> find_map(std::uint32_t program_id, std::string_view name) {
+  constexpr std::string_view kOperation = "read the installed filter (needs CAP_SYS_ADMIN)";
+  const auto read_information = [&](const Descriptor& object, auto& information) {
+    std::uint32_t size = sizeof(information);
+    check_system_call(bpf_obj_get_info_by_fd(object.get(), &information, &size), kOperation);
+  };
+  std::array<std::uint32_t, 8> map_ids{};
+  bpf_prog_info program{.nr_map_ids = map_ids.size(), .map_ids = reinterpret_cast<std::uintptr_t>(map_ids.data())};
+  read_information(Descriptor(check_system_call(bpf_prog_get_fd_by_id(program_id), kOperation)), program);
+  for (const std::uint32_t map_id : map_ids) {
+    if (map_id == 0) break;
+    Descriptor map(check_system_call(bpf_map_get_fd_by_id(map_id), kOperation));
+    bpf_map_info information{};
+    read_information(map, information);
+    if (information.name == name) return map;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+KernelGuard::KernelGuard(GuardConfig config)
+    : config_(std::move(config)), skeleton_(epoch_filter_bpf__open(), epoch_filter_bpf__destroy) {
+  check_system_call(skeleton_ ? 0 : -1, "open the BPF filter");
+  load_program();
+  epoch_writer_.emplace(config_.state_file, [this] { return get_epochs(); });
+  for (const std::string& name : config_.interfaces) install_filter(name);
+}
+
+bool KernelGuard::adopt_group_states() {
+  bpf_map* group_states = skeleton_->maps.group_states_v1;
+  bool is_adopted = false;
+  // Every interface is looked up, so that a wrong name is reported before anything changes.
+  for (const std::string& name : config_.interfaces) {
+    const auto program_id = find_filter(port::find_interface(name).index);
+    const auto map = program_id && !is_adopted ? find_map(*program_id, bpf_map__name(group_states)) : std::nullopt;
+    if (!map) continue;
+    check_system_call(bpf_map__reuse_fd(group_states, map->get()), "reuse the installed filter's state");
+    is_adopted = true;
+  }
+  return is_adopted;
+}
+
+void KernelGuard::load_program() {
+  const auto update_map = [](const bpf_map* map, std::uint32_t key, const auto& value) {
+    check_system_call(bpf_map__update_elem(map, &key, sizeof(key), &value, sizeof(value), BPF_ANY), "update a BPF map");
+  };
+  // A running filter's state is at least as new as the file.
+  const EpochTable saved_epochs = adopt_group_states() ? EpochTable{} : load_epochs(config_.state_file);
+  std::uint32_t address_count = 0;
+  for (const GuardedGroup& group : config_.groups) address_count += group.virtual_addresses.address_count;
+  bpf_map__set_max_entries(skeleton_->maps.address_groups, address_count);
+  check_system_call(epoch_filter_bpf__load(skeleton_.get()),
+                    "load the BPF filter (needs CAP_SYS_ADMIN and CAP_NET_ADMIN)");
+
+  for (const auto& [id, addresses] : config_.groups) {
+    for (std::uint32_t index = 0; index < addresses.address_count; ++index) {
+      update_map(skeleton_->maps.address_groups, to_underlying(addresses.first_address + index),
+                 std::uint32_t{to_underlying(id)});
+    }
+  }
+  for (const auto& [id, epoch] : saved_epochs) {
+    update_map(skeleton_->maps.group_states_v1, to_underlying(id), GroupState{.epoch = to_underlying(epoch)});
+  }
+}
+
+void KernelGuard::install_filter(const std::string& interface_name) {
+  const std::string operation = fmt::format("install the filter on interface {:?}", interface_name);
+  auto [hook, options] = FilterLocation(port::find_interface(interface_name).index);
+  if (const int result = bpf_tc_hook_create(&hook); result != -EEXIST) check_system_call(result, operation);
+  options.prog_fd = bpf_program__fd(skeleton_->progs.filter_frame);
+  options.flags = BPF_TC_F_REPLACE;
+  check_system_call(bpf_tc_attach(&hook, &options), operation);
+  spdlog::info("event=guard_filter_installed interface={:?}", interface_name);
+}
+
+void KernelGuard::restore_filters() {
+  for (const std::string& name : config_.interfaces) {
+    const int index = if_nametoindex(name.c_str());
+    if (index != 0 && !find_filter(index)) install_filter(name);
+  }
+}
+
+GroupState KernelGuard::get_group_state(GroupId group) const {
+  const std::uint32_t key = to_underlying(group);
+  GroupState state;
+  check_system_call(bpf_map__lookup_elem(skeleton_->maps.group_states_v1, &key, sizeof(key), &state, sizeof(state), 0),
+                    "read a group's state");
+  return state;
+}
+
+EpochTable KernelGuard::get_epochs() const {
+  EpochTable epochs;
+  for (const GuardedGroup& group : config_.groups)
+    epochs[group.id] = static_cast<Epoch>(get_group_state(group.id).epoch);
+  return epochs;
+}
+
+void remove_filters(const GuardConfig& config) {
+  for (const std::string& name : config.interfaces) {
+    auto [hook, options] = FilterLocation(if_nametoindex(name.c_str()));
+    if (hook.ifindex == 0 || !find_filter(hook.ifindex)) continue;
+    const std::string operation = fmt::format("remove the filter from interface {:?}", name);
+    check_system_call(bpf_tc_detach(&hook, &options), operation);
+    spdlog::info("event=guard_filter_removed interface={:?}", name);
+  }
+}
+
+}  // namespace pomona::guard

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "common/address.hpp"
+
+namespace pomona::port {
+
+struct Interface {
+  std::string name;
+  int index = 0;
+  MacAddress mac_address{};
+  std::uint32_t queue_count = 1;
+  bool strips_vlan_tags = false;
+};
+
+// Looks in the calling thread's network namespace. Throws std::system_error.
+Interface find_interface(const std::string& name);
+
+}  // namespace pomona::port

@@ -1,0 +1,12 @@
+// A port on a real interface, through AF_XDP.
+#pragma once
+
+#include "port/port_config.hpp"
+
+namespace pomona::port {
+
+// Needs CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF, CAP_PERFMON and CAP_IPC_LOCK. Throws std::runtime_error. Programs call
+// open_port instead.
+std::unique_ptr<Port> open_xdp_port(const PortConfig& config);
+
+}  // namespace pomona::port

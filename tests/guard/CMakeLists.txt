@@ -1,0 +1,1 @@
+pomona_add_test(guard_test pomona_guard)

@@ -1,0 +1,2 @@
+pomona_add_test(packet_test pomona_packet rapidcheck)
+pomona_add_fuzzer(packet_fuzzer pomona_packet)

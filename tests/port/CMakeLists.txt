@@ -1,0 +1,1 @@
+pomona_add_test(port_test pomona_test_support)

@@ -1,0 +1,2 @@
+pomona_add_test(segment_test lab_segment)
+pomona_add_fuzzer(segment_datagram_fuzzer lab_segment)

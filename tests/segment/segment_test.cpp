@@ -1,0 +1,146 @@
+#include "lab/segment/segment.hpp"
+
+#include <gmock/gmock.h>
+
+#include "lab/segment/tap_port.hpp"
+#include "tests/support/bridge_namespace.hpp"
+#include "tests/support/frames.hpp"
+#include "tests/support/loopback.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::lab {
+namespace {
+
+using namespace pomona::test;
+using testing::ElementsAre;
+
+packet::EthernetHeader make_broadcast_header(std::uint8_t source) {
+  return {packet::kBroadcastMac, make_mac_address(source)};
+}
+
+// Ports 0 and 1 are relays with three queues each, on separate threads of the segment. Port 2 is a host.
+class SegmentTest : public testing::Test {
+ protected:
+  SegmentTest() {
+    segment.emplace(config);
+    ports = {open_port(0, 3), open_port(1, 3), open_port(2, 1)};
+    wait_for_attachments(7);
+  }
+
+  std::unique_ptr<port::Port> open_port(std::uint8_t index, std::size_t queue_count) const {
+    return port::open_port(
+               {.queue_count = queue_count, .segment = config.endpoint, .mac_address = make_mac_address(index)})
+        .value();
+  }
+
+  void wait_for_attachments(std::size_t expected_count) {
+    const TimePoint deadline = Clock::now() + 30s;
+    while (segment->get_attached_queue_count() < expected_count && Clock::now() < deadline)
+      std::this_thread::sleep_for(1ms);
+    ASSERT_EQ(segment->get_attached_queue_count(), expected_count);
+  }
+
+  port::Queue& get_host_queue() { return ports[2]->get_queue(0); }
+
+  void expect_delivery_to_host(const Frame& frame) {
+    send_frames(ports[0]->get_queue(0), {frame});
+    EXPECT_THAT(receive_frames(get_host_queue(), 1), ElementsAre(frame));
+  }
+
+  TemporaryDirectory directory;
+  SegmentConfig config{.endpoint = allocate_loopback_endpoint(),
+                       .switch_config = {{make_mac_address(0), make_mac_address(1)}, {{kGroup, {kVirtualAddress}}}},
+                       .epoch_file = directory.get_path() / "epochs",
+                       .attachment_file = directory.get_path() / "attachments",
+                       .thread_count = 4,
+                       .relay_thread_count = 3};
+  std::optional<Segment> segment;
+  std::array<std::unique_ptr<port::Port>, 3> ports;
+};
+
+TEST_F(SegmentTest, SteersInOrderFromAPortThatHasJustRestarted) {
+  ports[2].reset();
+  ports[2] = open_port(2, 1);
+  std::array<std::vector<Frame>, 3> expected_frames;
+  for (std::uint16_t port = 0; port < 200; ++port) {
+    const Frame frame = build_host_frame(make_broadcast_header(2), port);
+    send_frames(get_host_queue(), {frame});
+    expected_frames[get_steering_bucket(port) % 3].push_back(frame);
+  }
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(receive_frames(ports[0]->get_queue(index), expected_frames[index].size()) == expected_frames[index]);
+  }
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
+}
+
+TEST_F(SegmentTest, SilentPortsAttachToASegmentWithoutState) {
+  config.attachment_file.clear();
+  segment.emplace(config);
+  wait_for_attachments(7);
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
+}
+
+TEST_F(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 5));
+  segment.emplace(config);
+  EXPECT_EQ(segment->get_attached_queue_count(), 7U);
+  send_frames(ports[0]->get_queue(0), {build_announcement(make_broadcast_header(0), 4)});
+  expect_delivery_to_host(build_relay_frame(make_broadcast_header(0), 5));
+  EXPECT_EQ(segment->get_counters()[SegmentCounter::stale_epoch_frames], 1U);
+}
+
+TEST_F(SegmentTest, RefusesAnEndpointInUse) { EXPECT_THROW(Segment{config}, std::system_error); }
+
+TEST_F(SegmentTest, SwitchoverLosesNoFrameAcrossThreads) {
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 2));
+  for (std::uint32_t epoch = 3; epoch < 300; ++epoch) {
+    const std::uint8_t active = epoch % 2;
+    const std::vector<Frame> frames = {build_relay_frame(make_broadcast_header(1 - active), epoch - 1),
+                                       build_announcement(make_broadcast_header(active), epoch),
+                                       build_relay_frame(make_broadcast_header(active), epoch)};
+    send_frames(ports[1 - active]->get_queue(1), {frames[0]});
+    send_frames(ports[active]->get_queue(0), {frames[1]});
+    send_frames(ports[active]->get_queue(2), {frames[2]});
+    ASSERT_TRUE(receive_frames(get_host_queue(), 3) == frames) << "epoch " << epoch;
+  }
+}
+
+TEST_F(SegmentTest, NoFrameOfAZombieFollowsTheAnnouncement) {
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
+  for (std::uint32_t epoch = 2; epoch < 200; ++epoch) {
+    const Frame announcement = build_announcement(make_broadcast_header(0), epoch);
+    const Frame sentinel = build_host_frame(make_broadcast_header(1));
+    for (int index = 0; index < 100; ++index) {
+      send_frames(ports[1]->get_queue(1), {build_relay_frame(make_broadcast_header(1), epoch - 1)});
+      if (index == 10) send_frames(ports[0]->get_queue(0), {announcement});
+    }
+    send_frames(ports[1]->get_queue(1), {sentinel});
+    for (bool has_announcement = false, has_sentinel = false; !has_announcement || !has_sentinel;) {
+      const std::vector<Frame> frames = receive_frames(get_host_queue(), 1);
+      ASSERT_FALSE(frames.empty());
+      for (const Frame& frame : frames) {
+        ASSERT_TRUE(!has_announcement || frame == sentinel) << "epoch " << epoch;
+        has_announcement |= frame == announcement;
+        has_sentinel |= frame == sentinel;
+      }
+    }
+  }
+}
+
+TEST(TapPort, ALinuxHostAnswersArp) {
+  const BridgeNamespace network;
+  if (!network.is_available()) GTEST_SKIP() << "a TAP interface needs root";
+  network.run_command("ip link set lo up");
+  Segment segment({.endpoint = allocate_loopback_endpoint()});
+  const TapPort tap_port("tap0", segment.get_endpoint());
+  network.run_command("ip address add 198.18.0.10/15 dev tap0 && ip link set tap0 up");
+  const auto port = port::open_port({.segment = segment.get_endpoint(), .mac_address = make_mac_address(1)}).value();
+  const packet::ArpMessage request{
+      .sender_mac = make_mac_address(1), .sender_address = kVirtualAddress, .target_address = kHostAddress};
+  send_frames(port->get_queue(0), {build_arp_frame(make_broadcast_header(1), {request})});
+  const Frame reply = receive_frames(port->get_queue(0), 1).at(0);
+  EXPECT_EQ(packet::parse_arp(packet::parse_ethernet(reply)->payload).value().message.sender_address, kHostAddress);
+}
+
+}  // namespace
+}  // namespace pomona::lab
