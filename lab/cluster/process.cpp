@@ -26,8 +26,9 @@ std::atomic<bool> is_interrupted{false};
 [[noreturn]] void execute_child(const std::vector<char*>& arguments, int log_descriptor, pid_t parent_pid) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_pid) ::_exit(kExecFailureCode);
-  // Ctrl-C must reach only the orchestrator, which would otherwise report the nodes as crashed.
-  ::setpgid(0, 0);
+  // Ctrl-C must reach only the orchestrator, which would otherwise report the nodes as crashed. A session is also a
+  // scheduler autogroup, so each node competes for a core by itself, not with a share of one weight for the whole lab.
+  ::setsid();
   ::dup2(log_descriptor, STDOUT_FILENO);
   ::dup2(log_descriptor, STDERR_FILENO);
   ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
