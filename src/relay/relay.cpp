@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <future>
-#include <random>
 
 #include "relay/metrics.hpp"
 
@@ -30,14 +29,6 @@ std::jthread start_thread(std::string name, Priority priority, std::function<voi
   });
 }
 
-RelayConfig assign_incarnation(RelayConfig config) {
-  std::random_device device;
-  const Incarnation incarnation{std::uniform_int_distribution<std::uint64_t>(1)(device)};
-  config.failover.self.incarnation = config.control.replication.self.incarnation = incarnation;
-  config.dataplane.incarnation = incarnation;
-  return config;
-}
-
 std::unique_ptr<port::Port> open_media_port(const port::PortConfig& config) {
   Result<std::unique_ptr<port::Port>> port = port::open_port(config);
   if (!port) throw std::runtime_error(port.error());
@@ -53,7 +44,7 @@ api::Role get_api_role(const failover::Status& status) {
 }  // namespace
 
 Relay::Relay(RelayConfig config)
-    : config_(assign_incarnation(std::move(config))),
+    : config_(std::move(config)),
       port_(open_media_port(config_.port)),
       dataplane_(config_.dataplane, *port_, Clock::now, [this] { control_.wake(); }),
       control_(config_, dataplane_,

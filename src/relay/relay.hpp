@@ -12,7 +12,7 @@ namespace pomona::relay {
 
 class Relay final : private api::Backend {
  public:
-  // Opens the port and the listeners and starts the threads, as a new incarnation. Throws std::runtime_error.
+  // Opens the port and the listeners and starts the threads. Throws std::runtime_error.
   explicit Relay(RelayConfig config);
 
   // Applies all of `config`, or none of it if a changed key needs a restart.

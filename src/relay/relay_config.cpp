@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <random>
+
 namespace pomona::relay {
 namespace {
 
@@ -44,6 +46,9 @@ void read_identity(const Table& root, RelayConfig& config) {
   const GroupId group{root.get_integer<std::uint16_t>("group", 0)};
   config.failover.group = config.control.replication.group = config.dataplane.group = group;
   config.failover.self.relay = RelayId{root.get_integer<std::uint8_t>("id", kRequired)};
+  std::random_device device;
+  config.dataplane.incarnation = Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(device)};
+  config.failover.self.incarnation = config.dataplane.incarnation;
   config.control.replication.self = config.failover.self;
   config.control.secret = config::read_cluster_secret(root);
   config.failover.cluster_secret = config.dataplane.cluster_secret = config.control.secret;

@@ -21,7 +21,7 @@ struct PeerConfig {
   bool operator==(const PeerConfig&) const = default;
 };
 
-// The incarnations in `failover` and `control` are not set.
+// Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
   Endpoint heartbeat_listen;
