@@ -47,7 +47,8 @@ void apply_patch(const Patch& patch, const control::Response& current, PendingRe
   if (!call) return pending.send_response(make_invalid_response(call.error()));
 
   // A retry whose first attempt took effect succeeds (RFC 9110, section 13.1.1).
-  const bool is_retry = patch.expected_version == record.version - 1 && call->SerializeAsString() == record.description;
+  const bool is_retry = record.version > 1 && patch.expected_version == record.version - 1 &&
+                        call->SerializeAsString() == record.description;
   if (is_retry) return pending.send_response(format_call_response<format_call>(current));
   if (patch.expected_version.value_or(record.version) != record.version) {
     return pending.send_failure(

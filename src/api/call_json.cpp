@@ -33,7 +33,9 @@ class Field {
   bool is_null() const { return value_.is_null(); }
 
   void reject_value(std::string_view expectation) const {
-    report_error(fmt::format("{:.{}} is not {}", json::serialize(value_), kMaxQuotedLength, expectation));
+    // Boost.JSON would write 20.5 as 2.05E1.
+    const std::string text = value_.is_double() ? fmt::format("{:#}", value_.get_double()) : json::serialize(value_);
+    report_error(fmt::format("{:.{}} is not {}", text, kMaxQuotedLength, expectation));
   }
 
   void report_error(std::string_view message) const {
@@ -72,9 +74,10 @@ class Field {
   }
 
   std::uint64_t read_integer(std::uint64_t minimum, std::uint64_t maximum) const {
-    json::error_code error;
-    const auto number = value_.to_number<std::uint64_t>(error);
-    if (!error && number >= minimum && number <= maximum) return number;
+    if (value_.is_uint64() || (value_.is_int64() && value_.get_int64() >= 0)) {
+      const auto number = value_.to_number<std::uint64_t>();
+      if (number >= minimum && number <= maximum) return number;
+    }
     reject_value(fmt::format("an integer from {} to {}", minimum, maximum));
     return minimum;
   }

@@ -13,6 +13,12 @@ Result<> validate_leg(const proto::Leg& leg, int index) {
   if (leg.remote().port() == UINT16_MAX && !leg.rtcp_mux() && !leg.has_remote_rtcp()) {
     return make_error("legs[{}].remote: port 65535 leaves no port for RTCP", index);
   }
+  for (const std::uint32_t payload_type : {leg.codec().payload_type(), leg.dtmf_payload_type()}) {
+    if (payload_type >= 64 && payload_type < sdp::kFirstDynamicPayloadType) {
+      return make_error("legs[{}]: payload type {} is in the range 64 to 95, which conflicts with RTCP (RFC 5761)",
+                        index, payload_type);
+    }
+  }
   if (leg.dtmf_payload_type() != 0 && leg.dtmf_payload_type() == leg.codec().payload_type()) {
     return make_error("legs[{}].dtmf_payload_type: {} is also the codec's payload type", index,
                       leg.dtmf_payload_type());

@@ -4,6 +4,7 @@
 #include "api/call_validation.hpp"
 #include "ng/negotiation.hpp"
 #include "sdp/description.hpp"
+#include "sdp/proto_conversion.hpp"
 
 namespace pomona::ng {
 namespace {
@@ -14,6 +15,13 @@ constexpr std::size_t kMaxStateSize = 12288;
 constexpr Duration kReofferTimeout = 32s;
 
 bool is_answered(const proto::Branch& branch) { return !branch.legs().empty(); }
+
+// Returns the codec of the leg `leg_index` if the other leg has a different one, otherwise nullptr.
+const proto::Codec* find_transcoded_codec(const proto::Branch& branch, int leg_index) {
+  if (!is_answered(branch)) return nullptr;
+  const proto::Codec& codec = branch.legs(leg_index).codec();
+  return sdp::equals_ignoring_case(codec.name(), branch.legs(1 - leg_index).codec().name()) ? nullptr : &codec;
+}
 
 void disconnect_leg(proto::Leg& leg) {
   leg.clear_remote();
@@ -63,38 +71,43 @@ std::optional<CallSession::Match> CallSession::find_branch(Predicate is_match) {
 // A command without a to-tag matches on its from-tag alone.
 std::optional<CallSession::Match> CallSession::find_dialog(const Command& command) {
   return find_branch([&](const proto::Branch& branch, int from_index) {
-    return branch.tags(from_index) == command.from_tag &&
-           (command.to_tag.empty() || branch.tags(1 - from_index) == command.to_tag);
+    return branch.parties(from_index).tag() == command.from_tag &&
+           (command.to_tag.empty() || branch.parties(1 - from_index).tag() == command.to_tag);
   });
 }
 
 Result<CallSession::Match> CallSession::select_offer_branch(const Command& command) {
   const auto existing = find_branch([&](const proto::Branch& branch, int from_index) {
-    if (branch.tags(from_index) != command.from_tag) return false;
-    if (!command.to_tag.empty()) return branch.tags(1 - from_index) == command.to_tag;
+    if (branch.parties(from_index).tag() != command.from_tag) return false;
+    if (!command.to_tag.empty()) return branch.parties(1 - from_index).tag() == command.to_tag;
     return from_index == 1 || branch.via_branch() == command.via_branch;
   });
   if (existing) return *existing;
 
   // A fork shares one tag with an earlier branch, and that side keeps its leg.
   const auto sibling = find_branch([&](const proto::Branch& branch, int from_index) {
-    return branch.tags(from_index) == command.from_tag ||
-           (!command.to_tag.empty() && branch.tags(1 - from_index) == command.to_tag);
+    return branch.parties(from_index).tag() == command.from_tag ||
+           (!command.to_tag.empty() && branch.parties(1 - from_index).tag() == command.to_tag);
   });
   if (!sibling && !state_.branches().empty()) {
     return make_error("from-tag: {:?} is not a party of the existing call {:?}", command.from_tag, call_.id());
   }
   const Match match{state_.add_branches(), sibling ? sibling->from_index : 0};
-  match.branch->add_tags(match.from_index == 0 ? command.from_tag : command.to_tag);
-  match.branch->add_tags(match.from_index == 0 ? command.to_tag : command.from_tag);
+  match.branch->add_parties()->set_tag(match.from_index == 0 ? command.from_tag : command.to_tag);
+  match.branch->add_parties()->set_tag(match.from_index == 0 ? command.to_tag : command.from_tag);
   match.branch->set_via_branch(command.via_branch);
+  sdp::erase_elements(*state_.mutable_deleted_via_branches(),
+                      [&](const std::string& name) { return name == command.via_branch; });
   return match;
 }
 
 Result<ForwardedMedia> CallSession::apply_offer(const Command& command, proto::Media media) {
   proto::Offer offer;
   *offer.mutable_media() = std::move(media);
-  Result<proto::Media> forwarded = negotiate_offer(command, offer);
+  const auto dialog = command.to_tag.empty() ? std::nullopt : find_dialog(command);
+  const proto::Codec* transcoded_codec =
+      dialog ? find_transcoded_codec(*dialog->branch, 1 - dialog->from_index) : nullptr;
+  Result<proto::Media> forwarded = negotiate_offer(command, transcoded_codec, offer);
   if (!forwarded) return tl::make_unexpected(forwarded.error());
   const bool is_call_answered = std::ranges::any_of(state_.branches(), is_answered);
   if (!is_call_answered && sdp::is_disabled(offer.media())) return make_error("sdp: every m= line has port 0");
@@ -107,8 +120,7 @@ Result<ForwardedMedia> CallSession::apply_offer(const Command& command, proto::M
     *call_.mutable_legs(1 - offerer_index) = make_leg({}, forwarded->codecs(), false);
   }
   if (is_answered(*branch)) start_reoffer(*match, command);
-  branch->set_offerer_index(offerer_index);
-  *branch->mutable_offer() = std::move(offer);
+  *branch->mutable_parties(offerer_index)->mutable_offer() = std::move(offer);
   return ForwardedMedia{std::move(*forwarded), 1 - offerer_index};
 }
 
@@ -120,18 +132,16 @@ bool CallSession::record_refused_offer(const Command& command) {
 }
 
 void CallSession::start_reoffer(const Match& match, const Command& command) {
-  proto::Branch& branch = *match.branch;
-  branch.clear_offer();
-  branch.set_offerer_index(match.from_index);
-  branch.set_reoffer_time_ms(age_ / 1ms);
+  proto::Party& party = *match.branch->mutable_parties(match.from_index);
+  party.clear_offer();
+  party.set_reoffer_time_ms(age_ / 1ms);
   // A proxy may send one via-branch for a whole dialog. That one does not identify the re-INVITE.
-  branch.set_reoffer_via_branch(command.via_branch == branch.via_branch() ? "" : command.via_branch);
+  party.set_reoffer_via_branch(command.via_branch == match.branch->via_branch() ? "" : command.via_branch);
 }
 
 Result<CallSession::Match> CallSession::select_answer_branch(const Command& command) {
   const auto has_offer = [&](const proto::Branch& branch, int from_index) {
-    return branch.has_offer() && std::cmp_equal(branch.offerer_index(), from_index) &&
-           branch.tags(from_index) == command.from_tag;
+    return branch.parties(from_index).has_offer() && branch.parties(from_index).tag() == command.from_tag;
   };
   std::optional<Match> match = find_dialog(command);
   if (!match) {
@@ -144,13 +154,13 @@ Result<CallSession::Match> CallSession::select_answer_branch(const Command& comm
   if (!match || !has_offer(*match->branch, match->from_index)) {
     return make_error("from-tag: {:?} has no offer that to-tag {:?} could answer", command.from_tag, command.to_tag);
   }
-  const std::string& answerer_tag = match->branch->tags(1 - match->from_index);
+  const std::string& answerer_tag = match->branch->parties(1 - match->from_index).tag();
   if (!answerer_tag.empty() && answerer_tag != command.to_tag) {
     // The request forked beyond the proxy, so one offer has several answerers.
     match->branch = &(*state_.add_branches() = *match->branch);
     match->branch->clear_legs();
   }
-  match->branch->set_tags(1 - match->from_index, command.to_tag);
+  match->branch->mutable_parties(1 - match->from_index)->set_tag(command.to_tag);
   return *match;
 }
 
@@ -158,7 +168,8 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
   const Result<Match> match = select_answer_branch(command);
   if (!match) return tl::make_unexpected(match.error());
   const auto [branch, offerer_index] = *match;
-  const proto::Offer& offer = branch->offer();
+  proto::Party& offerer = *branch->mutable_parties(offerer_index);
+  const proto::Offer& offer = offerer.offer();
   ForwardedMedia forwarded{.leg_index = offerer_index};
   if (sdp::is_disabled(media)) {
     *branch->mutable_legs() = call_.legs();
@@ -173,8 +184,11 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
     replace_leg(*branch->mutable_legs(1 - offerer_index), std::move(agreement.answerer_leg), answer_port);
     forwarded.media = std::move(agreement.forwarded_answer);
   }
-  branch->clear_reoffer_time_ms();
-  branch->clear_reoffer_via_branch();
+  offerer.clear_reoffer_time_ms();
+  offerer.clear_reoffer_via_branch();
+  // A retransmitted answer to the other side's earlier offer must not restore the earlier endpoints.
+  proto::Party& answerer = *branch->mutable_parties(1 - offerer_index);
+  if (!answerer.has_reoffer_time_ms()) answerer.clear_offer();
   *call_.mutable_legs() = branch->legs();
 
   auto& branches = *state_.mutable_branches();
@@ -187,53 +201,53 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
 // from the offerer. It is taken as the rejection: if that is wrong, the idle timeout removes the call.
 bool CallSession::cancel_reoffer(const Command& command) {
   const auto match = find_dialog(command);
-  if (!match || std::cmp_not_equal(match->branch->offerer_index(), match->from_index)) return false;
-  proto::Branch& branch = *match->branch;
+  if (!match) return false;
+  proto::Party& party = *match->branch->mutable_parties(match->from_index);
   const bool is_recent =
-      branch.has_reoffer_time_ms() && age_ - std::chrono::milliseconds(branch.reoffer_time_ms()) < kReofferTimeout;
-  if (branch.reoffer_via_branch().empty() ? !is_recent : branch.reoffer_via_branch() != command.via_branch)
-    return false;
-  branch.clear_reoffer_time_ms();
-  branch.clear_offer();
-  return true;
-}
-
-template <typename Predicate>
-int CallSession::remove_branches(Predicate is_removed) {
-  auto& branches = *state_.mutable_branches();
-  const int previous_count = branches.size();
-  branches.erase(std::ranges::remove_if(branches, is_removed).begin(), branches.end());
-  return previous_count - branches.size();
+      party.has_reoffer_time_ms() && age_ - std::chrono::milliseconds(party.reoffer_time_ms()) < kReofferTimeout;
+  const bool is_rejection =
+      party.reoffer_via_branch().empty() ? is_recent : party.reoffer_via_branch() == command.via_branch;
+  if (is_rejection) {
+    party.clear_reoffer_time_ms();
+    party.clear_offer();
+  }
+  return is_rejection;
 }
 
 CallSession::DeleteEffect CallSession::apply_delete(const Command& command) {
   if (command.from_tag.empty()) return DeleteEffect::deletes_call;
-  const auto sender =
-      find_branch([&](const proto::Branch& branch, int index) { return branch.tags(index) == command.from_tag; });
+  const auto sender = find_branch(
+      [&](const proto::Branch& branch, int index) { return branch.parties(index).tag() == command.from_tag; });
   if (!sender || std::ranges::count(state_.deleted_via_branches(), command.via_branch) > 0) return DeleteEffect::none;
   if (cancel_reoffer(command)) return DeleteEffect::updates_call;
 
-  const int peer_index = 1 - sender->from_index;
-  const std::string connected_tag = get_connected_branch()->tags(peer_index);
-  const auto has_to_tag = [&](const proto::Branch& branch) { return branch.tags(peer_index) == command.to_tag; };
+  return delete_branches(command, 1 - sender->from_index);
+}
+
+CallSession::DeleteEffect CallSession::delete_branches(const Command& command, int peer_index) {
+  auto& branches = *state_.mutable_branches();
+  const std::string connected_tag = get_connected_branch()->parties(peer_index).tag();
+  const auto has_to_tag = [&](const proto::Branch& branch) {
+    return branch.parties(peer_index).tag() == command.to_tag;
+  };
   const auto has_via_branch = [&](const proto::Branch& branch) { return branch.via_branch() == command.via_branch; };
   const bool names_fork = !command.via_branch.empty() && std::ranges::any_of(state_.branches(), has_via_branch);
   if (command.to_tag.empty()) {
     if (!names_fork) return DeleteEffect::deletes_call;
-    remove_branches(has_via_branch);
-  } else if (remove_branches(has_to_tag) == 0) {
+    sdp::erase_elements(branches, has_via_branch);
+  } else if (sdp::erase_elements(branches, has_to_tag) == 0) {
     // A fork that failed without sending SDP has no tag here.
     const auto is_untagged_fork = [&](const proto::Branch& branch) {
-      return has_via_branch(branch) && branch.tags(peer_index).empty();
+      return has_via_branch(branch) && branch.parties(peer_index).tag().empty();
     };
-    if (remove_branches(is_untagged_fork) == 0) return DeleteEffect::none;
+    if (sdp::erase_elements(branches, is_untagged_fork) == 0) return DeleteEffect::none;
   }
   if (state_.branches().empty()) return DeleteEffect::deletes_call;
 
   const bool ends_fork = names_fork && std::ranges::none_of(state_.branches(), has_via_branch);
   if (ends_fork) state_.add_deleted_via_branches(command.via_branch);
   const proto::Branch& remaining = *get_connected_branch();
-  if (remaining.tags(peer_index) != connected_tag) {
+  if (remaining.parties(peer_index).tag() != connected_tag) {
     // An earlier answer is known to be current only if the proxy deletes each fork that ends. Otherwise its endpoint
     // may belong to another call by now.
     if (ends_fork && is_answered(remaining)) {

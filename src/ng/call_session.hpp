@@ -52,9 +52,8 @@ class CallSession {
   Result<Match> select_answer_branch(const Command& command);
   void start_reoffer(const Match& match, const Command& command);
   bool cancel_reoffer(const Command& command);
-  // Returns the number of branches removed.
-  template <typename Predicate>
-  int remove_branches(Predicate is_removed);
+  // `peer_index` is the leg of the side that did not send the delete.
+  DeleteEffect delete_branches(const Command& command, int peer_index);
 
   proto::Call call_;
   proto::SignalingState state_;

@@ -6,13 +6,11 @@
 namespace pomona::ng {
 namespace {
 
-Result<Command> decode_command(const Message& message) {
+Result<boost::json::object> decode_request(const Message& message, boost::json::monotonic_resource& memory) {
   if (message.body.size() > kMaxRequestSize) {
     return make_error("the request's size of {} bytes is above the limit of {}", message.body.size(), kMaxRequestSize);
   }
-  std::array<unsigned char, 4096> buffer;
-  boost::json::monotonic_resource memory(buffer.data(), buffer.size());
-  return decode_body(message, &memory).and_then(parse_command);
+  return decode_body(message, &memory);
 }
 
 }  // namespace
@@ -30,9 +28,14 @@ bool FrontEnd::is_allowed_source(Ipv4Address source) const {
 void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, WallTime now) {
   const std::optional<Message> message = split_message(datagram.payload);
   if (!message || !is_allowed_source(datagram.remote.address)) return count_dropped_datagram();
+  std::array<unsigned char, 4096> buffer;
+  boost::json::monotonic_resource memory(buffer.data(), buffer.size());
+  const Result<boost::json::object> dictionary = decode_request(*message, memory);
+  // Two relays that answered each other's replies with errors would never stop.
+  if (dictionary && dictionary->contains("result") && !dictionary->contains("command")) return count_dropped_datagram();
   ++request_count_;
   ReplyAddress address{datagram.local, datagram.remote, std::string(message->cookie), message->get_encoding()};
-  Result<Command> command = decode_command(*message);
+  Result<Command> command = dictionary.and_then(parse_command);
   if (!command) return send_reply(address, make_error_reply(command.error()));
   if (command->type == Command::Type::ping) return send_reply(address, make_reply("pong"));
   if (pending_count_ >= kMaxPendingCount) {
@@ -41,8 +44,12 @@ void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, Wall
     return send_reply(address, make_refusal_reply(*command, {control::Outcome::overloaded, cause}));
   }
 
-  const control::Fingerprint fingerprint = compute_fingerprint(datagram);
-  CallQueues::value_type& entry = *queues_.try_emplace(command->call_id).first;
+  enqueue_command(std::move(address), std::move(*command), compute_fingerprint(datagram), now);
+}
+
+void FrontEnd::enqueue_command(ReplyAddress address, Command&& command, control::Fingerprint fingerprint,
+                               WallTime now) {
+  CallQueues::value_type& entry = *queues_.try_emplace(command.call_id).first;
   std::list<PendingCommand>& queue = entry.second;
   // The reply to the original also answers its retransmission.
   const auto is_original = [&](const PendingCommand& other) {
@@ -50,7 +57,7 @@ void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, Wall
   };
   if (std::ranges::any_of(queue, is_original)) return;
   if (queue.size() >= kMaxPendingCountPerCall) return count_dropped_datagram();
-  queue.emplace_back(std::move(address), std::move(*command), fingerprint, now);
+  queue.emplace_back(std::move(address), std::move(command), fingerprint, now);
   ++pending_count_;
   if (queue.size() == 1) execute_step(entry, queue.front().transaction.get_first_step());
 }

@@ -50,6 +50,7 @@ class FrontEnd {
   using CallQueues = absl::node_hash_map<std::string, std::list<PendingCommand>>;
 
   control::Fingerprint compute_fingerprint(const dataplane::ControlDatagram& datagram) const;
+  void enqueue_command(ReplyAddress address, Command&& command, control::Fingerprint fingerprint, WallTime now);
   void execute_step(CallQueues::value_type& entry, Transaction::Step step);
   void send_reply(const ReplyAddress& address, const Reply& reply);
 

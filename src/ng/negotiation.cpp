@@ -48,7 +48,7 @@ void remove_codecs(Codecs& codecs, const std::vector<std::string>& removals, con
     if (is_named_by(options.excepted) || is_named_by(options.offered) || is_named_by(options.transcoded)) return false;
     return removes_all || is_named_by(removals);
   };
-  codecs.erase(std::ranges::remove_if(codecs, is_removed).begin(), codecs.end());
+  sdp::erase_elements(codecs, is_removed);
 }
 
 std::optional<std::uint32_t> find_free_payload_type(std::uint32_t preferred, const Codecs& first,
@@ -65,20 +65,23 @@ std::optional<std::uint32_t> find_free_payload_type(std::uint32_t preferred, con
   return std::nullopt;
 }
 
+Result<> add_missing_codec(proto::Codec codec, const Codecs& received, Codecs& forwarded) {
+  if (find_equivalent(forwarded, codec) != nullptr) return {};
+  const auto payload_type = find_free_payload_type(codec.payload_type(), received, forwarded);
+  if (!payload_type) return make_error("sdp: no payload type is free for the transcoded codec {:?}", codec.name());
+  codec.set_payload_type(*payload_type);
+  forwarded.Add(std::move(codec));
+  return {};
+}
+
 Result<> add_transcoded_codec(std::string_view option, const Codecs& received, Codecs& forwarded) {
-  if (std::ranges::any_of(forwarded, [&](const proto::Codec& codec) { return matches_option(codec, option); }))
-    return {};
+  const auto is_named = [&](const proto::Codec& codec) { return matches_option(codec, option); };
+  if (std::ranges::any_of(forwarded, is_named)) return {};
   static constexpr sdp::CodecInfo kTelephoneEvent{"telephone-event", sdp::kDefaultDtmfPayloadType, 8000};
   const std::string_view name = option.substr(0, option.find('/'));
   const sdp::CodecInfo* info = name == kTelephoneEvent.name ? &kTelephoneEvent : sdp::find_codec(name);
   if (info == nullptr) return make_error("codec.transcode: {:?} is not a known codec", option.substr(0, 40));
-  proto::Codec codec = sdp::to_proto(*info);
-  if (find_equivalent(forwarded, codec) != nullptr) return {};
-  const auto payload_type = find_free_payload_type(info->payload_type, received, forwarded);
-  if (!payload_type) return make_error("codec.transcode: no payload type is free for {:?}", name);
-  codec.set_payload_type(*payload_type);
-  forwarded.Add(std::move(codec));
-  return {};
+  return add_missing_codec(sdp::to_proto(*info), received, forwarded);
 }
 
 // Converts the address 0.0.0.0, which asks the peer not to send (RFC 3264, section 8.4), to a direction.
@@ -117,7 +120,8 @@ Codecs select_offerer_codecs(const Codecs& offered, const Codecs& answered) {
 
 }  // namespace
 
-Result<proto::Media> negotiate_offer(const Command& command, proto::Offer& offer) {
+Result<proto::Media> negotiate_offer(const Command& command, const proto::Codec* transcoded_codec,
+                                     proto::Offer& offer) {
   const CodecOptions& options = command.codecs;
   proto::Media& received = *offer.mutable_media();
   proto::Media forwarded;
@@ -132,6 +136,10 @@ Result<proto::Media> negotiate_offer(const Command& command, proto::Offer& offer
   const int passed_codec_count = codecs.size();
   for (const std::string& option : options.transcoded) {
     const Result<> result = add_transcoded_codec(option, received.codecs(), codecs);
+    if (!result) return tl::make_unexpected(result.error());
+  }
+  if (transcoded_codec != nullptr) {
+    const Result<> result = add_missing_codec(*transcoded_codec, received.codecs(), codecs);
     if (!result) return tl::make_unexpected(result.error());
   }
   offer.set_adds_codecs(codecs.size() > passed_codec_count);

@@ -7,8 +7,9 @@
 namespace pomona::ng {
 
 // Applies the options of `command` to offer.media, completes `offer`, and returns the stream to offer to the other
-// side, without an endpoint.
-Result<proto::Media> negotiate_offer(const Command& command, proto::Offer& offer);
+// side, without an endpoint. `transcoded_codec` is the codec that the other side already gets by transcoding, or
+// nullptr.
+Result<proto::Media> negotiate_offer(const Command& command, const proto::Codec* transcoded_codec, proto::Offer& offer);
 
 struct Agreement {
   proto::Leg offerer_leg;

@@ -66,11 +66,11 @@ Reply make_statistics_reply(const CallSession& session, const control::CallRecor
       totals.received_byte_count += statistics->received_byte_count;
       totals.lost_packet_count += statistics->lost_packet_count;
     }
-    if (branch == nullptr || branch->tags(index).empty()) continue;
-    json::value& party = reply.at("tags").get_object()[branch->tags(index)];
-    party = {{"tag", branch->tags(index)},
+    if (branch == nullptr || branch->parties(index).tag().empty()) continue;
+    json::value& party = reply.at("tags").get_object()[branch->parties(index).tag()];
+    party = {{"tag", branch->parties(index).tag()},
              {"created", creation_time / 1s},
-             {"in dialogue with", branch->tags(1 - index)},
+             {"in dialogue with", branch->parties(1 - index).tag()},
              {"medias", nullptr}};
     set_media(party.at("medias").emplace_array().emplace_back(nullptr), session.get_call().legs(index),
               record.legs[index]);

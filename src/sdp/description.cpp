@@ -199,7 +199,7 @@ Result<> read_media(Lines session, Lines section, proto::Media& media) {
   }
   // A dynamic payload type without a=rtpmap has no meaning.
   auto& codecs = *media.mutable_codecs();
-  codecs.erase(std::ranges::remove(codecs, 0U, &proto::Codec::clock_rate).begin(), codecs.end());
+  erase_elements(codecs, [](const proto::Codec& codec) { return codec.name().empty(); });
   if (std::ranges::none_of(codecs, is_voice_codec)) return reject_line(section.front(), "a list with a voice codec");
   return {};
 }

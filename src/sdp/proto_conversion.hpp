@@ -24,4 +24,12 @@ inline proto::Codec to_proto(const sdp::CodecInfo& info) {
   return codec;
 }
 
+// std::erase_if for a repeated field.
+template <typename Element, typename Predicate>
+int erase_elements(google::protobuf::RepeatedPtrField<Element>& elements, Predicate is_erased) {
+  const int previous_size = elements.size();
+  elements.erase(std::ranges::remove_if(elements, is_erased).begin(), elements.end());
+  return previous_size - elements.size();
+}
+
 }  // namespace pomona::sdp

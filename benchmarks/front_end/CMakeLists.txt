@@ -1,0 +1,1 @@
+pomona_add_program(front_end_benchmark pomona_ng pomona_control benchmark::benchmark_main)

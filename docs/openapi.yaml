@@ -1,0 +1,410 @@
+openapi: 3.1.0
+info:
+  title: Pomona relay API
+  version: "1"
+  description: Creates and ends calls, and operates a relay group. api.md explains retries, ordering and limits.
+servers:
+  - url: http://127.0.0.1:8400
+security:
+  - bearerToken: []
+
+paths:
+  /v1/calls/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string, pattern: "^[ -~]{1,256}$"}}
+    put:
+      operationId: createCall
+      summary: Create a call. Repeating the request returns the same call.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewCall"}}}
+      responses:
+        "200":
+          description: Every standby has the call.
+          headers: {ETag: {schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/CallSummary"}}}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error", description: Another call has the identifier or an endpoint.}
+        "410": {$ref: "#/components/responses/Error", description: The identifier was deleted recently.}
+        "413": {$ref: "#/components/responses/Error"}
+        "421": {$ref: "#/components/responses/Error", description: A remote address belongs to another group.}
+        "503": {$ref: "#/components/responses/Refusal"}
+    patch:
+      operationId: updateCall
+      summary: Change the given fields of a call. Legs are matched by index.
+      parameters:
+        - {name: If-Match, in: header, required: true, schema: {type: string}, description: The call's ETag or *}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CallFields"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error", description: A newer call has an endpoint.}
+        "412": {$ref: "#/components/responses/Error", description: The call has another version.}
+        "413": {$ref: "#/components/responses/Error"}
+        "421": {$ref: "#/components/responses/Error", description: A remote address belongs to another group.}
+        "428": {$ref: "#/components/responses/Error", description: If-Match is missing.}
+        "503": {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: getCall
+      summary: Get a call and the statistics of its legs.
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: deleteCall
+      summary: End a call. After 204 or 404, no packet of the call reaches its endpoints.
+      responses:
+        "204": {description: The call was deleted.}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/calls:
+    get:
+      operationId: listCalls
+      summary: Get one page of calls, without statistics.
+      parameters:
+        - {name: cursor, in: query, schema: {type: integer, default: 0}, description: next_cursor of the previous page}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: A page. next_cursor is null on the last one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [calls, next_cursor]
+                properties:
+                  calls: {type: array, items: {$ref: "#/components/schemas/Call"}}
+                  next_cursor: {type: [integer, "null"]}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get this relay's view of its group.
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "401": {$ref: "#/components/responses/Error"}
+  /v1/engines:
+    get:
+      operationId: listEngines
+      summary: List the group's engines.
+      responses:
+        "200":
+          description: The engines.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [engines]
+                properties: {engines: {type: array, items: {$ref: "#/components/schemas/Engine"}}}
+        "401": {$ref: "#/components/responses/Error"}
+  /v1/engines/{name}/drain:
+    post:
+      operationId: drainEngine
+      summary: Start moving an engine's calls to other engines, and give it no new ones.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Completion"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/engines/{name}/resume:
+    post:
+      operationId: resumeEngine
+      summary: End a drain.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Completion"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/switchover:
+    post:
+      operationId: requestSwitchover
+      summary: Hand the active role to a standby.
+      parameters: [{name: to, in: query, schema: {type: string}, description: Relay name; by default the first standby}]
+      responses:
+        "200": {$ref: "#/components/responses/Completion"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/recover:
+    post:
+      operationId: recoverGroup
+      summary: Start a group that has lost its table, with no calls.
+      responses:
+        "200": {$ref: "#/components/responses/Completion"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error", description: A relay holds the table.}
+  /v1/groups:
+    get:
+      operationId: listGroups
+      summary: List the groups, or only the one that owns an SBC media address.
+      parameters: [{name: address, in: query, schema: {type: string, format: ipv4}}]
+      responses:
+        "200":
+          description: The groups.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties: {groups: {type: array, items: {$ref: "#/components/schemas/Group"}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Stream this relay's events. The data of each is an Event.
+      responses:
+        "200": {description: Server-sent events., content: {text/event-stream: {schema: {type: string}}}}
+        "401": {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics.
+      responses:
+        "200": {description: The text exposition format., content: {text/plain: {schema: {type: string}}}}
+        "401": {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that this relay is a serving active or a confirmed standby.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Health"}
+  /:
+    get:
+      operationId: getStatusPage
+      summary: Get the status page, which holds no data and asks for a token.
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {schema: {type: string}}}}
+  /status.js:
+    get:
+      operationId: getStatusScript
+      summary: Get the script of the status page.
+      security: []
+      responses:
+        "200": {description: The script., content: {text/javascript: {schema: {type: string}}}}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer, description: The read-only token grants GET only.}
+
+  responses:
+    Call:
+      description: The call.
+      headers: {ETag: {schema: {type: string}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Call"}}}
+    Completion:
+      description: The command took effect.
+      content: {application/json: {schema: {type: object, required: [result], properties: {result: {const: ok}}}}}
+    Health:
+      description: The relay's health.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [healthy, role]
+            properties: {healthy: {type: boolean}, role: {$ref: "#/components/schemas/Role"}}
+    Error:
+      description: The request failed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Redirect:
+      description: This relay is not the active. Repeat the request at Location.
+      headers: {Location: {schema: {type: string}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Refusal:
+      description: The group cannot serve the request now.
+      headers: {Retry-After: {schema: {type: integer}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    NewCall:
+      allOf: [{$ref: "#/components/schemas/CallFields"}]
+      required: [legs, service]
+      properties:
+        legs: {items: {required: [remote, codec]}}
+        service: {required: [type]}
+    CallFields:
+      type: object
+      additionalProperties: false
+      properties:
+        legs: {type: array, minItems: 1, maxItems: 2, items: {$ref: "#/components/schemas/LegFields"}}
+        service: {$ref: "#/components/schemas/Service"}
+        cost: {type: integer, minimum: 1, maximum: 1000000}
+        priority: {enum: [normal, emergency]}
+        request_order: {type: integer, minimum: 0, maximum: 18446744073709551615}
+    LegFields:
+      type: object
+      additionalProperties: false
+      properties:
+        remote: {type: string, examples: ["198.18.0.10:4000"]}
+        remote_rtcp: {type: [string, "null"]}
+        codec: {enum: [PCMU, PCMA, G722, G729, AMR-WB, opus]}
+        payload_type: {type: integer, minimum: 0, maximum: 127}
+        dtmf_payload_type: {type: integer, minimum: 0, maximum: 127}
+        ptime_ms: {type: integer, minimum: 5, maximum: 120}
+        direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
+        rtcp_mux: {type: boolean}
+        shares_endpoint: {type: boolean}
+    Service:
+      type: object
+      additionalProperties: false
+      properties:
+        type: {enum: [echo, bridge, prompt], description: A bridge has two legs; the others have one.}
+        prompt: {type: string, maxLength: 255}
+        loop: {type: boolean}
+        record: {type: boolean}
+        engine_parameters: {type: string, maxLength: 1024}
+    CallSummary:
+      type: object
+      additionalProperties: false
+      required: [id, version, engine, legs]
+      properties:
+        id: {type: string}
+        version: {type: integer}
+        engine: {type: [string, "null"], description: Null while the call is unpinned.}
+        legs:
+          type: array
+          items: {type: object, required: [local, ssrc], properties: {local: {type: string}, ssrc: {type: integer}}}
+    Call:
+      type: object
+      additionalProperties: false
+      required: [id, version, engine, legs, service, cost, priority, age_ms]
+      properties:
+        id: {type: string}
+        version: {type: integer}
+        engine: {type: [string, "null"]}
+        legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
+        service: {$ref: "#/components/schemas/Service"}
+        cost: {type: integer}
+        priority: {enum: [normal, emergency]}
+        request_order: {type: integer}
+        age_ms: {type: integer}
+    Leg:
+      type: object
+      additionalProperties: false
+      required: [local, ssrc, remote, codec, detached]
+      properties:
+        local: {type: string}
+        ssrc: {type: integer}
+        remote: {type: [string, "null"], description: Null until an ng call is answered.}
+        remote_rtcp: {type: [string, "null"]}
+        codec: {type: string}
+        payload_type: {type: integer}
+        dtmf_payload_type: {type: integer}
+        ptime_ms: {type: integer}
+        direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
+        rtcp_mux: {type: boolean}
+        shares_endpoint: {type: boolean}
+        detached: {type: boolean, description: A newer call has taken the remote endpoint.}
+        statistics:
+          type: object
+          description: RTP between this relay and the SBC since the relay became active.
+          additionalProperties: false
+          properties:
+            received_packet_count: {type: integer}
+            received_byte_count: {type: integer}
+            lost_packet_count: {type: integer}
+            jitter_ms: {type: number}
+            sent_packet_count: {type: integer}
+    Role: {enum: [active, standby, joining, table_lost]}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [name, group, role, epoch, serving, call_count, active, standbys, joining, engines, failovers]
+      properties:
+        name: {type: string}
+        group: {type: integer}
+        role: {$ref: "#/components/schemas/Role"}
+        epoch: {type: integer}
+        serving: {type: boolean, description: This relay is the active and forwards media.}
+        call_count: {type: integer}
+        unpinned_call_count: {type: integer}
+        free_slot_count: {type: integer, description: Free virtual port pairs.}
+        admissible_cost: {type: integer, description: Cost units still available to calls of normal priority.}
+        active: {type: [string, "null"]}
+        standbys: {type: array, items: {type: string}}
+        joining: {type: array, items: {type: string}}
+        arbiter_reachable: {type: boolean}
+        engines: {type: array, items: {$ref: "#/components/schemas/Engine"}}
+        counters: {type: object, additionalProperties: {type: integer}, description: Totals since the relay started.}
+        failovers: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Engine:
+      type: object
+      additionalProperties: false
+      required: [name, up, connected, draining, capacity, quota, load, call_count]
+      properties:
+        name: {type: string}
+        failure_domain: {type: string}
+        media_address: {type: string}
+        up: {type: boolean}
+        connected: {type: boolean}
+        draining: {type: boolean}
+        capacity: {type: integer, description: Cost units for all groups together.}
+        quota: {type: integer, description: Cost units granted to this group.}
+        load: {type: integer, description: Cost units that this group uses.}
+        call_count: {type: integer}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [type, time, epoch, subject, cause, call_count, duration_ms]
+      properties:
+        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_unpinned]}
+        time: {type: string, format: date-time}
+        epoch: {type: integer}
+        subject: {type: string, description: The call identifier or engine name.}
+        cause: {type: string}
+        call_count: {type: integer}
+        duration_ms: {type: integer, description: From the failed node's last sign of life to the commit.}
+    Group:
+      type: object
+      additionalProperties: false
+      required: [group, prefixes, api_urls]
+      properties:
+        group: {type: integer}
+        prefixes: {type: array, items: {type: string}}
+        api_urls: {type: array, items: {type: string}}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, error]
+      properties:
+        code:
+          enum: [invalid, too_large, unauthorized, forbidden, unknown_path, not_found, conflict, deleted,
+                 version_mismatch, wrong_group, not_active, no_standby, no_capacity, no_ports, overloaded, internal]
+        error: {type: string, description: Names the field and the value at fault.}
+        owner: {$ref: "#/components/schemas/Group"}

@@ -1,0 +1,91 @@
+#include "api/call_json.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/api/server_config.hpp"
+
+namespace pomona::api {
+namespace {
+
+using testing::HasSubstr;
+
+std::string make_body(std::string_view leg_fields, std::string_view call_fields = "") {
+  return fmt::format(
+      R"({{"legs": [{{"remote": "198.18.0.10:4000", "codec": "PCMU"{}{}}}], "service": {{"type": "echo"}}{}{}}})",
+      leg_fields.empty() ? "" : ",", leg_fields, call_fields.empty() ? "" : ",", call_fields);
+}
+
+TEST(CallJson, AppliesDefaults) {
+  const proto::Call call = parse_call("a", test::make_echo_call_body()).value();
+  EXPECT_EQ(call.ShortDebugString(),
+            R"(id: "a" legs { remote { address: 3323068426 port: 4000 } codec { name: "PCMU" clock_rate: 8000 } )"
+            R"(dtmf_payload_type: 101 ptime_ms: 20 } service { } cost: 1)");
+}
+
+TEST(CallJson, ReadsEveryField) {
+  const proto::Call call = parse_call("a", R"({
+      "legs": [{"payload_type": 99, "codec": "OPUS", "remote": "1.0.0.0:2", "remote_rtcp": "1.0.0.1:9", "ptime_ms": 40,
+                "dtmf_payload_type": 0, "direction": "recvonly", "rtcp_mux": true, "shares_endpoint": true}],
+      "service": {"prompt": "menu.wav", "type": "prompt", "loop": true, "record": true, "engine_parameters": "x=1"},
+      "cost": 3, "priority": "emergency", "request_order": 18446744073709551615})")
+                               .value();
+  EXPECT_EQ(call.ShortDebugString(),
+            R"(id: "a" legs { remote { address: 16777216 port: 2 } remote_rtcp { address: 16777217 port: 9 } )"
+            R"(rtcp_mux: true codec { name: "opus" payload_type: 99 clock_rate: 48000 channel_count: 2 } )"
+            R"(ptime_ms: 40 direction: RECVONLY shares_endpoint: true } )"
+            R"(service { type: TYPE_PROMPT prompt: "menu.wav" loop: true record: true engine_parameters: "x=1" } )"
+            R"(cost: 3 is_emergency: true request_order: 18446744073709551615)");
+}
+
+TEST(CallJson, ErrorsNameFieldAndValue) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"", "body: invalid JSON"},
+      {"[1]", "body: [1] is not an object"},
+      {std::string(100, '['), "too deep"},
+      {"{}", "legs: required field is missing"},
+      {R"({"legs": []})", "legs: [] is not an array of 1 to 2"},
+      {R"({"legs": [1, 2, 3]})", "legs: [1,2,3] is not"},
+      {R"({"legs": [7]})", "legs[0]: 7 is not an object"},
+      {R"({"legs": [{"codec": "PCMU"}]})", "legs[0].remote: required"},
+      {make_body(R"("codek": 1)"), "legs[0].codek: unknown field; expected remote"},
+      {make_body(R"("codec": "GSM")"), R"(legs[0].codec: "GSM" is not one of PCMU, PCMA)"},
+      {make_body(R"("remote": "sbc:4000")"), R"(legs[0].remote: "sbc:4000" is not)"},
+      {make_body(R"("remote": "[2001:db8::1]:4000")"), "is not IPV4_ADDRESS:PORT"},
+      {make_body(R"("remote": "198.18.0.1:65536")"), "65536"},
+      {make_body(R"("remote": "198.18.0.1:65535")"), "no port for RTCP"},
+      {make_body(R"("remote": "224.0.0.1:4000")"), R"(legs[0].remote: "224.0.0.1:4000" is not a unicast)"},
+      {make_body(R"("remote": "0.0.0.0:4000")"), "not a unicast"},
+      {make_body(R"("remote_rtcp": "127.0.0.1:4000")"), "legs[0].remote_rtcp"},
+      {make_body(R"("ptime_ms": 20.5)"), "legs[0].ptime_ms: 20.5 is not an integer from 5 to 120"},
+      {make_body(R"("payload_type": 128)"), "legs[0].payload_type: 128"},
+      {make_body(R"("payload_type": 72)"), "legs[0]: payload type 72"},
+      {make_body(R"("payload_type": 101)"), "legs[0].dtmf_payload_type: 101 is also"},
+      {make_body(R"("rtcp_mux": "yes")"), R"(legs[0].rtcp_mux: "yes" is not true or false)"},
+      {make_body("", R"("cost": 0)"), "cost: 0 is not"},
+      {make_body("", R"("cost": -1)"), "cost: -1 is not"},
+      {make_body("", R"("request_order": 18446744073709551616)"), "request_order: "},
+      {make_body("", R"("priority": "high")"), R"(priority: "high" is not one of normal, emergency)"},
+      {make_body("", R"("service": {"type": "bridge"})"), "legs: the leg count is 1"},
+      {make_body("", R"("service": {"type": "prompt"})"), R"(service.prompt: "" is not)"},
+      {make_body("", R"("service": {"type": "prompt", "prompt": "../a.wav"})"), R"(service.prompt: "../a.wav")"},
+      {make_body("", R"("service": {"type": "echo", "prompt": "a.wav"})"), "requires service.type prompt"},
+  };
+  for (const auto& [body, expected_message] : cases) {
+    const Result<proto::Call> call = parse_call("a", body);
+    EXPECT_THAT(call ? "accepted" : call.error(), HasSubstr(expected_message)) << body;
+  }
+}
+
+TEST(CallJson, PatchChangesOnlyNamedFields) {
+  proto::Call call = parse_call("a", make_body(R"("ptime_ms": 30, "remote_rtcp": "198.18.0.10:9")")).value();
+  const proto::Call patched =
+      patch_call(call, R"({"legs": [{"remote": "198.18.0.10:5000"}], "service": {"record": true}})").value();
+  call.mutable_legs(0)->mutable_remote()->set_port(5000);
+  call.mutable_legs(0)->clear_remote_rtcp();
+  call.mutable_service()->set_record(true);
+  EXPECT_EQ(patched.DebugString(), call.DebugString());
+  EXPECT_THAT(patch_call(call, R"({"legs": [{}, {}]})").error(), HasSubstr("legs: [{},{}] is not"));
+}
+
+}  // namespace
+}  // namespace pomona::api

@@ -1,0 +1,147 @@
+#pragma once
+
+#include <mutex>
+
+#include "api/backend.hpp"
+#include "api/call_record.hpp"
+#include "control/call_service.hpp"
+
+namespace pomona::test {
+
+// Executes requests on the production rule table and admission logic, without replication or a data plane. Group 0
+// serves 198.18.0.0/15 with one engine, and group 1 serves 198.19.0.0/16. Thread-safe.
+class TableBackend : public api::Backend, private control::Effects {
+ public:
+  static constexpr std::uint32_t kEngineCapacity = 500'000;
+  static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 1000};
+
+  TableBackend() {
+    calls_.set_has_standby(true);
+    state_.execute_command([](proto::Command& command) {
+      proto::EngineRecord& engine = *command.mutable_put_engine();
+      engine.set_name("engine-0");
+      engine.set_incarnation(1);
+      engine.set_capacity(kEngineCapacity);
+      engine.set_quota(kEngineCapacity);
+      engine.set_is_up(true);
+    });
+    status_.control = {.is_serving = true, .engines = {{"engine-0", "rack-1", {}, true, true, false, 100, 80, 20, 20}}};
+  }
+
+  void submit_request(control::Request request, api::ResponseHandler handler) override {
+    std::unique_lock lock(mutex_);
+    control::Response response = forced_response_ ? *forced_response_ : execute_request(request);
+    if (is_holding_) return held_responses_.push_back({std::move(handler), std::move(response)});
+    lock.unlock();
+    handler(std::move(response));
+  }
+
+  api::RelayStatus get_status() override {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+  std::string collect_metrics() override { return "pomona_calls 0\n"; }
+
+  void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) override {
+    api::RelayStatus status = get_status();
+    status.active = fmt::format("relay-{}", to_underlying(successor.value_or(RelayId{1})));
+    set_status(status);
+    handler({});
+  }
+
+  void recover_group(api::ResponseHandler handler) override {
+    const bool is_lost = get_status().role == api::Role::table_lost;
+    handler(is_lost ? control::Response{} : control::Response{control::Outcome::conflict, "a relay holds the table"});
+  }
+
+  void set_status(api::RelayStatus status) {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+  }
+
+  // While `response` is set, it answers every request instead of the table.
+  void force_response(std::optional<control::Response> response) {
+    const std::lock_guard lock(mutex_);
+    forced_response_ = std::move(response);
+  }
+
+  void advance_time(GroupTime duration) {
+    const std::lock_guard lock(mutex_);
+    state_.take_entry();
+    state_.advance_time(state_.get_time() + duration);
+  }
+
+  // Requests take effect, but their responses wait for release_responses.
+  void hold_responses() {
+    const std::lock_guard lock(mutex_);
+    is_holding_ = true;
+  }
+
+  std::size_t get_held_count() {
+    const std::lock_guard lock(mutex_);
+    return held_responses_.size();
+  }
+
+  // Ends the hold and returns the held responses, undelivered.
+  auto take_responses() {
+    const std::lock_guard lock(mutex_);
+    is_holding_ = false;
+    return std::exchange(held_responses_, {});
+  }
+
+  // Ends the hold and delivers the newest response first.
+  void release_responses() {
+    for (auto responses = take_responses(); !responses.empty(); responses.pop_back()) {
+      responses.back().first(std::move(responses.back().second));
+    }
+  }
+
+  std::optional<control::CallRecord> find_record(const std::string& id) {
+    const std::lock_guard lock(mutex_);
+    control::Response response = execute_request(control::GetCall{id});
+    return response.calls.empty() ? std::nullopt : std::optional(response.calls.front());
+  }
+
+  proto::Call get_call(const std::string& id) { return api::parse_description(find_record(id).value()); }
+
+  bool is_engine_draining() {
+    const std::lock_guard lock(mutex_);
+    return state_.get_table().get_engine(EngineIndex{0}).record.is_draining();
+  }
+
+ private:
+  control::Response execute_request(const control::Request& request) {
+    control::PendingResponse result = calls_.execute_request(request);
+    state_.take_entry();
+    state_.get_transaction() = {};
+    if (result.includes_statistics) {
+      for (control::LegRecord& leg : result.response.calls.front().legs) leg.statistics = kStatistics;
+    }
+    return std::move(result.response);
+  }
+
+  void send_to_peer(RelayId, std::string) override {}
+  void send_to_engine(control::ConnectionId, std::string) override {}
+  void send_to_dataplane(dataplane::Command) override {}
+  void send_response(control::RequestId, control::Response) override {}
+  void report_progress(failover::Progress) override {}
+  void report_event(control::Event) override {}
+
+  std::mutex mutex_;
+  control::Config config_{.virtual_endpoints = {*parse_ipv4_address("198.18.1.1")},
+                          .group_prefixes = {{*parse_ipv4_prefix("198.18.0.0/15"), GroupId{0}},
+                                             {*parse_ipv4_prefix("198.19.0.0/16"), GroupId{1}}}};
+  control::ResponseQueue responses_{config_, *this};
+  control::ReplicatedTable state_{config_, responses_};
+  control::TokenGenerator tokens_{"secret", GroupId{0}, Epoch{1}};
+  control::Counters counters_;
+  control::CallService calls_{config_, state_, responses_, tokens_, counters_};
+  api::RelayStatus status_{"relay-0", GroupId{0}, api::Role::active, Epoch{3}, "relay-0", {"relay-2", "relay-1"},
+                           {},        true};
+  std::optional<control::Response> forced_response_;
+  bool is_holding_ = false;
+  std::vector<std::pair<api::ResponseHandler, control::Response>> held_responses_;
+};
+
+}  // namespace pomona::test

@@ -1,0 +1,122 @@
+#include "ctl/command.hpp"
+
+#include <CLI/CLI.hpp>
+
+#include "api/call_json.hpp"
+#include "tests/api/server_fixture.hpp"
+#include "tests/support/child_process.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+class Ctl : public ServerFixture {
+ protected:
+  // Returns the output, or "error: " and the message.
+  std::string run_command(const std::string& arguments) {
+    CLI::App app;
+    std::ostringstream output;
+    ctl::add_ctl_command(app, output);
+    try {
+      app.parse(fmt::format("ctl --url {} --token-file {} {}", url, token_file.string(), arguments));
+    } catch (const std::runtime_error& error) {
+      return fmt::format("error: {}", error.what());
+    }
+    return output.str();
+  }
+
+  void create_call(const std::string& id) {
+    backend.submit_request(control::CreateCall{api::parse_call(id, make_echo_call_body()).value()},
+                           [](const control::Response&) {});
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path token_file = directory.write_file("token", "full-token\r\n");
+  std::string url = fmt::format("http://127.0.0.1:{}", server->get_port());
+};
+
+TEST_F(Ctl, ShowsStatusAndEscapesControlCharacters) {
+  server->publish_event({control::Event::Type::repin, Epoch{3}, "engine\x1b[2J", "silent", 6000, 41ms});
+  EXPECT_THAT(run_command("status"),
+              AllOf(ContainsRegex("Role +active\n"), ContainsRegex("Standbys +relay-2, relay-1\n"),
+                    HasSubstr(R"(repin  "engine\x1b[2J"  3      6000   41)")));
+  EXPECT_EQ(boost::json::parse(run_command("status --json")), fetch_json("GET /v1/status"));
+}
+
+TEST_F(Ctl, ShowsAndDeletesCall) {
+  create_call("a/b?c@host");
+  EXPECT_EQ(run_command("calls list"),
+            "ID          SERVICE  ENGINE    AGE      CODECS  REMOTES\n"
+            "a/b?c@host  echo     engine-0  0:00:00  PCMU    198.18.0.10:4000\n");
+  EXPECT_THAT(run_command("calls show a/b?c@host"), ContainsRegex("1000 +990 +10 +1.00% +1.25\n"));
+  EXPECT_THAT(run_command("calls delete a/b?c@host"), HasSubstr("Deleted"));
+  EXPECT_THAT(run_command("calls show a/b?c@host"), HasSubstr(R"(answered 404: call "a/b?c@host" does not exist)"));
+}
+
+TEST_F(Ctl, ListsCallsAcrossPages) {
+  for (int index = 0; index < 2500; ++index) create_call(std::to_string(index));
+  EXPECT_EQ(boost::json::parse(run_command("calls list --json")).at("calls").as_array().size(), 2500);
+  EXPECT_EQ(std::ranges::count(run_command("calls list --limit 1200"), '\n'), 1201);
+}
+
+TEST_F(Ctl, DrainsAndResumesEngine) {
+  EXPECT_THAT(run_command("engines list"), ContainsRegex("engine-0 +up .* rack-1 +20 +20 +80 +25% +100\n"));
+  run_command("engines drain engine-0");
+  EXPECT_TRUE(backend.is_engine_draining());
+  run_command("engines resume engine-0");
+  EXPECT_FALSE(backend.is_engine_draining());
+}
+
+TEST_F(Ctl, SwitchesOverAndFindsGroup) {
+  run_command("switchover --to relay-2");
+  EXPECT_EQ(backend.get_status().active, "relay-2");
+  EXPECT_THAT(run_command("groups 198.19.0.1"), HasSubstr("\n1      198.19.0.0/16  http://group-1.invalid:8400\n"));
+}
+
+TEST_F(Ctl, RecoveryRequiresConfirmationAndLostTable) {
+  EXPECT_THAT(run_command("recover --yes"), HasSubstr("answered 409"));
+  backend.set_status({.role = api::Role::table_lost});
+  EXPECT_THAT(run_command("recover"), HasSubstr("error: recovery discards every call"));
+  EXPECT_THAT(run_command("recover --yes"), HasSubstr("empty table"));
+}
+
+TEST_F(Ctl, FollowsRedirectToActive) {
+  create_call("a");
+  TableBackend standby_backend;
+  standby_backend.force_response(
+      control::Response{.outcome = control::Outcome::not_active, .active_relay = RelayId{0}});
+  config.relays[0].api_url = url;
+  const api::Server standby(config, standby_backend);
+  url = fmt::format("http://127.0.0.1:{}", standby.get_port());
+  EXPECT_THAT(run_command("calls show a"), HasSubstr("engine-0"));
+}
+
+TEST_F(Ctl, VerifiesTlsAndRefusesDowngrade) {
+  config.tls_certificate_file = directory.get_path() / "certificate.pem";
+  config.tls_key_file = directory.get_path() / "key.pem";
+  ChildProcess openssl(
+      {"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test", "-addext",
+       "subjectAltName=IP:127.0.0.1", "-out", config.tls_certificate_file, "-keyout", config.tls_key_file},
+      directory.get_path() / "openssl.log");
+  ASSERT_EQ(openssl.wait_for_exit(), 0);
+  config.relays[0].api_url = url;
+  const api::Server tls_server(config, backend);
+  url = fmt::format("https://127.0.0.1:{}", tls_server.get_port());
+  EXPECT_THAT(run_command("status"), HasSubstr("certificate verify failed"));
+  EXPECT_THAT(run_command("status --ca-file " + config.tls_certificate_file), HasSubstr("relay-0"));
+  backend.force_response(control::Response{.outcome = control::Outcome::not_active, .active_relay = RelayId{0}});
+  EXPECT_THAT(run_command("calls list --ca-file " + config.tls_certificate_file), HasSubstr("without TLS"));
+}
+
+TEST_F(Ctl, ReportsTokenErrors) {
+  directory.write_file("token", "wrong");
+  EXPECT_THAT(run_command("status"), HasSubstr("answered 401"));
+  std::filesystem::remove(token_file);
+  EXPECT_THAT(run_command("status"), HasSubstr("error: --token-file"));
+}
+
+}  // namespace
+}  // namespace pomona::test

@@ -1,0 +1,4 @@
+pomona_add_test(ng_test pomona_ng pomona_control)
+pomona_add_fuzzer(bencode_fuzzer pomona_ng)
+pomona_add_fuzzer(ng_datagram_fuzzer pomona_ng pomona_control)
+pomona_add_fuzzer(ng_dialog_fuzzer pomona_ng pomona_control)

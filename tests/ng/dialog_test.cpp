@@ -1,0 +1,219 @@
+// SIP call flows, as the ng commands that a proxy sends for them.
+#include <gmock/gmock.h>
+
+#include "tests/ng/proxy.hpp"
+
+namespace pomona::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Dialog : public testing::Test, protected Proxy {
+ protected:
+  void establish_call(const std::string& via_branch = "") {
+    send_offer({"a", "", via_branch}, make_sdp(4000));
+    send_answer({"a", "b", via_branch}, make_sdp(5000));
+  }
+
+  void fork_call() {
+    EXPECT_EQ(find_leg(send_offer({"a", "", "via-1"}, make_sdp(4000))), 1);
+    EXPECT_EQ(find_leg(send_offer({"a", "", "via-2"}, make_sdp(4000))), 1);
+  }
+
+  // Returns the index of the leg whose virtual endpoint `text` names.
+  std::ptrdiff_t find_leg(const std::string& text) {
+    const Result<sdp::Description> description = sdp::parse_description(text);
+    EXPECT_TRUE(description) << text;
+    const auto legs = backend.find_record(call_id).value().legs;
+    return std::ranges::find(legs, sdp::to_endpoint(description.value().audio.endpoint()), &control::LegRecord::local) -
+           legs.begin();
+  }
+};
+
+TEST_F(Dialog, BridgesCallerAndCallee) {
+  EXPECT_EQ(find_leg(send_offer({"a"}, make_sdp(4000))), 1);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+  EXPECT_EQ(find_leg(send_answer({"a", "b"}, make_sdp(5000))), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_EQ(backend.get_call(call_id).service().type(), proto::Service::TYPE_BRIDGE);
+}
+
+TEST_F(Dialog, ByeFromEitherSideDeletesCall) {
+  for (const DialogKeys& keys :
+       std::vector<DialogKeys>{{}, {"a"}, {"b"}, {"a", "b"}, {"b", "a", "bye"}, {"a", "", "invite"}}) {
+    establish_call("invite");
+    EXPECT_TRUE(send_command("delete", {"stranger"}).contains("warning"));
+    EXPECT_TRUE(send_command("delete", keys).contains("totals"));
+    EXPECT_THAT(get_remote_ports(), IsEmpty());
+  }
+}
+
+TEST_F(Dialog, FinalAnswerReplacesEarlyMedia) {
+  establish_call();
+  EXPECT_EQ(find_leg(send_answer({"a", "b"}, make_sdp(5002))), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5002));
+}
+
+TEST_F(Dialog, ReinviteFromEitherSideKeepsVirtualEndpoints) {
+  establish_call();
+  EXPECT_EQ(find_leg(send_offer({"b", "a"}, make_sdp(5002, "8"))), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_EQ(find_leg(send_answer({"b", "a"}, make_sdp(4002, "8"))), 1);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+  EXPECT_EQ(get_leg(0).codec().name(), "PCMA");
+  EXPECT_EQ(find_leg(send_offer({"a"}, make_sdp(4004))), 1);
+  EXPECT_EQ(find_leg(send_answer({"a", "b"}, make_sdp(5004))), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4004, 5004));
+}
+
+TEST_F(Dialog, RepeatedOldAnswerDoesNotDisturbTheCalleesReinvite) {
+  establish_call();
+  send_offer({"b", "a"}, make_sdp(5002));
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  send_answer({"b", "a"}, make_sdp(4002));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000)), HasSubstr("has no offer"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
+TEST_F(Dialog, RejectedReinviteChangesNothing) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4002, "9"));
+  send_command("delete", {"a"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_EQ(get_leg(0).codec().name(), "PCMU");
+  send_command("delete", {"a"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, ReinviteCollisionKeepsCall) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4002));
+  send_offer({"b", "a"}, make_sdp(5002));
+  send_command("delete", {"a"});
+  send_command("delete", {"b"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(Dialog, FirstOfCollidingReinvitesMaySucceed) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4002));
+  send_offer({"b", "a"}, make_sdp(5002));
+  send_answer({"a", "b"}, make_sdp(5004));
+  send_command("delete", {"b"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5004));
+}
+
+TEST_F(Dialog, ViaBranchTellsCancelledReinviteFromBye) {
+  establish_call("invite");
+  send_offer({"b", "a", "reinvite"}, make_sdp(5002));
+  send_command("delete", {"b", "", "reinvite"});
+  send_command("delete", {"b", "", "reinvite"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  send_offer({"b", "a", "second-reinvite"}, make_sdp(5002));
+  send_command("delete", {"b", "", "bye"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, ByeLongAfterUnansweredReinviteDeletesCall) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4002));
+  backend.advance_time(33s);
+  send_command("delete", {"a"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, RefusedFaxReinviteKeepsAudio) {
+  establish_call();
+  EXPECT_THAT(send_offer({"b", "a"}, make_sdp(0, "0\nm=image 5002 udptl t38")), HasSubstr("T.38 is not supported"));
+  send_command("delete", {"b"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(Dialog, HoldsAndResumes) {
+  establish_call();
+  for (const std::string& hold : {make_sdp(4000, "0\na=sendonly"), make_sdp(4000, "0", "0.0.0.0")}) {
+    const std::string forwarded = send_offer({"a", "b"}, hold);
+    EXPECT_THAT(forwarded, HasSubstr("a=sendonly"));
+    EXPECT_EQ(find_leg(forwarded), 1);
+    EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "0\na=recvonly")), HasSubstr("a=recvonly"));
+    EXPECT_EQ(get_leg(0).direction(), proto::SENDONLY);
+    EXPECT_EQ(to_string(sdp::to_endpoint(get_leg(0).remote())), "198.18.0.10:4000");
+    establish_call();
+    EXPECT_EQ(get_leg(0).direction(), proto::SENDRECV);
+  }
+}
+
+TEST_F(Dialog, AnswerWithPortZeroDisconnectsBothSides) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4000));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(0)), HasSubstr("m=audio 0 "));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+  establish_call();
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(Dialog, DeletingLosingForkTwiceKeepsCall) {
+  fork_call();
+  send_answer({"a", "b", "via-1"}, make_sdp(5000));
+  send_answer({"a", "c", "via-2"}, make_sdp(6000));
+  send_command("delete", {"a", "", "via-1"});
+  send_command("delete", {"a", "", "via-1"});
+  EXPECT_THAT(send_answer({"a", "b", "via-1"}, make_sdp(5000)), HasSubstr("has no offer"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+  send_command("delete", {"c", "", "bye"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, FailedForkRestoresEarlyMediaOfTheOther) {
+  fork_call();
+  send_answer({"a", "b", "via-1"}, make_sdp(5000));
+  send_answer({"a", "c", "via-2"}, make_sdp(6000));
+  send_command("delete", {"a", "c", "via-2"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  send_command("delete", {"a", "", "via-1"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, NewOfferReusesDeletedViaBranch) {
+  fork_call();
+  send_command("delete", {"a", "busy", "via-1"});
+  send_offer({"a", "", "via-1"}, make_sdp(4000));
+  send_command("delete", {"a", "", "via-2"});
+  send_command("delete", {"a", "", "via-1"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, ByeDoesNotRestoreForkThatWasNeverDeleted) {
+  establish_call();
+  send_answer({"a", "c"}, make_sdp(6000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+  send_command("delete", {"a", "c"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+}
+
+TEST_F(Dialog, ForkedLateOffersShareTheCallersLeg) {
+  EXPECT_EQ(find_leg(send_offer({"b", "a"}, make_sdp(5000))), 1);
+  EXPECT_EQ(find_leg(send_offer({"c", "a"}, make_sdp(6000))), 1);
+  EXPECT_EQ(find_leg(send_answer({"b", "a"}, make_sdp(4000))), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+}
+
+TEST_F(Dialog, UnrelatedTagsCannotJoinCall) {
+  establish_call();
+  EXPECT_THAT(send_offer({"x"}, make_sdp(6000)), HasSubstr("is not a party"));
+  EXPECT_THAT(send_answer({"x", "y"}, make_sdp(6000)), HasSubstr("has no offer"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(Dialog, BoundsBranchCount) {
+  for (int index = 0; index < 32; ++index)
+    ASSERT_EQ(find_leg(send_offer({"a", "", std::to_string(index)}, make_sdp(4000))), 1);
+  EXPECT_THAT(send_offer({"a", "", "32"}, make_sdp(4000)), HasSubstr("33 branches"));
+  EXPECT_EQ(find_leg(send_answer({"a", "b", "7"}, make_sdp(5000))), 0);
+}
+
+}  // namespace
+}  // namespace pomona::test

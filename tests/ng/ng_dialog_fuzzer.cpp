@@ -1,0 +1,32 @@
+// The input selects a sequence of well-formed commands for one call.
+#include "tests/ng/proxy.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace pomona;
+  constexpr std::array kCommands = {"offer", "answer", "delete", "query"};
+  constexpr std::array kTags = {"", "a", "b", "c"};
+  constexpr std::array kFormats = {"0", "8 0 13\na=sendonly", "96 9\na=rtpmap:96 opus/48000/2\na=rtcp-mux",
+                                   "18 101\na=rtpmap:101 telephone-event/8000\na=rtcp:9"};
+  constexpr std::array kFlags = {"", "codec-mask-all", "codec-transcode-PCMA", "codec-strip-PCMU"};
+  test::Proxy proxy;
+  for (; size >= 2; data += 2, size -= 2) {
+    const test::DialogKeys keys{kTags[data[0] >> 2 & 3], kTags[data[0] >> 4 & 3], kTags[data[0] >> 6]};
+    const std::string_view command = kCommands[data[0] & 3];
+    const int variant = data[1] >> 6;
+    const std::uint32_t port = variant == 0 ? 0 : 1000 + size % 60000;
+    const std::string sdp = test::make_sdp(port, kFormats[data[1] & 3], variant == 1 ? "0.0.0.0" : "198.18.0.10");
+    const auto previous_ports = proxy.get_remote_ports();
+    const auto reply = proxy.send_command(
+        command, keys, sdp, {{"flags", boost::json::array{kFlags[data[1] >> 2 & 3], kFlags[data[1] >> 4 & 3]}}});
+    check_invariant(reply.at("result") == "ok" || proxy.get_remote_ports() == previous_ports,
+                    "an error changes no leg");
+    if (!reply.contains("sdp")) continue;
+    const Endpoint local =
+        sdp::to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
+    if (command != "answer" || variant < 2) continue;
+    const int offerer_index = proxy.backend.find_record(proxy.call_id)->legs[0].local == local ? 0 : 1;
+    check_invariant(proxy.get_remote_ports()[1 - offerer_index] == port,
+                    "an answer connects the other leg to its sender");
+  }
+  return 0;
+}
