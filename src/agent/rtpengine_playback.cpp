@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 
+#include <boost/endian/conversion.hpp>
 #include <sndfile.hh>
 
 #include "agent/rtpengine_commands.hpp"
 #include "engine/file_names.hpp"
 #include "engine/tone.hpp"
-#include "packet/byte_order.hpp"
 #include "port/descriptor.hpp"
 
 namespace pomona::agent {
@@ -57,21 +57,32 @@ std::string format_remainder_url(const std::filesystem::path& path, const FileLa
                      layout.header_size + layout.frame_count * layout.frame_size);
 }
 
-// Returns the built-in tone as a Sun AU file.
-std::string encode_tone() {
-  constexpr std::uint32_t kHeaderSize = 24;
-  constexpr std::uint32_t kLinear16Encoding = 3;
-  constexpr std::uint32_t kSampleRate = 8000;
-  const std::vector<std::int16_t> samples = engine::generate_tone(kSampleRate);
-  std::string file = ".snd";
+std::string encode_little_endian(auto... values) {
+  std::string bytes;
   const auto append_value = [&](auto value) {
-    file.resize(file.size() + sizeof(value));
-    packet::store_big_endian(reinterpret_cast<std::uint8_t*>(&file[file.size() - sizeof(value)]), value);
+    boost::endian::native_to_little_inplace(value);
+    bytes.append(reinterpret_cast<const char*>(&value), sizeof(value));
   };
-  const auto data_size = static_cast<std::uint32_t>(2 * samples.size());
-  std::ranges::for_each(std::array{kHeaderSize, data_size, kLinear16Encoding, kSampleRate, 1U}, append_value);
-  std::ranges::for_each(samples, append_value);
-  return file;
+  (append_value(values), ...);
+  return bytes;
+}
+
+std::string encode_chunk(const std::string& id, const std::string& body) {
+  return id + encode_little_endian(static_cast<std::uint32_t>(body.size())) + body;
+}
+
+// Returns the built-in tone as a WAV file.
+std::string encode_tone() {
+  constexpr std::uint16_t kPcmFormat = 1;
+  constexpr std::uint16_t kChannelCount = 1;
+  constexpr std::uint32_t kSampleRate = 8000;
+  constexpr std::uint16_t kFrameSize = 2;
+  constexpr std::uint16_t kBitsPerSample = 16;
+  const std::string format = encode_little_endian(kPcmFormat, kChannelCount, kSampleRate, kSampleRate * kFrameSize,
+                                                  kFrameSize, kBitsPerSample);
+  std::string data;
+  for (const std::int16_t sample : engine::generate_tone(kSampleRate)) data += encode_little_endian(sample);
+  return encode_chunk("RIFF", "WAVE" + encode_chunk("fmt ", format) + encode_chunk("data", data));
 }
 
 }  // namespace

@@ -58,6 +58,8 @@ void ControlPlane::set_groups(GroupTable groups, TimePoint now, Effects& effects
   for (auto& [id, group] : groups_) {
     if (config_.groups.contains(id)) {
       group.membership.set_relays(config_.groups.at(id), effects);
+      if (group.phase == Phase::leaving) group.phase = Phase::retiring;
+      group.leave_deadline = TimePoint::max();
     } else if (group.phase != Phase::leaving) {
       group.phase = Phase::leaving;
       group.leave_deadline = now + config_.leave_timeout;

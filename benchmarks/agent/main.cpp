@@ -1,0 +1,71 @@
+// The agent's two parts of the gap after an engine failure, with a real rtpengine and a mock relay on loopback.
+#include <benchmark/benchmark.h>
+
+#include "tests/agent/agent_rig.hpp"
+#include "tests/lab_engine/audio_signals.hpp"
+
+namespace pomona::test {
+namespace {
+
+void start_rig(AgentRig& rig) {
+  spdlog::set_level(spdlog::level::err);
+  write_prompt(rig.directory.get_path() / "prompt.wav");
+  check_invariant(rig.start_agent(), "the agent becomes healthy");
+}
+
+// Time from sending a batch of sessions, each with one RTP packet, until the last of them has sent audio.
+void time_repin(benchmark::State& state, const proto::Call& call) {
+  const std::uint64_t call_count = state.range(0);
+  for ([[maybe_unused]] const auto iteration : state) {
+    AgentRig rig;
+    start_rig(rig);
+    proto::RelayMessage batch;
+    for (std::uint64_t pin_token = 1; pin_token <= call_count; ++pin_token)
+      batch.MergeFrom(make_session(pin_token, call, 5s));
+
+    const TimePoint start_time = Clock::now();
+    rig.relay.send_message(batch);
+    for (std::uint64_t pin_token = 1; pin_token <= call_count; ++pin_token) {
+      rig.relay.send_rtp(pin_token, 0, {.ssrc = Ssrc{1}}, Buffer(160));
+    }
+    Duration longest_silence{};
+    for (std::uint64_t pin_token = 1; pin_token <= call_count; ++pin_token) {
+      const auto has_audio = [&] {
+        longest_silence = std::max(longest_silence, Clock::now() - rig.relay.last_progress_time);
+        return !rig.relay.get_stream(pin_token, call.legs_size() - 1).empty();
+      };
+      check_invariant(run_until(rig.loop, has_audio), "every call sends audio");
+    }
+    state.SetIterationTime(to_milliseconds(Clock::now() - start_time) / 1000);
+    state.counters["longest_probe_silence_ms"] = to_milliseconds(longest_silence);
+  }
+}
+
+// Time for which the agent goes on reporting progress after rtpengine has stopped.
+void time_detection(benchmark::State& state) {
+  for ([[maybe_unused]] const auto iteration : state) {
+    AgentRig rig;
+    start_rig(rig);
+    const TimePoint start_time = Clock::now();
+    rig.rtpengine->send_signal(SIGSTOP);
+    check_invariant(rig.wait_until_unhealthy(), "the agent stops reporting progress");
+    state.SetIterationTime(to_milliseconds(rig.relay.last_progress_time - start_time) / 1000);
+  }
+}
+
+void configure_runs(benchmark::internal::Benchmark* benchmark) {
+  benchmark->UseManualTime()->Unit(benchmark::kMillisecond)->Iterations(1)->Repetitions(3);
+}
+
+BENCHMARK_CAPTURE(time_repin, bridge, make_call({make_leg("PCMU"), make_leg("PCMU")}))
+    ->Arg(300)
+    ->Arg(1000)
+    ->Apply(configure_runs);
+BENCHMARK_CAPTURE(time_repin, transcode, make_call({make_leg("PCMU"), make_leg("PCMA")}))
+    ->Arg(300)
+    ->Apply(configure_runs);
+BENCHMARK_CAPTURE(time_repin, prompt, make_prompt_call("prompt.wav"))->Arg(300)->Apply(configure_runs);
+BENCHMARK(time_detection)->Apply(configure_runs);
+
+}  // namespace
+}  // namespace pomona::test

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "agent/agent.hpp"
+#include "tests/engine/mock_relay.hpp"
+#include "tests/support/child_process.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::test {
+
+inline const std::filesystem::path kRtpenginePath = "/usr/bin/rtpengine";
+
+// A mock relay, an agent and a real rtpengine, on loopback.
+struct AgentRig {
+  // Returns whether the agent has registered and is healthy.
+  bool start_agent(const std::vector<std::string>& rtpengine_options = {}) {
+    start_rtpengine(rtpengine_options);
+    agent.emplace(loop, agent::Config{.engine = relay.make_engine_config(),
+                                      .secret = kEngineSecret,
+                                      .adapter = {.local_address = ng_endpoint.address},
+                                      .rtpengine = {ng_endpoint, directory.get_path()}});
+    return wait_until_healthy() && run_until(loop, [&] { return relay.offer.quota() != 0; });
+  }
+
+  void start_rtpengine(std::vector<std::string> arguments = {}) {
+    arguments.insert(arguments.begin(), {kRtpenginePath, "--config-file=none", "--foreground", "--log-stderr",
+                                         "--log-level=4", "--table=-1", "--interface=" + to_string(ng_endpoint.address),
+                                         "--listen-ng=" + to_string(ng_endpoint), "--port-min=22000",
+                                         "--port-max=32000", "--num-threads=4", "--recording-method=pcap",
+                                         "--recording-dir=" + directory.get_path().string()});
+    rtpengine.emplace(arguments, directory.get_path() / "rtpengine.log");
+  }
+
+  bool wait_until_healthy() {
+    return run_until(loop, [&, start_time = Clock::now()] { return relay.last_progress_time > start_time; });
+  }
+
+  bool wait_until_unhealthy() {
+    return run_until(loop, [&] { return Clock::now() - relay.last_progress_time > 300ms; });
+  }
+
+  void run_for(Duration duration) {
+    run_until(
+        loop, [] { return false; }, duration);
+  }
+
+  TemporaryDirectory directory;
+  Endpoint ng_endpoint = allocate_loopback_endpoint();
+  std::optional<ChildProcess> rtpengine;
+  net::EventLoop loop;
+  MockRelay relay{loop};
+  std::optional<agent::Agent> agent;
+};
+
+}  // namespace pomona::test

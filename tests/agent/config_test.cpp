@@ -1,0 +1,38 @@
+#include "agent/config.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::test {
+namespace {
+
+Result<agent::Config> read_text(std::string_view text) {
+  const TemporaryDirectory directory;
+  directory.write_file("cluster.secret", "0123456789abcdef\n");
+  return config::read_file(directory.write_file("agent.toml", text), agent::read_config);
+}
+
+TEST(AgentConfig, ReadsTheExample) {
+  const Result<agent::Config> config = config::load_file("packaging/examples/agent.toml").and_then(read_text);
+  ASSERT_TRUE(config) << config.error();
+  EXPECT_EQ(config->engine.capacity, 300U);
+  EXPECT_THAT(config->engine.groups.at(GroupId{0}), testing::SizeIs(3));
+  EXPECT_EQ(to_string(config->rtpengine.ng_endpoint), "127.0.0.1:2223");
+}
+
+TEST(AgentConfig, NamesEveryMistake) {
+  const Result<agent::Config> config = read_text(R"(media_address = "0.0.0.0"
+capacity = 0
+secret_file = "cluster.secret"
+groups = [{id = 1, relays = "127.0.0.1:1"}, {id = 1}]
+rtpengine.port = 2223)");
+  ASSERT_FALSE(config);
+  for (const char* text :
+       {"name:", "media_address:", "capacity:", "group 1 is listed twice", "relays:", "rtpengine.port:"}) {
+    EXPECT_THAT(config.error(), testing::HasSubstr(text));
+  }
+}
+
+}  // namespace
+}  // namespace pomona::test

@@ -1,0 +1,2 @@
+pomona_add_test(engine_test pomona_engine pomona_test_support rapidcheck)
+pomona_add_fuzzer(engine_protocol_fuzzer pomona_engine pomona_test_support)

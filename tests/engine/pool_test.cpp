@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <numeric>
+
+#include "tests/engine/pool_model.hpp"
+
+namespace pomona::test {
+namespace {
+
+constexpr std::size_t kGroupCount = 8;
+constexpr std::size_t kEngineCount = 160;
+constexpr std::uint32_t kCapacity = 7500;
+constexpr double kPeakLoad = 1'000'000;
+
+// Sixteen SBCs with Zipf weights, two per group. Group 0 gets a third.
+std::vector<double> distribute_load(double total_load) {
+  std::vector<double> loads(kGroupCount);
+  for (std::size_t rank = 0; rank < 2 * kGroupCount; ++rank) loads[rank % kGroupCount] += 1.0 / (rank + 1);
+  const double weight_sum = std::reduce(loads.begin(), loads.end());
+  for (double& load : loads) load *= total_load / weight_sum;
+  return loads;
+}
+
+class PoolTest : public testing::Test {
+ protected:
+  PoolTest() {
+    run_ramp(distribute_load(0), 1s);
+    run_ramp(distribute_load(kPeakLoad), 10s);
+  }
+
+  PoolModel::Statistics run_ramp(const std::vector<double>& loads, Duration duration) {
+    const PoolModel::Statistics statistics = pool.run_ramp(loads, duration);
+    EXPECT_EQ(statistics.peak_refused_load, 0);
+    EXPECT_LE(statistics.peak_granted_quota, kCapacity);
+    EXPECT_LE(statistics.peak_group_count, 4U);
+    return statistics;
+  }
+
+  PoolModel pool{kGroupCount, kEngineCount, kCapacity, 1};
+};
+
+TEST_F(PoolTest, ConvergesUnderConstantLoad) {
+  run_ramp(distribute_load(kPeakLoad), 20s);
+  const PoolModel::Statistics statistics = run_ramp(distribute_load(kPeakLoad), 10s);
+  EXPECT_EQ(statistics.join_count, 0U);
+  EXPECT_LT(statistics.quota_change_count, kEngineCount);
+}
+
+TEST_F(PoolTest, RefusesNothingUpTo95Percent) { run_ramp(distribute_load(0.95 * kCapacity * (kEngineCount - 1)), 10s); }
+
+TEST_F(PoolTest, FollowsAReversalOfTheSkew) {
+  std::vector<double> loads = distribute_load(kPeakLoad);
+  std::ranges::reverse(loads);
+  EXPECT_GT(run_ramp(loads, 120s).join_count, 0U);
+}
+
+TEST_F(PoolTest, MovesAThirdOfTheLoadToAGroupAddedAtRunTime) {
+  run_ramp(distribute_load(kPeakLoad), 10s);
+  pool.add_group();
+  std::vector<double> loads = distribute_load(kPeakLoad);
+  loads.push_back(0);
+  run_ramp(loads, 2s);
+  loads = distribute_load(kPeakLoad * 2 / 3);
+  loads.push_back(kPeakLoad / 3);
+  run_ramp(loads, 60s);
+}
+
+TEST_F(PoolTest, AbsorbsARackFailure) {
+  for (const std::size_t index : {10, 11, 12, 13}) pool.kill_engine(index);
+  run_ramp(distribute_load(kPeakLoad), 2s);
+}
+
+TEST_F(PoolTest, OtherGroupsGrowWhileAPartitionedGroupKeepsItsQuota) {
+  const std::uint64_t quota = pool.groups[1].get_demand().quota();
+  pool.partition_group(GroupId{1});
+  run_ramp(distribute_load(1.08 * kPeakLoad), 15s);
+  EXPECT_EQ(pool.groups[1].get_demand().quota(), quota);
+}
+
+RC_GTEST_PROP(QuotaPolicy, DividesExactlyTheCapacity, (std::uint32_t capacity)) {
+  std::vector<engine::GroupDemand> groups(*rc::gen::inRange(1, 9));
+  for (engine::GroupDemand& group : groups) {
+    group.required_quota = *rc::gen::arbitrary<std::uint32_t>();
+    group.total_quota = *rc::gen::arbitrary<std::uint32_t>();
+    group.own_quota = *rc::gen::arbitrary<std::uint32_t>();
+  }
+  const std::vector<std::uint32_t> quotas = engine::divide_capacity(capacity, groups);
+  RC_ASSERT(std::accumulate(quotas.begin(), quotas.end(), std::uint64_t{0}) == capacity);
+}
+
+}  // namespace
+}  // namespace pomona::test

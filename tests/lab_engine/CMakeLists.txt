@@ -1,0 +1,1 @@
+pomona_add_test(lab_engine_test lab_engine)
