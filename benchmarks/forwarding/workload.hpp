@@ -35,8 +35,9 @@ class Workload {
     while (written_count_ < end_count && write_packet(writer, written_count_)) ++written_count_;
   }
 
-  // Aborts unless the media frames in `datagram` are exactly the next packets, correctly rewritten. The first packets
-  // of the streams may come in any order, because some wait for an anchor.
+  // Aborts unless the media frames in `datagram` are correctly rewritten and in order within their direction. The first
+  // packets of the streams may come in any order, because some wait for an anchor. After a loss, the count never
+  // completes.
   void check_packets(MutableBytes datagram) {
     MutableBytes body = datagram.subspan(port::kDatagramHeaderSize);
     std::uint64_t count = checked_count_;
@@ -44,7 +45,9 @@ class Workload {
       // ARP and probes are smaller.
       if (frame.size() < kRtpSize) continue;
       const auto number = packet::load_big_endian<std::uint64_t>(frame.last(8).data());
-      check_invariant(number == count || count < streams_.size(), "no packet is lost or reordered");
+      std::uint64_t& latest_number = latest_numbers_[streams_[number % streams_.size()].is_engine ? 1 : 0];
+      check_invariant(number > std::exchange(latest_number, number) || count < streams_.size(),
+                      "no packet is duplicated or reordered");
       check_invariant(is_correct(frame, number), "the packet is rewritten correctly");
       ++count;
     }
@@ -106,6 +109,7 @@ class Workload {
   bool has_checksums_;
   alignas(64) std::uint64_t written_count_ = 0;
   alignas(64) std::atomic<std::uint64_t> checked_count_ = 0;
+  std::array<std::uint64_t, 2> latest_numbers_{};
 };
 
 }  // namespace pomona::dataplane

@@ -75,7 +75,6 @@ void ControlSocket::send_fragments(const ControlDatagram& datagram, const MacAdd
   std::ranges::copy(to_bytes(payload), packet::write_udp_header(bytes.data(), local.port, remote.port, payload.size()));
   packet::set_udp_checksum(bytes, local.address, remote.address);
 
-  const packet::EthernetHeader ethernet = context_.make_ethernet_header(next_hop);
   packet::Ipv4Header header{.source = local.address, .destination = remote.address};
   header.identification =
       bytes.size() > kMaxIpv4PayloadSize ? ++fragment_identification_ : packet::to_identification(context_.role.epoch);
@@ -83,10 +82,7 @@ void ControlSocket::send_fragments(const ControlDatagram& datagram, const MacAdd
     const std::size_t size = std::min(kMaxIpv4PayloadSize, bytes.size() - offset);
     header.fragment_offset = offset;
     header.more_fragments = offset + size < bytes.size();
-    std::uint8_t* output =
-        transmitter_.allocate_frame(ethernet.get_size() + packet::kIpv4HeaderSize + size, Fencing::required);
-    output = packet::write_ethernet_header(output, ethernet, packet::EtherType::ipv4);
-    std::copy_n(&bytes[offset], size, packet::write_ipv4_header(output, header, size));
+    std::copy_n(&bytes[offset], size, transmitter_.allocate_ipv4(Fencing::required, next_hop, header, size));
   }
 }
 

@@ -101,20 +101,25 @@ constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
+  // The direction is unpredictable, so the frames are partitioned by it without a branch.
+  std::array<const MediaFrame*, kMaxGroupSize> remote_frames;
+  std::array<const MediaFrame*, kMaxGroupSize> engine_frames;
+  std::size_t remote_count = 0;
+  std::size_t engine_count = 0;
   for (MediaFrame& frame : frames) {
     frame.leg = table_.find_leg(frame.slot);
-    const auto address = reinterpret_cast<std::uintptr_t>(frame.leg) + (frame.is_from_engine() ? kCacheLineSize : 0);
-    __builtin_prefetch(reinterpret_cast<const void*>(address));
-  }
-  for (const MediaFrame& frame : frames) {
     if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
       context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
-    } else if (frame.is_from_engine()) {
-      forward_from_engine(frame, *frame.leg);
-    } else {
-      forward_from_remote(frame, *frame.leg);
+      continue;
     }
+    const std::size_t is_from_engine = frame.is_from_engine();
+    __builtin_prefetch(reinterpret_cast<const std::uint8_t*>(frame.leg) + is_from_engine * kCacheLineSize);
+    remote_frames[remote_count] = engine_frames[engine_count] = &frame;
+    remote_count += 1 - is_from_engine;
+    engine_count += is_from_engine;
   }
+  for (const MediaFrame* frame : std::span(remote_frames).first(remote_count)) forward_from_remote(*frame, *frame->leg);
+  for (const MediaFrame* frame : std::span(engine_frames).first(engine_count)) forward_from_engine(*frame, *frame->leg);
 }
 
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {

@@ -23,6 +23,9 @@ struct MediaFrame {
   bool is_from_engine() const { return kind >= MediaKind::engine_rtp; }
 };
 
+// Frames are parsed, looked up and forwarded in groups, so that their cache misses overlap.
+inline constexpr std::size_t kMaxGroupSize = 32;
+
 class MediaForwarder {
  public:
   MediaForwarder(WorkerContext& context, FlowTable& table, LegManager& legs, EngineTable& engines,
@@ -36,7 +39,7 @@ class MediaForwarder {
         pool_(pool),
         transmitter_(transmitter) {}
 
-  // Forwards, holds or drops each frame. The slots must be in the flow table's range.
+  // Forwards, holds or drops each of up to kMaxGroupSize frames. The slots must be in the flow table's range.
   void forward_frames(std::span<MediaFrame> frames);
 
  private:

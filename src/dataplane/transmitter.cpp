@@ -5,7 +5,7 @@
 namespace pomona::dataplane {
 
 void Transmitter::send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet) {
-  const packet::EthernetHeader ethernet = context_.make_ethernet_header(destination);
+  const packet::EthernetHeader ethernet{destination, context_.mac, context_.config.vlan_id};
   packet::write_arp_frame(allocate_frame(packet::get_arp_frame_size(ethernet), fencing), ethernet, packet);
 }
 

@@ -28,19 +28,31 @@ class Transmitter {
     return allocate_in_new_batch(size, fencing);
   }
 
+  // Writes the Ethernet and IPv4 headers, and returns the buffer for the payload.
+  [[gnu::always_inline]] std::uint8_t* allocate_ipv4(Fencing fencing, const MacAddress& next_hop,
+                                                     packet::Ipv4Header header, std::size_t payload_size) {
+    // The MACs go straight into the frame: a copy through EthernetHeader stalls store forwarding.
+    packet::EthernetHeader ethernet{.vlan_id = context_.config.vlan_id};
+    std::uint8_t* const frame = allocate_frame(ethernet.get_size() + packet::kIpv4HeaderSize + payload_size, fencing);
+    std::uint8_t* const ipv4 = packet::write_ethernet_header(frame, ethernet, packet::EtherType::ipv4);
+    packet::set_mac_addresses(frame, next_hop, context_.mac);
+    return packet::write_ipv4_header(ipv4, header, payload_size);
+  }
+
   // Calls `write_payload(buffer)` to fill in `payload_size` bytes, at most kMaxUdpPayloadSize.
   template <typename Writer>
   [[gnu::always_inline]] void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source,
                                        Endpoint destination, std::size_t payload_size, Writer write_payload) {
-    const packet::UdpFrameHeader header{context_.make_ethernet_header(next_hop), source, destination,
-                                        packet::to_identification(context_.role.epoch),
-                                        packet::kDscpExpeditedForwarding};
-    std::uint8_t* const frame = allocate_frame(header.get_size() + payload_size, fencing);
-    std::uint8_t* const payload = packet::write_udp_frame_header(frame, header, payload_size);
+    std::uint8_t* const datagram = allocate_ipv4(fencing, next_hop,
+                                                 {.source = source.address,
+                                                  .destination = destination.address,
+                                                  .dscp = packet::kDscpExpeditedForwarding,
+                                                  .identification = packet::to_identification(context_.role.epoch)},
+                                                 packet::kUdpHeaderSize + payload_size);
+    std::uint8_t* const payload = packet::write_udp_header(datagram, source.port, destination.port, payload_size);
     write_payload(payload);
     if (context_.config.emits_udp_checksums) {
-      packet::set_udp_checksum({payload - packet::kUdpHeaderSize, payload + payload_size}, source.address,
-                               destination.address);
+      packet::set_udp_checksum({datagram, payload + payload_size}, source.address, destination.address);
     }
   }
 

@@ -18,9 +18,6 @@ class Worker {
   // What happens to a frame for a virtual IP.
   enum class Disposition : std::uint8_t { forward, pass_to_successor, hold };
 
-  // Frames are parsed, looked up and forwarded in groups of this size, so that their cache misses overlap.
-  static constexpr std::size_t kGroupSize = 32;
-
   bool apply_commands();
   void apply_command(const SetLeg& command) { legs_.set_leg(command); }
   void apply_command(const ClearLeg& command) { legs_.clear_leg(command.slot); }
@@ -43,7 +40,8 @@ class Worker {
   void handle_frames(std::span<const MutableBytes> frames);
   bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
   bool dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame);
-  void dispatch_non_udp_frame(Bytes frame, packet::ParseError error);
+  void dispatch_other_frame(Bytes frame);
+  void dispatch_non_udp_packet(Bytes frame, packet::ParseError error);
   bool admit_frame(Bytes frame, Ipv4Address destination);
   void divert_frame(Bytes frame);
 
@@ -72,7 +70,7 @@ class Worker {
   // Both describe the frames of the current handle_frames() call.
   Disposition disposition_ = Disposition::hold;
   bool is_replaying_ = false;
-  std::array<MediaFrame, kGroupSize> media_frames_;
+  std::array<MediaFrame, kMaxGroupSize> media_frames_;
 };
 
 }  // namespace pomona::dataplane

@@ -33,10 +33,6 @@ struct WorkerContext {
 
   bool may_transmit(TimePoint time) const { return role.is_active && shared.permission.is_granted(role.epoch, time); }
 
-  packet::EthernetHeader make_ethernet_header(const MacAddress& destination) const {
-    return {destination, mac, config.vlan_id};
-  }
-
   static void add_count(std::uint64_t& counter, std::uint64_t count = 1) {
     std::atomic_ref(counter).store(counter + count, std::memory_order_relaxed);
   }

@@ -57,29 +57,37 @@ bool is_tunnel_port(std::uint16_t port) {
 
 // Returns true if it filled in `media_frame`, and false if the frame needs nothing more.
 [[gnu::always_inline]] inline bool Worker::dispatch_frame(Bytes frame, MediaFrame& media_frame) {
-  const auto udp = packet::parse_udp_frame(frame);
+  const auto ethernet = packet::parse_ethernet(frame);
+  if (!ethernet || ethernet->ether_type != packet::EtherType::ipv4 ||
+      ethernet->header.vlan_id != context_.config.vlan_id ||
+      std::memcmp(frame.data(), context_.mac.data(), context_.mac.size()) != 0) [[unlikely]] {
+    dispatch_other_frame(frame);
+    return false;
+  }
+  const auto ipv4 = packet::parse_ipv4(ethernet->payload);
+  if (!ipv4) [[unlikely]] {
+    context_.count_drop(to_drop_reason(ipv4.error()));
+    return false;
+  }
+  const auto udp = packet::parse_udp(*ipv4);
   if (!udp) [[unlikely]] {
-    dispatch_non_udp_frame(frame, udp.error());
+    dispatch_non_udp_packet(frame, udp.error());
     return false;
   }
-  const packet::UdpFrameHeader& header = udp->header;
-  if (header.ethernet.destination != context_.mac || header.ethernet.vlan_id != context_.config.vlan_id) [[unlikely]] {
-    context_.count_drop(DropReason::other_destination);
-    return false;
-  }
+  const Endpoint destination = udp->destination;
   media_frame.frame = frame;
   media_frame.media = udp->payload;
-  media_frame.source = header.source;
-  if (is_tunnel_port(header.destination.port)) return dispatch_tunnel_frame(header.destination, media_frame);
+  media_frame.source = udp->source;
+  if (is_tunnel_port(destination.port)) return dispatch_tunnel_frame(destination, media_frame);
 
-  if (!admit_frame(frame, header.destination.address)) return false;
-  const auto slot = context_.config.endpoint_space.find_slot(header.destination);
+  if (!admit_frame(frame, destination.address)) return false;
+  const auto slot = context_.config.endpoint_space.find_slot(destination);
   if (!slot) [[unlikely]] {
-    control_socket_.receive_datagram({header.source, header.destination, udp->payload});
+    control_socket_.receive_datagram({media_frame.source, destination, media_frame.media});
     return false;
   }
   media_frame.slot = *slot;
-  media_frame.kind = header.destination.port % 2 == 0 ? MediaKind::remote_rtp_port : MediaKind::remote_rtcp_port;
+  media_frame.kind = destination.port % 2 == 0 ? MediaKind::remote_rtp_port : MediaKind::remote_rtcp_port;
   return true;
 }
 
@@ -88,7 +96,7 @@ void Worker::handle_frames(std::span<const MutableBytes> frames) {
   for (const MutableBytes frame : frames) {
     if (!dispatch_frame(frame, media_frames_[media_count])) continue;
     table_.prefetch_index(media_frames_[media_count].slot);
-    if (++media_count < kGroupSize) continue;
+    if (++media_count < kMaxGroupSize) continue;
     forwarder_.forward_frames(media_frames_);
     media_count = 0;
   }
@@ -102,7 +110,7 @@ void Worker::replay_backlog(Disposition disposition) {
   if (disposition == Disposition::hold) return;
   disposition_ = disposition;
   is_replaying_ = true;
-  std::array<MutableBytes, kGroupSize> buffer;
+  std::array<MutableBytes, kMaxGroupSize> buffer;
   for (std::size_t count = 0; count < last_batch_size_ + kReplaySurplus && !backlog_.is_empty();) {
     const auto frames = pool_.peek_frames(backlog_, buffer);
     handle_frames(frames);
@@ -113,18 +121,22 @@ void Worker::replay_backlog(Disposition disposition) {
   is_replaying_ = false;
 }
 
-void Worker::dispatch_non_udp_frame(Bytes frame, packet::ParseError error) {
+// Handles a frame that is not IPv4 for this relay's MAC and VLAN.
+void Worker::dispatch_other_frame(Bytes frame) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet) return context_.count_drop(DropReason::malformed_frame);
   const packet::EthernetHeader& header = ethernet->header;
-  const bool is_arp = ethernet->ether_type == packet::EtherType::arp && context_.is_first_worker();
-  const bool is_addressed = header.destination == context_.mac || (is_arp && header.destination == packet::kBroadcastMac);
-  if (!is_addressed || header.vlan_id != context_.config.vlan_id) {
+  if (ethernet->ether_type != packet::EtherType::arp || !context_.is_first_worker() ||
+      header.vlan_id != context_.config.vlan_id ||
+      (header.destination != context_.mac && header.destination != packet::kBroadcastMac)) {
     return context_.count_drop(DropReason::other_destination);
   }
-  if (is_arp) return arp_handler_.handle_frame(*ethernet);
+  arp_handler_.handle_frame(*ethernet);
+}
+
+void Worker::dispatch_non_udp_packet(Bytes frame, packet::ParseError error) {
   if (error != packet::ParseError::ipv4_fragment) return context_.count_drop(to_drop_reason(error));
-  const auto fragment = packet::parse_ipv4(ethernet->payload);
+  const auto fragment = packet::parse_ipv4(packet::parse_ethernet(frame)->payload);
   if (admit_frame(frame, fragment->header.destination)) control_socket_.receive_fragment(*fragment);
 }
 
