@@ -60,7 +60,7 @@ void Monitor::handle_relay_status(const RelayPlan& relay, RelayStatus status) {
   const RelayStatus& current = group.statuses[view.source];
   if (current.standbys.empty()) group.time_without_standby += now - group.update_time;
   group.update_time = now;
-  if (current.epoch <= group.epoch || current.active.empty()) return;
+  if (current.epoch < group.epoch || current.active.empty()) return;
   takeovers_.insert(takeovers_.end(), group.epoch == 0 ? 0 : current.epoch - group.epoch,
                     {now, group_index, group.active_name});
   group.epoch = current.epoch;
