@@ -5,18 +5,14 @@ namespace {
 
 constexpr std::size_t kPrefetchDistance = 12;
 
-std::int64_t to_integer(Endpoint endpoint) {
-  return std::int64_t{to_underlying(endpoint.address)} << 16 | endpoint.port;
-}
-
 // Sets the leg's remote endpoint, or checks it against that of earlier packets.
 bool check_source(LegRecord& leg, Endpoint source, TimePoint now, EvidenceRecorder& recorder) {
   if (leg.route.remote == source) [[likely]] {
     return true;
   }
   if (leg.route.remote.is_specified()) {
-    recorder.record_anomaly(
-        {Anomaly::wrong_source, leg.checker.get_stream(), now, to_integer(leg.route.remote), to_integer(source)});
+    recorder.record_anomaly({Anomaly::wrong_source, leg.checker.get_stream(), now, encode_endpoint(leg.route.remote),
+                             encode_endpoint(source)});
     return false;
   }
   leg.route.remote = source;
@@ -103,7 +99,7 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
   EvidenceRecorder& recorder = legs_.get_recorder();
   LegRecord* leg = find_leg(datagram);
   if (leg == nullptr) [[unlikely]] {
-    return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, to_integer(datagram.source)});
+    return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, encode_endpoint(datagram.source)});
   }
   if (datagram.packet.epoch != epoch_ && is_stale(datagram.packet, *leg)) [[unlikely]] {
     return recorder.record_anomaly(

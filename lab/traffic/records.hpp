@@ -3,6 +3,7 @@
 
 #include <boost/describe/enum.hpp>
 
+#include "common/address.hpp"
 #include "lab/traffic/call_profile.hpp"
 #include "lab/traffic/impairment_log.hpp"
 #include "lab/traffic/latency_histogram.hpp"
@@ -56,6 +57,14 @@ struct AnomalyRecord {
   // Above 1 if later anomalies of this type were only counted.
   std::uint64_t count = 1;
 };
+
+// For wrong_source and unused_endpoint, `expected` and `actual` hold source endpoints.
+constexpr std::int64_t encode_endpoint(Endpoint endpoint) {
+  return std::int64_t{to_underlying(endpoint.address)} << 16 | endpoint.port;
+}
+constexpr Endpoint decode_endpoint(std::int64_t value) {
+  return {static_cast<Ipv4Address>(value >> 16), static_cast<std::uint16_t>(value)};
+}
 
 // A period during which a thread was behind its sending schedule.
 struct StallRecord {

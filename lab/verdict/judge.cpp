@@ -6,6 +6,11 @@
 
 namespace pomona::lab {
 
+std::string describe_stream(StreamId stream) {
+  return fmt::format("call load-{} leg {} to {}", to_underlying(get_call_number(stream)), get_leg_index(stream),
+                     get_direction(stream) == Direction::to_engine ? "engine" : "SBC");
+}
+
 void Judgment::add_example(ViolationCounter counter, TimePoint time, StreamId stream, std::string_view details) {
   ViolationExample& example = report.examples.emplace_back();
   boost::mp11::mp_for_each<boost::describe::describe_members<Violations, boost::describe::mod_public>>(
@@ -13,11 +18,7 @@ void Judgment::add_example(ViolationCounter counter, TimePoint time, StreamId st
         if (member.pointer == counter) example.counter = member.name;
       });
   example.at_s = to_scenario_seconds(time);
-  if (stream != kNoStream) {
-    example.description =
-        fmt::format("call load-{} leg {} to {}: ", to_underlying(get_call_number(stream)), get_leg_index(stream),
-                    get_direction(stream) == Direction::to_engine ? "engine" : "SBC");
-  }
+  if (stream != kNoStream) example.description = describe_stream(stream) + ": ";
   example.description += details;
 }
 

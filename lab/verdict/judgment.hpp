@@ -8,6 +8,8 @@ namespace pomona::lab {
 
 using ViolationCounter = std::uint64_t Violations::*;
 
+std::string describe_stream(StreamId stream);
+
 struct Judgment {
   static constexpr std::uint64_t kExamplesPerCounter = 5;
 

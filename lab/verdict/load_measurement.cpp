@@ -86,9 +86,13 @@ void measure_load(Judgment& judgment, std::uint64_t lost_packet_count) {
       load.longest_sender_stall_ms = std::max(load.longest_sender_stall_ms, stall_ms);
     }
   }
+  // A lab thread that cannot run for this long causes gaps by itself.
+  const bool has_caused_gaps = load.longest_sender_stall_ms > to_milliseconds(kMaxUnaffectedGap) &&
+                               judgment.report.violations.unaffected_stream_gaps > 0;
   // Without the records of the initial calls, every check would pass for lack of evidence.
   load.generated = judgment.evidence.calls.size() >= judgment.plan.scenario.traffic.calls &&
-                   load.skipped_packet_fraction <= kMaxShortfall && load.late_setup_fraction <= kMaxShortfall;
+                   load.skipped_packet_fraction <= kMaxShortfall && load.late_setup_fraction <= kMaxShortfall &&
+                   !has_caused_gaps;
 }
 
 }  // namespace pomona::lab

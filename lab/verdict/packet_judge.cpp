@@ -56,6 +56,12 @@ bool follows_restart(const RunLog& log, const AnomalyEvidence& record) {
   });
 }
 
+std::string format_value(Anomaly anomaly, std::int64_t value) {
+  if (anomaly == Anomaly::wrong_stream) return describe_stream(static_cast<StreamId>(value));
+  const bool is_endpoint = anomaly == Anomaly::wrong_source || anomaly == Anomaly::unused_endpoint;
+  return is_endpoint ? pomona::to_string(decode_endpoint(value)) : std::to_string(value);
+}
+
 bool is_excused(const Judgment& judgment, const AnomalyEvidence& record) {
   switch (record.anomaly) {
     case Anomaly::sequence_step:
@@ -77,7 +83,8 @@ void judge_packets(Judgment& judgment) {
     if (is_excused(judgment, record)) continue;
     const auto describe_anomaly = [&] {
       return fmt::format("{} at {} (expected {}, actual {})", boost::describe::enum_to_string(record.anomaly, ""),
-                         record.process->node->name, record.expected, record.actual);
+                         record.process->node->name, format_value(record.anomaly, record.expected),
+                         format_value(record.anomaly, record.actual));
     };
     judgment.add_violation(select_counter(record), record.time, record.stream, describe_anomaly, record.count);
   }

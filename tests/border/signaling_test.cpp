@@ -32,9 +32,12 @@ struct FakeGroup {
 
   control::Response describe_call(const std::string& id) const {
     if (!ssrcs.contains(id)) return {Outcome::not_found};
-    return {
-        .calls = {
-            {.id = id, .engine_name = "engine-12", .legs = {{{kMediaNetwork.address + 256, 20000}, ssrcs.at(id)}}}}};
+    proto::Call call;
+    call.add_legs();
+    return {.calls = {{.description = call.SerializeAsString(),
+                       .id = id,
+                       .engine_name = "engine-12",
+                       .legs = {{{kMediaNetwork.address + 256, 20000}, ssrcs.at(id)}}}}};
   }
 
   std::atomic<RelayId> active_relay{};
