@@ -24,7 +24,9 @@ struct Timers {
   // The lease is extended by the measured round trip to the standby, up to this limit.
   Duration max_round_trip = 200ms;
   // The active evicts a standby that leaves a log entry unconfirmed for this long.
-  Duration log_lag_timeout = 250ms;
+  Duration log_lag_timeout = 60ms;
+  // Applies instead when several standbys lag and none keeps up: the cause is then the load or the active itself.
+  Duration common_lag_timeout = 250ms;
   // Commits start to wait for a joining relay when its log lag is at most this, plus the round trip.
   Duration caught_up_lag = 10ms;
   // The active stops sending the log to an unlisted relay after this much silence.

@@ -96,6 +96,8 @@ void Coordinator::handle_epoch_hint(Epoch epoch, TimePoint now) {
   }
   state_.hinted_epoch = epoch;
   state_.hinted_at = state_.now;
+  // A lease proves that no standby has taken over.
+  state_.is_hint_unrelated = state_.now < get_lease_deadline();
   if (active_role_ && state_.is_superseded()) {
     state_.add_notice(Notice::Severity::warning, "event=higher_epoch_seen epoch={}", to_underlying(epoch));
     end_active_role();
@@ -198,12 +200,17 @@ void Coordinator::end_active_role() {
 
 // Runs on the view's active after it has seen a higher epoch. Normally a read then returns the newer view.
 void Coordinator::consider_epoch_repair() {
+  // A standby that had taken over would have named its view.
+  const View& view = state_.get_view();
+  state_.is_hint_unrelated |= std::ranges::all_of(view.standbys, [&](Member standby) {
+    const Peer* peer = state_.find_peer(standby);
+    return peer != nullptr && peer->get_newest_echo() > state_.hinted_at;
+  });
   if (state_.tracker.get_proposal() || !state_.tracker.verify_store(state_.hinted_at, state_.now) ||
       !state_.verify_epoch_lost()) {
     return;
   }
   // If the control thread was never told to start empty, the next epoch has to tell it.
-  const View& view = state_.get_view();
   const bool is_reset_outstanding = starts_empty(view.cause) && last_active_epoch_ != view.epoch;
   state_.tracker.propose_view(
       state_.make_successor_view(state_.config.self, is_reset_outstanding ? view.cause : EpochCause::epoch_repair));
@@ -234,7 +241,7 @@ Effects Coordinator::poll_effects(TimePoint now) {
   make_decisions();
 
   Effects effects{.lease_deadline = get_lease_deadline(), .assignment = update_assignment()};
-  if (auto request = state_.tracker.take_request(state_.now < effects.lease_deadline, state_.now)) {
+  if (auto request = state_.tracker.take_request(get_view_confidence(), state_.now)) {
     effects.store_requests.push_back(std::move(*request));
   }
   for (auto& [relay, peer] : state_.peers) {
@@ -303,6 +310,13 @@ proto::Heartbeat Coordinator::make_heartbeat(Peer& peer) const {
     follower_role_->fill_heartbeat(heartbeat);
   }
   return heartbeat;
+}
+
+ViewConfidence Coordinator::get_view_confidence() const {
+  if (state_.is_superseded() && !state_.is_hint_unrelated) {
+    return ViewConfidence::stale;
+  }
+  return state_.now < get_lease_deadline() ? ViewConfidence::current : ViewConfidence::unknown;
 }
 
 TimePoint Coordinator::get_lease_deadline() const {

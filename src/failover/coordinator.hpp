@@ -88,6 +88,7 @@ class Coordinator {
   // Returns the assignment if it has changed.
   std::optional<Assignment> update_assignment();
   proto::Heartbeat make_heartbeat(Peer& peer) const;
+  ViewConfidence get_view_confidence() const;
   TimePoint get_lease_deadline() const;
 
   GroupState state_;

@@ -12,6 +12,7 @@ void FollowerRole::handle_heartbeat(Peer& active, const proto::Heartbeat& heartb
   heard_at_ = state_.get_running_time();
   heard_at_local_ = state_.now;
   switchover_id_ = request.switchover_id();
+  state_.is_hint_unrelated |= request.has_lease() && active.get_newest_echo() > state_.hinted_at;
   lease_missing_since_ = request.has_lease() ? std::nullopt : std::optional(lease_missing_since_.value_or(heard_at_));
   // A pending takeover may still commit, so granting never resumes on a timeout.
   if (is_withholding_grants_ || state_.tracker.get_proposal()) {

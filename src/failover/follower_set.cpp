@@ -121,10 +121,18 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
   if (state_.check_timeout(std::min(peer->get_answer_time(), follower.granted_at), timers.eviction_timeout + delay)) {
     return "silent";
   }
-  if (get_progress(follower.member).lag >= timers.log_lag_timeout + peer->get_round_trip() + delay) {
+  if (get_progress(follower.member).lag >= get_lag_timeout() + peer->get_round_trip() + delay) {
     return "log_lag";
   }
   return std::nullopt;
+}
+
+Duration FollowerSet::get_lag_timeout() const {
+  const Timers& timers = state_.config.timers;
+  const std::vector<Member>& standbys = state_.get_view().standbys;
+  const auto is_lagging = [&](Member standby) { return get_progress(standby).lag >= timers.log_lag_timeout / 2; };
+  return standbys.size() > 1 && std::ranges::all_of(standbys, is_lagging) ? timers.common_lag_timeout
+                                                                          : timers.log_lag_timeout;
 }
 
 bool FollowerSet::can_require(const FollowerState& follower) {

@@ -38,6 +38,7 @@ class FollowerSet {
   void demote_follower(FollowerState& follower);
   // Returns why nothing may depend on `follower` any longer.
   std::optional<std::string_view> detect_failure(const FollowerState& follower);
+  Duration get_lag_timeout() const;
   bool can_require(const FollowerState& follower);
   FollowerProgress get_progress(Member member) const;
 

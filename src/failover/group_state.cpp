@@ -37,7 +37,9 @@ bool GroupState::is_in_view() const {
   return tracker.get_view() && (get_view().active == config.self || get_view().has_standby(config.self));
 }
 
-bool GroupState::verify_epoch_lost() { return tracker.verify_store(hinted_at + config.timers.repair_delay, now); }
+bool GroupState::verify_epoch_lost() {
+  return is_hint_unrelated && tracker.verify_store(hinted_at + config.timers.repair_delay, now);
+}
 
 const Peer* GroupState::find_peer(Member member) const {
   const auto entry = peers.find(member.relay);
@@ -55,7 +57,8 @@ View GroupState::make_successor_view(Member active, EpochCause cause) const {
   view.epoch = Epoch{to_underlying(std::max(view.epoch, hinted_epoch)) + 1};
   view.cause = cause;
   view.active = active;
-  std::erase_if(view.standbys, [&](Member standby) { return standby == active || !is_reachable(standby); });
+  std::erase_if(view.standbys,
+                [&](Member standby) { return starts_empty(cause) || standby == active || !is_reachable(standby); });
   return view;
 }
 

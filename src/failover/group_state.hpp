@@ -26,8 +26,8 @@ struct GroupState {
   bool is_in_view() const;
   // The network knows a higher epoch than the view.
   bool is_superseded() const { return tracker.get_view() && hinted_epoch > get_view().epoch; }
-  // Returns true if the store still shows the superseded view after any holder of a newer one has had time to repair
-  // it.
+  // Returns true if a superseded view may continue above the hinted epoch: the hint is unrelated, and the store still
+  // shows the view after any live group with that epoch has had time to repair it.
   bool verify_epoch_lost();
 
   // Returns null unless `member` is the current incarnation of a peer.
@@ -48,6 +48,8 @@ struct GroupState {
   ViewTracker tracker;
   Epoch hinted_epoch{};
   TimePoint hinted_at;
+  // The hinted epoch is proven not to descend from the view, so the table is current although its epoch is lower.
+  bool is_hint_unrelated = false;
   Health health = Health::healthy;
   bool is_leaving = false;
   // Empty until the control thread has handled the newest assignment, so that no decision rests on an older one.

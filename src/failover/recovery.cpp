@@ -23,6 +23,11 @@ bool has_consulted_peers(GroupState& state) {
 
 // Returns a member of the view that is this relay or has answered recently.
 std::optional<Member> find_table_holder(const GroupState& state) {
+  // A later epoch that the store has lost may have changed the table, so that the members' copies are stale.
+  if (state.is_superseded() && !state.is_hint_unrelated &&
+      state.now >= state.hinted_at + state.config.timers.bootstrap_delay) {
+    return std::nullopt;
+  }
   for (const Member member : state.get_view().get_members()) {
     const Peer* peer = state.find_peer(member);
     if (member == state.config.self ||
@@ -48,7 +53,7 @@ void consider_empty_start(GroupState& state) {
 }
 
 Result<> force_empty_start(GroupState& state) {
-  if (!state.tracker.get_view() || state.tracker.get_proposal() || !state.tracker.is_store_reachable(state.now)) {
+  if (!state.tracker.get_view() || !state.tracker.is_store_reachable(state.now)) {
     return make_error("the view store has not answered");
   }
   if (const auto holder = find_table_holder(state)) {

@@ -56,7 +56,8 @@ void ViewTracker::handle_result(const StoreResult& result, TimePoint now) {
 }
 
 void ViewTracker::propose_view(View view) {
-  check_invariant(!proposal_, "a view is proposed while the outcome of the previous proposal is unknown");
+  check_invariant(!proposal_ || view.cause == EpochCause::operator_recovery,
+                  "a view is proposed while the outcome of the previous proposal is unknown");
   view.sequence = view_ ? view_->sequence + 1 : 1;
   proposal_ = std::move(view);
   retry_at_ = TimePoint::min();
@@ -75,8 +76,9 @@ bool ViewTracker::verify_store(TimePoint since, TimePoint now) {
   return false;
 }
 
-std::optional<StoreRequest> ViewTracker::take_request(bool has_lease, TimePoint now) {
-  const bool is_repair_due = regression_ && (has_lease || now >= regression_->detected_at + timers_.repair_delay);
+std::optional<StoreRequest> ViewTracker::take_request(ViewConfidence confidence, TimePoint now) {
+  const bool is_repair_due =
+      regression_ && (confidence == ViewConfidence::current || now >= regression_->detected_at + timers_.repair_delay);
   const bool is_urgent = std::exchange(is_read_requested_, false) || is_repair_due || proposal_;
   if (now < (is_urgent ? retry_at_ : sent_at_ + timers_.store_poll_interval)) {
     return std::nullopt;
@@ -87,7 +89,8 @@ std::optional<StoreRequest> ViewTracker::take_request(bool has_lease, TimePoint 
   if (is_repair_due) {
     return StoreRequest{id, StoreRequest::Type::compare_and_swap, regression_->stored_value, *text_};
   }
-  if (proposal_) {
+  if (proposal_ &&
+      (confidence != ViewConfidence::stale || (starts_empty(proposal_->cause) && proposal_->epoch > view_->epoch))) {
     return StoreRequest{id, StoreRequest::Type::compare_and_swap, text_, encode_view(*proposal_)};
   }
   return StoreRequest{.id = id};

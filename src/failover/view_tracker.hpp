@@ -8,6 +8,13 @@
 
 namespace pomona::failover {
 
+// Whether the known view is of the latest epoch.
+enum class ViewConfidence : std::uint8_t {
+  stale,  // a later epoch was seen: a proposal that keeps the table is not sent, since a restored store would accept it
+  unknown,
+  current,  // proven by a lease: a repair need not wait
+};
+
 // Keeps the newest view known to have been stored, and conducts all exchanges with the view store: periodic reads, one
 // proposal that is repeated until a newer view settles it (rule 6), and the repair of a store that went back.
 class ViewTracker {
@@ -17,13 +24,14 @@ class ViewTracker {
   // Adopts `text`, a value that has been in the store, if it is newer than the known view.
   Result<> learn_view(const std::string& text, TimePoint now);
   void handle_result(const StoreResult& result, TimePoint now);
-  // Starts a compare-and-swap from the known view to `view`, and sets its sequence. No proposal may be pending.
+  // Starts a compare-and-swap from the known view to `view`, and sets its sequence. Only an operator's recovery may
+  // replace a pending proposal.
   void propose_view(View view);
   // Returns true if the store has recently shown the known view, in answer to a request sent at or after `since`.
   // Otherwise requests a read.
   bool verify_store(TimePoint since, TimePoint now);
-  // Returns the request that is due. `has_lease` proves that no later epoch exists, so that a repair need not wait.
-  std::optional<StoreRequest> take_request(bool has_lease, TimePoint now);
+  // Returns the request that is due.
+  std::optional<StoreRequest> take_request(ViewConfidence confidence, TimePoint now);
 
   const std::optional<View>& get_view() const { return view_; }
   const std::optional<std::string>& get_text() const { return text_; }

@@ -187,6 +187,43 @@ TEST_F(GroupTest, StandbyWhoseLogLagsIsEvicted) {
   EXPECT_GT(acknowledged.size(), 1490U);
 }
 
+TEST_F(GroupTest, LagTimeoutIsShortUnlessAllStandbysLag) {
+  links[0][1].is_stream_stalled = links[0][2].is_stream_stalled = true;
+  advance_time(200ms);
+  EXPECT_EQ(get_stored_view(), initial_view);
+  links[0][1].is_stream_stalled = links[0][2].is_stream_stalled = false;
+  advance_time(200ms);
+  links[0][1].is_stream_stalled = true;
+  EXPECT_LT(wait_until([&] { return get_stored_view().standbys == std::vector{get_relay(2).member}; }), 70ms);
+}
+
+TEST_F(GroupTest, ProgressOfAnOlderAssignmentListsNoStandby) {
+  links[0][1].is_stream_stalled = true;
+  advance_time(1s);
+  get_relay(0).control_thread.paused_until = TimePoint::max();
+  advance_time(1ms);
+  for (int repetition = 0; repetition < 100; ++repetition) {
+    get_coordinator(0).handle_progress(
+        {.assignment_version = get_relay(0).assignment.version - 1,
+         .followers = {{.member = get_relay(1).member, .is_streaming = true, .is_confirmed = true}}});
+    advance_time(1ms);
+  }
+  EXPECT_FALSE(get_stored_view().has_standby(get_relay(1).member));
+}
+
+TEST_F(GroupTest, FollowerStaysRequiredWhileItsListingHasAnUnknownOutcome) {
+  make_active_sole_member();
+  store.max_delay = 20ms;
+  start_relay(1);
+  const std::uint64_t swap_count = store.requested_swap_count;
+  ASSERT_LT(wait_until([&] { return store.requested_swap_count > swap_count; }), 100ms);
+  set_isolated(0, true);
+  store.is_reachable[1] = false;
+  advance_time(500ms);
+  EXPECT_TRUE(get_stored_view().has_standby(get_relay(1).member));
+  EXPECT_FALSE(has_lease(0));
+}
+
 TEST_F(GroupTest, RejoinDelayDoublesWhileAStandbyFlaps) {
   for (const Duration backoff : {0ms, 50ms, 100ms, 200ms, 400ms}) {
     pause_relay(1, 35ms);
@@ -347,6 +384,26 @@ TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
   EXPECT_TRUE(is_settled());
   EXPECT_EQ(get_stored_view().epoch, Epoch{8});
   EXPECT_GT(acknowledged.size(), 500U);
+}
+
+TEST_F(GroupTest, StaleRelaysWaitForTheOperatorIfTheStoreHasLostALaterEpoch) {
+  const std::optional<std::string> backup = store.value;
+  set_isolated(0, true);
+  set_isolated(1, true);
+  advance_time(100ms);
+  kill_relay(2);
+  advance_time(10ms);
+  store.value = backup;
+  for (const int index : {0, 1}) {
+    get_coordinator(index).handle_epoch_hint(Epoch{2}, get_local_time(index));
+  }
+  links[0][1].is_cut = links[1][0].is_cut = false;
+  store.is_reachable = {true, true, true};
+  EXPECT_EQ(wait_until([&] { return has_lease(0) || has_lease(1); }), Duration::max());
+  EXPECT_TRUE(get_coordinator(0).get_status().is_waiting_for_table);
+  ASSERT_TRUE(get_coordinator(0).recover_group(get_local_time(0)));
+  EXPECT_LT(wait_until_settled(), 50ms);
+  EXPECT_EQ(get_stored_view().epoch, Epoch{3});
 }
 
 TEST_F(GroupTest, UndecodableStoredValueIsReportedAndLeftAlone) {

@@ -206,6 +206,7 @@ void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& reques
       });
     }
   };
+  store.requested_swap_count += request.type == StoreRequest::Type::compare_and_swap ? 1 : 0;
   const bool is_unknown = draw_event(store.unknown_probability);
   if (is_unknown) {
     send_result(100us, {.id = request.id});
@@ -232,8 +233,15 @@ StoreResult SimulatedGroup::execute_store_request(const StoreRequest& request) {
                        "the table is declared lost while a member runs");
       }
     }
+    if (view.epoch > highest_stored_epoch_ && starts_empty(view.cause)) {
+      empty_start_epoch_ = view.epoch;
+      acknowledged.clear();
+      acknowledged_index_ = 0;
+    }
     highest_stored_epoch_ = std::max(highest_stored_epoch_, view.epoch);
+    written_view_ = view;
     check_leases();
+    check_member_logs();
   }
   return {request.id, StoreResult::Outcome::success, store.value};
 }
@@ -248,10 +256,6 @@ void SimulatedGroup::handle_assignment(Relay& relay, const Assignment& assignmen
   relay.unacknowledged.clear();
   if (assignment.role != Role::active || assignment.epoch < std::max(acknowledged_epoch_, empty_start_epoch_)) {
     return;
-  }
-  if (assignment.starts_empty) {
-    empty_start_epoch_ = assignment.epoch;
-    acknowledged.clear();
   }
   check_property(std::ranges::mismatch(acknowledged, relay.machine.values).in1 == acknowledged.end(),
                  "a new active lacks an acknowledged entry");
@@ -309,6 +313,8 @@ void SimulatedGroup::acknowledge_entries(Relay& relay) {
                    "two actives acknowledge different histories");
     acknowledged.insert(acknowledged.end(), values.begin() + common_count, values.begin() + value_count);
     acknowledged_epoch_ = std::max(acknowledged_epoch_, relay.assignment.epoch);
+    acknowledged_index_ = std::max(acknowledged_index_, entries.front().first);
+    check_member_logs();
     for (const auto& other : relays_) {
       if (other && other->assignment.role == Role::active && other->assignment.epoch > relay.assignment.epoch) {
         check_property(std::ranges::count(other->machine.values, values[value_count - 1]) == 1,
@@ -322,6 +328,16 @@ void SimulatedGroup::check_leases() {
   for (int index = 0; index < kRelayCount; ++index) {
     if (has_lease(index)) {
       check_property(get_relay(index).lease_epoch >= highest_stored_epoch_, "a previous active holds a lease");
+    }
+  }
+}
+
+void SimulatedGroup::check_member_logs() {
+  for (const auto& relay : relays_) {
+    if (relay && (written_view_.active == relay->member || written_view_.has_standby(relay->member))) {
+      check_property(relay->replica.get_last_index() >= acknowledged_index_ &&
+                         (acknowledged.empty() || !relay->machine.is_restoring),
+                     "a member of the stored view lacks an acknowledged entry");
     }
   }
 }

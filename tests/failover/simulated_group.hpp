@@ -67,6 +67,7 @@ class SimulatedGroup {
     Duration max_delay = 1ms;
     // Of an error at once, while the request still takes effect later.
     double unknown_probability = 0;
+    std::uint64_t requested_swap_count = 0;
   };
 
   explicit SimulatedGroup(std::uint64_t seed, const Timers& timers = {});
@@ -124,6 +125,7 @@ class SimulatedGroup {
   void deliver_message(int destination, const std::string& message);
   void acknowledge_entries(Relay& relay);
   void check_leases();
+  void check_member_logs();
   void check_property(bool holds, std::string_view description);
 
   Timers timers_;
@@ -132,9 +134,12 @@ class SimulatedGroup {
   std::multimap<TimePoint, Task> tasks_;
   std::array<std::unique_ptr<Relay>, kRelayCount> relays_;
   std::uint64_t entry_count_ = 0;
+  // The last view that a relay wrote, even if the store has lost it.
+  View written_view_;
   Epoch highest_stored_epoch_{};
   Epoch empty_start_epoch_{};
   Epoch acknowledged_epoch_{};
+  replication::LogIndex acknowledged_index_ = 0;
 };
 
 }  // namespace pomona::failover
