@@ -29,7 +29,8 @@ bool restarts_service(const rules::Rule& rule, const proto::Service& service) {
 }  // namespace
 
 std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
-                                  std::uint64_t reserve) {
+                                  placement::ReservePolicy policy) {
+  const std::uint64_t reserve = placement::compute_reserve(table.get_engines(), policy);
   const std::uint64_t claimed_cost = reserve + plan.get_displaced_cost() + table.get_unpinned_calls().load;
   return plan.get_free_cost() - std::min(plan.get_free_cost(), claimed_cost);
 }
@@ -41,8 +42,7 @@ CallService::CallService(const Config& config, ReplicatedTable& state, const Res
       table_(state.get_table()),
       responses_(responses),
       tokens_(tokens),
-      counters_(counters),
-      reserve_(placement::compute_reserve(table_.get_engines(), config.reserve_policy)) {}
+      counters_(counters) {}
 
 PendingResponse CallService::execute_request(const Request& request) {
   return std::visit([this](const auto& body) { return execute(body); }, request);
@@ -246,7 +246,8 @@ std::optional<rules::Pin> CallService::admit_call(const proto::Call& call, const
   }
   placement::CapacityPlan plan(table_.get_engines());
   // Like an emergency call, a call in progress may use the reserve.
-  if (rule == nullptr && !call.is_emergency() && call.cost() > get_admissible_cost(table_, plan, reserve_)) {
+  if (rule == nullptr && !call.is_emergency() &&
+      call.cost() > get_admissible_cost(table_, plan, config_.reserve_policy)) {
     return std::nullopt;
   }
   const std::optional<EngineIndex> engine = plan.assign_cost(call.cost());

@@ -17,7 +17,6 @@ class CallService {
   // Reaps the call if all its legs are idle.
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
-  void set_reserve(std::uint64_t reserve) { reserve_ = reserve; }
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
 
  private:
@@ -50,7 +49,6 @@ class CallService {
   TokenGenerator& tokens_;
   Counters& counters_;
   KeyedHash id_hash_{"", "call tombstone"};
-  std::uint64_t reserve_ = 0;
   bool has_standby_ = false;
   // Legs that were reported idle since idle_legs_start_time_.
   absl::flat_hash_set<std::pair<LegSlot, Ssrc>> idle_legs_;
@@ -59,6 +57,6 @@ class CallService {
 
 // Returns the cost units that admission would still give to calls of normal priority.
 std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
-                                  std::uint64_t reserve);
+                                  placement::ReservePolicy policy);
 
 }  // namespace pomona::control

@@ -124,14 +124,13 @@ TimePoint Controller::poll(TimePoint now) {
 
 Status Controller::get_status() const {
   const rules::RuleTable& table = state_.get_table();
-  Status status{
-      .is_serving = dataplane_role_.is_active,
-      .call_count = table.get_call_count(),
-      .unpinned_call_count = table.get_unpinned_calls().rules.size(),
-      .free_slot_count = table.get_slots().get_free_count(),
-      .admissible_cost = get_admissible_cost(table, placement::CapacityPlan(table.get_engines()),
-                                             placement::compute_reserve(table.get_engines(), config_.reserve_policy)),
-      .counters = counters_};
+  Status status{.is_serving = dataplane_role_.is_active,
+                .call_count = table.get_call_count(),
+                .unpinned_call_count = table.get_unpinned_calls().rules.size(),
+                .free_slot_count = table.get_slots().get_free_count(),
+                .admissible_cost =
+                    get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
+                .counters = counters_};
   for (const rules::Engine& engine : table.get_engines()) {
     if (!engine.is_present()) continue;
     status.engines.push_back({.name = engine.record.name(),
@@ -219,7 +218,6 @@ void Controller::run_round(TimePoint now) {
     demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
     demand.set_quota(plan.get_total_quota());
     demand.set_engine_count(plan.get_engine_count());
-    executor_->calls.set_reserve(demand.reserve());
     engine_links_.finish_round(demand);
   }
   retry_waiting_requests(now);

@@ -134,6 +134,10 @@ std::optional<std::uint32_t> EngineLinks::get_unanswered_round_count(const rules
   return link.awaits_receipt ? link.rounds_since_demand : 0;
 }
 
+bool EngineLinks::is_registered(std::string_view name) const {
+  return std::ranges::any_of(links_, [&](const auto& entry) { return entry.second.registration.name() == name; });
+}
+
 Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Register& registration) {
   if (auto validation = validate_registration(registration, config_.replication.group); !validation) {
     proto::RelayMessage message;

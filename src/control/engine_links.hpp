@@ -29,6 +29,7 @@ class EngineLinks {
 
   // Returns the number of rounds for which the engine has owed an answer, or nothing if it has no connection.
   std::optional<std::uint32_t> get_unanswered_round_count(const rules::Engine& engine) const;
+  bool is_registered(std::string_view name) const;
 
  private:
   struct Link {

@@ -1,13 +1,14 @@
 #include "placement/capacity_plan.hpp"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <map>
 #include <string_view>
 
 namespace pomona::placement {
 
 std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy) {
-  std::map<std::string_view, std::uint64_t> domain_quotas;
+  absl::flat_hash_map<std::string_view, std::uint64_t> domain_quotas;
   std::uint64_t total_quota = 0;
   std::uint64_t largest_engine = 0;
   std::uint64_t largest_domain = 0;

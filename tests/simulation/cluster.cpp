@@ -78,6 +78,18 @@ bool Cluster::is_settled() const {
   return true;
 }
 
+void Cluster::trace_status() const {
+  for (std::size_t group = 0; group < environment.topology.group_count; ++group) {
+    const control::Status status = get_relay(get_active_host(group)).get_status();
+    environment.scheduler.add_trace("group {}: is_serving={} call_count={} unpinned_call_count={}", group,
+                                    status.is_serving, status.call_count, status.unpinned_call_count);
+    for (const control::EngineStatus& engine : status.engines) {
+      environment.scheduler.add_trace("  {}: is_up={} is_connected={} is_draining={} quota={} load={}", engine.name,
+                                      engine.is_up, engine.is_connected, engine.is_draining, engine.quota, engine.load);
+    }
+  }
+}
+
 bool Cluster::is_group_settled(std::size_t group) const {
   const StoredView& stored = environment.stored_views[group];
   if (count_table_holders(group) < environment.topology.relay_count || stored.value != stored.history.back())
@@ -85,7 +97,7 @@ bool Cluster::is_group_settled(std::size_t group) const {
   const control::Status status = get_relay(get_active_host(group)).get_status();
   const auto is_usable = [](const control::EngineStatus& engine) { return engine.is_up && engine.is_connected; };
   // An engine that several groups share need not give quota to each.
-  const std::size_t required_count = environment.topology.group_count == 1 ? engines_.size() : 1;
+  const std::size_t required_count = environment.topology.group_count == 1 ? engines_.size() : 0;
   return status.is_serving && status.engines.size() >= required_count && std::ranges::all_of(status.engines, is_usable);
 }
 

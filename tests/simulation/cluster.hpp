@@ -29,6 +29,7 @@ class Cluster {
 
   // Every group has all its relays in the view and all its engines up, and every call has media.
   bool is_settled() const;
+  void trace_status() const;
 
   Environment environment;
 

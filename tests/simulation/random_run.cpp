@@ -76,8 +76,9 @@ class RandomRun {
       const bool must_succeed = checker_.get_expectations().forbids_refusals;
       border.start_call(call, [this, must_succeed, id = call.id()](const control::Response& response) {
         const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals;
-        check_promise(response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome)),
-                      "liveness: call {} failed: {}", id, response.message);
+        if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome))) return;
+        cluster_.trace_status();
+        throw Violation(fmt::format("liveness: call {} failed: {}", id, response.message));
       });
     }
     return scheduler_.draw_duration(60ms);
@@ -153,6 +154,7 @@ class RandomRun {
       return scheduler_.get_time() - unsettled_time >= kQuietTime;
     };
     const bool has_settled = scheduler_.wait_until(is_quiet, kRecoveryTimeout + kQuietTime);
+    if (!has_settled) cluster_.trace_status();
     check_promise(has_settled,
                   "liveness: the cluster has not settled {} ms after the last fault; longest silence {} ms",
                   to_milliseconds(kRecoveryTimeout), to_milliseconds(checker_.get_longest_silence()));

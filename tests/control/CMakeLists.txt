@@ -1,0 +1,1 @@
+pomona_add_test(control_test pomona_simulation)

@@ -1,0 +1,76 @@
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class CapacityTest : public ClusterTest {
+ protected:
+  explicit CapacityTest(Topology topology = {.engine_capacities = {6, 4, 4}}) : ClusterTest(std::move(topology)) {}
+
+  // Starts calls until one is refused for capacity, and returns those that were admitted.
+  std::vector<proto::Call> fill_engines(bool is_emergency) {
+    std::vector<proto::Call> calls;
+    while (calls.size() < 200) {
+      proto::Call call = border.describe_call(1);
+      call.set_is_emergency(is_emergency);
+      if (start_call(call).outcome == Outcome::no_capacity) break;
+      calls.push_back(call);
+    }
+    return calls;
+  }
+};
+
+TEST_F(CapacityTest, ReserveAbsorbsTheLargestEngine) {
+  EXPECT_EQ(fill_engines(false).size(), 8U);
+  environment.checker.set_expectations({.max_gap = 75ms});
+  cluster.kill_process(environment.topology.get_engine_host(0));
+  scheduler.advance_time(500ms);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_F(CapacityTest, RefusalIsImmediate) {
+  fill_engines(false);
+  const TimePoint start_time = scheduler.get_time();
+  EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::no_capacity);
+  EXPECT_LE(scheduler.get_time() - start_time, 2ms);
+}
+
+TEST_F(CapacityTest, CallsThatFitNowhereWaitAndEmergencyCallsReturnFirst) {
+  fill_engines(false);
+  const std::vector<proto::Call> emergency_calls = fill_engines(true);
+  ASSERT_EQ(emergency_calls.size(), 6U);
+  faults.restart_host(environment.topology.get_engine_host(0), 3s);
+  faults.restart_host(environment.topology.get_engine_host(1), 4s);
+  faults.restart_host(environment.topology.get_engine_host(2), 4s);
+  scheduler.advance_time(2900ms);
+  EXPECT_EQ(get_status().unpinned_call_count, 14U);
+  scheduler.advance_time(500ms);
+  for (const proto::Call& call : emergency_calls) EXPECT_EQ(get_call(call).engine_name, "engine-0");
+  EXPECT_TRUE(wait_until_settled());
+  EXPECT_EQ(get_status().unpinned_call_count, 0U);
+}
+
+TEST_F(CapacityTest, EngineThatResumesLosesItsStaleSessions) {
+  fill_engines(false);
+  ASSERT_GT(cluster.get_engine(0).get_session_count(), 0U);
+  faults.pause_host(environment.topology.get_engine_host(0), 3s);
+  scheduler.advance_time(3500ms);
+  EXPECT_EQ(cluster.get_engine(0).get_session_count(), 0U);
+  EXPECT_TRUE(cluster.is_settled());
+}
+
+class SharedPoolTest : public CapacityTest {
+ protected:
+  SharedPoolTest() : CapacityTest({.group_count = 2, .engine_capacities = {40, 40, 40, 40}}) {}
+};
+
+TEST_F(SharedPoolTest, QuotaMovesToTheBusyGroup) { EXPECT_GE(fill_engines(false).size(), 0.95 * (160 - 40)); }
+
+TEST_F(SharedPoolTest, RequestToTheWrongGroupNamesTheRightOne) {
+  const Response response = execute_request(control::CreateCall{cluster.get_border(1).describe_call(1)});
+  EXPECT_EQ(response.outcome, Outcome::wrong_group);
+  EXPECT_EQ(response.owner_group, GroupId{1});
+}
+
+}  // namespace
+}  // namespace pomona::simulation

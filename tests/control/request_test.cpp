@@ -1,0 +1,140 @@
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+using control::CreateCall;
+using control::DeleteCall;
+using control::Fingerprint;
+using control::GetCall;
+using control::UpdateCall;
+using RequestTest = ClusterTest;
+
+TEST_F(RequestTest, RepeatedSetupGetsTheSameCallAcrossATakeover) {
+  proto::Call call = border.describe_call(2);
+  const Endpoint local = start_call(call).calls.at(0).legs.at(1).local;
+  replace_active();
+  EXPECT_EQ(execute_request(CreateCall{call}).calls.at(0).legs.at(1).local, local);
+  call.set_cost(2);
+  EXPECT_EQ(execute_request(CreateCall{call}).outcome, Outcome::conflict);
+  EXPECT_EQ(get_status().call_count, 1U);
+}
+
+TEST_F(RequestTest, SetupThatArrivesAfterItsTeardownIsRefusedAcrossATakeover) {
+  const proto::Call call = border.describe_call(1);
+  EXPECT_EQ(execute_request(DeleteCall{call.id()}).outcome, Outcome::not_found);
+  replace_active();
+  EXPECT_EQ(execute_request(CreateCall{call}).outcome, Outcome::deleted);
+}
+
+TEST_F(RequestTest, FingerprintsAllowIdentifierReuseButNotRepeats) {
+  proto::Call call = border.describe_call(1);
+  // The checker would take the media of two calls with one identifier for a single stream.
+  call.mutable_legs(0)->set_direction(proto::INACTIVE);
+  execute_request(CreateCall{call, Fingerprint{1}});
+  execute_request(DeleteCall{call.id(), Fingerprint{2}});
+  replace_active();
+  EXPECT_EQ(execute_request(CreateCall{call, Fingerprint{1}}).outcome, Outcome::duplicate);
+  EXPECT_EQ(execute_request(CreateCall{call, Fingerprint{3}}).outcome, Outcome::ok);
+  EXPECT_EQ(execute_request(DeleteCall{call.id(), Fingerprint{2}}).outcome, Outcome::duplicate);
+  EXPECT_EQ(get_status().call_count, 1U);
+}
+
+TEST_F(RequestTest, NewerCallDetachesBothLegsOfACallWhoseTeardownWasLost) {
+  const proto::Call older = border.describe_call(2);
+  start_call(older);
+  border.end_call(get_number(older), true);
+  const TimePoint start_time = scheduler.get_time();
+  EXPECT_EQ(start_call(border.describe_call(2)).outcome, Outcome::ok);
+  EXPECT_GE(scheduler.get_time() - start_time, control::Config{}.drain_interval);
+  scheduler.advance_time(100ms);
+  EXPECT_THAT(get_call(older).legs, testing::Each(testing::Field(&control::LegRecord::is_detached, true)));
+  EXPECT_EQ(get_status().counters.detached_leg_count, 2U);
+}
+
+TEST_F(RequestTest, OlderSetupDoesNotEvictANewerCall) {
+  const proto::Call older = border.describe_call(1);
+  proto::Call newer = border.describe_call(1);
+  *newer.mutable_legs() = older.legs();
+  start_call(newer);
+  EXPECT_EQ(execute_request(CreateCall{older}).outcome, Outcome::conflict);
+  EXPECT_FALSE(get_call(newer).legs[0].is_detached);
+}
+
+TEST_F(RequestTest, EndpointIsSharedOnlyWhileAllLegsOptIn) {
+  std::array calls{border.describe_call(1), border.describe_call(1), border.describe_call(1)};
+  *calls[2].mutable_legs() = calls[0].legs();
+  calls[0].mutable_legs(0)->set_shares_endpoint(true);
+  *calls[1].mutable_legs() = calls[0].legs();
+  execute_request(CreateCall{calls[0]});
+  execute_request(CreateCall{calls[1]});
+  EXPECT_EQ(get_status().counters.detached_leg_count, 0U);
+  execute_request(CreateCall{calls[2]});
+  EXPECT_EQ(get_status().counters.detached_leg_count, 2U);
+}
+
+TEST_F(RequestTest, UpdateReachesTheEngineEvenIfTheActiveDiesBeforeSendingIt) {
+  proto::Call call = border.describe_call(1);
+  start_call(call);
+  const EngineProcess& engine = cluster.get_engine(get_engine_index(call));
+  faults.cut_link({Plane::control, cluster.get_active_host(), engine.host}, 100ms);
+  call.mutable_service()->set_record(true);
+  EXPECT_EQ(execute_request(UpdateCall{call, 2}).outcome, Outcome::version_mismatch);
+  EXPECT_EQ(execute_request(UpdateCall{call, 1}).calls.at(0).version, 2U);
+  replace_active();
+  ASSERT_NE(engine.find_session(get_number(call)), nullptr);
+  EXPECT_TRUE(engine.find_session(get_number(call))->service().record());
+}
+
+TEST_F(RequestTest, ListingContinuesAcrossATakeover) {
+  for (int count = 0; count < 5; ++count) start_call(border.describe_call(2));
+  std::vector<std::string> ids;
+  for (std::optional<std::uint32_t> cursor = 0; cursor; replace_active()) {
+    const Response page = execute_request(control::ListCalls{*cursor, 2});
+    for (const control::CallRecord& call : page.calls) ids.push_back(call.id);
+    cursor = page.next_cursor;
+  }
+  EXPECT_THAT(ids, testing::ElementsAre("1", "2", "3", "4", "5"));
+}
+
+TEST_F(RequestTest, StatisticsCountThePacketsOfEachLeg) {
+  const proto::Call call = border.describe_call(2);
+  start_call(call);
+  scheduler.advance_time(990ms);
+  EXPECT_EQ(get_call(call).legs[1].statistics.value().received_packet_count, 50U);
+}
+
+TEST_F(RequestTest, OnlySilentCallsThatAreNotOnHoldAreReapedAndATakeoverRestartsTheTimer) {
+  std::array calls{border.describe_call(1), border.describe_call(2), border.describe_call(2)};
+  auto& [talking, silent, held] = calls;
+  held.mutable_legs(0)->set_direction(proto::SENDONLY);
+  start_call(talking);
+  execute_request(CreateCall{silent});
+  execute_request(CreateCall{held});
+  scheduler.advance_time(20s);
+  replace_active();
+  scheduler.advance_time(55s);
+  EXPECT_EQ(get_status().call_count, 3U);
+  scheduler.advance_time(15s);
+  EXPECT_EQ(get_status().call_count, 2U);
+  EXPECT_EQ(execute_request(GetCall{silent.id()}).outcome, Outcome::not_found);
+}
+
+class FewPortsTest : public ClusterTest {
+ protected:
+  FewPortsTest() : ClusterTest({.virtual_port_count = 128}) {}
+};
+
+TEST_F(FewPortsTest, QuarantineSurvivesATakeover) {
+  const proto::Call first = border.describe_call(1);
+  const Endpoint local = start_call(first).calls.at(0).legs[0].local;
+  for (int count = 1; count < 64; ++count) ASSERT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
+  border.end_call(get_number(first), false);
+  replace_active();
+  EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::no_ports);
+  scheduler.advance_time(control::Config{}.port_quarantine + 1s);
+  EXPECT_EQ(start_call(border.describe_call(1)).calls.at(0).legs[0].local, local);
+}
+
+}  // namespace
+}  // namespace pomona::simulation
