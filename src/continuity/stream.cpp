@@ -55,6 +55,12 @@ std::optional<Mapping> Stream::take_proposal(const Context& context) {
   return std::exchange(hot_.has_unsent_proposal, false) ? local_.proposal : std::nullopt;
 }
 
+bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, Epoch epoch) const {
+  const std::int32_t step = subtract_serial(map_sequence(header), hot_.highest_sequence);
+  return local_.epoch == epoch && !local_.is_position_inherited && is_current_source(header.ssrc) && step <= 0 &&
+         step > -kMaxMisorder;
+}
+
 std::optional<SourceView> Stream::find_source(const Context& context) {
   enter_epoch(context);
   if (!is_anchored()) return std::nullopt;

@@ -91,6 +91,9 @@ class Stream {
   // Returns whether packets wait for the pending proposal.
   bool is_blocked() const { return local_.is_blocked; }
 
+  // Returns whether this relay, while active under `epoch`, sent this packet or a later one.
+  bool is_late_or_duplicate(const packet::RtpHeader& header, Epoch epoch) const;
+
   std::optional<SourceView> find_source(const Context& context);
 
  private:

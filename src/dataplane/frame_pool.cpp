@@ -33,7 +33,7 @@ void FramePool::expire_frames(FrameList& list, DropReason reason) {
 }
 
 void FramePool::drop_frames(FrameList& list, DropReason reason) {
-  WorkerContext::add_count(context_.channel.counters.drop_counts[to_underlying(reason)], list.frame_count);
+  context_.count_drop(reason, list.frame_count);
   remove_frames(list, list.frame_count);
 }
 

@@ -11,6 +11,9 @@ inline constexpr Duration kRoleHoldTimeout = 200ms;
 // How long a frame waits for a commit or an ARP reply.
 inline constexpr Duration kReplyHoldTimeout = 300ms;
 
+// Media that a stall of this relay has delayed for longer is dropped.
+inline constexpr Duration kMaxStallDelay = 300ms;
+
 // A first-in first-out list of frames in a FramePool.
 struct FrameList {
   std::uint32_t first_offset = 0;

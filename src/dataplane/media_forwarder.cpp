@@ -122,6 +122,12 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   for (const MediaFrame* frame : std::span(engine_frames).first(engine_count)) forward_from_engine(*frame, *frame->leg);
 }
 
+bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {
+  const Leg* const leg = table_.find_leg(slot);
+  const auto rtp = packet::parse_rtp(media);
+  return leg != nullptr && rtp && leg->stream.is_late_or_duplicate(rtp->header, context_.stream_context.epoch);
+}
+
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);

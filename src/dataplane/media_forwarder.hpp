@@ -42,6 +42,9 @@ class MediaForwarder {
   // Forwards, holds or drops each of up to kMaxGroupSize frames. The slots must be in the flow table's range.
   void forward_frames(std::span<MediaFrame> frames);
 
+  // Returns whether `media`, from an engine, is behind what this relay sent when it last forwarded.
+  bool is_late_or_duplicate(LegSlot slot, Bytes media) const;
+
  private:
   void forward_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_from_engine(const MediaFrame& frame, Leg& leg);

@@ -12,10 +12,14 @@ void Transmitter::send_arp(Fencing fencing, const MacAddress& destination, const
 void Transmitter::flush_frames() {
   const auto frames = std::span(frames_).first(std::exchange(frame_count_, 0));
   if (frames.empty()) return;
-  // A batch must not overtake held frames.
-  if (fencing_ == Fencing::exempt || (!has_held_frames() && context_.may_transmit(context_.shared.read_clock()))) {
-    return queue_.transmit_frames();
+  const TimePoint time = context_.shared.read_clock();
+  if (time - context_.now > kMaxStallDelay) {
+    context_.count_drop(DropReason::queued_during_stall, frames.size());
+    return queue_.discard_frames();
   }
+  // A batch must not overtake held frames.
+  if (fencing_ == Fencing::exempt || (!has_held_frames() && context_.may_transmit(time)))
+    return queue_.transmit_frames();
   for (const Bytes frame : frames) pool_.hold_frame(held_frames_, frame, kRoleHoldTimeout);
   queue_.discard_frames();
 }

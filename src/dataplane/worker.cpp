@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the delay that a snapshot or a re-pin adds to a batch of frames.
 constexpr std::size_t kMaxCommandsPerPoll = 512;
+// Long enough to empty a full receive queue.
+constexpr Duration kMaxDiscardDuration = 100ms;
 constexpr Duration kTimerInterval = 1ms;
 // For conditions whose end wakes no worker: a missing lease and a full event queue.
 constexpr Duration kRetryInterval = 500us;
@@ -18,7 +20,8 @@ constexpr Duration kRetryInterval = 500us;
 Duration Worker::poll_queues() {
   SharedState& shared = context_.shared;
   WorkerChannel& channel = context_.channel;
-  context_.now = shared.read_clock();
+  const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
+  if (context_.now - previous_poll_time > kMaxStallDelay) discard_deadline_ = context_.now + kMaxDiscardDuration;
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
   const bool has_applied_commands = apply_commands();
@@ -32,11 +35,7 @@ Duration Worker::poll_queues() {
   }
 
   replay_backlog(disposition);
-  const auto frames = shared.port.get_queue(context_.worker_index).receive_frames();
-  last_batch_size_ = frames.size();
-  WorkerContext::add_count(channel.counters.received_frame_count, frames.size());
-  disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
-  handle_frames(frames);
+  receive_frames(disposition);
 
   control_socket_.send_datagrams(is_forwarding);
   if (context_.now >= next_timer_time_) run_timers(is_forwarding);
@@ -48,7 +47,8 @@ Duration Worker::poll_queues() {
   }
   transmitter_.flush_frames();
 
-  if (has_applied_commands || !frames.empty() || (disposition != Disposition::hold && !backlog_.is_empty())) return {};
+  if (has_applied_commands || last_batch_size_ > 0 || (disposition != Disposition::hold && !backlog_.is_empty()))
+    return {};
   const bool is_waiting =
       is_forwarding ? legs_.has_queued_proposals() || transmitter_.has_held_frames() : context_.role.is_active;
   return is_waiting || channel.commands.read_available() > 0 ? kRetryInterval : kMaxWorkerSleep;

@@ -16,7 +16,7 @@ class Worker {
 
  private:
   // What happens to a frame for a virtual IP.
-  enum class Disposition : std::uint8_t { forward, pass_to_successor, hold };
+  enum class Disposition : std::uint8_t { forward, pass_to_successor, hold, discard };
 
   bool apply_commands();
   void apply_command(const SetLeg& command) { legs_.set_leg(command); }
@@ -36,6 +36,7 @@ class Worker {
   void run_timers(bool is_forwarding);
   void wake_control_thread();
 
+  void receive_frames(Disposition disposition);
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
   bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
@@ -66,6 +67,8 @@ class Worker {
   GroupClock group_clock_{context_.now};
   Epoch announced_epoch_{};
   TimePoint next_timer_time_ = context_.now;
+  // Until this time, or until the port's queue is empty, received frames date from a stall.
+  TimePoint discard_deadline_ = TimePoint::min();
   std::size_t last_batch_size_ = 0;
   // Both describe the frames of the current handle_frames() call.
   Disposition disposition_ = Disposition::hold;

@@ -37,7 +37,9 @@ struct WorkerContext {
     std::atomic_ref(counter).store(counter + count, std::memory_order_relaxed);
   }
 
-  void count_drop(DropReason reason) { add_count(channel.counters.drop_counts[to_underlying(reason)]); }
+  void count_drop(DropReason reason, std::uint64_t count = 1) {
+    add_count(channel.counters.drop_counts[to_underlying(reason)], count);
+  }
 
   // Events that come in bulk leave part of the queue to barriers, statistics and probe replies.
   bool has_bulk_event_space() const { return channel.events.write_available() > WorkerChannel::kEventCapacity / 4; }

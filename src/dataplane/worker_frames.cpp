@@ -38,16 +38,19 @@ bool is_tunnel_port(std::uint16_t port) {
     engines_.handle_probe_reply(media_frame.source, destination, media_frame.media);
     return false;
   }
-  if (!admit_frame(media_frame.frame, destination.address)) return false;
   if (header.group != context_.config.group || !table_.contains(header.slot)) [[unlikely]] {
     context_.count_drop(DropReason::unknown_leg);
     return false;
   }
-  if (is_replaying_ && to_underlying(header.epoch) + 1 < to_underlying(context_.role.epoch)) [[unlikely]] {
-    // Another relay has been active since this frame was sent, and may have forwarded later ones.
+  // A new active takes its position from a stream's first packet, so that packet must not be an old one: one held while
+  // another relay was active, or one that the previous active knows to be late.
+  if ((is_replaying_ && to_underlying(header.epoch) + 1 < to_underlying(context_.role.epoch)) ||
+      (disposition_ == Disposition::pass_to_successor && forwarder_.is_late_or_duplicate(header.slot, tunnel->payload)))
+      [[unlikely]] {
     context_.count_drop(DropReason::late_or_duplicate);
     return false;
   }
+  if (!admit_frame(media_frame.frame, destination.address)) return false;
   media_frame.media = tunnel->payload;
   media_frame.slot = header.slot;
   media_frame.kind = header.type == packet::TunnelType::rtp ? MediaKind::engine_rtp : MediaKind::engine_rtcp;
@@ -103,6 +106,16 @@ void Worker::handle_frames(std::span<const MutableBytes> frames) {
   forwarder_.forward_frames(std::span(media_frames_).first(media_count));
 }
 
+void Worker::receive_frames(Disposition disposition) {
+  const auto frames = context_.shared.port.get_queue(context_.worker_index).receive_frames();
+  last_batch_size_ = frames.size();
+  WorkerContext::add_count(context_.channel.counters.received_frame_count, frames.size());
+  if (frames.empty()) discard_deadline_ = TimePoint::min();
+  disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
+  if (context_.now < discard_deadline_) disposition_ = Disposition::discard;
+  handle_frames(frames);
+}
+
 void Worker::replay_backlog(Disposition disposition) {
   if (backlog_.is_empty()) return;
   const DropReason expiry_reason = context_.role.is_active ? DropReason::no_lease : DropReason::not_active;
@@ -141,6 +154,7 @@ void Worker::dispatch_non_udp_packet(Bytes frame, packet::ParseError error) {
 }
 
 void Worker::divert_frame(Bytes frame) {
+  if (disposition_ == Disposition::discard) return context_.count_drop(DropReason::queued_during_stall);
   if (disposition_ == Disposition::hold) return pool_.hold_frame(backlog_, frame, kRoleHoldTimeout);
   if (frame.size() > port::kMaxFrameSize) return context_.count_drop(DropReason::oversized);
   const MacAddress& successor_mac = *context_.role.successor;

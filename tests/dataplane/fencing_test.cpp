@@ -167,6 +167,26 @@ TEST_F(FencingTest, PassesHeldAndNewFramesToTheSuccessor) {
   EXPECT_EQ(count_sent_media(), 0U);
 }
 
+TEST_F(FencingTest, DoesNotPassOnLateOrDuplicateEnginePackets) {
+  activate_relay();
+  receive_media(5);
+  submit_command(SetRole{false, kNextEpoch, kPeer.mac});
+  for (const std::uint16_t index : {4, 5, 6}) receive_frame(make_engine_frame(leg, make_rtp(index)));
+  ASSERT_EQ(sent.to_peer.size(), 1U);
+  EXPECT_EQ(sent.to_peer[0].back(), 6);
+}
+
+TEST_F(FencingTest, DropsMediaThatQueuedDuringALongStall) {
+  activate_relay();
+  receive_media(0);
+  for (std::uint16_t index = 1; index < 500; ++index) inject_frame(make_engine_frame(leg, make_rtp(index)));
+  now += 10s;
+  run_until_idle();
+  receive_media(500);
+  EXPECT_EQ(sent.to_remote.size(), 2U);
+  EXPECT_EQ(get_drop_count(DropReason::queued_during_stall), 499U);
+}
+
 TEST_F(FencingTest, ProposesAgainAfterACanceledSwitchover) {
   activate_relay();
   commits_at_once = false;
