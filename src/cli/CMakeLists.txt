@@ -1,1 +1,1 @@
-pomona_add_program(pomona pomona_relay pomona_ctl)
+pomona_add_program(pomona pomona_agent pomona_ctl pomona_guard pomona_relay)

@@ -1,22 +1,43 @@
 #include <CLI/CLI.hpp>
 
+#include "agent/command.hpp"
+#include "agent/config.hpp"
 #include "ctl/command.hpp"
+#include "guard/command.hpp"
+#include "guard/guard_config.hpp"
 #include "relay/command.hpp"
 #include "relay/relay_config.hpp"
 
 namespace pomona {
 namespace {
 
+// Returns the subcommand that `text` configures, judged by its top-level keys.
+std::string detect_config_type(const std::string& text) {
+  std::string type = "relay";
+  std::ignore = config::visit_text(text, "", [&](const config::Table& root) {
+    if (root.contains("interfaces")) type = "guard";
+    if (root.contains("capacity") || root.contains("rtpengine")) type = "agent";
+  });
+  return type;
+}
+
+void check_config(const std::string& path, std::string type) {
+  const Result<> result = config::load_file(path).and_then([&](const std::string& text) {
+    if (type.empty()) type = detect_config_type(text);
+    if (type == "guard") return config::visit_text(text, path, guard::read_guard_config);
+    if (type == "agent") return config::visit_text(text, path, agent::read_config);
+    return relay::parse_relay_config(text, path).map([](const relay::RelayConfig&) {});
+  });
+  if (!result) throw std::runtime_error(result.error());
+  fmt::print("{}: valid {} configuration\n", path, type);
+}
+
 void add_check_config_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("check-config", "Report every mistake in a configuration file");
-  const CLI::Option* file =
-      command->add_option("file,-c,--config", "Configuration file")->type_name("FILE")->required();
-  command->callback([file] {
-    const auto path = file->as<std::string>();
-    const auto config = relay::load_relay_config(path);
-    if (!config) throw std::runtime_error(config.error());
-    fmt::print("{}: valid\n", path);
-  });
+  const CLI::Option* file = command->add_option("file,-c,--config", "Configuration file")->type_name("FILE")->required();
+  const CLI::Option* type = command->add_option("--type", "What the file configures; by default, its keys decide")
+                                ->check(CLI::IsMember({"relay", "agent", "guard"}));
+  command->callback([file, type] { check_config(file->as<std::string>(), type->as<std::string>()); });
 }
 
 }  // namespace
@@ -26,6 +47,8 @@ int main(int argc, char** argv) {
   CLI::App app("Highly available voice relay", "pomona");
   app.set_version_flag("--version", "pomona " POMONA_VERSION);
   pomona::relay::add_relay_command(app);
+  pomona::guard::add_guard_command(app);
+  pomona::agent::add_agent_command(app);
   pomona::ctl::add_ctl_command(app);
   pomona::add_check_config_command(app);
   app.require_subcommand(1);

@@ -114,6 +114,7 @@ void read_media(const Table& table, RelayConfig& config) {
   media.batch_interval = table.get_duration("batch_interval_us", media.batch_interval, {0us, 5ms});
   media.emits_udp_checksums = config.port.type != port::PortType::segment;
   config.port.name = format_relay_name(config.failover.self.relay);
+  config.port.needs_vlan_tags = media.vlan_id != 0;
   config.port.queue_count = table.get_integer<std::size_t>("workers", 1, {1, kSteeringBucketCount});
   config.port.local_addresses = {{address}, {media.endpoint_space.first_address, media.endpoint_space.address_count}};
 }
