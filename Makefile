@@ -3,7 +3,7 @@ CMAKE_OPTIONS ?=
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src lab tests benchmarks -name '*.cpp' -o -name '*.hpp')
 
-.PHONY: build dependencies configure build-all test demo lint format
+.PHONY: build dependencies configure build-all test demo package lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
@@ -24,6 +24,10 @@ test: build-all
 
 demo: build
 	$(BUILD_DIRECTORY)/bin/pomona-lab demo
+
+package: build
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
+	rm -r $(BUILD_DIRECTORY)/packages/_CPack_Packages
 
 lint: build-all
 	clang-format-16 --dry-run --Werror $(CXX_FILES)

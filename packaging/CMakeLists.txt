@@ -1,0 +1,41 @@
+# Each program is an install component, and each component a Debian package.
+foreach(program pomona pomona-lab)
+  set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME ${program})
+  install(PROGRAMS $<TARGET_FILE:${program}> TYPE BIN)
+  # Symbol names stay, for profiles and stack traces.
+  install(CODE "execute_process(COMMAND ${CMAKE_STRIP} --strip-debug
+    \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/bin/${program}\" COMMAND_ERROR_IS_FATAL ANY)")
+  install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME ${program})
+  install(FILES ../LICENSE DESTINATION share/doc/${program} RENAME copyright OPTIONAL)
+endforeach()
+install(DIRECTORY ../scenarios DESTINATION share/pomona-lab COMPONENT pomona-lab)
+install(DIRECTORY ../docs/ DESTINATION share/doc/pomona COMPONENT pomona)
+install(FILES ../CHANGELOG.md DESTINATION share/doc/pomona COMPONENT pomona OPTIONAL)
+install(DIRECTORY examples monitoring DESTINATION share/pomona COMPONENT pomona)
+
+foreach(service relay agent guard)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/${service}.conf)
+  file(READ systemd/${service}.conf service_settings)
+  configure_file(systemd/service.in pomona-${service}.service @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pomona-${service}.service DESTINATION /lib/systemd/system COMPONENT pomona)
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)
+set(CPACK_PACKAGE_CONTACT "Pomona maintainers <pomona@example.invalid>")
+set(CPACK_COMPONENTS_ALL pomona pomona-lab)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION comm)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+
+set(CPACK_DEBIAN_POMONA_PACKAGE_NAME pomona)
+set(CPACK_DEBIAN_POMONA_DESCRIPTION "Carries live RTP calls through the failure of a relay or a media engine.")
+set(CPACK_DEBIAN_POMONA_PACKAGE_DEPENDS "adduser, procps")
+set(CPACK_DEBIAN_POMONA_PACKAGE_CONTROL_EXTRA
+  ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+
+set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_NAME pomona-lab)
+set(CPACK_DEBIAN_POMONA-LAB_DESCRIPTION "The lab: runs a cluster, injects faults and checks every packet.")
+set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_DEPENDS "pomona (= ${PROJECT_VERSION}), etcd-server, ethtool, iproute2, nftables")
+include(CPack)

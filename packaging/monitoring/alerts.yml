@@ -1,0 +1,93 @@
+# Prometheus alert rules for a scrape interval of at most 15 s. docs/runbook.md has an entry for each alert.
+groups:
+  - name: pomona
+    rules:
+      - alert: PomonaNoActiveRelay
+        expr: max by (group) (pomona_serving) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No relay of group {{ $labels.group }} forwards media"}
+      - alert: PomonaMetricsAbsent
+        expr: absent(pomona_serving)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No relay is being scraped"}
+      - alert: PomonaGroupAbsent
+        expr: count by (group) (pomona_serving offset 1h) unless count by (group) (pomona_serving)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No relay of group {{ $labels.group }} is being scraped"}
+      - alert: PomonaTableLost
+        expr: max by (group) (pomona_table_lost) == 1 unless max by (group) (pomona_serving) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No reachable relay holds the rule table of group {{ $labels.group }}"}
+      - alert: PomonaNoStandby
+        expr: pomona_standbys == 0 and on (group, instance) pomona_serving == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no standby and refuses new calls"}
+      - alert: PomonaNoLease
+        expr: pomona_lease_held == 0 and on (group, instance) pomona_serving == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The active of group {{ $labels.group }} has no lease and commits nothing"}
+      - alert: PomonaCallsUnpinned
+        expr: pomona_unpinned_calls > 0 and on (group, instance) pomona_serving == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} calls of group {{ $labels.group }} have no engine"}
+      - alert: PomonaCallsRefused
+        expr: sum by (group, outcome) (rate(pomona_requests_total{outcome=~"no_.*|overloaded"}[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} refuses requests with {{ $labels.outcome }}"}
+      - alert: PomonaPeerDown
+        expr: pomona_peer_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.peer }} is unreachable from {{ $labels.instance }}"}
+      - alert: PomonaRelayUnhealthy
+        expr: pomona_health{health!="healthy"} == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.instance }} reports {{ $labels.health }}"}
+      - alert: PomonaEtcdUnreachable
+        expr: pomona_etcd_up == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.instance }} cannot use etcd, so it cannot take over or evict"}
+      - alert: PomonaFrequentFailovers
+        expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} changed its view more than 5 times in 15 minutes"}
+      - alert: PomonaEngineDown
+        expr: pomona_engine_up + pomona_engine_draining == 0 and on (group, instance) pomona_serving == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Engine {{ $labels.engine }} processes no media for group {{ $labels.group }}"}
+      - alert: PomonaCapacityLow
+        expr: >-
+          sum(pomona_engine_load and on (group, instance) pomona_serving == 1)
+          > 0.85 * sum(max by (engine) (pomona_engine_capacity * pomona_engine_up * (1 - pomona_engine_draining)))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The live engines are more than 85% full"}
+      - alert: PomonaEndpointsLow
+        expr: pomona_free_endpoints < 0.25 * pomona_calls and on (group, instance) pomona_serving == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is running out of virtual endpoints"}
+      - alert: PomonaPacketLoss
+        expr: >-
+          sum without (reason) (rate(pomona_dropped_packets_total{
+          reason=~"(receive|transmit|hold)_overflow|hold_timeout|no_lease|unresolved_neighbor"}[1m]))
+          > 0.001 * rate(pomona_received_frames_total[1m])
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.instance }} loses more than 0.1% of its packets"}
+      - alert: PomonaSlowSetups
+        expr: histogram_quantile(0.99, sum by (group, le) (rate(pomona_setup_duration_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "More than 1% of the setups of group {{ $labels.group }} take over 250 ms"}

@@ -1,0 +1,5 @@
+pomona_add_test(relay_test pomona_relay lab_segment)
+target_compile_definitions(relay_test PRIVATE POMONA_PROGRAM="$<TARGET_FILE:pomona>")
+add_dependencies(relay_test pomona)
+pomona_add_fuzzer(relay_config_fuzzer pomona_relay)
+add_test(NAME alerts_test COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)

@@ -1,0 +1,129 @@
+# For promtool. Each input is healthy for 100 minutes and then faulty; the alert must fire only then.
+rule_files: [../../packaging/monitoring/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x100 0x20}
+      - {series: 'pomona_serving{group="0",instance="b"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaNoActiveRelay"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaNoActiveRelay",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x100 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaMetricsAbsent"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaMetricsAbsent",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_serving{group="1",instance="b"}', values: 1x100 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaGroupAbsent"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaGroupAbsent",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x100 0x20}
+      - {series: 'pomona_table_lost{group="0",instance="b"}', values: 1x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaTableLost"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaTableLost",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_standbys{group="0",instance="a"}', values: 1x100 0x20}
+      - {series: 'pomona_standbys{group="0",instance="b"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaNoStandby"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaNoStandby",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_lease_held{group="0",instance="a"}', values: 1x100 0x20}
+      - {series: 'pomona_lease_held{group="0",instance="b"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaNoLease"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaNoLease",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_unpinned_calls{group="0",instance="a"}', values: 0x100 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaCallsUnpinned"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaCallsUnpinned",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_requests_total{group="0",instance="a",outcome="no_capacity"}', values: 0x100 0+5x20}
+      - {series: 'pomona_requests_total{group="0",instance="a",outcome="not_found"}', values: 0+5x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaCallsRefused"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaCallsRefused",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_peer_up{group="0",instance="a",peer="1"}', values: 1x100 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaPeerDown"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaPeerDown",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_health{group="0",instance="a",health="healthy"}', values: 1x100 0x20}
+      - {series: 'pomona_health{group="0",instance="a",health="stalled"}', values: 0x100 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaRelayUnhealthy"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaRelayUnhealthy",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_etcd_up{group="0",instance="a"}', values: 1x100 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaEtcdUnreachable"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaEtcdUnreachable",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_takeovers_total{group="0",instance="a"}', values: 0x95 2x4 2+1x20}
+      - {series: 'pomona_evictions_total{group="0",instance="a"}', values: 0x95 2x25}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaFrequentFailovers"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaFrequentFailovers",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_engine_up{group="0",instance="a",engine="e"}', values: 0x120}
+      - {series: 'pomona_engine_draining{group="0",instance="a",engine="e"}', values: 1x100 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaEngineDown"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaEngineDown",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_engine_load{group="0",instance="a",engine="e"}', values: 80x100 90x20}
+      - {series: 'pomona_engine_load{group="0",instance="b",engine="e"}', values: 80x120}
+      - {series: 'pomona_engine_capacity{group="0",instance="a",engine="e"}', values: 100x120}
+      - {series: 'pomona_engine_up{group="0",instance="a",engine="e"}', values: 1x120}
+      - {series: 'pomona_engine_draining{group="0",instance="a",engine="e"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaCapacityLow"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaCapacityLow",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_free_endpoints{group="0",instance="a"}', values: 30x100 20x20}
+      - {series: 'pomona_calls{group="0",instance="a"}', values: 100x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaEndpointsLow"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaEndpointsLow",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_received_frames_total{group="0",instance="a"}', values: 0+1000x120}
+      - {series: 'pomona_dropped_packets_total{group="0",instance="a",reason="receive_overflow"}', values: 0x100 0+2x20}
+      - {series: 'pomona_dropped_packets_total{group="0",instance="a",reason="wrong_source"}', values: 0+500x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaPacketLoss"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaPacketLoss",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_setup_duration_seconds_bucket{group="0",instance="a",le="0.25"}', values: 0+100x99 10000+90x20}
+      - {series: 'pomona_setup_duration_seconds_bucket{group="0",instance="a",le="1"}', values: 0+100x120}
+      - {series: 'pomona_setup_duration_seconds_bucket{group="0",instance="a",le="+Inf"}', values: 0+100x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaSlowSetups"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaSlowSetups",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}

@@ -1,0 +1,70 @@
+#include "relay/metrics.hpp"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "config/reader.hpp"
+#include "tests/support/child_process.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::relay {
+namespace {
+
+using testing::HasSubstr;
+
+std::string format_sample() {
+  MetricSources sources{.group = GroupId{3}};
+  sources.failover.peers.emplace_back();
+  sources.control.engines.push_back({.name = "a\"\n", .load = 7});
+  sources.requests.setup_counts.front() = 2;
+  sources.requests.setup_counts.back() = 1;
+  sources.dataplane.received_frame_count = 123'456'789'012'345;
+  return format_metrics(sources);
+}
+
+// Returns the first capture group of each match.
+std::set<std::string> find_matches(const std::string& text, const char* pattern) {
+  const std::regex expression(pattern);
+  return {std::sregex_token_iterator(text.begin(), text.end(), expression, 1), {}};
+}
+
+std::string read_file(const char* path) { return config::load_file(path).value(); }
+
+TEST(Metrics, FormatsLabelsLargeCountersAndHistogram) {
+  const std::string text = format_sample();
+  EXPECT_THAT(text, HasSubstr(R"(pomona_engine_load{group="3",engine="a\"\n"} 7)"));
+  EXPECT_THAT(text, HasSubstr(R"(pomona_received_frames_total{group="3"} 123456789012345)"));
+  EXPECT_THAT(text, HasSubstr(R"(pomona_setup_duration_seconds_bucket{group="3",le="1"} 2)"));
+  EXPECT_THAT(text, HasSubstr(R"(pomona_setup_duration_seconds_bucket{group="3",le="+Inf"} 3)"));
+}
+
+TEST(Metrics, PassPromtool) {
+  const test::TemporaryDirectory directory;
+  const auto log_path = directory.get_path() / "promtool.log";
+  test::ChildProcess promtool(
+      {"sh", "-c", "promtool check metrics < \"$0\"", directory.write_file("metrics", format_sample())}, log_path);
+  EXPECT_EQ(promtool.wait_for_exit(), 0) << read_file(log_path.c_str());
+}
+
+TEST(Metrics, MatchManualAlertsAndDashboard) {
+  const std::set<std::string> names = find_matches(format_sample(), "# TYPE (\\w+)");
+  const char* const pattern = R"(\b((?:pomona|process)_\w+?)(?:_bucket)?\b)";
+  EXPECT_THAT(find_matches(read_file("docs/monitoring.md"), pattern), testing::ContainerEq(names));
+  for (const char* path :
+       {"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/runbook.md"}) {
+    EXPECT_THAT(find_matches(read_file(path), pattern),
+                testing::AllOf(testing::Not(testing::IsEmpty()), testing::IsSubsetOf(names)))
+        << path;
+  }
+}
+
+TEST(Alerts, EachHasRunbookEntry) {
+  const std::set<std::string> alerts = find_matches(read_file("packaging/monitoring/alerts.yml"), "alert: (\\w+)");
+  ASSERT_FALSE(alerts.empty());
+  EXPECT_EQ(find_matches(read_file("docs/runbook.md"), "### (Pomona\\w+)"), alerts);
+  EXPECT_EQ(find_matches(read_file("tests/relay/alerts_test.yml"), "alertname=\"(\\w+)"), alerts);
+}
+
+}  // namespace
+}  // namespace pomona::relay

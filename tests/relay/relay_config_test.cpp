@@ -1,0 +1,82 @@
+#include "relay/relay_config.hpp"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::relay {
+namespace {
+
+using testing::HasSubstr;
+
+class RelayConfigTest : public testing::Test {
+ protected:
+  RelayConfigTest() {
+    directory.write_file("cluster.secret", "secret-0123456789abcdef\n");
+    directory.write_file("api.token", "token-0123456789abcdef\r\n");
+    directory.write_file("two.tokens", "token-0123456789abcdef\ntoken-fedcba9876543210\n");
+  }
+
+  // Parses the packaged example with `original` replaced.
+  Result<RelayConfig> parse_example(const std::string& original = "", const std::string& replacement = "") {
+    const std::string text = config::load_file("packaging/examples/relay.toml").value();
+    EXPECT_THAT(text, HasSubstr(original));
+    return parse_relay_config(absl::StrReplaceAll(text, {{original, replacement}}),
+                              directory.get_path() / "relay.toml");
+  }
+
+  const test::TemporaryDirectory directory;
+};
+
+TEST_F(RelayConfigTest, ReadsPackagedExample) {
+  const RelayConfig config = parse_example().value();
+  EXPECT_EQ(config.peers.at(1).replication, parse_endpoint("192.0.2.12:7401"));
+  EXPECT_EQ(config.dataplane.media_address, parse_ipv4_address("198.51.100.10"));
+  EXPECT_EQ(config.dataplane.on_link_prefix, parse_ipv4_prefix("198.51.100.0/24"));
+  EXPECT_EQ(config.control.virtual_endpoints, VirtualEndpointSpace{*parse_ipv4_address("198.51.100.64")});
+  EXPECT_EQ(config.etcd.key, "/pomona/groups/0/view");
+  EXPECT_EQ(config.api.token, "token-0123456789abcdef");
+  EXPECT_EQ(config.failover.api_url, "http://192.0.2.10:8400");
+  EXPECT_TRUE(config.dataplane.emits_udp_checksums);
+  EXPECT_TRUE(config.dataplane.control_ports.empty());
+  EXPECT_FALSE(config.dataplane.is_behind_guard);
+}
+
+TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"id = 2", "id = 0", "peers[1].id: 0 is the id of this relay or of another peer"},
+      {"198.51.100.12", "198.51.100.11", "peers[1].media_address: 198.51.100.11 belongs to another relay"},
+      {"198.51.100.10/24", "198.51.100.70/24", "media.address: 198.51.100.70 is one of the virtual IPs"},
+      {"198.51.100.10/24", "198.51.100.10", "media.address: expected ADDRESS/LENGTH"},
+      {"# workers = 1", "gateway = '192.0.2.1'", "media.gateway: 192.0.2.1 is outside 198.51.100.0/24"},
+      {"# first_port = 16384", "first_port = 10000", "first_port: expected a multiple of 128, got 10000"},
+      {"# port_count = 49152", "port_count = 49280", "port_count: expected an integer from 128 to 49152"},
+      {"# port = 2223", "port = 22222", "ng.port: 22222 is a tunnel port or a virtual endpoint's port"},
+      {"# lease_ms = 30", "lease_ms = 5", "timers.lease_ms: expected a number from 12 to"},
+      {"group = 0", "group = 1", "groups: expected an entry with id = 1"},
+      {"\"api.token\"", "'two.tokens'", "api.token_file: expected one token"},
+      {"token_file = \"api.token\"", "", "api.token_file: missing"},
+      {"192.0.2.10:8400", "0.0.0.0:8400", "api.url: missing"},
+      {"# key_prefix", "ca_file = 'absent.pem' #", "etcd.ca_file: cannot load"},
+      {"# key_prefix", "ca_file = 'absent.pem' #", "etcd.endpoints: expected https URLs"},
+  };
+  for (const auto& [original, replacement, expected] : cases) {
+    const Result<RelayConfig> config = parse_example(original, replacement);
+    ASSERT_FALSE(config) << expected;
+    EXPECT_THAT(config.error(), HasSubstr(expected));
+  }
+}
+
+TEST_F(RelayConfigTest, ReloadRefusesOnlyKeysThatNeedRestart) {
+  const RelayConfig current = parse_example().value();
+  EXPECT_TRUE(check_reloadable(current, parse_example("192.0.2.12", "192.0.2.13").value()));
+  EXPECT_TRUE(check_reloadable(current, parse_example("\"eth1\"", "'eth1' # comment").value()));
+  directory.write_file("cluster.secret", "secret-fedcba9876543210");
+  const Result<> result = check_reloadable(current, parse_example("# workers = 1", "workers = 2").value());
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error(), "a change of media, secret_file needs a restart");
+}
+
+}  // namespace
+}  // namespace pomona::relay
