@@ -91,7 +91,7 @@ class SegmentTransport {
  private:
   port::DatagramSocket socket_{port::kDefaultReceiveBufferSize};
   std::unique_ptr<port::Port> port_;
-  alignas(64) port::DatagramWriter writer_{{.mac_address = kRelay.mac}, port::kDefaultDatagramSize};
+  alignas(64) port::DatagramWriter writer_{{.queue = {kRelay.mac}}, port::kDefaultDatagramSize};
   alignas(64) port::DatagramReceiver receiver_;
 };
 
