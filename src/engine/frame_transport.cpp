@@ -52,11 +52,7 @@ std::uint8_t* FrameTransport::allocate_datagram(const PeerAddress& destination, 
 
 std::uint8_t* FrameTransport::allocate_frame(std::size_t size) {
   has_pending_frames_ = true;
-  if (std::uint8_t* frame = queue_.allocate_frame(size)) [[likely]] {
-    return frame;
-  }
-  queue_.transmit_frames();
-  return queue_.allocate_frame(size);
+  return port::allocate_frame_or_transmit(queue_, size);
 }
 
 void FrameTransport::transmit_datagrams() {

@@ -87,7 +87,8 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
     const std::uint32_t own_quota = offer_ ? std::min(offer_->quota(), committed_quota_) : committed_quota_;
     demand_ = {.required_quota = static_cast<double>(demand.load() + demand.reserve()),
                .total_quota = static_cast<double>(demand.quota()),
-               .own_quota = static_cast<double>(own_quota)};
+               .own_quota = static_cast<double>(own_quota),
+               .engine_count = demand.engine_count()};
     add_message(relay, effects).mutable_demand_receipt();
   }
 }

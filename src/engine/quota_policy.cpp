@@ -8,11 +8,22 @@ namespace {
 // Hysteresis: a candidate's headroom must be below these fractions of the engine's, or of the retired group's.
 constexpr double kJoinHeadroomRatio = 0.8;
 constexpr double kRetireHeadroomRatio = 0.5;
+// Even an idle group gets this many engines, so that its first calls find quota and survive an engine failure.
+constexpr std::uint32_t kMinEngineCount = 8;
 
 double sum_requirements(std::span<const GroupDemand> groups) {
   double sum = 0;
   for (const GroupDemand& group : groups) sum += group.get_own_requirement();
   return sum;
+}
+
+// Lower is more urgent.
+double rank_candidate(const GroupDemand& candidate, std::span<const GroupDemand> served) {
+  const bool has_too_few_engines =
+      candidate.engine_count < kMinEngineCount && std::ranges::any_of(served, [&](const GroupDemand& group) {
+        return group.engine_count > candidate.engine_count + 1;
+      });
+  return has_too_few_engines ? 0 : std::max(candidate.get_headroom(), 0.0);
 }
 
 }  // namespace
@@ -38,16 +49,17 @@ std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<con
 
 bool should_serve_group(const GroupDemand& candidate, std::span<const GroupDemand> served, std::uint32_t capacity) {
   const double own_headroom = 1 - sum_requirements(served) / capacity;
-  return own_headroom > 0 && candidate.get_headroom() < kJoinHeadroomRatio * own_headroom;
+  return rank_candidate(candidate, served) < kJoinHeadroomRatio * own_headroom;
 }
 
 std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, std::span<const GroupDemand> served) {
-  const auto get_remaining_headroom = [](const GroupDemand& group) {
+  const auto get_remaining_headroom = [&](const GroupDemand& group) {
+    if (group.engine_count <= std::min(kMinEngineCount, candidate.engine_count + 1)) return 0.0;
     return GroupDemand{group.required_quota, group.total_quota - group.own_quota}.get_headroom();
   };
   const auto loosest = std::ranges::max_element(served, {}, get_remaining_headroom);
   if (loosest == served.end() ||
-      std::max(candidate.get_headroom(), 0.0) >= kRetireHeadroomRatio * get_remaining_headroom(*loosest)) {
+      rank_candidate(candidate, served) >= kRetireHeadroomRatio * get_remaining_headroom(*loosest)) {
     return std::nullopt;
   }
   return loosest - served.begin();

@@ -15,6 +15,7 @@ struct GroupDemand {
   double required_quota = 0;
   double total_quota = 0;
   double own_quota = 0;
+  std::uint32_t engine_count = 0;
 
   // Returns the fraction of the group's quota that it does not require. It is negative if the group is short.
   double get_headroom() const;
@@ -26,7 +27,8 @@ struct GroupDemand {
 // equal part of the remainder, or, if `capacity` is too small, the same fraction of its own requirement.
 std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<const GroupDemand> groups);
 
-// Returns whether `candidate` is so much tighter than the `served` groups that the engine should serve it too.
+// Returns whether `candidate` has so much less headroom, or so many fewer engines, than the `served` groups that the
+// engine should serve it too.
 bool should_serve_group(const GroupDemand& candidate, std::span<const GroupDemand> served, std::uint32_t capacity);
 
 // Returns the index in `served` of the group to give up in favor of `candidate`, if one can spare this engine.

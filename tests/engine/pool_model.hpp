@@ -24,6 +24,7 @@ struct GroupModel {
     for (const auto& [index, link] : links) {
       load += link.load;
       demand.set_quota(demand.quota() + link.offer.quota());
+      demand.set_engine_count(demand.engine_count() + (link.offer.quota() > 0));
       demand.set_reserve(std::max<std::uint64_t>(demand.reserve(), link.offer.quota()));
     }
     if (demand.reserve() == demand.quota()) demand.set_reserve(0);
