@@ -21,11 +21,6 @@ Result<> validate_endpoints(const proto::Media& media) {
   return {};
 }
 
-bool is_refusal(Outcome outcome) {
-  return outcome == Outcome::no_standby || outcome == Outcome::no_capacity || outcome == Outcome::no_ports ||
-         outcome == Outcome::overloaded;
-}
-
 }  // namespace
 
 Transaction::Step Transaction::get_first_step() const {
