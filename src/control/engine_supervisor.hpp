@@ -10,7 +10,7 @@ namespace pomona::control {
 class EngineSupervisor {
  public:
   EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, TokenGenerator& tokens)
-      : config_(config), state_(state), links_(links), tokens_(tokens), health_(config.engine_health) {}
+      : state_(state), links_(links), tokens_(tokens), health_(config.engine_health) {}
 
   void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
   // Called once per probe interval.
@@ -25,7 +25,6 @@ class EngineSupervisor {
   // Returns the number of calls that got an engine.
   std::size_t execute_moves(std::span<const placement::Move> moves);
 
-  const Config& config_;
   ReplicatedTable& state_;
   EngineLinks& links_;
   TokenGenerator& tokens_;

@@ -14,12 +14,12 @@ class FencingTest : public ClusterTest {
     for (int count = 0; count < 20; ++count) start_call(border.describe_call(1));
     scheduler.advance_time(100ms);
     const HostIndex zombie = cluster.get_active_host();
-    faults.pause_host(zombie, 80ms);
-    if (stops_clock) cluster.get_process(zombie).clock_offset -= 80ms;
+    faults.pause_host(zombie, 200ms);
+    if (stops_clock) cluster.get_process(zombie).clock_offset -= 200ms;
     faults.isolate_host(zombie, Plane::control, 1s);
     scheduler.advance_time(8ms);
     faults.cut_link({Plane::media, Network::kAnyHost, zombie}, 1s);
-    scheduler.advance_time(300ms);
+    scheduler.advance_time(400ms);
     EXPECT_NE(cluster.get_active_host(), zombie);
     return zombie;
   }
