@@ -37,6 +37,14 @@ class StreamJudge {
   }
 
  private:
+  // An interruption that outlasts a fault's deadline is reported under a fault with a later deadline, if there is one.
+  bool is_reported_under(const FaultWindow& window, const Interruption& interruption) const {
+    return interruption.range.end <= window.deadline || std::ranges::none_of(windows_, [&](const FaultWindow& other) {
+             return other.affects_streams() && !other.bounds_each_gap && other.start_time <= window.deadline &&
+                    other.deadline > window.deadline;
+           });
+  }
+
   // Adds the losses to their faults, and returns those outside the recovery windows.
   std::vector<TimePoint> attribute_losses(const Interruption& interruption) {
     std::vector<TimePoint> unexplained_losses;
@@ -44,7 +52,7 @@ class StreamJudge {
       bool is_explained = false;
       for (const FaultWindow& window : windows_) {
         if (!window.get_range().contains(time)) continue;
-        ++report_.faults[window.fault_index].lost_packets;
+        if (is_reported_under(window, interruption)) ++report_.faults[window.fault_index].lost_packets;
         is_explained |= window.affects_streams();
       }
       if (!is_explained) unexplained_losses.push_back(time);
@@ -60,7 +68,7 @@ class StreamJudge {
     std::vector<FaultWindow> windows;
     for (const FaultWindow& window : windows_) {
       if (!interruption.range.overlaps({window.start_time, window.deadline})) continue;
-      raise_worst_gap(report_.faults[window.fault_index].worst_gap_ms);
+      if (is_reported_under(window, interruption)) raise_worst_gap(report_.faults[window.fault_index].worst_gap_ms);
       if (window.affects_streams()) windows.push_back(window);
     }
     if (windows.empty()) raise_worst_gap(report_.media.worst_unaffected_gap_ms);

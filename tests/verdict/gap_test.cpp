@@ -168,7 +168,10 @@ TEST_F(GapCheck, UsesTheLatestDeadline) {
   advance_time(100ms);
   apply_fault(FaultAction::kill, get_relay(), 500ms);
   interrupt_media(1800ms);
-  EXPECT_EQ(count_violations(), Violations{});
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_NEAR(report.faults[0].worst_gap_ms, 1800, 1);
+  EXPECT_EQ(report.faults[1].worst_gap_ms, 0);
 }
 
 TEST_F(GapCheck, RequiresScaledPacketsAfterTheDeadline) {
