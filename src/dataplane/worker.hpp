@@ -44,6 +44,7 @@ class Worker {
   void dispatch_other_frame(Bytes frame);
   void dispatch_non_udp_packet(Bytes frame, packet::ParseError error);
   bool admit_frame(Bytes frame, Ipv4Address destination);
+  bool is_overtaken(const MediaFrame& frame) const;
   void divert_frame(Bytes frame);
 
   WorkerContext context_;
@@ -65,14 +66,15 @@ class Worker {
   MediaForwarder forwarder_{context_, table_, legs_, engines_, neighbors_, link_monitor_, pool_, transmitter_};
 
   GroupClock group_clock_{context_.now};
+  // The latest epoch in which this relay was active.
+  Epoch active_epoch_{};
   Epoch announced_epoch_{};
   TimePoint next_timer_time_ = context_.now;
   // Until this time, or until the port's queue is empty, received frames date from a stall.
   TimePoint discard_deadline_ = TimePoint::min();
   std::size_t last_batch_size_ = 0;
-  // Both describe the frames of the current handle_frames() call.
+  // For the frames of the current handle_frames() call.
   Disposition disposition_ = Disposition::hold;
-  bool is_replaying_ = false;
   std::array<MediaFrame, kMaxGroupSize> media_frames_;
 };
 

@@ -42,10 +42,7 @@ bool is_tunnel_port(std::uint16_t port) {
     context_.count_drop(DropReason::unknown_leg);
     return false;
   }
-  // A new active takes its position from a stream's first packet, so that packet must not be an old one: one held while
-  // another relay was active, or one that the previous active knows to be late.
-  if ((is_replaying_ && to_underlying(header.epoch) + 1 < to_underlying(context_.role.epoch)) ||
-      (disposition_ == Disposition::pass_to_successor && forwarder_.is_late_or_duplicate(header.slot, tunnel->payload)))
+  if ((header.epoch != active_epoch_ || disposition_ != Disposition::forward) && is_overtaken(media_frame))
       [[unlikely]] {
     context_.count_drop(DropReason::late_or_duplicate);
     return false;
@@ -122,7 +119,6 @@ void Worker::replay_backlog(Disposition disposition) {
   pool_.expire_frames(backlog_, expiry_reason);
   if (disposition == Disposition::hold) return;
   disposition_ = disposition;
-  is_replaying_ = true;
   std::array<MutableBytes, kMaxGroupSize> buffer;
   for (std::size_t count = 0; count < last_batch_size_ + kReplaySurplus && !backlog_.is_empty();) {
     const auto frames = pool_.peek_frames(backlog_, buffer);
@@ -131,7 +127,6 @@ void Worker::replay_backlog(Disposition disposition) {
     pool_.expire_frames(backlog_, expiry_reason);
     count += frames.size();
   }
-  is_replaying_ = false;
 }
 
 // Handles a frame that is not IPv4 for this relay's MAC and VLAN.
@@ -151,6 +146,20 @@ void Worker::dispatch_non_udp_packet(Bytes frame, packet::ParseError error) {
   if (error != packet::ParseError::ipv4_fragment) return context_.count_drop(to_drop_reason(error));
   const auto fragment = packet::parse_ipv4(packet::parse_ethernet(frame)->payload);
   if (admit_frame(frame, fragment->header.destination)) control_socket_.receive_fragment(*fragment);
+}
+
+// A new active takes a stream's position from its first packet, so no relay may already have sent a later one. Returns
+// whether that is in doubt for a valid tunnel frame.
+bool Worker::is_overtaken(const MediaFrame& frame) const {
+  // A held frame is checked when it is released.
+  if (disposition_ == Disposition::hold) return false;
+  const auto [header, media] = *packet::parse_tunnel(frame.media);
+  if (header.epoch < active_epoch_) {
+    // Unless the previous active passed it on, it was sent to this relay before another relay's time as the active.
+    const bool is_passed_on = link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
+    if (!is_passed_on || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
+  }
+  return disposition_ == Disposition::pass_to_successor && forwarder_.is_late_or_duplicate(header.slot, media);
 }
 
 void Worker::divert_frame(Bytes frame) {

@@ -143,11 +143,15 @@ TEST_F(FencingTest, ForwardsWhatArrivedJustBeforeItBecameActiveInOrder) {
   }
 }
 
-TEST_F(FencingTest, DropsHeldEnginePacketsIfAnotherRelayWasActiveMeanwhile) {
+TEST_F(FencingTest, AcceptsEnginePacketsOfThePreviousEpochOnlyFromAPeer) {
   receive_media(1);
-  activate_relay(Epoch{to_underlying(kEpoch) + 2});
+  Frame passed_frame = make_engine_frame(leg, make_rtp(5));
+  packet::set_mac_addresses(passed_frame.data(), kRelay.mac, kPeer.mac);
+  receive_frame(passed_frame);
+  activate_relay(kNextEpoch);
   EXPECT_EQ(sent.to_engine.size(), 1U);
-  EXPECT_TRUE(sent.to_remote.empty());
+  ASSERT_EQ(sent.to_remote.size(), 1U);
+  EXPECT_EQ(sent.to_remote[0].payload.back(), 5);
 }
 
 TEST_F(FencingTest, PassesHeldAndNewFramesToTheSuccessor) {
