@@ -33,6 +33,17 @@ void add_bridge_port(const ClusterPlan& plan, const std::string& interface_name,
                       {"ip", "link", "set", port_name, "master", std::string(kBridgeName), "up"}});
 }
 
+// Agents use the kernel's stack. They share one namespace, so each must send and answer ARP on its own interface only.
+void configure_agent_interface(const ClusterPlan& plan, const EnginePlan& engine) {
+  const std::string address = to_string(engine.media_address);
+  const std::string table = std::to_string(1000 + engine.index);
+  run_commands(plan, {{"sysctl", "net.ipv4.conf.all.arp_ignore=1", "net.ipv4.conf.all.arp_announce=2"},
+                      {"ethtool", "--offload", engine.interface_name, "tx", "off"},
+                      {"ip", "address", "add", address, "dev", engine.interface_name},
+                      {"ip", "route", "add", to_string(kMediaNetwork), "dev", engine.interface_name, "table", table},
+                      {"ip", "rule", "add", "from", address, "table", table}});
+}
+
 }  // namespace
 
 std::vector<MacAddress> list_bridge_hosts(const ClusterPlan& plan) {
@@ -62,6 +73,8 @@ void enter_bridge_namespace(const ClusterPlan& plan) {
   }
   if (!plan.settings.tap_name.empty())
     add_bridge_port(plan, plan.settings.tap_name, make_mac_address(kClientAddress), 1);
+  if (plan.scenario.cluster.engine_type != EngineType::rtpengine) return;
+  for (const EnginePlan& engine : plan.engines) configure_agent_interface(plan, engine);
 }
 
 void check_namespace_name(const std::string& name) {

@@ -92,6 +92,41 @@ std::string format_guard_config(const GroupPlan& group) {
       group.virtual_endpoints.address_count);
 }
 
+// Each rtpengine has a loopback address of its own in the bridge's namespace.
+Endpoint get_rtpengine_endpoint(const EnginePlan& engine) { return {Ipv4Address{0x7F010001} + engine.index, 2223}; }
+
+CommandLine make_rtpengine_command(const ClusterPlan& plan, const EnginePlan& engine) {
+  const Endpoint endpoint = get_rtpengine_endpoint(engine);
+  return {"rtpengine",
+          "--config-file=none",
+          "--foreground",
+          "--log-stderr",
+          "--log-level=4",
+          "--table=-1",
+          "--interface=" + to_string(endpoint.address),
+          "--listen-ng=" + to_string(endpoint),
+          "--port-min=4000",
+          "--port-max=32000",
+          "--num-threads=4",
+          "--recording-method=pcap",
+          "--recording-dir=" + plan.get_recording_directory().string()};
+}
+
+std::string format_agent_config(const ClusterPlan& plan, const EnginePlan& engine) {
+  const Endpoint endpoint = get_rtpengine_endpoint(engine);
+  std::string text = fmt::format(
+      "name = {:?}\nmedia_address = {:?}\ncapacity = {}\nsecret_file = \"cluster.secret\"\nlocal_address = {:?}\n",
+      engine.name, to_string(engine.media_address), engine.capacity, to_string(endpoint.address));
+  for (const std::uint32_t group : engine.groups) {
+    std::vector<std::string> relays;
+    for (const RelayPlan& relay : plan.groups[group].relays)
+      relays.push_back(to_string(plan.get_route(engine, relay.engine_endpoint)));
+    text += fmt::format("\n[[groups]]\nid = {}\nrelays = {}\n", group, relays);
+  }
+  return text + fmt::format("\n[rtpengine]\nng = {:?}\nprompt_directory = {:?}\n", to_string(endpoint),
+                            plan.get_prompt_directory().filename().string());
+}
+
 CommandLine prepare_product_command(const ClusterPlan& plan, const NodePlan& node, const std::string& subcommand,
                                     std::string_view config) {
   const std::filesystem::path config_path = plan.state_directory / (node.name + ".toml");
@@ -137,6 +172,11 @@ std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& n
   if (node.type == NodeType::relay)
     return {
         prepare_product_command(plan, node, "relay", format_relay_config(plan, static_cast<const RelayPlan&>(node)))};
+  if (!serves_lab_commands(plan, node)) {
+    const EnginePlan& engine = plan.engines[node.index];
+    return {prepare_product_command(plan, node, "agent", format_agent_config(plan, engine)),
+            make_rtpengine_command(plan, engine)};
+  }
   std::vector<CommandLine> command_lines{{get_program_path("pomona-lab"), node.name.substr(0, node.name.find('-')),
                                           "--state-dir", plan.state_directory, "--index", std::to_string(node.index)}};
   if (node.type == NodeType::segment && plan.settings.network == NetworkType::xdp) {

@@ -80,9 +80,8 @@ class Planner {
     node.interface_name = node.name;
   }
 
-  Endpoint allocate_endpoint(std::uint32_t host_index, std::uint32_t port_count = 1) {
-    const std::uint32_t port = std::exchange(next_ports_[host_index], next_ports_[host_index] + port_count);
-    return {plan_.settings.hosts[host_index], static_cast<std::uint16_t>(port)};
+  Endpoint allocate_endpoint(std::uint32_t host_index) {
+    return {plan_.settings.hosts[host_index], static_cast<std::uint16_t>(next_ports_[host_index]++)};
   }
 
   std::uint32_t count_threads(ThreadBudget budget, double traffic_share, double configured_count = 0) const {
@@ -155,7 +154,7 @@ class Planner {
     initialize_node(segment, NodeType::segment, "segment", index);
     segment.groups = {index};
     segment.control_endpoint = allocate_endpoint(segment.host_index);
-    segment.endpoint = allocate_endpoint(segment.host_index, SegmentPlan::kPortCount);
+    segment.endpoint = allocate_endpoint(segment.host_index);
     segment.thread_count = count_threads(kSegmentBudget, share, size_.segment_threads);
     return {};
   }
@@ -206,6 +205,11 @@ class Planner {
 }  // namespace
 
 Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::filesystem::path state_directory) {
+  // rtpengine neither generates nor records the tagged packets that the checker needs.
+  if (scenario.cluster.engine_type == EngineType::rtpengine &&
+      (!settings.is_interactive || settings.network != NetworkType::xdp || scenario.traffic.calls > 0)) {
+    return make_error("cluster.engine_type: \"rtpengine\" needs `up`, --network xdp and traffic.calls = 0");
+  }
   scenario.seed = settings.seed;
   ClusterPlan plan{
       .scenario = std::move(scenario), .settings = std::move(settings), .state_directory = std::move(state_directory)};

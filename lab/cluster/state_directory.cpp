@@ -35,8 +35,11 @@ void write_state_directory(const ClusterPlan& plan, std::string_view scenario_te
   for (const auto& subdirectory : {directory / "logs", plan.get_prompt_directory(), plan.get_recording_directory()}) {
     std::filesystem::create_directories(subdirectory);
   }
-  // A new lab starts from epoch 1.
-  for (const GroupPlan& group : plan.groups) std::filesystem::remove(directory / (group.segment.name + "-guard.toml"));
+  // A new lab starts from epoch 1, with no port attached.
+  for (const GroupPlan& group : plan.groups) {
+    for (const char* suffix : {"-guard.toml", "-attachments.txt"})
+      std::filesystem::remove(directory / (group.segment.name + suffix));
+  }
   write_private_file(directory / kScenarioFileName, scenario_text);
   write_private_file(directory / kSettingsFileName, encode_json(plan.settings));
   write_private_file(directory / "cluster.secret", plan.settings.cluster_secret);

@@ -21,7 +21,7 @@ struct Progress {
   bool is_finished = false;
   // Border: live calls. Engine: sessions.
   std::uint64_t call_count = 0;
-  // Engine: resolves engine:busiest.
+  // Engine.
   std::uint64_t cost_in_use = 0;
   std::uint64_t acknowledged_setup_count = 0;
   std::uint64_t refused_setup_count = 0;

@@ -66,8 +66,7 @@ struct ArbiterPlan : NodePlan {
 };
 
 struct SegmentPlan : NodePlan {
-  static constexpr std::uint16_t kPortCount = 128;
-  // The first of kPortCount consecutive UDP ports that belong to the segment.
+  // Where ports attach, over UDP.
   Endpoint endpoint;
 };
 

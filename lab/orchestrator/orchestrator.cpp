@@ -21,6 +21,23 @@ constexpr Duration kMediaDrainTime = 300ms;
 constexpr Duration kRolePollLead = 10ms;
 constexpr int kClockSampleCount = 32;
 
+bool is_machine_loss(const Fault& fault) {
+  return fault.external && (fault.action == FaultAction::kill || fault.action == FaultAction::restart);
+}
+
+// What a lost machine did after the last copy of its records is unknown, so its fault counts from that copy.
+void backdate_machine_losses(RunLog& log) {
+  for (AppliedFault& applied : log.faults) {
+    if (!is_machine_loss(applied.fault)) continue;
+    const TimePoint declaration_time = log.start_time + from_seconds(applied.fault.at_s);
+    for (const NodeRecords& file : log.records) {
+      if (file.node == applied.targets.front() && file.collection_time >= declaration_time) {
+        applied.start_time = std::min(applied.start_time, file.collection_time);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Orchestrator::Orchestrator(const ClusterPlan& plan)
@@ -144,8 +161,7 @@ void Orchestrator::play_until(TimePoint deadline) {
     refresh_roles(due_time);
     injector_.apply_faults(faults);
     for (const AppliedFault& applied : std::span(injector_.get_faults()).last(faults.size())) {
-      // The machine may never answer again.
-      if (applied.fault.external) collector_.fetch_files(applied.targets.front()->host_index);
+      if (is_machine_loss(applied.fault)) collector_.mirror_files(applied.targets.front()->host_index);
     }
   }
   client_.sleep_until(deadline);
@@ -182,6 +198,7 @@ RunResult Orchestrator::finish_run() {
   result.log.faults.resize(fault_order_.size());
   for (std::size_t position = 0; position < fault_order_.size(); ++position)
     result.log.faults[fault_order_[position]] = injector_.get_faults()[position];
+  backdate_machine_losses(result.log);
   return result;
 }
 

@@ -8,8 +8,24 @@ namespace pomona::lab {
 namespace {
 
 constexpr Duration kStallTimeout = 5s;
+constexpr Duration kMirrorInterval = 20ms;
 
 }  // namespace
+
+RecordCollector::RecordCollector(const ClusterPlan& plan, LabClient& client)
+    : plan_(plan),
+      client_(client),
+      pending_counts_(plan.settings.hosts.size()),
+      mirror_timer_(client.get_loop(), [this] {
+        for (const std::uint32_t host_index : mirrored_hosts_) {
+          if (pending_counts_[host_index] == 0) fetch_files(host_index);
+        }
+      }) {}
+
+void RecordCollector::mirror_files(std::uint32_t host_index) {
+  mirrored_hosts_.push_back(host_index);
+  mirror_timer_.schedule_every(kMirrorInterval);
+}
 
 void RecordCollector::fetch_files(std::uint32_t host_index) {
   last_progress_time_ = Clock::now();
@@ -42,6 +58,7 @@ void RecordCollector::fetch_part(const std::string& file_name, const std::shared
 }
 
 std::vector<std::uint32_t> RecordCollector::wait_for_files() {
+  mirror_timer_.cancel();
   client_.wait_until(TimePoint::max(), [&] {
     return std::ranges::max(pending_counts_) == 0 || Clock::now() > last_progress_time_ + kStallTimeout;
   });

@@ -8,13 +8,16 @@ namespace pomona::lab {
 
 class RecordCollector {
  public:
-  RecordCollector(const ClusterPlan& plan, LabClient& client)
-      : plan_(plan), client_(client), pending_counts_(plan.settings.hosts.size()) {}
+  RecordCollector(const ClusterPlan& plan, LabClient& client);
 
   // Starts to fetch every file of a machine. A complete copy replaces an earlier one.
   void fetch_files(std::uint32_t host_index);
 
-  // Waits until every transfer is complete or stalled. Returns the machines whose transfers stalled.
+  // Copies a machine's files again and again, because it may be lost at any time.
+  void mirror_files(std::uint32_t host_index);
+
+  // Ends the mirroring, and waits until every transfer is complete or stalled. Returns the machines whose transfers
+  // stalled.
   std::vector<std::uint32_t> wait_for_files();
 
   std::vector<NodeRecords> take_records();
@@ -28,6 +31,8 @@ class RecordCollector {
   // By host index.
   std::vector<std::size_t> pending_counts_;
   TimePoint last_progress_time_;
+  std::vector<std::uint32_t> mirrored_hosts_;
+  net::Timer mirror_timer_;
 };
 
 }  // namespace pomona::lab

@@ -10,7 +10,9 @@ from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
-from lab import Cluster, wait_until
+import pytest
+
+from lab import IDLE_SCENARIO, Cluster, wait_until
 
 SAMPLE_RATE = 8000
 CLIENT_PORT = 4000
@@ -52,10 +54,12 @@ def check_capture(capture_path: Path, expected_ssrc: int) -> None:
         assert 0 < (int(current[3]) - int(previous[3])) % 2**32 < SAMPLE_RATE
 
 
+@pytest.mark.parametrize("network, engine_type", [("segment", "reference"), ("xdp", "reference"), ("xdp", "rtpengine")])
 def test_prompt_resumes_after_relay_and_engine_crash(
-        tmp_path: Path, network: str, start_cluster: Callable[..., Cluster],
+        tmp_path: Path, network: str, engine_type: str, start_cluster: Callable[..., Cluster],
         start_process: Callable[..., subprocess.Popen[str]]) -> None:
-    cluster = start_cluster(network=network, has_client=True)
+    scenario = IDLE_SCENARIO.replace("[cluster]", f"[cluster]\nengine_type = {engine_type!r}")
+    cluster = start_cluster(scenario, network=network, has_client=True)
     client_address = cluster.description["client_address"]
     write_sweep(Path(cluster.description["prompt_directory"]) / "sweep.wav", duration_s=20)
     capture_path, sdp_path, pcm_path = tmp_path / "client.pcapng", tmp_path / "client.sdp", tmp_path / "client.pcm"
