@@ -101,7 +101,7 @@ void ActiveRole::consider_handover() {
   }
   less_healthy_since_ = less_healthy_since_.value_or(state_.get_running_time());
   if (state_.check_timeout(*less_healthy_since_, timers.handover_delay) &&
-      (state_.get_view().cause != EpochCause::active_unhealthy ||
+      (state_.health == Health::stalled || state_.get_view().cause != EpochCause::active_unhealthy ||
        state_.check_timeout(started_at_, timers.handover_interval)) &&
       // The proposal ends the lease, which must not happen while the store cannot answer it.
       state_.tracker.verify_store(state_.now - (state_.get_running_time() - *less_healthy_since_), state_.now)) {

@@ -35,7 +35,7 @@ struct Timers {
   Duration missing_lease_timeout = 100ms;
   // An active hands over to a standby that has been healthier for this long.
   Duration handover_delay = 50ms;
-  // The least time between two handovers, in case the fault follows the active role.
+  // The least time between two handovers for Health::no_media, in case the fault follows the active role.
   Duration handover_interval = 1s;
   // A relay waits this much longer before it evicts or replaces a healthier one, which therefore acts first.
   Duration unhealthy_delay = 150ms;

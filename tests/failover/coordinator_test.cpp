@@ -242,6 +242,16 @@ TEST_F(GroupTest, UnhealthyActiveHandsOverWithoutItsControlThread) {
   EXPECT_EQ(get_stored_view().cause, EpochCause::active_unhealthy);
 }
 
+TEST_F(GroupTest, RepeatedHandoverIsDelayedUnlessTheActiveIsStalled) {
+  get_coordinator(0).set_health(Health::no_media);
+  ASSERT_LT(wait_until([&] { return is_serving(1); }), 60ms);
+  get_coordinator(1).set_health(Health::no_media);
+  advance_time(300ms);
+  EXPECT_TRUE(is_serving(1));
+  get_coordinator(1).set_health(Health::stalled);
+  EXPECT_LT(wait_until([&] { return is_serving(2); }), 10ms);
+}
+
 TEST_F(GroupTest, UnhealthyActiveLosesAPartition) {
   get_coordinator(0).set_health(Health::no_media);
   set_isolated(0, true);
