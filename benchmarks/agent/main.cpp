@@ -18,6 +18,7 @@ void time_repin(benchmark::State& state, const proto::Call& call) {
   const std::uint64_t call_count = state.range(0);
   for ([[maybe_unused]] const auto iteration : state) {
     AgentRig rig;
+    rig.engine_config.capacity = call_count;
     start_rig(rig);
     proto::RelayMessage batch;
     for (std::uint64_t pin_token = 1; pin_token <= call_count; ++pin_token)

@@ -3,13 +3,8 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
-#include "sdp/codecs.hpp"
-
 namespace pomona::lab {
 namespace {
-
-// A prompt that falls further behind, as after a pause, skips ahead instead of sending a burst.
-constexpr std::int64_t kMaxPromptLag = count_samples(200ms);
 
 template <typename Predicate>
 const proto::Codec* find_codec(const proto::Leg& leg, Predicate predicate) {
@@ -32,8 +27,9 @@ const proto::Codec* find_same_encoding(const proto::Leg& leg, const proto::Codec
 
 void AudioCall::set_description(const engine::SessionDescription& description, TimePoint now) {
   const proto::Service previous_service = std::exchange(service_, description.call.service());
-  const bool is_new_service =
-      previous_service.type() != service_.type() || previous_service.prompt() != service_.prompt();
+  const bool is_new_service = previous_service.type() != service_.type() ||
+                              previous_service.prompt() != service_.prompt() ||
+                              previous_service.loop() != service_.loop();
   call_id_ = description.call.id();
 
   const std::size_t leg_count = description.call.legs_size();
@@ -45,7 +41,7 @@ void AudioCall::set_description(const engine::SessionDescription& description, T
     leg.rtp.set_clock_rate(leg.description.codec().clock_rate());
     if (is_new_service) leg.rtp.restart_source();
     if (is_new_service || previous.codec().name() != leg.description.codec().name()) {
-      leg.encoder = make_audio_codec(leg.description.codec().name());
+      leg.encoder = audio::make_audio_codec(leg.description.codec().name());
       leg.pending_payload.clear();
     }
     if (!service_.record()) {
@@ -55,13 +51,10 @@ void AudioCall::set_description(const engine::SessionDescription& description, T
           resources_.recording_directory / make_recording_name(description, index, now), resources_.disk_thread, now);
     }
   }
-  if (is_new_service) {
-    const bool is_prompt = service_.type() == proto::Service::TYPE_PROMPT;
-    prompt_ = is_prompt ? resources_.prompts.get_prompt(service_.prompt()) : nullptr;
-    prompt_start_time_ = description.start_time;
-    prompt_position_ = count_samples(now - prompt_start_time_);
-    // A new call hears the prompt from its first sample.
-    if (prompt_position_ < count_samples(20ms)) prompt_position_ = 0;
+  if (service_.type() != proto::Service::TYPE_PROMPT) {
+    prompt_.reset();
+  } else if (is_new_service) {
+    prompt_.emplace(resources_.prompts, service_, description.start_time, now);
   }
 }
 
@@ -74,7 +67,8 @@ void AudioCall::handle_packet(const packet::TunnelPacket& tunnel, TimePoint now,
   if (!arrival) return;
 
   const proto::Codec* codec = find_payload_type(source.description, rtp->header.payload_type);
-  const std::optional<Samples> samples = codec != nullptr ? source.decode_payload(*codec, rtp->payload) : std::nullopt;
+  const std::optional<audio::Samples> samples =
+      codec != nullptr ? source.decode_payload(*codec, rtp->payload) : std::nullopt;
   if (source.recorder && samples) source.recorder->append_samples(*samples, now);
 
   const bool is_bridge = service_.type() == proto::Service::TYPE_BRIDGE;
@@ -90,7 +84,7 @@ void AudioCall::handle_packet(const packet::TunnelPacket& tunnel, TimePoint now,
 }
 
 void AudioCall::forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,
-                            const std::optional<Samples>& samples, TimePoint now, engine::MediaOutput& output) {
+                            const std::optional<audio::Samples>& samples, TimePoint now, engine::MediaOutput& output) {
   const auto send_unchanged = [&](std::uint8_t payload_type) {
     destination.rtp.send_rtp(payload_type, rtp.header.marker, rtp.header.timestamp, rtp.payload, now, output);
   };
@@ -116,26 +110,15 @@ void AudioCall::forward_rtp(const Leg& source, Leg& destination, const packet::R
 }
 
 void AudioCall::handle_tick(TimePoint now, engine::MediaOutput& output) {
-  if (prompt_ && prompt_->is_loaded && !prompt_->samples.empty()) play_prompt(now, output);
+  if (prompt_) play_prompt(now, output);
   for (Leg& leg : legs_) leg.rtp.send_report_if_due(now, output);
 }
 
 void AudioCall::play_prompt(TimePoint now, engine::MediaOutput& output) {
-  const Samples& prompt = prompt_->samples;
-  const bool is_looping = service_.loop() || service_.prompt().empty();
-  const std::int64_t end_position = is_looping ? std::numeric_limits<std::int64_t>::max() : std::ssize(prompt);
-  const std::int64_t due_position = count_samples(now - prompt_start_time_);
-  if (due_position - prompt_position_ > kMaxPromptLag) prompt_position_ = due_position;
-
-  while (prompt_position_ <= due_position && prompt_position_ < end_position) {
-    const auto timestamp = static_cast<std::uint32_t>(prompt_position_);
-    Samples samples(legs_.front().get_packet_sample_count());
-    for (std::int16_t& sample : samples) {
-      if (prompt_position_ < end_position) sample = prompt[prompt_position_++ % prompt.size()];
-    }
+  while (const auto frame = prompt_->take_due_frame(legs_.front().get_packet_sample_count(), now)) {
     for (Leg& leg : legs_) {
       if (leg.encoder) {
-        leg.send_audio(leg.encoder->encode_samples(samples), timestamp, now, output);
+        leg.send_audio(leg.encoder->encode_samples(frame->samples), frame->timestamp, now, output);
       } else {
         report_unsupported_codec("L16", leg.description.codec().name());
       }
@@ -148,15 +131,10 @@ void AudioCall::report_unsupported_codec(const std::string& source_name, const s
   spdlog::error("event=transcoding_unsupported call={:?} from={:?} to={:?}", call_id_, source_name, destination_name);
 }
 
-std::size_t AudioCall::Leg::get_packet_sample_count() const {
-  const std::uint32_t ptime_ms = description.ptime_ms() != 0 ? description.ptime_ms() : sdp::kDefaultPtimeMs;
-  return count_samples(1ms * std::clamp(ptime_ms, sdp::kMinPtimeMs, sdp::kMaxPtimeMs));
-}
-
-std::optional<Samples> AudioCall::Leg::decode_payload(const proto::Codec& codec, Bytes payload) {
+std::optional<audio::Samples> AudioCall::Leg::decode_payload(const proto::Codec& codec, Bytes payload) {
   if (decoder_name != codec.name()) {
     decoder_name = codec.name();
-    decoder = make_audio_codec(decoder_name);
+    decoder = audio::make_audio_codec(decoder_name);
   }
   return decoder ? std::optional(decoder->decode_payload(payload)) : std::nullopt;
 }

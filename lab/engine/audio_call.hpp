@@ -1,14 +1,14 @@
 #pragma once
 
-#include "lab/engine/prompt_library.hpp"
+#include "audio/prompt_player.hpp"
 #include "lab/engine/recorder.hpp"
 #include "lab/engine/rtp_session.hpp"
 
 namespace pomona::lab {
 
 struct AudioResources {
-  DiskThread& disk_thread;
-  PromptLibrary& prompts;
+  audio::DiskThread& disk_thread;
+  audio::PromptLibrary& prompts;
   std::filesystem::path recording_directory;
 };
 
@@ -28,8 +28,8 @@ class AudioCall {
     RtpSession rtp;
     proto::Leg description;
     // Null where the codec is not supported. The decoder follows the payload type that the SBC sends.
-    std::unique_ptr<AudioCodec> encoder;
-    std::unique_ptr<AudioCodec> decoder;
+    std::unique_ptr<audio::AudioCodec> encoder;
+    std::unique_ptr<audio::AudioCodec> decoder;
     std::string decoder_name;
     std::unique_ptr<Recorder> recorder;
     // Encoded audio that does not yet fill a packet.
@@ -37,15 +37,15 @@ class AudioCall {
     std::uint32_t pending_timestamp = 0;
     bool pending_marker = true;
 
-    std::size_t get_packet_sample_count() const;
-    std::optional<Samples> decode_payload(const proto::Codec& codec, Bytes payload);
+    std::size_t get_packet_sample_count() const { return audio::count_packet_samples(description); }
+    std::optional<audio::Samples> decode_payload(const proto::Codec& codec, Bytes payload);
     // Sends `payload`, in the leg's codec, in packets of the leg's ptime.
     void send_audio(Bytes payload, std::uint32_t timestamp, TimePoint now, engine::MediaOutput& output);
     void send_pending_audio(std::size_t size, TimePoint now, engine::MediaOutput& output);
   };
 
   void forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,
-                   const std::optional<Samples>& samples, TimePoint now, engine::MediaOutput& output);
+                   const std::optional<audio::Samples>& samples, TimePoint now, engine::MediaOutput& output);
   void play_prompt(TimePoint now, engine::MediaOutput& output);
   void report_unsupported_codec(const std::string& source_name, const std::string& destination_name);
 
@@ -54,10 +54,7 @@ class AudioCall {
   std::string call_id_;
   proto::Service service_;
   std::vector<Leg> legs_;
-  std::shared_ptr<const Prompt> prompt_;
-  TimePoint prompt_start_time_;
-  // In samples since `prompt_start_time_`, over all repetitions.
-  std::int64_t prompt_position_ = 0;
+  std::optional<audio::PromptPlayer> prompt_;
   bool has_reported_codec_ = false;
 };
 

@@ -9,9 +9,9 @@
 namespace pomona::lab {
 namespace {
 
-constexpr std::int64_t kFlushSampleCount = count_samples(100ms);
+constexpr std::int64_t kFlushSampleCount = audio::count_samples(100ms);
 // A shorter lag is jitter, and inserts no silence.
-constexpr std::int64_t kMaxLagSampleCount = count_samples(200ms);
+constexpr std::int64_t kMaxLagSampleCount = audio::count_samples(200ms);
 
 }  // namespace
 
@@ -27,15 +27,15 @@ struct Recorder::File {
   std::int64_t sample_count = 0;
   bool has_failed = false;
 
-  void write_at(std::int64_t position, const Samples& samples) {
-    if (!handle) handle.emplace(path.c_str(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, kSampleRate);
+  void write_at(std::int64_t position, const audio::Samples& samples) {
+    if (!handle) handle.emplace(path.c_str(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, audio::kSampleRate);
     while (sample_count < position)
-      write_samples(Samples(std::min<std::int64_t>(position - sample_count, kSampleRate)));
+      write_samples(audio::Samples(std::min<std::int64_t>(position - sample_count, audio::kSampleRate)));
     write_samples(samples);
     if (!has_failed) handle->command(SFC_UPDATE_HEADER_NOW, nullptr, 0);
   }
 
-  void write_samples(const Samples& samples) {
+  void write_samples(const audio::Samples& samples) {
     sample_count += std::ssize(samples);
     if (has_failed || handle->write(samples.data(), std::ssize(samples)) == std::ssize(samples)) return;
     has_failed = true;
@@ -43,14 +43,14 @@ struct Recorder::File {
   }
 };
 
-Recorder::Recorder(const std::filesystem::path& path, DiskThread& disk_thread, TimePoint now)
+Recorder::Recorder(const std::filesystem::path& path, audio::DiskThread& disk_thread, TimePoint now)
     : disk_thread_(disk_thread), file_(std::make_shared<File>(File{path})), start_time_(now) {}
 
 // The task holds the last reference, so the disk thread closes the file.
 Recorder::~Recorder() { flush_samples(std::move(file_)); }
 
-void Recorder::append_samples(const Samples& samples, TimePoint now) {
-  const std::int64_t arrival_position = count_samples(now - start_time_);
+void Recorder::append_samples(const audio::Samples& samples, TimePoint now) {
+  const std::int64_t arrival_position = audio::count_samples(now - start_time_);
   if (arrival_position - position_ - std::ssize(pending_) > kMaxLagSampleCount) {
     flush_samples(file_);
     position_ = arrival_position;

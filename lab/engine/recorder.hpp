@@ -2,9 +2,9 @@
 
 #include <filesystem>
 
+#include "audio/audio_codec.hpp"
+#include "audio/disk_thread.hpp"
 #include "engine/application.hpp"
-#include "lab/engine/audio_codec.hpp"
-#include "lab/engine/disk_thread.hpp"
 
 namespace pomona::lab {
 
@@ -15,24 +15,24 @@ std::string make_recording_name(const engine::SessionDescription& description, s
 // Writes one stream to a WAV file that is valid at every moment; a crash loses the last 100 ms at most.
 class Recorder {
  public:
-  Recorder(const std::filesystem::path& path, DiskThread& disk_thread, TimePoint now);
+  Recorder(const std::filesystem::path& path, audio::DiskThread& disk_thread, TimePoint now);
   Recorder(const Recorder&) = delete;
   ~Recorder();
 
   // Appends `samples`, after silence if the stream has paused.
-  void append_samples(const Samples& samples, TimePoint now);
+  void append_samples(const audio::Samples& samples, TimePoint now);
 
  private:
   struct File;
 
   void flush_samples(std::shared_ptr<File> file);
 
-  DiskThread& disk_thread_;
+  audio::DiskThread& disk_thread_;
   std::shared_ptr<File> file_;
   TimePoint start_time_;
   // The position of `pending_` in the file, in samples.
   std::int64_t position_ = 0;
-  Samples pending_;
+  audio::Samples pending_;
   bool has_reported_overflow_ = false;
 };
 

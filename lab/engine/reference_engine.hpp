@@ -43,8 +43,8 @@ class ReferenceEngine final : public engine::Application {
   };
 
   std::mt19937_64 random_;
-  DiskThread disk_thread_;
-  PromptLibrary prompts_;
+  audio::DiskThread disk_thread_;
+  audio::PromptLibrary prompts_;
   AudioResources audio_resources_;
   // Valid during handle_tick.
   engine::MediaOutput* output_ = nullptr;

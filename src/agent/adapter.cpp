@@ -2,6 +2,7 @@
 
 #include "engine/file_names.hpp"
 #include "packet/rtcp.hpp"
+#include "sdp/proto_conversion.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -25,15 +26,17 @@ std::string serialize_media_settings(const proto::Call& call) {
 
 }  // namespace
 
-Adapter::Adapter(const AdapterConfig& config, const BackendFactory& make_backend, std::function<void()> handle_restart)
-    : driver_(make_backend, config.local_address),
-      health_check_(driver_, config.health_timeout, std::move(handle_restart)) {}
+Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
+                 std::function<void()> handle_restart)
+    : prompts_(config.prompt_directory, disk_thread_),
+      driver_(make_backend, config.local_address),
+      health_check_(driver_, capacity, config.health_timeout, std::move(handle_restart)) {}
 
 void Adapter::start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) {
   Session& session = sessions_[index];
   session.description = description;
   session.last_receive_time = now;
-  create_call(session);
+  create_call(session, now);
 }
 
 void Adapter::update_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) {
@@ -46,7 +49,7 @@ void Adapter::handle_packets(std::span<const engine::MediaPacket> packets, TimeP
   for (const auto& [index, tunnel] : packets) {
     Session& session = sessions_.at(index);
     if (now - std::exchange(session.last_receive_time, now) > kRepairInterval) session.call->check_existence();
-    if (session.call->get_status() == BackendCall::Status::lost) create_call(session);
+    if (session.call->get_status() == BackendCall::Status::lost) create_call(session, now);
     session.call->send_packet(tunnel.header.leg_index, tunnel.payload);
   }
 }
@@ -55,20 +58,46 @@ void Adapter::handle_tick(TimePoint now, engine::MediaOutput& output) {
   output_ = &output;
   driver_.dispatch_events();
   health_check_.handle_tick(now);
+  for (auto& [index, session] : sessions_) {
+    if (session.prompt && session.call->get_status() == BackendCall::Status::ready) send_prompt(session, now);
+  }
   if (now >= next_repair_time_ && is_healthy(now)) {
     next_repair_time_ = now + kRepairInterval;
     repair_calls(now);
   }
 }
 
-void Adapter::create_call(Session& session) {
+void Adapter::create_call(Session& session, TimePoint now) {
   const proto::Call& call = session.description.call;
-  session.call.emplace(driver_,
-                       CallRequest{.name = engine::encode_call_id(call.id()),
-                                   .parties = {Party{call.legs(0)}, Party{call.legs(call.legs_size() - 1)}},
-                                   .service = call.service(),
-                                   .start_time = session.description.start_time},
+  CallRequest request{.name = engine::encode_call_id(call.id()),
+                      .parties = {Party{call.legs(0)}, Party{call.legs(call.legs_size() - 1)}},
+                      .is_recorded = call.service().record()};
+  session.prompt.reset();
+  if (call.service().type() == proto::Service::TYPE_PROMPT) {
+    // The engine transcodes from PCMU to the codecs that the agent cannot encode.
+    proto::Codec& codec = *request.parties[1].media.mutable_codec();
+    if (!audio::make_audio_codec(codec.name())) codec = sdp::to_proto(*sdp::find_codec("PCMU"));
+    session.prompt = {{prompts_, call.service(), session.description.start_time, now},
+                      audio::make_audio_codec(codec.name()),
+                      {.marker = true,
+                       .payload_type = static_cast<std::uint8_t>(codec.payload_type()),
+                       .ssrc = static_cast<Ssrc>(random_())}};
+  }
+  session.call.emplace(driver_, std::move(request),
                        std::bind_front(&Adapter::forward_to_relay, this, std::cref(session)));
+}
+
+void Adapter::send_prompt(Session& session, TimePoint now) {
+  auto& [player, encoder, header] = *session.prompt;
+  while (const auto frame = player.take_due_frame(audio::count_packet_samples(session.description.call.legs(0)), now)) {
+    std::vector<std::uint8_t> bytes = encoder->encode_samples(frame->samples);
+    bytes.insert(bytes.begin(), packet::kRtpHeaderSize, 0);
+    header.timestamp = frame->timestamp;
+    packet::write_rtp_header(bytes.data(), header);
+    session.call->send_packet(1, bytes);
+    header.marker = false;
+    ++header.sequence_number;
+  }
 }
 
 void Adapter::forward_to_relay(const Session& session, std::size_t party_index, Bytes packet) {
@@ -87,7 +116,7 @@ void Adapter::repair_calls(TimePoint now) {
   for (auto& [index, session] : sessions_) {
     const BackendCall::Status status = session.call->get_status();
     if (status == BackendCall::Status::failed || status == BackendCall::Status::lost) {
-      create_call(session);
+      create_call(session, now);
     } else if (now - session.last_receive_time > kRepairInterval) {
       session.call->check_existence();
     }

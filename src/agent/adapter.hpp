@@ -1,9 +1,12 @@
 #pragma once
 
 #include <map>
+#include <random>
 
 #include "agent/health_check.hpp"
+#include "audio/prompt_player.hpp"
 #include "engine/application.hpp"
+#include "packet/rtp.hpp"
 
 namespace pomona::agent {
 
@@ -11,17 +14,19 @@ struct AdapterConfig {
   // The agent's address toward the engine.
   Ipv4Address local_address{0x7f000001};
   Duration health_timeout = 60ms;
+  std::filesystem::path prompt_directory;
 };
 
 // Serves the relay's sessions with a third-party engine. Each session is a call of two parties:
 //
 //   bridge  party N is leg N
 //   echo    the leg sends as party 0, and receives what party 1 does
-//   prompt  the leg is party 0; what party 1 receives is discarded
+//   prompt  the leg is party 0; the agent sends the prompt as party 1
 class Adapter final : public engine::Application {
  public:
   // `handle_restart` is called on the media thread when the engine has lost its calls.
-  Adapter(const AdapterConfig& config, const BackendFactory& make_backend, std::function<void()> handle_restart);
+  Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
+          std::function<void()> handle_restart);
 
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
@@ -32,16 +37,27 @@ class Adapter final : public engine::Application {
   bool is_healthy(TimePoint now) const override { return health_check_.is_healthy(now); }
 
  private:
+  struct PromptSource {
+    audio::PromptPlayer player;
+    std::unique_ptr<audio::AudioCodec> encoder;
+    packet::RtpHeader header;
+  };
+
   struct Session {
     engine::SessionDescription description;
     std::optional<BackendCall> call;
+    std::optional<PromptSource> prompt;
     TimePoint last_receive_time;
   };
 
-  void create_call(Session& session);
+  void create_call(Session& session, TimePoint now);
+  static void send_prompt(Session& session, TimePoint now);
   void forward_to_relay(const Session& session, std::size_t party_index, Bytes packet);
   void repair_calls(TimePoint now);
 
+  audio::DiskThread disk_thread_;
+  audio::PromptLibrary prompts_;
+  std::mt19937 random_{std::random_device()()};
   BackendDriver driver_;
   HealthCheck health_check_;
   std::map<engine::SessionIndex, Session> sessions_;

@@ -31,7 +31,7 @@ std::vector<std::unique_ptr<engine::Transport>> open_transports(Ipv4Address medi
 }  // namespace
 
 Agent::Agent(net::EventLoop& loop, const Config& config)
-    : adapter_(config.adapter, std::bind_front(make_rtpengine_backend, config.rtpengine),
+    : adapter_(config.adapter, config.engine.capacity, std::bind_front(make_rtpengine_backend, config.rtpengine),
                [this, &loop] { loop.post_task([this] { runtime_.renew_incarnation(); }); }),
       runtime_(loop, config.engine, {config.secret}, open_transports(config.engine.media_address), adapter_) {
   reserve_descriptors(config.engine.capacity);

@@ -19,15 +19,12 @@ struct Party {
   Endpoint endpoint;
 };
 
-// The engine bridges the parties, transcoding if needed. It records if `service` says so, and plays a prompt to party
-// 0.
+// The engine bridges the parties, and transcodes if their codecs differ.
 struct CallRequest {
   // Never reused, and safe in a file name.
   std::string name;
   std::array<Party, kPartyCount> parties;
-  proto::Service service;
-  // A prompt plays as if it had started at this time.
-  TimePoint start_time;
+  bool is_recorded = false;
 };
 
 struct PayloadTypePair {
@@ -44,7 +41,7 @@ struct PartyBinding {
 
 using CallBinding = std::array<PartyBinding, kPartyCount>;
 
-// It is used on a thread of its own, so it may read files. While the engine does not answer, requests wait.
+// It is used on a thread of its own. While the engine does not answer, requests wait.
 class Backend {
  public:
   virtual ~Backend() = default;

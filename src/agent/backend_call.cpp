@@ -99,8 +99,6 @@ void BackendCall::handle_result(Result<CallBinding> binding) {
 }
 
 void BackendCall::handle_datagram(std::size_t party_index, const port::ReceivedDatagram& datagram) {
-  // The first packet of a prompt can overtake the result that was posted before it.
-  if (status_ == Status::pending) driver_.result_loop_.run_ready_handlers(Duration::zero());
   if (status_ != Status::ready || datagram.source != binding_[party_index].endpoint) return;
   translate_payload_type(datagram.bytes, binding_[party_index], &PayloadTypePair::at_engine,
                          &PayloadTypePair::at_party);

@@ -50,12 +50,14 @@ Config read_config(const config::Table& root) {
   engine.groups = read_groups(root);
   secret = config::read_cluster_secret(root);
   log_level = root.get_parsed("log_level", log_level, net::parse_log_level);
+  adapter.prompt_directory = root.get_path("prompt_directory");
   adapter.local_address = root.get_parsed("local_address", adapter.local_address, parse_host_address);
   adapter.health_timeout = root.get_duration("health_timeout_ms", adapter.health_timeout, {15ms, 10s});
 
   const config::Table table = root.get_table("rtpengine");
   rtpengine.ng_endpoint = table.get_parsed("ng", rtpengine.ng_endpoint, parse_endpoint);
-  rtpengine.prompt_directory = table.get_path("prompt_directory");
+  rtpengine.max_pending_command_count =
+      table.get_integer<std::size_t>("max_pending_commands", rtpengine.max_pending_command_count, {1, 64});
   return result;
 }
 

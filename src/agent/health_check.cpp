@@ -13,6 +13,9 @@ constexpr Duration kSendInterval = 5ms;
 // kSendInterval of PCMU.
 constexpr std::uint32_t kPayloadSize = 40;
 constexpr Duration kRepairInterval = 250ms;
+constexpr Duration kCapacityRetryInterval = 5s;
+
+using Status = BackendCall::Status;
 
 }  // namespace
 
@@ -23,28 +26,42 @@ void HealthCheck::handle_tick(TimePoint now) {
   }
   if (!is_healthy(now) && now >= next_repair_time_) {
     next_repair_time_ = now + kRepairInterval;
-    repair_call();
+    repair_calls(now);
   }
-  if (call_ && call_->get_status() == BackendCall::Status::ready && now >= next_send_time_) {
+  if (calls_.size() == 1 && now >= next_send_time_) {
     next_send_time_ = now + kSendInterval;
     send_packet(now);
   }
 }
 
-void HealthCheck::repair_call() {
-  const BackendCall::Status status = call_ ? call_->get_status() : BackendCall::Status::failed;
-  if (status == BackendCall::Status::ready) call_->check_existence();
-  if (status == BackendCall::Status::lost) {
+void HealthCheck::repair_calls(TimePoint now) {
+  if (count_calls(Status::lost) != 0) {
     spdlog::warn("event=engine_restarted");
     handle_restart_();
+    calls_.clear();
   }
-  if (status == BackendCall::Status::lost || status == BackendCall::Status::failed) create_call();
+  if (calls_.empty()) return create_calls();
+  if (count_calls(Status::pending) != 0) return;
+  if (const std::size_t failed_count = count_calls(Status::failed)) {
+    spdlog::error("event=capacity_check_failed capacity={} failed_call_count={}", capacity_, failed_count);
+    calls_.clear();
+    next_repair_time_ = now + kCapacityRetryInterval;
+    return;
+  }
+  while (calls_.size() > 1) calls_.pop_back();
+  calls_.front().check_existence();
 }
 
-void HealthCheck::create_call() {
+void HealthCheck::create_calls() {
   CallRequest request{.name = "pomona-health"};
   for (Party& party : request.parties) *party.media.mutable_codec() = sdp::to_proto(*sdp::find_codec("PCMU"));
-  call_.emplace(driver_, std::move(request), [this](std::size_t, Bytes bytes) { handle_packet(bytes); });
+  while (calls_.size() <= capacity_) {
+    calls_.emplace_back(driver_, request, [this](std::size_t, Bytes bytes) { handle_packet(bytes); });
+  }
+}
+
+std::size_t HealthCheck::count_calls(Status status) const {
+  return std::ranges::count(calls_, status, &BackendCall::get_status);
 }
 
 void HealthCheck::send_packet(TimePoint now) {
@@ -55,7 +72,7 @@ void HealthCheck::send_packet(TimePoint now) {
                                               .timestamp = sent_packet_count_ * kPayloadSize,
                                               .ssrc = Ssrc{1}});
   packet::store_big_endian(payload, now.time_since_epoch().count());
-  call_->send_packet(0, bytes);
+  calls_.front().send_packet(0, bytes);
 }
 
 void HealthCheck::handle_packet(Bytes bytes) {

@@ -23,8 +23,9 @@ Result<boost::json::object> check_reply(boost::json::object reply) {
 
 }  // namespace
 
-NgClient::NgClient(net::EventLoop& loop, Endpoint server)
+NgClient::NgClient(net::EventLoop& loop, Endpoint server, std::size_t window_size)
     : socket_(loop.get_context()),
+      window_size_(window_size),
       next_cookie_(std::uint64_t{std::random_device()()} << 32),
       receive_buffer_(kMaxDatagramSize),
       timer_(loop, [this] { retransmit_requests(); }) {
@@ -41,7 +42,7 @@ void NgClient::send_command(const boost::json::object& command, Priority priorit
 }
 
 void NgClient::fill_window() {
-  while (sent_requests_.size() < kWindowSize && !queued_requests_.empty()) {
+  while (sent_requests_.size() < window_size_ && !queued_requests_.empty()) {
     sent_requests_.push_back(std::move(queued_requests_.extract(queued_requests_.begin()).mapped()));
     transmit_request(sent_requests_.back());
   }

@@ -9,21 +9,19 @@
 
 namespace pomona::agent {
 
-// Sends ng commands over UDP, several at a time, and retransmits each until it is answered.
+// Sends ng commands over UDP, `window_size` at a time, and retransmits each until it is answered.
 class NgClient {
  public:
-  // rtpengine's socket drops requests beyond about 128. journal/agent.md compares window sizes.
-  static constexpr std::size_t kWindowSize = 32;
-
   // The error is the reply's error-reason.
   using ReplyHandler = std::function<void(const Result<boost::json::object>&)>;
   // Queued commands are sent in this order, and first-in first-out within each priority.
   enum class Priority : std::uint8_t { high, normal, low };
 
-  NgClient(net::EventLoop& loop, Endpoint server);
+  NgClient(net::EventLoop& loop, Endpoint server, std::size_t window_size);
 
   // The caller bounds the number of unanswered commands.
   void send_command(const boost::json::object& command, Priority priority, ReplyHandler handle_reply);
+  std::size_t get_queued_command_count() const { return queued_requests_.size(); }
 
  private:
   struct Request {
@@ -40,6 +38,7 @@ class NgClient {
   void handle_datagram(std::string_view datagram);
 
   boost::asio::ip::udp::socket socket_;
+  std::size_t window_size_;
   // Starts at a random value, because the server remembers the cookies of an earlier process.
   std::uint64_t next_cookie_;
   std::multimap<Priority, Request> queued_requests_;

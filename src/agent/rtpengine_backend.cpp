@@ -1,10 +1,7 @@
 #include "agent/rtpengine_backend.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "agent/ng_client.hpp"
 #include "agent/rtpengine_commands.hpp"
-#include "agent/rtpengine_playback.hpp"
 #include "sdp/proto_conversion.hpp"
 #include "sdp/text.hpp"
 
@@ -14,13 +11,18 @@ namespace {
 using Priority = NgClient::Priority;
 using Reply = Result<boost::json::object>;
 
+constexpr std::size_t kMaxQueuedCommandCount = 65536;
+
 // Each call has at most one unanswered command, because rtpengine's threads may execute two in either order.
 class RtpengineBackend final : public Backend {
  public:
   RtpengineBackend(const RtpengineConfig& config, net::EventLoop& loop)
-      : prompt_directory_(config.prompt_directory), loop_(loop), client_(loop, config.ng_endpoint) {}
+      : client_(loop, config.ng_endpoint, config.max_pending_command_count) {}
 
   void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) override {
+    if (client_.get_queued_command_count() >= kMaxQueuedCommandCount) {
+      return handle_result(make_error("{} ng commands are waiting", kMaxQueuedCommandCount));
+    }
     Call& call = calls_[request.name];
     call.request = std::move(request);
     call.handle_result = std::move(handle_result);
@@ -32,7 +34,7 @@ class RtpengineBackend final : public Backend {
     if (!calls_.contains(name)) return;
     Call& call = calls_.at(name);
     call.is_deleted = true;
-    send_deferred_command(call);
+    if (!call.is_awaiting_reply) send_deletion(call);
   }
 
   void check_call(const std::string& name, std::function<void()> handle_lost) override {
@@ -49,9 +51,6 @@ class RtpengineBackend final : public Backend {
     std::function<void(Result<CallBinding>)> handle_result;
     bool is_awaiting_reply = false;
     bool is_deleted = false;
-    // Set while a playback from this offset is due.
-    std::optional<Duration> playback_offset;
-    std::optional<net::Timer> playback_timer;
   };
 
   void send_command(Call& call, const boost::json::object& command, Priority priority,
@@ -59,21 +58,14 @@ class RtpengineBackend final : public Backend {
     call.is_awaiting_reply = true;
     client_.send_command(command, priority, [this, &call, handle_reply = std::move(handle_reply)](const Reply& reply) {
       call.is_awaiting_reply = false;
-      if (!call.is_deleted) handle_reply(reply);
-      send_deferred_command(call);
+      if (call.is_deleted) return send_deletion(call);
+      handle_reply(reply);
     });
   }
 
-  void send_deferred_command(Call& call) {
-    if (call.is_awaiting_reply) return;
-    if (call.is_deleted) {
-      boost::json::object command = {{"command", "delete"}, {"call-id", call.request.name}, {"delete-delay", 0}};
-      call.is_awaiting_reply = true;
-      client_.send_command(command, Priority::normal,
-                           [this, name = call.request.name](const Reply&) { calls_.erase(name); });
-    } else if (call.playback_offset) {
-      start_playback(call, *std::exchange(call.playback_offset, std::nullopt));
-    }
+  void send_deletion(const Call& call) {
+    client_.send_command({{"command", "delete"}, {"call-id", call.request.name}, {"delete-delay", 0}}, Priority::normal,
+                         [this, name = call.request.name](const Reply&) { calls_.erase(name); });
   }
 
   // The later commands of a call go before the offers of others, so that in a burst each call resumes when it can.
@@ -86,29 +78,9 @@ class RtpengineBackend final : public Backend {
       const Result<proto::Media> media = reply.and_then(parse_reply_media);
       if (!media) return call.handle_result(make_error("answer: {}", media.error()));
       call.handle_result(CallBinding{PartyBinding{sdp::to_endpoint(media->endpoint())}, binding});
-      if (call.request.service.type() == proto::Service::TYPE_PROMPT) {
-        call.playback_offset = Clock::now() - call.request.start_time;
-      }
     });
   }
 
-  void start_playback(Call& call, Duration offset) {
-    const auto log_failure = [&call](const auto& result) {
-      if (!result) spdlog::error("event=prompt_failed call={:?} reason={:?}", call.request.name, result.error());
-    };
-    const Result<Playback> playback = plan_playback(call.request, prompt_directory_, offset);
-    if (!playback) return log_failure(playback);
-    if (playback->command) send_command(call, *playback->command, Priority::high, log_failure);
-    if (!playback->next_offset) return;
-    call.playback_timer.emplace(loop_, [this, &call, next_offset = playback->next_offset] {
-      call.playback_offset = next_offset;
-      send_deferred_command(call);
-    });
-    call.playback_timer->schedule_at(call.request.start_time + *playback->next_offset);
-  }
-
-  std::filesystem::path prompt_directory_;
-  net::EventLoop& loop_;
   NgClient client_;
   std::map<std::string, Call> calls_;
 };

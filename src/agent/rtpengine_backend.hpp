@@ -1,15 +1,14 @@
 #pragma once
 
-#include <filesystem>
-
 #include "agent/backend.hpp"
 
 namespace pomona::agent {
 
 struct RtpengineConfig {
   Endpoint ng_endpoint{Ipv4Address{0x7f000001}, 2223};
-  // rtpengine must be able to read it under the same path.
-  std::filesystem::path prompt_directory;
+  // Must be less than rtpengine's num-threads. Otherwise a burst of commands occupies all of them, and stops all media.
+  // See journal/agent.md.
+  std::size_t max_pending_command_count = 3;
 };
 
 // Drives an unmodified rtpengine through its ng protocol.

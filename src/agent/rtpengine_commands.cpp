@@ -61,7 +61,7 @@ object make_negotiation(std::string_view name, const CallRequest& request, const
   // Without these, rtpengine latches onto whichever socket sends first, and forwards from any source.
   command["flags"] = array{"asymmetric", "strict source", "trust address"};
   command["ICE"] = "remove";
-  if (request.service.record()) command["record call"] = "yes";
+  if (request.is_recorded) command["record call"] = "yes";
   return command;
 }
 

@@ -1,2 +1,2 @@
-pomona_add_test(agent_test pomona_agent lab_engine)
+pomona_add_test(agent_test pomona_agent)
 pomona_add_fuzzer(rtpengine_reply_fuzzer pomona_agent)

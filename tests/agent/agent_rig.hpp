@@ -14,10 +14,11 @@ struct AgentRig {
   // Returns whether the agent has registered and is healthy.
   bool start_agent(const std::vector<std::string>& rtpengine_options = {}) {
     start_rtpengine(rtpengine_options);
-    agent.emplace(loop, agent::Config{.engine = relay.make_engine_config(),
-                                      .secret = kEngineSecret,
-                                      .adapter = {.local_address = ng_endpoint.address},
-                                      .rtpengine = {ng_endpoint, directory.get_path()}});
+    agent.emplace(
+        loop, agent::Config{.engine = engine_config,
+                            .secret = kEngineSecret,
+                            .adapter = {.local_address = ng_endpoint.address, .prompt_directory = directory.get_path()},
+                            .rtpengine = {ng_endpoint}});
     return wait_until_healthy() && run_until(loop, [&] { return relay.offer.quota() != 0; });
   }
 
@@ -48,6 +49,7 @@ struct AgentRig {
   std::optional<ChildProcess> rtpengine;
   net::EventLoop loop;
   MockRelay relay{loop};
+  engine::Config engine_config = relay.make_engine_config();
   std::optional<agent::Agent> agent;
 };
 

@@ -26,7 +26,7 @@ class RtpengineTest : public testing::Test, protected AgentRig {
 
   // Sends 1000 Hz on `source_leg` until 15 packets have arrived on `destination_leg`, and returns them.
   Stream exchange_tone(std::uint64_t pin_token, const std::string& codec_name, int source_leg, int destination_leg) {
-    const auto codec = lab::make_audio_codec(codec_name);
+    const auto codec = audio::make_audio_codec(codec_name);
     net::Timer timer(loop, [&] {
       send_payload(pin_token, source_leg, sdp::find_codec(codec_name)->payload_type,
                    codec->encode_samples(generate_sine(1000, 160)));
@@ -182,6 +182,17 @@ TEST_F(RtpengineTest, ReportsNoProgressWhileTheEngineHangs) {
   ASSERT_TRUE(wait_until_healthy());
   expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
   EXPECT_EQ(relay.registration.incarnation(), incarnation);
+}
+
+TEST_F(RtpengineTest, StaysDownIfTheEngineCannotHoldTheCapacity) {
+  rtpengine.reset();
+  ASSERT_TRUE(wait_until_unhealthy());
+  const TimePoint last_progress_time = relay.last_progress_time;
+  relay.inventory.reset();
+  start_rtpengine({fmt::format("--max-sessions={}", engine_config.capacity - 1)});
+  ASSERT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
+  run_for(2s);
+  EXPECT_EQ(relay.last_progress_time, last_progress_time);
 }
 
 TEST_F(RtpengineTest, RegistersANewIncarnationAfterTheEngineRestarts) {

@@ -59,7 +59,7 @@ class AudioCallTest : public testing::Test {
 
   // Sends 600 ms at 1000 Hz on leg 0.
   void send_tone(const std::string& codec_name, std::uint16_t first_sequence_number = 0) {
-    const Buffer payload = lab::make_audio_codec(codec_name)->encode_samples(generate_sine(1000, 4800));
+    const Buffer payload = audio::make_audio_codec(codec_name)->encode_samples(generate_sine(1000, 4800));
     for (int index = 0; index < 30; ++index) {
       send_rtp(sdp::find_codec(codec_name)->payload_type, first_sequence_number + index,
                Bytes(payload).subspan(index * 160, 160));
@@ -78,8 +78,8 @@ class AudioCallTest : public testing::Test {
 
   TimePoint now{1h};
   TemporaryDirectory directory;
-  lab::DiskThread disk_thread;
-  lab::PromptLibrary prompts{directory.get_path(), disk_thread};
+  audio::DiskThread disk_thread;
+  audio::PromptLibrary prompts{directory.get_path(), disk_thread};
   lab::AudioResources resources{disk_thread, prompts, directory.get_path()};
   std::optional<lab::AudioCall> call;
   CapturedOutput output;
@@ -152,7 +152,7 @@ TEST_F(AudioCallTest, RefusesPromptsOutsideTheDirectoryOrWithoutAudio) {
   create_directory(directory.get_path() / "prompts");
   directory.write_file("prompts/text.wav", "text");
   for (const char* name : {"../outside.wav", outside.c_str(), "..", "missing.wav", "text.wav"}) {
-    EXPECT_FALSE(lab::load_prompt(directory.get_path() / "prompts", name)) << name;
+    EXPECT_FALSE(audio::load_prompt(directory.get_path() / "prompts", name)) << name;
   }
 }
 
@@ -169,9 +169,9 @@ TEST_F(AudioCallTest, RecordsWithPausesAndContinuesInANewFile) {
   wait_for_disk();
 
   const auto read_part = [&](const char* suffix) {
-    return lab::load_prompt(directory.get_path(), fmt::format("%2E%2E%2Fa%20b.leg0.{}.wav", suffix)).value();
+    return audio::load_prompt(directory.get_path(), fmt::format("%2E%2E%2Fa%20b.leg0.{}.wav", suffix)).value();
   };
-  EXPECT_EQ(std::ssize(read_part("000000000ms.0000000000000001")), lab::count_samples(2200ms));
+  EXPECT_EQ(std::ssize(read_part("000000000ms.0000000000000001")), audio::count_samples(2200ms));
   EXPECT_NEAR(measure_frequency(read_part("000002500ms.0000000000000002")), 1000, 5);
 }
 

@@ -7,9 +7,9 @@
 #include "common/bytes.hpp"
 #include "common/time.hpp"
 
-namespace pomona::lab {
+namespace pomona::audio {
 
-// The engine processes mono audio at this rate. It is also the RTP clock rate of every AudioCodec.
+// Audio is processed in mono at this rate. It is also the RTP clock rate of every AudioCodec.
 inline constexpr int kSampleRate = 8000;
 using Samples = std::vector<std::int16_t>;
 using SampleDuration = std::chrono::duration<std::int64_t, std::ratio<1, kSampleRate>>;
@@ -30,4 +30,4 @@ class AudioCodec {
 // Returns nullptr unless `name` is PCMU, PCMA or G722, in any case.
 std::unique_ptr<AudioCodec> make_audio_codec(const std::string& name);
 
-}  // namespace pomona::lab
+}  // namespace pomona::audio

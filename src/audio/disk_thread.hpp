@@ -5,7 +5,7 @@
 
 #include "net/event_loop.hpp"
 
-namespace pomona::lab {
+namespace pomona::audio {
 
 // Runs file operations in order, so that the media thread never waits for a disk.
 class DiskThread {
@@ -34,4 +34,4 @@ class DiskThread {
   std::jthread thread_{[this] { loop_.run(); }};
 };
 
-}  // namespace pomona::lab
+}  // namespace pomona::audio

@@ -3,11 +3,11 @@
 #include <filesystem>
 #include <map>
 
+#include "audio/audio_codec.hpp"
+#include "audio/disk_thread.hpp"
 #include "common/result.hpp"
-#include "lab/engine/audio_codec.hpp"
-#include "lab/engine/disk_thread.hpp"
 
-namespace pomona::lab {
+namespace pomona::audio {
 
 struct Prompt {
   // `samples` may be read once this is set. They stay empty if the file cannot be loaded.
@@ -23,7 +23,7 @@ class PromptLibrary {
  public:
   PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread);
 
-  // An empty `name` selects the built-in tone.
+  // An empty `name` selects the built-in 440 Hz tone.
   std::shared_ptr<const Prompt> get_prompt(const std::string& name);
 
  private:
@@ -33,4 +33,4 @@ class PromptLibrary {
   std::map<std::string, std::weak_ptr<Prompt>> prompts_;
 };
 
-}  // namespace pomona::lab
+}  // namespace pomona::audio

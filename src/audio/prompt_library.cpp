@@ -1,14 +1,13 @@
-#include "lab/engine/prompt_library.hpp"
+#include "audio/prompt_library.hpp"
 
 #include <samplerate.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+#include <numbers>
 #include <sndfile.hh>
 
-#include "engine/file_names.hpp"
-#include "engine/tone.hpp"
-
-namespace pomona::lab {
+namespace pomona::audio {
 namespace {
 
 // Over all channels, before and after resampling: 69 minutes at 8 kHz, or 5 minutes of stereo at 48 kHz.
@@ -27,12 +26,27 @@ Result<std::vector<float>> resample_audio(const std::vector<float>& input, doubl
   return output;
 }
 
+Samples generate_tone() {
+  constexpr double kFrequency = 440;
+  constexpr double kAmplitude = 8000;
+  Samples samples(kSampleRate);
+  for (int index = 0; index < kSampleRate; ++index) {
+    samples[index] = kAmplitude * std::sin(2 * std::numbers::pi * kFrequency * index / kSampleRate);
+  }
+  return samples;
+}
+
 }  // namespace
 
 Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name) {
-  const Result<std::filesystem::path> path = engine::find_prompt_file(directory, name);
-  if (!path) return tl::make_unexpected(path.error());
-  SndfileHandle file(path->c_str());
+  if (directory.empty()) return make_error("no prompt directory is configured");
+  if (name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+    return make_error("the name contains '/' or a null character");
+  }
+  if (std::error_code error; !is_regular_file(directory / name, error)) {
+    return make_error("there is no such file in {}", directory.string());
+  }
+  SndfileHandle file((directory / name).c_str());
   if (file.error() != 0) return make_error("{}", file.strError());
   const double ratio = double{kSampleRate} / file.samplerate();
   if (file.frames() * std::max<double>(file.channels(), ratio) > kMaxSampleCount) {
@@ -53,7 +67,7 @@ Result<Samples> load_prompt(const std::filesystem::path& directory, const std::s
 
 PromptLibrary::PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread)
     : directory_(std::move(directory)), disk_thread_(disk_thread) {
-  tone_->samples = engine::generate_tone(kSampleRate);
+  tone_->samples = generate_tone();
   tone_->is_loaded = true;
 }
 
@@ -76,4 +90,4 @@ std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name)
   return prompt;
 }
 
-}  // namespace pomona::lab
+}  // namespace pomona::audio

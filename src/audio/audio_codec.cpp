@@ -1,11 +1,11 @@
-#include "lab/engine/audio_codec.hpp"
+#include "audio/audio_codec.hpp"
 
 #include <absl/strings/match.h>
 #include <spandsp.h>
 
 #include <algorithm>
 
-namespace pomona::lab {
+namespace pomona::audio {
 namespace {
 
 template <auto kEncodeSample, auto kDecodeSample>
@@ -57,4 +57,4 @@ std::unique_ptr<AudioCodec> make_audio_codec(const std::string& name) {
   return nullptr;
 }
 
-}  // namespace pomona::lab
+}  // namespace pomona::audio

@@ -1,0 +1,62 @@
+# An unmodified rtpengine as an engine
+
+## Problem
+
+When an rtpengine fails, its calls must have audio on the survivors within 300 ms, detection included. rtpengine needs an
+offer and an answer for each call, and version 10.5 cannot start a prompt part-way.
+
+All figures are from `agent_benchmark`: rtpengine with 4 threads, a mock relay, loopback, and the time from sending 300
+sessions until the last has audio. The machine was busy (load average 25 to 57 on 32 cores), so compare within a table.
+
+## The re-pin that failed the survivor
+
+The first version kept 32 ng commands in flight and passed every functional test. The benchmark also recorded the longest
+time for which the agent reported no progress, and that was about 70 ms during the burst. A relay would have declared the
+survivor down and moved its calls too: one failure would have caused the next.
+
+| Commands in flight | Agent's descriptor table grown first | 300 calls created and deleted first | Re-pin, ms | Longest time without progress, ms |
+|---|---|---|---|---|
+| 32 | no | no | 178 / 192 / 183 | 45 / 13 / 99 |
+| 32 | yes | no | 172 / 174 / 172 | 91 / 94 / 39 |
+| 32 | yes | yes | 60 / 79 / 60 | 4 / 6 / 12 |
+| 3 | yes | no | 266 / 212 / 241 | 6 / 7 / 17 |
+| 3 | yes | yes | 99 / 134 / 107 | 6 / 31 / 15 |
+| 1 | yes | yes | 165 / 104 / 141 | 8 / 8 / 10 |
+
+The first guess was that the agent's own thread stalled while its descriptor table grew. Growing it in advance changed
+nothing. Two other things did:
+
+- **Fewer commands in flight than rtpengine has threads** keeps its media flowing. With slow commands (prompts, below) the
+  time without progress was 540 to 1,030 ms at 32, and 8 to 10 ms at 3, both after the warm-up.
+- **The first burst in a process's life is about 120 ms slower** than the second. The likely cause is the growth of
+  rtpengine's descriptor table; that was not confirmed. A survivor's first large re-pin is exactly such a burst.
+
+The agent now uses 3, and creates and deletes `capacity` calls before it first reports health, which also checks the
+configured capacity. 32 is some 45 ms faster, but a larger burst would silence the calls that the survivor already has.
+
+## Prompts
+
+Three ways to resume a prompt were considered. Writing a trimmed copy for each call puts disk writes into the re-pin, and
+was not built.
+
+`play media` opens its file with FFmpeg, so a `concat:subfile...|subfile...` URL can join the WAV header to the rest of
+the audio without a copy. This worked, and is in commit 83588a1. It was removed for three measured reasons:
+
+- 300 resumed prompts took 1,648 to 2,052 ms with 3 commands in flight, and about 1,000 ms with 32.
+- rtpengine paces playback unevenly. The longest interval between packets was 116 ms for 16-bit audio at 8 kHz, and
+  272 ms for A-law, on a healthy call.
+- For 24-bit, 32-bit and floating-point WAV, and for a 16-bit AU file, it answers "ok" and plays nothing.
+
+The agent now sends the prompt as the call's second party, with the reference engine's player. 300 resumed prompts take
+145 to 181 ms. The backend interface shrank to creating, deleting and checking a bridge. The cost is that prompts are
+limited to 8 kHz.
+
+## Smaller decisions
+
+- **One socket per party.** A shared socket would allow batched reads, but would tell calls apart by rtpengine's source
+  port. A packet still queued when that port is reused would reach the wrong call.
+- **A changed call is a new call.** That needs no support for renegotiation in a backend. Packets are held meanwhile.
+- **Restart or stall.** Both stop the health call's media. A `query` for that call tells them apart once rtpengine answers.
+- **The tunnel goes to the virtual IP, also on kernel sockets.** Sending to the relay's own address would not depend on
+  ARP, but every relay would then have to accept the others' addresses during a switchover. Probe replies take the same
+  path as media, so a stale ARP cache makes the engine down rather than silently broken.

@@ -1,0 +1,2 @@
+pkg_check_modules(audio REQUIRED IMPORTED_TARGET GLOBAL spandsp sndfile samplerate)
+pomona_add_library(pomona_audio pomona_net pomona_call_proto PkgConfig::audio)
