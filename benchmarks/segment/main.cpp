@@ -19,6 +19,9 @@ constexpr Epoch kEpoch{1};
 // Gives 224-byte frames: the mean of G.711 with and without the tunnel header.
 constexpr std::size_t kPayloadSize = 182;
 constexpr Duration kHostInterval = 500us;
+constexpr std::uint64_t kLatencySampleInterval = 101;
+// Loss counts from the start, latency only after this time.
+constexpr Duration kWarmUpTime = 500ms;
 constexpr Duration kDrainTime = 300ms;
 
 struct Options {
@@ -106,7 +109,9 @@ Measurement run_host(port::Port& host, MacAddress destination, double frames_per
                               load_mac_key(payload.destination.data()) != load_mac_key(mac_address.data()) ||
                               frame.back() != static_cast<std::uint8_t>(payload.sequence_number);
     next_sequence_number = payload.sequence_number + 1;
-    if (++result.received_count % 101 == 0) result.latencies.push_back(Clock::now() - payload.send_time);
+    if (++result.received_count % kLatencySampleInterval == 0 && payload.send_time > start_time + kWarmUpTime) {
+      result.latencies.push_back(Clock::now() - payload.send_time);
+    }
   };
   result.cpu_s = run_rounds(kHostInterval, end_time + kDrainTime, [&](TimePoint now) {
     const auto due_count = static_cast<std::uint64_t>((std::min(now, end_time) - start_time) / 1.0s * frames_per_s);

@@ -87,6 +87,8 @@ bool run_benchmark(std::size_t queue_count, Duration duration, bool has_guard) {
   for (auto& rate : rates) rate_sum += rate.get();
   std::uint64_t lost_count = 0;
   for (auto& loss_count : loss_counts) lost_count += loss_count.get();
+  // /proc/net/dev follows the network namespace. Its 13th field is the transmit drop count.
+  if (lost_count != 0) bridge.run_command("awk '/:/ && $13 { print $1, $13, \"dropped by veth\" }' /proc/net/dev");
   fmt::print("packets_per_s_per_core={:.0f} lost={}\n", rate_sum / queue_count, lost_count);
   return lost_count == 0;
 }
