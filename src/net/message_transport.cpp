@@ -69,7 +69,7 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
     // A connection with a non-empty queue is already listed, or is waiting for space in its socket.
     if (connection->get_queued_size() == 0) unflushed_connections_.push_back(connection);
     connection->queue_message(message);
-    if (std::exchange(is_flush_posted_, true)) return;
+    if (!options_.flushes_automatically || std::exchange(is_flush_posted_, true)) return;
     post_task([this] {
       is_flush_posted_ = false;
       flush_messages();

@@ -29,6 +29,8 @@ struct TransportOptions {
   std::size_t max_queued_size = 64 << 20;
   // Further authenticated inbound connections are closed.
   std::size_t max_connection_count = 2048;
+  // Clear it if the owner calls flush_messages after every batch anyway. That saves one event loop iteration per batch.
+  bool flushes_automatically = true;
 };
 
 // Handlers run from the event loop, never from inside a call to the transport, and may call the transport.

@@ -21,9 +21,11 @@ ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& 
                        .purpose = "replication",
                        .max_message_size = kMaxPeerMessageSize,
                        .max_queued_size = 2 * kMaxPeerMessageSize,
-                       .max_connection_count = kMaxPeerConnectionCount},
+                       .max_connection_count = kMaxPeerConnectionCount,
+                       .flushes_automatically = false},
                       make_peer_handlers()),
-      engine_transport_(loop, {.secret = config.control.secret, .purpose = "engine"}, make_engine_handlers()) {
+      engine_transport_(loop, {.secret = config.control.secret, .purpose = "engine", .flushes_automatically = false},
+                        make_engine_handlers()) {
   start_listening(peer_transport_, "listen.replication", config.replication_listen);
   start_listening(engine_transport_, "listen.engines", config.engine_listen);
   set_peers(config.peers);

@@ -33,7 +33,7 @@ void log_event(const control::Event& event) {
 
 void log_notice(const failover::Notice& notice) {
   constexpr std::array kLevelBySeverity{spdlog::level::info, spdlog::level::warn, spdlog::level::err};
-  spdlog::log(kLevelBySeverity.at(to_underlying(notice.severity)), "event=failover message={:?}", notice.text);
+  spdlog::log(kLevelBySeverity.at(to_underlying(notice.severity)), notice.text);
 }
 
 }  // namespace pomona::relay

@@ -9,6 +9,7 @@
 #include "config/reader.hpp"
 #include "lab/segment/segment.hpp"
 #include "net/http_client.hpp"
+#include "net/logging.hpp"
 #include "tests/support/etcd_cluster.hpp"
 
 namespace pomona::relay {
@@ -26,6 +27,8 @@ struct RelayProcess {
 
 class RelayProcessTest : public testing::Test {
  protected:
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::warn); }
+
   void SetUp() override {
     directory.write_file("secret", "secret-0123456789abcdef");
     directory.write_file("token", token);
