@@ -18,11 +18,44 @@
 namespace pomona::lab {
 namespace {
 
-constexpr int kReceiveBufferSize = 64 << 20;
+constexpr int kBufferSize = 64 << 20;
 
 int get_interface_index(const std::string& name) {
   const int index = static_cast<int>(::if_nametoindex(name.c_str()));
   return check_system_call(index == 0 ? -1 : index, "find the interface " + name);
+}
+
+port::Descriptor open_packet_socket(const std::string& interface_name, std::uint16_t ether_type) {
+  port::Descriptor socket(check_system_call(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK, 0), "open a packet socket"));
+  const sockaddr_ll address{
+      .sll_family = AF_PACKET, .sll_protocol = htons(ether_type), .sll_ifindex = get_interface_index(interface_name)};
+  check_system_call(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+                    "bind to " + interface_name);
+  for (const int option : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+    check_system_call(::setsockopt(socket.get(), SOL_SOCKET, option, &kBufferSize, sizeof(kBufferSize)),
+                      "size a socket buffer");
+  }
+  return socket;
+}
+
+// Returns a socket that receives what is sent to the interface `name`.
+port::Descriptor open_detour(const std::string& name, const std::filesystem::path& log_path) {
+  const std::string peer_name = name + "-end";
+  if (::if_nametoindex(name.c_str()) == 0)
+    run_command({"ip", "link", "add", name, "up", "type", "veth", "peer", "name", peer_name}, log_path);
+  run_command({"ip", "link", "set", peer_name, "up"}, log_path);
+  return open_packet_socket(peer_name, ETH_P_ALL);
+}
+
+SwitchConfig make_switch_config(const GroupPlan& group) {
+  // A new epoch may be announced while a frame is delayed behind `pomona guard`, so the detour has a guard too. Hosts
+  // never move, and only diverted frames would refresh their MAC entries.
+  SwitchConfig config{
+      .guarded_groups = {{group.id, {group.virtual_endpoints.first_address, group.virtual_endpoints.address_count}}},
+      .mac_ageing_time = std::chrono::years(1),
+      .floods_unknown_unicast = false};
+  for (const RelayPlan& relay : group.relays) config.relay_ports.push_back(relay.mac_address);
+  return config;
 }
 
 // Impaired frames make a detour through a veth pair to the segment's own Forwarder, so that both networks impair and
@@ -39,7 +72,6 @@ class BridgeNode final : public Node, FrameSink {
       switch_.learn_address(load_mac_key(address.data()), ports_[address], get_lab_time());
       interface_indexes_.push_back(get_interface_index(get_bridge_port_name(address)));
     }
-    open_detour();
     thread_ = std::jthread(std::bind_front(&BridgeNode::forward_frames, this));
   }
 
@@ -51,29 +83,17 @@ class BridgeNode final : public Node, FrameSink {
   }
 
  private:
-  void open_detour() {
-    const std::string peer_name = detour_name_ + "-end";
-    if (::if_nametoindex(detour_name_.c_str()) == 0) {
-      run_command({"ip", "link", "add", detour_name_, "up", "type", "veth", "peer", "name", peer_name}, log_path_);
-    }
-    run_command({"ip", "link", "set", peer_name, "up"}, log_path_);
-    const sockaddr_ll address{
-        .sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = get_interface_index(peer_name)};
-    check_system_call(::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-                      "bind to " + peer_name);
-    check_system_call(
-        ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kReceiveBufferSize, sizeof(kReceiveBufferSize)),
-        "size the receive buffer");
-  }
-
   void forward_frames(const std::stop_token& stop_token) {
     Forwarder forwarder(switch_, *this, plan_.settings.seed);
     port::Waiter waiter;
     std::array<std::uint8_t, port::kMaxFrameSize> buffer{};
     while (!stop_token.stop_requested()) {
+      for (ssize_t size = 0; (size = ::recv(arp_socket_.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+        switch_.get_guard().filter_frame(Bytes(buffer).first(size));
+      }
       const TimePoint now = get_lab_time();
       forwarder.advance_time(now);
-      const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
       if (size < ETH_HLEN) {
         waiter.wait_until_readable(socket_.get(), std::min<Duration>(forwarder.get_deadline() - now, 100ms));
       } else if (const auto ingress = ports_.find(packet::load_mac_address(&buffer[ETH_ALEN]));
@@ -93,12 +113,12 @@ class BridgeNode final : public Node, FrameSink {
   const SegmentPlan& node_;
   std::string detour_name_;
   std::filesystem::path log_path_;
-  // Hosts never move, and only diverted frames would refresh an entry.
-  Switch switch_{{.mac_ageing_time = std::chrono::years(1), .floods_unknown_unicast = false}};
+  Switch switch_{make_switch_config(plan_.groups[node_.index])};
   std::map<MacAddress, PortIndex> ports_;
   // By PortIndex.
   std::vector<int> interface_indexes_;
-  port::Descriptor socket_{check_system_call(::socket(AF_PACKET, SOCK_RAW, 0), "open a packet socket")};
+  port::Descriptor socket_ = open_detour(detour_name_, log_path_);
+  port::Descriptor arp_socket_ = open_packet_socket(std::string(kBridgeName), ETH_P_ARP);
   std::jthread thread_;
 };
 

@@ -95,8 +95,11 @@ std::string format_guard_config(const GroupPlan& group) {
 // Each rtpengine has a loopback address of its own in the bridge's namespace.
 Endpoint get_rtpengine_endpoint(const EnginePlan& engine) { return {Ipv4Address{0x7F010001} + engine.index, 2223}; }
 
-CommandLine make_rtpengine_command(const ClusterPlan& plan, const EnginePlan& engine) {
+CommandLine prepare_rtpengine_command(const ClusterPlan& plan, const EnginePlan& engine) {
   const Endpoint endpoint = get_rtpengine_endpoint(engine);
+  // Instances that share a directory race to create its subdirectories, and the loser exits.
+  const std::filesystem::path recording_directory = plan.get_recording_directory() / engine.name;
+  std::filesystem::create_directories(recording_directory);
   return {"rtpengine",
           "--config-file=none",
           "--foreground",
@@ -109,7 +112,7 @@ CommandLine make_rtpengine_command(const ClusterPlan& plan, const EnginePlan& en
           "--port-max=32000",
           "--num-threads=4",
           "--recording-method=pcap",
-          "--recording-dir=" + plan.get_recording_directory().string()};
+          "--recording-dir=" + recording_directory.string()};
 }
 
 std::string format_agent_config(const ClusterPlan& plan, const EnginePlan& engine) {
@@ -175,7 +178,7 @@ std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& n
   if (!serves_lab_commands(plan, node)) {
     const EnginePlan& engine = plan.engines[node.index];
     return {prepare_product_command(plan, node, "agent", format_agent_config(plan, engine)),
-            make_rtpengine_command(plan, engine)};
+            prepare_rtpengine_command(plan, engine)};
   }
   std::vector<CommandLine> command_lines{{get_program_path("pomona-lab"), node.name.substr(0, node.name.find('-')),
                                           "--state-dir", plan.state_directory, "--index", std::to_string(node.index)}};

@@ -102,7 +102,8 @@ void Monitor::poll_processes() {
 void Monitor::handle_process_status(const ProcessStatus& status) {
   const ProcessStatus previous = std::exchange(processes_[status.node_name], status);
   if (!status.exit_report.empty()) {
-    if (!plan_.settings.is_interactive) return client_.fail_run(status.exit_report);
+    const bool is_starting = measurement_start_ == TimePoint{};
+    if (is_starting || !plan_.settings.is_interactive) return client_.fail_run(status.exit_report);
     // Under `up` the user may kill a node by the PID in cluster.json.
     if (previous.exit_report.empty()) fmt::print("{}\n", status.exit_report);
     return;

@@ -1,5 +1,7 @@
 #include "lab/proxy/fault_proxy.hpp"
 
+#include <sched.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -20,8 +22,8 @@ using asio::ip::tcp;
 using asio::ip::udp;
 using ErrorCode = boost::system::error_code;
 
-// How often a stream checks whether its cut link is restored.
-constexpr Duration kCutPollInterval = 5ms;
+// How often a stream checks whether its cut link is restored, and a failed accept is repeated.
+constexpr Duration kRetryInterval = 5ms;
 
 struct ProxyContext {
   LinkModel model;
@@ -87,7 +89,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
     TimePoint arrival_time = stream.queue.get_next_arrival_time();
     if (!stream.write_buffer.empty() || arrival_time == TimePoint::max() || !stream.output.is_open()) return;
     const TimePoint now = Clock::now();
-    if (context_.model.draw_outcome(stream.sender, stream.receiver).is_cut) arrival_time = now + kCutPollInterval;
+    if (context_.model.draw_outcome(stream.sender, stream.receiver).is_cut) arrival_time = now + kRetryInterval;
     if (arrival_time > now) {
       stream.timer.expires_at(arrival_time);
       stream.timer.async_wait([this, &stream, self = shared_from_this()](ErrorCode error) {
@@ -133,7 +135,12 @@ class TcpLink {
  private:
   void accept_connection() {
     acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
-      if (!error) std::make_shared<TcpConnection>(context_, link_, std::move(socket))->connect_server();
+      if (error) {
+        // Such as EMFILE, which would recur at once.
+        retry_timer_.expires_after(kRetryInterval);
+        return retry_timer_.async_wait([this](ErrorCode) { accept_connection(); });
+      }
+      std::make_shared<TcpConnection>(context_, link_, std::move(socket))->connect_server();
       accept_connection();
     });
   }
@@ -141,6 +148,7 @@ class TcpLink {
   ProxyContext& context_;
   ProxyLink link_;
   tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_{acceptor_.get_executor()};
 };
 
 // One socket serves both directions: a datagram from the destination goes to the last other sender.
@@ -221,7 +229,12 @@ void FaultProxy::add_link(const ProxyLink& link) {
 }
 
 void FaultProxy::start_thread() {
-  state_->thread = std::jthread([&loop = state_->context.loop] { loop.run(); });
+  state_->thread = std::jthread([&loop = state_->context.loop] {
+    // A real network does not wait for a core. Without the privilege for this, a busy machine delays heartbeats.
+    const sched_param parameters{.sched_priority = 1};
+    ::sched_setscheduler(0, SCHED_FIFO, &parameters);
+    loop.run();
+  });
 }
 
 void FaultProxy::set_rules(std::vector<ProxyRule> rules) {
