@@ -128,18 +128,20 @@ std::uint64_t Monitor::get_engine_load(const EnginePlan& engine) const {
 
 Result<> Monitor::check_readiness() const {
   if (leader_term_ == 0) return make_error("etcd has no leader");
+  std::set<std::string_view> usable_engines;
   for (std::uint32_t group = 0; group < groups_.size(); ++group) {
     const RelayStatus& status = get_group_status(group);
     if (!status.is_active) return make_error("group {} has no active relay", group);
     const std::size_t standby_count = plan_.scenario.cluster.relays - 1;
     if (status.standbys.size() < standby_count)
       return make_error("group {} has {} of {} standbys", group, status.standbys.size(), standby_count);
-    for (const EnginePlan& engine : plan_.engines) {
-      const auto entry = status.engines.find(engine.name);
-      if (entry == status.engines.end() || !entry->second.is_usable)
-        return make_error("{} is not up in group {}", engine.name, group);
+    for (const auto& [name, engine] : status.engines) {
+      if (engine.is_usable) usable_engines.insert(name);
     }
     if (!status.is_serving) return make_error("the active relay of group {} is not serving", group);
+  }
+  for (const EnginePlan& engine : plan_.engines) {
+    if (!usable_engines.contains(engine.name)) return make_error("{} is not up in any group", engine.name);
   }
   if (processes_.size() < plan_.list_nodes().size()) return make_error("a supervisor has not listed its processes");
   return {};

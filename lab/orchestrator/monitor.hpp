@@ -29,7 +29,7 @@ class Monitor {
   const std::map<std::string, ProcessStatus>& get_processes() const { return processes_; }
   std::uint64_t get_engine_load(const EnginePlan& engine) const;
 
-  // Returns what is missing unless every group has a serving active, all its standbys and all engines.
+  // Returns what is missing unless every group has a serving active and all its standbys, and every engine is up.
   Result<> check_readiness() const;
 
   void start_measurement();
