@@ -38,7 +38,8 @@ void BorderTraffic::cancel_leg(LegSlot slot) {
   replaced_legs_.emplace_back(&endpoint, std::exchange(endpoint.prepared_leg, nullptr));
 }
 
-void BorderTraffic::release_replaced_legs() {
+void BorderTraffic::mark_queue_empty(TimePoint now) {
+  empty_queue_time_ = now;
   for (const auto& [endpoint, leg] : replaced_legs_) legs_.release_leg(*leg);
   replaced_legs_.clear();
 }
@@ -87,11 +88,10 @@ inline LegRecord* BorderTraffic::find_leg(const Datagram& datagram) const {
   if (owner != nullptr && owner->route.remote == datagram.source) [[likely]] {
     return owner;
   }
-  if (prepared_leg != nullptr) return prepared_leg;
   for (const auto& [endpoint, leg] : replaced_legs_) {
     if (endpoint == datagram.endpoint && leg->route.remote == datagram.source) return leg;
   }
-  return owner;
+  return prepared_leg != nullptr ? prepared_leg : owner;
 }
 
 inline void BorderTraffic::check_datagram(const Datagram& datagram) {
@@ -102,8 +102,9 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, encode_endpoint(datagram.source)});
   }
   if (datagram.packet.epoch != epoch_ && is_stale(datagram.packet, *leg)) [[unlikely]] {
-    return recorder.record_anomaly(
-        {Anomaly::stale_epoch, leg->checker.get_stream(), now, epoch_, datagram.packet.epoch});
+    const packet::RtpHeader header = packet::parse_rtp(datagram.packet.bytes).value_or(packet::RtpPacket{}).header;
+    return recorder.record_anomaly({Anomaly::stale_epoch, leg->checker.get_stream(), now, epoch_, datagram.packet.epoch,
+                                    header.ssrc, header.sequence_number});
   }
   if (check_source(*leg, datagram.source, now, recorder)) legs_.check_packet(*leg, datagram.packet);
 }
@@ -135,7 +136,7 @@ bool BorderTraffic::is_stale(const ReceivedPacket& packet, const LegRecord& leg)
   }
   const bool is_audio = !packet.is_rtcp && packet.bytes.size() >= packet::kRtpHeaderSize + kPayloadTagSize;
   const Reception& last = leg.checker.get_last_reception();
-  return packet.arrival_time > epoch_start_time_ + kMaxEpochOverlap ||
+  return empty_queue_time_ > epoch_start_time_ + kMaxEpochOverlap ||
          (last.has_arrived() && is_newer_than_packet(last.epoch)) ||
          (is_audio && read_payload_tag(packet.bytes, packet.arrival_time).send_time > epoch_start_time_);
 }

@@ -28,9 +28,9 @@ class BorderTraffic {
   void receive_frames(std::span<const MutableBytes> frames, TimePoint now,
                       const std::function<void(Bytes)>& handle_arp);
 
-  // Call it whenever the receive queue is empty. Until then a packet for a replaced leg may have arrived before the
-  // acknowledgment that replaced it, and is not misdelivered.
-  void release_replaced_legs();
+  // Call it whenever the receive queue is empty. A frame may have arrived at any time since the last call, so also
+  // before an acknowledgment that replaced its leg.
+  void mark_queue_empty(TimePoint now);
 
   TimePoint send_due_packets(TimePoint now) { return legs_.send_due_packets(now); }
 
@@ -56,6 +56,7 @@ class BorderTraffic {
   LegTable legs_;
   std::vector<EndpointState> endpoints_;
   std::vector<std::pair<const EndpointState*, LegRecord*>> replaced_legs_;
+  TimePoint empty_queue_time_;
   std::vector<Datagram> datagrams_;
   // The highest epoch in a received IPv4 Identification, and when it first arrived. Only the checks use them.
   std::uint16_t epoch_ = 0;

@@ -7,6 +7,11 @@ namespace pomona::lab {
 // Writes the records of one media thread.
 class EvidenceRecorder {
  public:
+  // The limit on GapRecords, for short and long gaps separately. It bounds the storage and the verdict's time when an
+  // overloaded cluster loses packets of every stream all the time.
+  static constexpr std::int64_t kMaxGapBurstCount = 150'000;
+  static constexpr Duration kMeanGapSpacing = 200us;
+
   explicit EvidenceRecorder(RecordStore& store) : writer_(store) {}
 
   // Returns the sample that covers `now`, after storing the previous one if it has ended.
@@ -17,7 +22,8 @@ class EvidenceRecorder {
     return sample_;
   }
 
-  void record_gap(const GapRecord& record) { writer_.append_record(record); }
+  // `interval` is the stream's packet interval. Beyond the rate limit, a gap is only added to the sample.
+  void record_gap(const GapRecord& record, Duration interval);
   [[gnu::cold]] void record_anomaly(const AnomalyRecord& record);
   // Extends the previous stall if the two overlap.
   void record_stall(const StallRecord& record);
@@ -35,6 +41,9 @@ class EvidenceRecorder {
 
   RecordWriter writer_;
   SampleRecord sample_;
+  // The times up to which the rate limits are used up.
+  TimePoint short_gap_limit_time_ = TimePoint::min();
+  TimePoint long_gap_limit_time_ = TimePoint::min();
   StallRecord* last_stall_ = nullptr;
   std::array<AnomalyLog, kAnomalyCount> anomaly_logs_{};
 };

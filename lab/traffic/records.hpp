@@ -12,6 +12,8 @@
 namespace pomona::lab {
 
 inline constexpr TimePoint kNever = TimePoint::max();
+// The longest gap that is allowed on a stream that no fault affects, and so also the longest time in flight.
+inline constexpr Duration kMaxUnaffectedGap = 100ms;
 
 // The arrival of one audio packet.
 struct Reception {
@@ -51,7 +53,7 @@ struct AnomalyRecord {
   TimePoint time;
   std::int64_t expected = 0;
   std::int64_t actual = 0;
-  // For sequence_step and timestamp_step: the packet's RTP header.
+  // For sequence_step, timestamp_step and stale_epoch: the packet's RTP header.
   Ssrc ssrc{};
   std::uint16_t sequence_number = 0;
   // Above 1 if later anomalies of this type were only counted.
@@ -99,6 +101,10 @@ struct SampleRecord {
   // Audio packets that were not sent because the sender was late.
   std::uint32_t skipped_packet_count = 0;
   std::uint32_t received_packet_count = 0;
+  // Totals of the gaps that exceeded the thread's limit on GapRecords.
+  std::uint32_t unrecorded_gap_count = 0;
+  std::uint64_t unrecorded_loss_count = 0;
+  Duration worst_unrecorded_gap{};
   std::array<std::uint32_t, kLatencyBucketCount> latency_counts{};
 };
 

@@ -127,16 +127,15 @@ bool StreamChecker::check_discontinuity(const Reception& reception, const CallPr
         {Anomaly::late_packet, stream_, reception.arrival_time, last_.packet_index + 1, reception.packet_index});
     return false;
   }
-  if (has_same_sender && index_step == 1 && reception.epoch == last_.epoch) {
-    // Unscheduled silence is recorded too, because a fault on the sender does not excuse it.
-    const Duration send_step = reception.send_time - last_.send_time;
-    const Duration scheduled_step =
-        profile.get_interval() + profile.get_ptime() +
-        StreamSchedule(profile, stream_).measure_silence({last_.send_time, reception.send_time});
-    const Duration delay = reception.arrival_time - last_.arrival_time - std::min(send_step, scheduled_step);
-    if (delay < GapRecord::kMinDelay) return true;
+  const Duration interval = std::chrono::microseconds(interval_us_);
+  const Duration arrival_step = reception.arrival_time - last_.arrival_time;
+  const bool is_delayed = arrival_step >= reception.send_time - last_.send_time + GapRecord::kMinDelay;
+  if (has_same_sender && index_step == 1 && reception.epoch == last_.epoch && !is_delayed) {
+    // Unscheduled silence is recorded, because a fault on the sender does not excuse it.
+    const Duration silence = StreamSchedule(profile, stream_).measure_silence({last_.send_time, reception.send_time});
+    if (arrival_step < interval + profile.get_ptime() + silence + GapRecord::kMinDelay) return true;
   }
-  recorder.record_gap({stream_, last_, reception});
+  recorder.record_gap({stream_, last_, reception}, interval);
   return true;
 }
 

@@ -7,9 +7,6 @@
 
 namespace pomona::lab {
 
-// The longest gap that is allowed on a stream that no fault affects, and so also the longest time in flight.
-inline constexpr Duration kMaxUnaffectedGap = 100ms;
-
 inline bool has_target(const AppliedFault& fault, const NodePlan* node) {
   return std::ranges::count(fault.targets, node) > 0;
 }

@@ -40,21 +40,25 @@ std::optional<TimePoint> find_exposure_end_time(const CallEvidence& call, const 
 
 }  // namespace
 
+FaultWindow make_fault_window(const RunLog& log, std::size_t fault_index, TimePoint exposure_end_time) {
+  const AppliedFault& applied = log.faults[fault_index];
+  const Duration max_recovery = from_seconds(applied.fault.max_recovery_ms / 1000);
+  const bool bounds_each_gap =
+      applied.fault.action == FaultAction::impair || applied.fault.action == FaultAction::drain;
+  const TimePoint end_time =
+      std::min(bounds_each_gap ? std::min(applied.end_time, exposure_end_time) : applied.start_time, log.end_time);
+  const TimePoint deadline = end_time + (max_recovery > Duration{} ? max_recovery : kObservationTime);
+  return {fault_index, applied.start_time, deadline, max_recovery, bounds_each_gap};
+}
+
 std::vector<FaultWindow> find_fault_windows(const RunLog& log, const CallEvidence& call) {
   std::vector<FaultWindow> windows;
   for (std::size_t index = 0; index < log.faults.size(); ++index) {
-    const AppliedFault& applied = log.faults[index];
-    const Duration max_recovery = from_seconds(applied.fault.max_recovery_ms / 1000);
-    const Duration recovery_time = max_recovery > Duration{} ? max_recovery : kObservationTime;
-    const bool bounds_each_gap =
-        applied.fault.action == FaultAction::impair || applied.fault.action == FaultAction::drain;
-    const TimePoint end_time = bounds_each_gap ? std::min(applied.end_time, log.end_time) : applied.start_time;
-    const TimeRange range{applied.start_time, end_time + recovery_time};
+    const TimeRange range{log.faults[index].start_time, make_fault_window(log, index).deadline};
     if (!range.overlaps({call.request_time, call.get_lifetime().end})) continue;
-    for (const NodePlan* target : applied.targets) {
+    for (const NodePlan* target : log.faults[index].targets) {
       if (const std::optional<TimePoint> exposure_end_time = find_exposure_end_time(call, *target, range)) {
-        const TimePoint deadline = std::min(end_time, *exposure_end_time) + recovery_time;
-        windows.push_back({index, applied.start_time, deadline, max_recovery, bounds_each_gap});
+        windows.push_back(make_fault_window(log, index, *exposure_end_time));
         break;
       }
     }

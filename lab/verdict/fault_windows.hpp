@@ -20,6 +20,9 @@ struct FaultWindow {
   TimeRange get_range() const { return {start_time - kMaxUnaffectedGap, deadline}; }
 };
 
+// An impair or drain fault ends for a call at `exposure_end_time`, when the call leaves the fault's engine.
+FaultWindow make_fault_window(const RunLog& log, std::size_t fault_index, TimePoint exposure_end_time = kNever);
+
 // Returns the windows of the faults that apply to `call` between its request and its end, by start time.
 std::vector<FaultWindow> find_fault_windows(const RunLog& log, const CallEvidence& call);
 

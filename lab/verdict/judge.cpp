@@ -28,7 +28,8 @@ Report judge_run(const ClusterPlan& plan, const RunLog& log) {
   judge_packets(judgment);
   judge_calls(judgment);
   judge_capacity(judgment);
-  measure_load(judgment, judge_streams(judgment));
+  const std::uint64_t lost_packet_count = judge_streams(judgment);
+  measure_load(judgment, lost_packet_count + judge_unrecorded_gaps(judgment));
   Report& report = judgment.report;
   report.series.interval_s = to_seconds(SampleRecord::kInterval);
   report.passed = report.violations == Violations{} && report.load.generated;

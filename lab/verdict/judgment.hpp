@@ -10,6 +10,10 @@ using ViolationCounter = std::uint64_t Violations::*;
 
 std::string describe_stream(StreamId stream);
 
+inline void raise_maximum(double& maximum_ms, Duration value) {
+  maximum_ms = std::max(maximum_ms, to_milliseconds(value));
+}
+
 struct Judgment {
   static constexpr std::uint64_t kExamplesPerCounter = 5;
 
@@ -46,6 +50,8 @@ void judge_calls(Judgment& judgment);
 void judge_capacity(Judgment& judgment);
 // Gaps, deadlines and digits. Returns the number of packets lost outside the recovery windows.
 std::uint64_t judge_streams(Judgment& judgment);
+// The gaps that exist only as totals. Returns the number of packets lost in them.
+std::uint64_t judge_unrecorded_gaps(Judgment& judgment);
 // Rates, latencies and whether the load was generated.
 void measure_load(Judgment& judgment, std::uint64_t lost_packet_count);
 

@@ -82,8 +82,7 @@ void measure_load(Judgment& judgment, std::uint64_t lost_packet_count) {
   LoadReport& load = judgment.report.load;
   for (const ProcessEvidence& process : judgment.evidence.processes) {
     for (const TimeRange& stall : process.stalls) {
-      const double stall_ms = to_milliseconds(stall.get_overlap(judgment.get_measured_range()));
-      load.longest_sender_stall_ms = std::max(load.longest_sender_stall_ms, stall_ms);
+      raise_maximum(load.longest_sender_stall_ms, stall.get_overlap(judgment.get_measured_range()));
     }
   }
   // A lab thread that cannot run for this long causes gaps by itself.

@@ -67,6 +67,9 @@ bool is_excused(const Judgment& judgment, const AnomalyEvidence& record) {
     case Anomaly::sequence_step:
     case Anomaly::timestamp_step:
       return record.count == 1 && record.actual <= 0 && judgment.evidence.is_disorder_injected(record);
+    case Anomaly::stale_epoch:
+      // The frame passed the guard before `impair` delayed it.
+      return record.count == 1 && judgment.evidence.is_disorder_injected(record);
     case Anomaly::unmatched_packet:
       return has_raced_with_session(judgment, record);
     case Anomaly::unused_endpoint:

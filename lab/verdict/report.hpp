@@ -65,6 +65,7 @@ struct MediaReport {
   double loss_fraction = 0;
   LatencyReport latency_ms;
   double worst_unaffected_gap_ms = 0;
+  std::uint64_t unrecorded_gaps = 0;
   std::uint64_t sent_digits = 0;
   std::uint64_t received_digits = 0;
 };

@@ -61,17 +61,15 @@ class StreamJudge {
   }
 
   void judge_gap(StreamId stream, const Interruption& interruption) {
-    const auto raise_worst_gap = [&](double& worst_ms) {
-      worst_ms = std::max(worst_ms, to_milliseconds(interruption.gap));
-    };
-    raise_worst_gap(report_.series.worst_gap_ms[judgment_.get_series_index(interruption.range.start)]);
+    raise_maximum(report_.series.worst_gap_ms[judgment_.get_series_index(interruption.range.start)], interruption.gap);
     std::vector<FaultWindow> windows;
     for (const FaultWindow& window : windows_) {
       if (!interruption.range.overlaps({window.start_time, window.deadline})) continue;
-      if (is_reported_under(window, interruption)) raise_worst_gap(report_.faults[window.fault_index].worst_gap_ms);
+      if (is_reported_under(window, interruption))
+        raise_maximum(report_.faults[window.fault_index].worst_gap_ms, interruption.gap);
       if (window.affects_streams()) windows.push_back(window);
     }
-    if (windows.empty()) raise_worst_gap(report_.media.worst_unaffected_gap_ms);
+    if (windows.empty()) raise_maximum(report_.media.worst_unaffected_gap_ms, interruption.gap);
     if (windows.empty() ? interruption.gap <= kMaxUnaffectedGap : meets_deadline(interruption, windows)) return;
     judgment_.add_violation(
         windows.empty() ? &Violations::unaffected_stream_gaps : &Violations::recovery_deadline_misses,

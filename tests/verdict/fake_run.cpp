@@ -107,7 +107,7 @@ void FakeRun::advance_time(Duration duration, const Filter& filter) {
   for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
     while (!packets_.empty() && packets_.begin()->first <= now)
       deliver_packet(packets_.extract(packets_.begin()).mapped());
-    border_.release_replaced_legs();
+    border_.mark_queue_empty(now);
     border_.send_due_packets(now);
     for (Engine& engine : engines_) {
       if (now >= engine.resume_time) engine.traffic.send_due_packets(now);

@@ -35,6 +35,22 @@ TEST_F(GapCheck, CountsADelayWithoutLoss) {
   EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
 }
 
+TEST_F(GapCheck, JudgesGapsBeyondTheRecordLimitStrictly) {
+  for (int count = 0; count < 2000; ++count) start_call({.codec_index = 3, .cost = 0});
+  const auto drop_at_border = [](FakePacket& packet) { packet.is_dropped = packet.is_to_border; };
+  for (int count = 0; count < 100; ++count) {
+    advance_time(20ms);
+    advance_time(20ms, drop_at_border);
+  }
+  // The fault affects no call, but an unrecorded gap could be any call's.
+  apply_fault(FaultAction::kill, plan.engines[1], 10ms);
+  advance_time(200ms);
+  const Report report = judge_records();
+  EXPECT_GT(report.media.unrecorded_gaps, 20'000U);
+  EXPECT_GT(report.violations.recovery_deadline_misses, 0U);
+  EXPECT_NEAR(report.media.loss_fraction, 2.0 / 4.2 / 2, 0.005);
+}
+
 TEST_F(GapCheck, CountsAStreamThatStartsLate) {
   start_call();
   interrupt_media(200ms);
