@@ -16,7 +16,9 @@ namespace {
 
 class ThreadedBackend final : public TableBackend {
  public:
-  ThreadedBackend() { loop_.start_thread("table"); }
+  ThreadedBackend() : TableBackend(VirtualEndpointSpace{}.address_count, VirtualEndpointSpace{}.port_count) {
+    loop_.start_thread("table");
+  }
   ~ThreadedBackend() override { loop_.stop_thread(); }
 
   void submit_request(control::Request request, api::ResponseHandler handler) override {

@@ -13,7 +13,7 @@
 namespace pomona::ng {
 
 inline constexpr std::size_t kMaxRequestSize = 32768;
-inline constexpr std::size_t kMaxPendingCount = 4096;
+inline constexpr std::size_t kMaxPendingCount = 2048;
 inline constexpr std::size_t kMaxPendingCountPerCall = 64;
 
 // The ng protocol without I/O, threads or clocks: datagrams in, datagrams out. Commands for one call run one at a time,

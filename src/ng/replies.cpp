@@ -1,5 +1,7 @@
 #include "ng/replies.hpp"
 
+#include <boost/json/monotonic_resource.hpp>
+
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::ng {
@@ -8,6 +10,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kMaxListSize = 60000;
+// One block of this size replaces the many small allocations of a statistics reply.
+constexpr std::size_t kStatisticsReplySize = 4096;
 
 void set_totals(json::value& target, const dataplane::LegStatistics& statistics) {
   target = {{"packets", statistics.received_packet_count},
@@ -52,12 +56,13 @@ Reply make_unknown_delete_reply(const Command& command) {
 
 Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record, WallTime now) {
   const Duration creation_time = now.time_since_epoch() - record.age;
-  Reply reply = {{"result", "ok"},
-                 {"created", creation_time / 1s},
-                 {"last signal", (creation_time + session.get_last_signal_time()) / 1s},
-                 {"engine", record.engine_name},
-                 {"tags", json::object()},
-                 {"totals", {{"RTP", nullptr}, {"RTCP", nullptr}}}};
+  Reply reply(json::make_shared_resource<json::monotonic_resource>(kStatisticsReplySize));
+  reply = {{"result", "ok"},
+           {"created", creation_time / 1s},
+           {"last signal", (creation_time + session.get_last_signal_time()) / 1s},
+           {"engine", record.engine_name},
+           {"tags", json::object()},
+           {"totals", {{"RTP", nullptr}, {"RTCP", nullptr}}}};
   const proto::Branch* branch = session.get_connected_branch();
   dataplane::LegStatistics totals;
   for (int index = 0; index < session.get_call().legs_size(); ++index) {

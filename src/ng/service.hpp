@@ -1,4 +1,4 @@
-// Runs the ng front end on its own thread.
+// Runs the ng front end on its own threads. The call-id selects the thread.
 #pragma once
 
 #include <functional>
@@ -27,9 +27,9 @@ using DatagramSender = std::function<void(dataplane::ControlDatagram)>;
 
 class Service {
  public:
-  // `send_datagram` is called on the service's thread.
+  // `send_datagram` is called on the service's threads, concurrently.
   Service(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram);
-  // Stops the thread. `backend` may still call or destroy the handlers that it holds.
+  // Stops the threads. `backend` may still call or destroy the handlers that it holds.
   ~Service();
 
   // Thread-safe; only enqueues `datagram`.
@@ -37,8 +37,8 @@ class Service {
   Counters get_counters() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  class Shard;
+  std::vector<std::unique_ptr<Shard>> shards_;
 };
 
 }  // namespace pomona::ng

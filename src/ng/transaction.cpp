@@ -10,7 +10,7 @@ namespace {
 using control::Outcome;
 using Type = Command::Type;
 
-// Commands for one call run in sequence, so only a concurrent HTTP request makes a write fail on its version.
+// A write is retried if another client changed the call after the read, which is rare.
 constexpr int kMaxAttemptCount = 3;
 
 Result<> validate_endpoints(const proto::Media& media) {
@@ -98,7 +98,8 @@ Transaction::Step Transaction::delete_call(Reply reply) {
 
 Transaction::Step Transaction::handle_write(const control::Response& response) {
   const Outcome outcome = response.outcome;
-  if (outcome == Outcome::version_mismatch && ++attempt_count_ < kMaxAttemptCount) {
+  const bool is_read_stale = outcome == Outcome::version_mismatch || outcome == Outcome::conflict;
+  if (is_read_stale && ++attempt_count_ < kMaxAttemptCount) {
     phase_ = Phase::reading;
     reply_.reset();
     return get_first_step();

@@ -15,7 +15,8 @@ class TableBackend : public api::Backend, private control::Effects {
   static constexpr std::uint32_t kEngineCapacity = 500'000;
   static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 1000};
 
-  TableBackend() {
+  explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
+      : config_(make_config(address_count, port_count)) {
     calls_.set_has_standby(true);
     state_.execute_command([](proto::Command& command) {
       proto::EngineRecord& engine = *command.mutable_put_engine();
@@ -111,6 +112,14 @@ class TableBackend : public api::Backend, private control::Effects {
   }
 
  private:
+  static control::Config make_config(std::uint32_t address_count, std::uint32_t port_count) {
+    return {.virtual_endpoints = {.first_address = *parse_ipv4_address("198.18.1.1"),
+                                  .address_count = address_count,
+                                  .port_count = port_count},
+            .group_prefixes = {{*parse_ipv4_prefix("198.18.0.0/15"), GroupId{0}},
+                               {*parse_ipv4_prefix("198.19.0.0/16"), GroupId{1}}}};
+  }
+
   control::Response execute_request(const control::Request& request) {
     control::PendingResponse result = calls_.execute_request(request);
     state_.take_entry();
@@ -129,9 +138,7 @@ class TableBackend : public api::Backend, private control::Effects {
   void report_event(control::Event) override {}
 
   std::mutex mutex_;
-  control::Config config_{.virtual_endpoints = {*parse_ipv4_address("198.18.1.1")},
-                          .group_prefixes = {{*parse_ipv4_prefix("198.18.0.0/15"), GroupId{0}},
-                                             {*parse_ipv4_prefix("198.19.0.0/16"), GroupId{1}}}};
+  control::Config config_;
   control::ResponseQueue responses_{config_, *this};
   control::ReplicatedTable state_{config_, responses_};
   control::TokenGenerator tokens_{"secret", GroupId{0}, Epoch{1}};
