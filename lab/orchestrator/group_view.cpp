@@ -1,5 +1,7 @@
 #include "lab/orchestrator/group_view.hpp"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <boost/json.hpp>
 #include <numeric>
@@ -32,8 +34,11 @@ Result<RelayStatus> parse_relay_status(std::string_view text) try {
         json::value_to<std::uint64_t>(engine.at("load"))};
   }
   for (const json::value& event : body.at("failovers").as_array()) {
-    if (event.at("type") == "repin")
-      status.repins.emplace_back(json::serialize(event.at("time")), event.at("subject").as_string());
+    if (event.at("type") != "repin") continue;
+    for (const auto engine_name :
+         absl::StrSplit(json::value_to<std::string>(event.at("subject")), ',', absl::SkipEmpty())) {
+      status.repins.emplace_back(json::serialize(event.at("time")), engine_name);
+    }
   }
   return status;
 } catch (const std::exception& error) {

@@ -9,6 +9,8 @@ namespace pomona::lab {
 std::string make_demo_scenario(std::uint32_t core_count) {
   const std::uint32_t call_count = std::clamp(8'000 * (core_count - 1), 1'000U, 120'000U);
   const std::uint32_t engine_count = std::clamp(core_count + core_count / 4, 4U, 20U);
+  // One engine is killed and admission reserves another, and still no call is refused.
+  const std::uint32_t capacity = call_count * 11 / 10 / (engine_count - 2);
   return fmt::format(R"(duration_s = 16
 
 [cluster]
@@ -42,7 +44,7 @@ at_s = 13.5
 action = "kill"
 target = "active"
 )",
-                     fmt::arg("engines", engine_count), fmt::arg("capacity", call_count * 6 / 5 / (engine_count - 1)),
+                     fmt::arg("engines", engine_count), fmt::arg("capacity", capacity),
                      fmt::arg("borders", core_count < 8 ? 2 : 4), fmt::arg("calls", call_count),
                      fmt::arg("setups", call_count / 60), fmt::arg("full_rate_calls", call_count / 30));
 }

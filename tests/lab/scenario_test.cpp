@@ -82,10 +82,10 @@ TEST(ScenarioGenerator, ScenariosAreValidRepeatableAndCoverEveryTarget) {
   EXPECT_EQ(targets.size(), kTargetNames.size());
 }
 
-TEST(ScenarioGenerator, DemoCallsFitWithoutOneEngineOnEveryMachine) {
+TEST(ScenarioGenerator, DemoCallsFitWithoutTwoEnginesOnEveryMachine) {
   for (std::uint32_t core_count = 1; core_count <= 256; ++core_count) {
     const Scenario scenario = make_test_plan(make_demo_scenario(core_count)).scenario;
-    EXPECT_GT((scenario.cluster.engines - 1) * scenario.cluster.engine_capacity[0], scenario.traffic.calls);
+    EXPECT_GT((scenario.cluster.engines - 2) * scenario.cluster.engine_capacity[0], scenario.traffic.calls);
   }
 }
 

@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
@@ -14,20 +14,16 @@ POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
 # A cluster with no traffic of its own.
 IDLE_SCENARIO = "[cluster]\nengines = 3\nborder_controllers = 1\n[traffic]\ncalls = 0\n"
 
-Value = TypeVar("Value")
-
 
 def run_lab(*arguments: str | Path, timeout_s: float = 180) -> subprocess.CompletedProcess[str]:
     return subprocess.run([POMONA_LAB, *arguments], capture_output=True, text=True, timeout=timeout_s)
 
 
-def wait_until(condition: Callable[[], Value | None], description: str, timeout_s: float = 10) -> Value:
-    """Returns the first true result of `condition`."""
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 10) -> None:
     deadline = time.monotonic() + timeout_s
-    while not (result := condition()):
+    while not condition():
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s while waiting until {description}"
         time.sleep(0.02)
-    return result
 
 
 def get_process_state(pid: int) -> str:

@@ -19,7 +19,7 @@ def get_scratch_directory(state_directory: Path) -> Path:
 
 def list_children(pid: int) -> dict[int, str]:
     """Returns the command line of each child process of `pid`."""
-    output = subprocess.run(["ps", "-ww", "-o", "pid=,args=", "--ppid", str(pid)], capture_output=True, text=True).stdout
+    output = subprocess.run(["ps", "-wwo", "pid=,args=", "--ppid", str(pid)], capture_output=True, text=True).stdout
     return {int(line.split()[0]): line for line in output.splitlines()}
 
 
