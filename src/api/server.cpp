@@ -22,7 +22,6 @@ constexpr std::size_t kMaxQueuedEventCount = 16384;
 struct SharedState {
   Backend& backend;
   FailoverHistory failovers;
-  std::atomic<std::size_t> connection_count = 0;
 };
 
 std::shared_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config) {
@@ -63,14 +62,15 @@ class ServerThread {
   EventLoop& get_loop() { return loop_; }
   asio::io_context& get_context() { return loop_.get_context(); }
 
-  // At the connection limit, closes the oldest connection that has shown no token, so that anonymous clients cannot
-  // lock out the others. That is the new connection if all others are authenticated.
+  // Each thread has an equal share of the connection limit. Beyond it, closes the oldest connection that has shown no
+  // token, so that anonymous clients cannot lock out the others. That is the new connection if all others are
+  // authenticated.
   void add_connection(Socket socket) {
     remove_closed_connections();
     const auto connection = connections_.emplace_back(
         std::make_shared<Connection>(std::move(socket), settings_.tls_context.get(), router_, settings_.config));
     connection->start();
-    if (++shared_.connection_count > settings_.config.max_connection_count) {
+    if (connections_.size() > std::max(1U, settings_.config.max_connection_count / thread_count_)) {
       (*std::ranges::find_if_not(connections_, &Connection::is_authenticated))->close();
       remove_closed_connections();
     }
@@ -92,9 +92,7 @@ class ServerThread {
   }
 
  private:
-  void remove_closed_connections() {
-    shared_.connection_count -= std::erase_if(connections_, std::not_fn(&Connection::is_open));
-  }
+  void remove_closed_connections() { std::erase_if(connections_, std::not_fn(&Connection::is_open)); }
 
   // One periodic scan costs less than a timer operation per request.
   void schedule_timeout_check() {
@@ -109,6 +107,7 @@ class ServerThread {
 
   SharedState& shared_;
   Settings settings_;
+  const std::uint32_t thread_count_ = settings_.config.thread_count;
   EventLoop loop_;
   Router router_;
   asio::steady_timer timer_{loop_.get_context()};
