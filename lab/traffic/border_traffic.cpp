@@ -102,7 +102,8 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, encode_endpoint(datagram.source)});
   }
   if (datagram.packet.epoch != epoch_ && is_stale(datagram.packet, *leg)) [[unlikely]] {
-    const packet::RtpHeader header = packet::parse_rtp(datagram.packet.bytes).value_or(packet::RtpPacket{}).header;
+    const auto rtp = packet::parse_rtp(datagram.packet.bytes);
+    const packet::RtpHeader header = rtp ? rtp->header : packet::RtpHeader{};
     return recorder.record_anomaly({Anomaly::stale_epoch, leg->checker.get_stream(), now, epoch_, datagram.packet.epoch,
                                     header.ssrc, header.sequence_number});
   }
