@@ -80,7 +80,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && dataplane_role_.is_active &&
                                                                       reply->sequence_number >= first_active_probe_ &&
                                                                       reply->epoch == assignment_.epoch) {
-    responses_.resume_responses(now);
+    if (reply->has_crossed_guard) responses_.resume_responses(now);
     executor_->engines.handle_probe_reply(*reply, now);
   }
   if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
@@ -183,6 +183,8 @@ void Controller::update_dataplane_role(TimePoint now) {
       assignment_.switchover_phase == SwitchoverPhase::passing_on) {
     role.successor = assignment_.successor_mac;
   }
+  role.follows_switchover = assignment_.cause == failover::EpochCause::switchover ||
+                            assignment_.cause == failover::EpochCause::active_unhealthy;
   if (role == dataplane_role_) return;
   dataplane_role_ = role;
   effects_.send_to_dataplane(role);

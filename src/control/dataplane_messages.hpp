@@ -59,6 +59,9 @@ struct SetRole {
   Epoch epoch{};
   // Set on the previous active during a switchover: the relay to pass received frames to.
   std::optional<MacAddress> successor;
+  // The previous active handed over, so the frames that it passed on are current. Otherwise they date from a canceled
+  // switchover.
+  bool follows_switchover = false;
 
   bool operator==(const SetRole&) const = default;
 };
@@ -116,6 +119,8 @@ struct ProbeReply {
   Epoch epoch{};
   // Media packets of this group that the engine has processed. Only its changes have meaning.
   std::uint64_t consumed_packet_count = 0;
+  // The probe came from a virtual IP, which a guard passes only under the epoch that it knows.
+  bool has_crossed_guard = false;
 };
 
 // Reported by the active at least once per kIdleReportInterval for each leg whose SBC side has sent nothing for

@@ -66,8 +66,8 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   engine.min_reply_sequence_number = sequence_number + 1;
 
   link_monitor_.record_round_trip();
-  if (config.is_behind_guard && reply->epoch == context_.role.epoch &&
-      destination.address == config.endpoint_space.first_address) {
+  const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
+  if (config.is_behind_guard && has_crossed_guard && reply->epoch == context_.role.epoch) {
     renew_confirmation(sequence_number);
   }
   if (context_.channel.events.write_available() == 0) return context_.count_drop(DropReason::control_overflow);
@@ -75,7 +75,8 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
                                  .incarnation = reply->engine_incarnation,
                                  .sequence_number = sequence_number,
                                  .epoch = reply->epoch,
-                                 .consumed_packet_count = reply->consumed_packet_count});
+                                 .consumed_packet_count = reply->consumed_packet_count,
+                                 .has_crossed_guard = has_crossed_guard});
 }
 
 // An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.

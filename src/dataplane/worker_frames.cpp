@@ -156,7 +156,8 @@ bool Worker::is_overtaken(const MediaFrame& frame) const {
   const auto [header, media] = *packet::parse_tunnel(frame.media);
   if (header.epoch < active_epoch_) {
     // Unless the previous active passed it on, it was sent to this relay before another relay's time as the active.
-    const bool is_passed_on = link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
+    const bool is_passed_on = context_.role.follows_switchover &&
+                              link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
     if (!is_passed_on || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
   }
   return disposition_ == Disposition::pass_to_successor && forwarder_.is_late_or_duplicate(header.slot, media);

@@ -21,6 +21,10 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   if (switchover_) {
     return make_error("a switchover to relay {} is in progress", to_underlying(switchover_->successor.relay));
   }
+  if (state_.now < earliest_switchover_time_) {
+    return make_error("a switchover has just been cancelled; retry in {:.0f} ms",
+                      to_milliseconds(earliest_switchover_time_ - state_.now));
+  }
   const Peer* peer = find_successor(successor);
   if (peer == nullptr) {
     return successor ? make_error("successor {} is not a reachable standby", to_underlying(*successor))
@@ -73,6 +77,7 @@ void ActiveRole::advance_switchover() {
   if (is_successor_lost || state_.now >= switchover_->started_at + state_.config.timers.switchover_timeout) {
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
                       to_underlying(successor.relay), is_successor_lost ? "successor_lost" : "timeout");
+    if (switchover_->is_draining) earliest_switchover_time_ = state_.now + state_.config.timers.switchover_retry_delay;
     switchover_.reset();
     return;
   }

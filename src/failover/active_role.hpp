@@ -45,6 +45,7 @@ class ActiveRole {
   TimePoint previous_active_heard_at_;
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;
+  TimePoint earliest_switchover_time_ = TimePoint::min();
   std::optional<RunningTime> less_healthy_since_;
 };
 

@@ -46,6 +46,9 @@ struct Timers {
   Duration flap_interval = 5s;
   // A switchover that has not reached its compare-and-swap after this long is cancelled.
   Duration switchover_timeout = 500ms;
+  // After a switchover is cancelled while passing frames on, the next waits this long. It exceeds the time for which
+  // the successor holds those frames, which the active has overtaken since.
+  Duration switchover_retry_delay = 300ms;
   // How long the previous active passes frames on after a switchover.
   Duration pass_on_duration = 1s;
   Duration store_poll_interval = 100ms;

@@ -89,9 +89,7 @@ TEST_F(ArpTest, AnnouncesByUnicastUntilANeighborSendsDirectly) {
   submit_command(leg);
   activate_relay();
   advance_time(5ms);
-  Frame passed_frame = make_remote_frame(leg, make_rtp(1));
-  packet::set_mac_addresses(passed_frame.data(), kRelay.mac, kPeer.mac);
-  receive_frame(passed_frame);
+  receive_from_peer(make_remote_frame(leg, make_rtp(1)));
   EXPECT_EQ(count_claims(kBorder.mac, 100ms), 20U);
   receive_frame(make_remote_frame(leg, make_rtp(2)));
   EXPECT_EQ(count_claims(kBorder.mac, 100ms), 0U);

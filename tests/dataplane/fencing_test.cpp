@@ -106,6 +106,9 @@ TEST_F(FencingTest, ProbesFromTheAddressOfItsRole) {
   EXPECT_TRUE(get_last_probe().is_active);
   EXPECT_EQ(get_last_probe().epoch, kEpoch);
   EXPECT_EQ(get_events<ProbeReply>().at(0).consumed_packet_count, 44U);
+  EXPECT_FALSE(get_events<ProbeReply>().at(0).has_crossed_guard);
+  receive_frame(probe_engine(kEpoch));
+  EXPECT_TRUE(get_events<ProbeReply>().at(1).has_crossed_guard);
 }
 
 TEST_F(FencingTest, IgnoresReplayedAndUnauthenticatedProbeReplies) {
@@ -145,13 +148,18 @@ TEST_F(FencingTest, ForwardsWhatArrivedJustBeforeItBecameActiveInOrder) {
 
 TEST_F(FencingTest, AcceptsEnginePacketsOfThePreviousEpochOnlyFromAPeer) {
   receive_media(1);
-  Frame passed_frame = make_engine_frame(leg, make_rtp(5));
-  packet::set_mac_addresses(passed_frame.data(), kRelay.mac, kPeer.mac);
-  receive_frame(passed_frame);
-  activate_relay(kNextEpoch);
+  receive_from_peer(make_engine_frame(leg, make_rtp(5)));
+  dataplane.set_lease(kNextEpoch, TimePoint::max());
+  submit_command(SetRole{.is_active = true, .epoch = kNextEpoch, .follows_switchover = true});
   EXPECT_EQ(sent.to_engine.size(), 1U);
   ASSERT_EQ(sent.to_remote.size(), 1U);
   EXPECT_EQ(sent.to_remote[0].payload.back(), 5);
+}
+
+TEST_F(FencingTest, DropsFramesOfACanceledSwitchoverAtATakeover) {
+  receive_from_peer(make_engine_frame(leg, make_rtp(5)));
+  activate_relay(kNextEpoch);
+  EXPECT_EQ(get_drop_count(DropReason::late_or_duplicate), 1U);
 }
 
 TEST_F(FencingTest, PassesHeldAndNewFramesToTheSuccessor) {
@@ -163,9 +171,7 @@ TEST_F(FencingTest, PassesHeldAndNewFramesToTheSuccessor) {
   dataplane.set_lease(kEpoch, TimePoint::min());
   receive_frame(frames[1]);
 
-  Frame returned_frame = frames[1];
-  packet::set_mac_addresses(returned_frame.data(), kRelay.mac, kPeer.mac);
-  receive_frame(returned_frame);
+  receive_from_peer(frames[1]);
   for (Frame& frame : frames) packet::set_mac_addresses(frame.data(), kPeer.mac, kRelay.mac);
   EXPECT_EQ(sent.to_peer, frames);
   EXPECT_EQ(count_sent_media(), 0U);

@@ -62,6 +62,11 @@ class RelayHarness {
     run_until_idle();
   }
 
+  void receive_from_peer(Frame frame) {
+    packet::set_mac_addresses(frame.data(), kRelay.mac, kPeer.mac);
+    receive_frame(frame);
+  }
+
   void run_until_idle() {
     for (bool is_busy = true; is_busy;) {
       dataplane.flush_commands();
