@@ -105,7 +105,8 @@ function renderStatus(status) {
     createLoadBar(engine)]));
   renderTable("failovers", ["Time (UTC)", "Event", "Calls", "ms"], status.failovers.map(event => [
     event.time.slice(0, 19).replace("T", " "),
-    createElement("div", "", `${EVENT_LABELS[event.type]} ${event.subject}`, createElement("div", "muted", event.cause)),
+    createElement("div", "", `${EVENT_LABELS[event.type]} ${event.subject}`,
+      createElement("div", "muted", event.cause)),
     event.call_count, event.duration_ms]));
   renderTable("counters", [], Object.entries(COUNTER_LABELS).map(([key, label]) => [label, status.counters[key]]));
 }

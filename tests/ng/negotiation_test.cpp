@@ -98,7 +98,8 @@ TEST_F(Negotiation, NegotiatesRtcpMuxPerLeg) {
 
 TEST_F(Negotiation, AppliesCallOptions) {
   const json::value options = json::parse(
-      R"({"record call": "yes", "cost": "4", "flags": ["emergency", "unknown"], "replace": ["origin"], "ICE": "remove"})");
+      R"({"record call": "yes", "cost": "4", "flags": ["emergency", "unknown"],
+          "replace": ["origin"], "ICE": "remove"})");
   EXPECT_THAT(get_sdp(send_command("offer", {"a"}, kOffer, options.as_object())), Not(HasSubstr("198.18.0.10")));
   send_answer({"a", "b"}, make_sdp(5000));
   const proto::Call call = backend.get_call(call_id);
