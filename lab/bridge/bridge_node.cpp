@@ -84,7 +84,7 @@ class BridgeNode final : public Node, FrameSink {
 
  private:
   void forward_frames(const std::stop_token& stop_token) {
-    Forwarder forwarder(switch_, *this, plan_.settings.seed);
+    Forwarder forwarder(switch_, *this, plan_.settings.seed, &records_);
     port::Waiter waiter;
     std::array<std::uint8_t, port::kMaxFrameSize> buffer{};
     while (!stop_token.stop_requested()) {
@@ -113,6 +113,7 @@ class BridgeNode final : public Node, FrameSink {
   const SegmentPlan& node_;
   std::string detour_name_;
   std::filesystem::path log_path_;
+  RecordStore records_{plan_.get_record_path(node_)};
   Switch switch_{make_switch_config(plan_.groups[node_.index])};
   std::map<MacAddress, PortIndex> ports_;
   // By PortIndex.

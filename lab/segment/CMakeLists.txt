@@ -1,1 +1,1 @@
-pomona_add_library(lab_segment lab_node pomona_guard)
+pomona_add_library(lab_segment lab_node lab_traffic pomona_guard)

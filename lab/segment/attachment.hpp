@@ -8,6 +8,11 @@
 
 namespace pomona::lab {
 
+struct DeferredDatagram {
+  std::vector<std::uint8_t> body;
+  port::SocketClock::time_point arrival_time;
+};
+
 // The segment's end of one queue of one port. One worker receives from it; all workers send through it.
 struct Attachment {
   PortIndex port = 0;
@@ -16,9 +21,9 @@ struct Attachment {
   // Bound to the segment's endpoint and connected to `remote`, so each queue has its own receive buffer.
   std::unique_ptr<port::DatagramSocket> socket;
   Endpoint remote;
-  // Datagram bodies that precede everything in `socket`. Between a worker's rounds it is empty, or its first frame
+  // Datagrams that precede everything in `socket`. Between a worker's rounds it is empty, or its first frame
   // names an epoch that the guard has not learned.
-  std::deque<std::vector<std::uint8_t>> backlog;
+  std::deque<DeferredDatagram> backlog;
 };
 
 // Indexed by get_attachment_index. Entries are only added, and only while every worker is locked.

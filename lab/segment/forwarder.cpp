@@ -18,8 +18,10 @@ bool is_matching_port(const std::optional<MacAddress>& pattern, const Topology::
 
 }  // namespace
 
-Forwarder::Forwarder(Switch& shared_switch, FrameSink& sink, std::uint64_t seed)
-    : switch_(shared_switch), sink_(sink), topology_(switch_.get_topology()), random_generator_(seed) {}
+Forwarder::Forwarder(Switch& shared_switch, FrameSink& sink, std::uint64_t seed, RecordStore* records)
+    : switch_(shared_switch), sink_(sink), topology_(switch_.get_topology()), random_generator_(seed) {
+  if (records != nullptr) record_writer_.emplace(*records);
+}
 
 inline void Forwarder::refresh_topology() {
   if (topology_->version == switch_.get_topology_version()) [[likely]]
@@ -61,6 +63,8 @@ void Forwarder::advance_time(TimePoint now) {
     // An announcement may have passed during the delay.
     if (topology_->ports[link.first].is_relay && switch_.get_guard().classify_frame(frame) != guard::Verdict::pass) {
       ++counters_[SegmentCounter::stale_epoch_frames];
+    } else if (now - node.key() > kMaxTransitDelay) {
+      ++counters_[SegmentCounter::expired_delayed_frames];
     } else {
       deliver_frame(link.second, frame);
     }
@@ -115,26 +119,36 @@ inline bool Forwarder::is_matching_rule(const LinkRule& rule, Link link, Bytes f
          is_matching_port(rule.destination, topology_->ports[link.second]) && (!rule.is_arp_only || is_arp(frame));
 }
 
-void Forwarder::send_under_rules(Link link, Bytes frame) {
-  TimePoint due_time = now_;
-  Duration reorder_delay{};
-  int copy_count = 1;
+inline Forwarder::RuleOutcome Forwarder::draw_outcome(Link link, Bytes frame) {
+  RuleOutcome outcome;
   for (const LinkRule& rule : topology_->link_rules) {
     if (!is_matching_rule(rule, link, frame)) continue;
-    if (draw_event(rule.impairment.loss)) {
-      ++counters_[SegmentCounter::link_rule_frames];
-      return;
-    }
-    if (draw_event(rule.impairment.duplicate)) ++copy_count;
-    if (draw_event(rule.impairment.reorder)) reorder_delay += from_milliseconds(rule.reorder_delay_ms);
-    due_time += from_milliseconds(rule.impairment.delay_ms);
+    outcome.is_cut |= rule.impairment.loss >= 1;
+    outcome.is_lost |= draw_event(rule.impairment.loss);
+    if (draw_event(rule.impairment.duplicate)) ++outcome.copy_count;
+    if (draw_event(rule.impairment.reorder)) outcome.reorder_delay += from_milliseconds(rule.reorder_delay_ms);
+    outcome.delay += from_milliseconds(rule.impairment.delay_ms);
   }
+  return outcome;
+}
+
+void Forwarder::send_under_rules(Link link, Bytes frame) {
+  const RuleOutcome outcome = draw_outcome(link, frame);
+  if (outcome.is_lost) {
+    ++counters_[SegmentCounter::link_rule_frames];
+    if (!outcome.is_cut) record_impairment(frame, ImpairmentEffect::dropped);
+    return;
+  }
+  if (outcome.copy_count > 1) record_impairment(frame, ImpairmentEffect::duplicated);
+  if (outcome.reorder_delay > Duration::zero()) record_impairment(frame, ImpairmentEffect::reordered);
+
+  TimePoint due_time = now_ + outcome.delay;
   if (due_time > now_ || !delayed_frames_.empty()) {
     TimePoint& last_due_time = last_due_times_[link];
     due_time = last_due_time = std::max(last_due_time, due_time);
   }
-  due_time += reorder_delay;
-  for (; copy_count > 0; --copy_count) {
+  due_time += outcome.reorder_delay;
+  for (int copy_index = 0; copy_index < outcome.copy_count; ++copy_index) {
     if (due_time <= now_) {
       deliver_frame(link.second, frame);
     } else if (delayed_frames_.size() < kMaxDelayedFrameCount) {
@@ -143,6 +157,10 @@ void Forwarder::send_under_rules(Link link, Bytes frame) {
       ++counters_[SegmentCounter::delay_overflow_frames];
     }
   }
+}
+
+void Forwarder::record_impairment(Bytes frame, ImpairmentEffect effect) {
+  if (record_writer_) record_impaired_frame(*record_writer_, frame, effect, get_lab_time());
 }
 
 bool Forwarder::draw_event(double probability) {

@@ -6,6 +6,7 @@
 
 #include "lab/segment/counters.hpp"
 #include "lab/segment/switch.hpp"
+#include "lab/traffic/impairment_log.hpp"
 
 namespace pomona::lab {
 
@@ -22,7 +23,8 @@ inline constexpr std::size_t kMaxDelayedFrameCount = 1 << 20;
 // Deterministic: the output depends only on `seed` and the sequence of calls.
 class Forwarder {
  public:
-  Forwarder(Switch& shared_switch, FrameSink& sink, std::uint64_t seed);
+  // `records`, if given, gets the frames that an impairment hits. The frames on a cut link are not recorded.
+  Forwarder(Switch& shared_switch, FrameSink& sink, std::uint64_t seed, RecordStore* records = nullptr);
 
   // Sets the time for the following calls, and delivers the delayed frames that are due.
   void advance_time(TimePoint now);
@@ -42,15 +44,26 @@ class Forwarder {
     std::vector<std::uint8_t> bytes;
   };
 
+  // What the link rules do to one frame.
+  struct RuleOutcome {
+    bool is_cut = false;
+    bool is_lost = false;
+    int copy_count = 1;
+    Duration delay{};
+    Duration reorder_delay{};
+  };
+
   void refresh_topology();
   void switch_frame(PortIndex ingress, Bytes frame);
   void learn_source(PortIndex ingress, std::uint64_t mac_key);
   void flood_frame(PortIndex ingress, Bytes frame);
   void send_on_link(Link link, Bytes frame);
+  RuleOutcome draw_outcome(Link link, Bytes frame);
   void send_under_rules(Link link, Bytes frame);
   void deliver_frame(PortIndex egress, Bytes frame);
   bool is_matching_rule(const LinkRule& rule, Link link, Bytes frame) const;
   bool draw_event(double probability);
+  void record_impairment(Bytes frame, ImpairmentEffect effect);
 
   Switch& switch_;
   FrameSink& sink_;
@@ -64,6 +77,7 @@ class Forwarder {
   // Keeps a link's frames in order when its delay shrinks.
   absl::flat_hash_map<Link, TimePoint> last_due_times_;
   std::mt19937_64 random_generator_;
+  std::optional<RecordWriter> record_writer_;
 };
 
 }  // namespace pomona::lab

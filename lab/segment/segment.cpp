@@ -33,12 +33,13 @@ Segment::Segment(SegmentConfig config)
   // In this order, binding fails if another segment has the endpoint.
   listener_.bind_to(config_.endpoint);
   listener_.enable_port_reuse();
+  listener_.enable_timestamps();
   if (!config_.epoch_file.empty()) {
     epoch_writer_.emplace(config_.epoch_file, [this] { return switch_.get_guard().get_epochs(); });
   }
   for (std::size_t index = 0; index < config_.thread_count; ++index) {
-    workers_.emplace_back(switch_, attachments_, config_.max_datagram_size,
-                          config_.seed * config_.thread_count + index);
+    workers_.emplace_back(switch_, attachments_, config_.max_datagram_size, config_.seed * config_.thread_count + index,
+                          records_);
   }
   restore_attachments();
   for (SegmentWorker& worker : workers_) {
@@ -115,7 +116,7 @@ void Segment::resolve_backlogs() {
   for (const bool is_announcement_pass : {true, false}) {
     for (Attachment* input : relay_attachments_) {
       if (input->backlog.empty()) continue;
-      MutableBytes body = input->backlog.front();
+      MutableBytes body = input->backlog.front().body;
       const guard::Verdict verdict = switch_.get_guard().classify_frame(port::take_frame(body));
       if (is_announcement_pass && verdict != guard::Verdict::announcement) continue;
       workers_[input->worker_index].forward_backlog(*input);
@@ -148,13 +149,13 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
   if (datagrams.empty()) return;
   const auto locks = lock_workers(workers_.size());
   for (int batch_count = 1; !datagrams.empty(); ++batch_count) {
-    for (const auto& [source, bytes] : datagrams) {
+    for (const auto& [source, bytes, arrival_time] : datagrams) {
       const auto header = port::parse_datagram_header(bytes);
       Attachment* input = header ? attach_queue(*header, source) : nullptr;
       if (input == nullptr) {
         ++rejected_datagram_count_;
       } else if (bytes.size() > port::kDatagramHeaderSize) {
-        input->backlog.emplace_back(bytes.begin() + port::kDatagramHeaderSize, bytes.end());
+        input->backlog.push_back({{bytes.begin() + port::kDatagramHeaderSize, bytes.end()}, arrival_time});
       }
     }
     if (batch_count == kMaxDrainBatchCount) break;
@@ -213,6 +214,7 @@ std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::Dat
   auto attachment = std::make_unique<Attachment>(Attachment{.port = port, .header = header});
   attachment->socket = std::make_unique<port::DatagramSocket>(port::kDefaultReceiveBufferSize);
   attachment->socket->enable_port_reuse();
+  attachment->socket->enable_timestamps();
 
   const bool is_relay = switch_.get_topology()->ports[port].is_relay;
   if (is_relay) {

@@ -18,6 +18,8 @@ struct SegmentConfig {
   // Where attached queues are recorded, so that after a restart they all work at once instead of after their next
   // keepalive. Empty: in memory only.
   std::filesystem::path attachment_file;
+  // Where impaired frames are recorded for the verdict. Empty: nowhere.
+  std::filesystem::path record_file;
   std::uint64_t seed = 1;
 
   std::size_t thread_count = 1;
@@ -55,6 +57,7 @@ class Segment {
   // Receives the datagrams of queues that have no Attachment yet.
   port::DatagramSocket listener_{port::kDefaultReceiveBufferSize};
   Switch switch_;
+  RecordStore records_{config_.record_file};
   std::optional<guard::EpochWriter> epoch_writer_;
   AttachmentTable attachments_;
   std::ofstream attachment_log_;

@@ -23,6 +23,7 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
       .switch_config = {.guarded_groups = {{group.id, {space.first_address, space.address_count}}}},
       .epoch_file = plan.state_directory / (group.segment.name + "-guard.toml"),
       .attachment_file = plan.state_directory / (group.segment.name + "-attachments.txt"),
+      .record_file = plan.get_record_path(group.segment),
       .seed = plan.settings.seed,
       .thread_count = group.segment.thread_count,
       // The active relay sends half of all frames.

@@ -5,6 +5,9 @@
 namespace pomona::lab {
 namespace {
 
+// The margin keeps an old frame from expiring in an output datagram, and recent frames with it.
+constexpr Duration kMaxInputDelay = kMaxTransitDelay - 5ms;
+
 bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
   // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
   const auto header = port::parse_datagram_header(datagram.bytes);
@@ -20,8 +23,10 @@ bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
 }  // namespace
 
 SegmentWorker::SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
-                             std::uint64_t seed)
-    : attachments_(attachments), max_datagram_size_(max_datagram_size), forwarder_(shared_switch, *this, seed) {}
+                             std::uint64_t seed, RecordStore& records)
+    : attachments_(attachments),
+      max_datagram_size_(max_datagram_size),
+      forwarder_(shared_switch, *this, seed, &records) {}
 
 void SegmentWorker::lock() {
   const std::scoped_lock waiter_lock(waiter_mutex_);
@@ -56,8 +61,14 @@ bool SegmentWorker::forward_batch(Attachment& input) {
       ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
       continue;
     }
+    if (port::SocketClock::now() - datagram.arrival_time > kMaxInputDelay) {
+      ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
+      continue;
+    }
+    arrival_time_ = datagram.arrival_time;
     forward_datagram(input, datagram.bytes.subspan(port::kDatagramHeaderSize));
   }
+  arrival_time_.reset();
   return datagrams.size() == port::kDatagramBatchSize;
 }
 
@@ -71,19 +82,22 @@ void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
       return;
     }
     if (has_backlog || !forwarder_.forward_frame_of_known_epoch(input.port, frame)) {
-      input.backlog.emplace_back(unprocessed.begin(), unprocessed.end());
+      input.backlog.push_back({{unprocessed.begin(), unprocessed.end()}, *arrival_time_});
       return;
     }
   }
 }
 
 void SegmentWorker::forward_backlog(Attachment& input) {
-  for (MutableBytes body : input.backlog) {
+  for (DeferredDatagram& datagram : input.backlog) {
+    arrival_time_ = datagram.arrival_time;
+    MutableBytes body = datagram.body;
     for (Bytes frame = port::take_frame(body); !frame.empty(); frame = port::take_frame(body)) {
       forwarder_.forward_frame(input.port, frame);
     }
     if (!body.empty()) ++forwarder_.get_counters()[SegmentCounter::malformed_frames];
   }
+  arrival_time_.reset();
   input.backlog.clear();
 }
 
@@ -97,9 +111,11 @@ void SegmentWorker::deliver_frame(PortIndex egress, std::uint32_t queue_index, B
   if (!output.writer.has_frames()) unflushed_outputs_.push_back(&output);
   std::uint8_t* buffer = output.writer.allocate_frame(frame.size());
   if (buffer == nullptr) {
-    output.send_datagram();
+    send_datagram(output);
     buffer = output.writer.allocate_frame(frame.size());
   }
+  output.oldest_arrival_time =
+      std::min(output.oldest_arrival_time, arrival_time_ ? *arrival_time_ : port::SocketClock::now());
   std::memcpy(buffer, frame.data(), frame.size());
 }
 
@@ -112,13 +128,18 @@ bool SegmentWorker::create_output(std::size_t index) {
 }
 
 void SegmentWorker::flush_output() {
-  for (Output* output : unflushed_outputs_) output->send_datagram();
+  for (Output* output : unflushed_outputs_) send_datagram(*output);
   unflushed_outputs_.clear();
 }
 
-void SegmentWorker::Output::send_datagram() {
-  socket->send_datagrams({&writer, 1});
-  writer.clear_frames();
+void SegmentWorker::send_datagram(Output& output) {
+  if (port::SocketClock::now() - output.oldest_arrival_time > kMaxTransitDelay) {
+    ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
+  } else {
+    output.socket->send_datagrams({&output.writer, 1});
+  }
+  output.writer.clear_frames();
+  output.oldest_arrival_time = port::SocketClock::time_point::max();
 }
 
 }  // namespace pomona::lab

@@ -10,7 +10,7 @@ namespace pomona::lab {
 class SegmentWorker final : private FrameSink {
  public:
   SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
-                std::uint64_t seed);
+                std::uint64_t seed, RecordStore& records);
 
   // A waiting thread gets the lock before the previous holder can take it again.
   void lock();
@@ -37,11 +37,11 @@ class SegmentWorker final : private FrameSink {
   struct Output {
     port::DatagramSocket* socket;
     port::DatagramWriter writer;
-
-    void send_datagram();
+    port::SocketClock::time_point oldest_arrival_time = port::SocketClock::time_point::max();
   };
 
   void deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) override;
+  void send_datagram(Output& output);
   bool create_output(std::size_t index);
   void forward_datagram(Attachment& input, MutableBytes body);
 
@@ -55,6 +55,8 @@ class SegmentWorker final : private FrameSink {
   // Indexed like `attachments_`.
   std::vector<std::unique_ptr<Output>> outputs_;
   std::vector<Output*> unflushed_outputs_;
+  // Of the datagram being forwarded. Unset for frames whose configured delay has ended.
+  std::optional<port::SocketClock::time_point> arrival_time_;
   Forwarder forwarder_;
 };
 

@@ -18,6 +18,10 @@ inline constexpr std::size_t kMaxSwitchPortCount = 2048;
 // While the table is full, further addresses are not learned.
 inline constexpr std::size_t kMaxMacEntryCount = 4096;
 
+// As in an IEEE 802.1D bridge, a frame that has waited longer is dropped; delay from a LinkRule does not count. It is
+// below the relay's drain interval, so that a stalled switch does not deliver a packet after its call's teardown.
+inline constexpr Duration kMaxTransitDelay = 60ms;
+
 struct SwitchConfig {
   // The ports that the guard filters.
   std::vector<MacAddress> relay_ports;

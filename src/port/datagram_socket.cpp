@@ -27,6 +27,13 @@ std::array<std::uint32_t, SK_MEMINFO_VARS> get_memory_information(int descriptor
   return values;
 }
 
+SocketClock::time_point read_timestamp(const msghdr& message) {
+  timespec time{};
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (control != nullptr && control->cmsg_type == SCM_TIMESTAMPNS) std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+  return SocketClock::time_point(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
 // A call that reports the ICMP error of an earlier datagram transfers nothing, so it is repeated once.
 template <typename Transfer>
 int transfer_messages(Transfer transfer) {
@@ -47,6 +54,10 @@ DatagramSocket::DatagramSocket(std::size_t buffer_size)
 
 void DatagramSocket::enable_port_reuse() {
   check_system_call(set_socket_option(get_descriptor(), SO_REUSEPORT, 1), "set SO_REUSEPORT");
+}
+
+void DatagramSocket::enable_timestamps() {
+  check_system_call(set_socket_option(get_descriptor(), SO_TIMESTAMPNS, 1), "set SO_TIMESTAMPNS");
 }
 
 void DatagramSocket::bind_to(Endpoint local) {
@@ -97,18 +108,25 @@ PortCounters DatagramSocket::get_counters() const {
 
 std::span<const ReceivedDatagram> DatagramReceiver::receive_datagrams(const DatagramSocket& socket) {
   std::array<sockaddr_in, kDatagramBatchSize> sources;
+  alignas(cmsghdr) std::array<std::array<char, CMSG_SPACE(sizeof(timespec))>, kDatagramBatchSize> controls;
   std::array<iovec, kDatagramBatchSize> vectors;
   std::array<mmsghdr, kDatagramBatchSize> messages;
   for (std::size_t index = 0; index < kDatagramBatchSize; ++index) {
     vectors[index] = {&buffer_[index * kSlotSize], kSlotSize};
-    messages[index] = {
-        {.msg_name = &sources[index], .msg_namelen = sizeof(sockaddr_in), .msg_iov = &vectors[index], .msg_iovlen = 1}};
+    messages[index] = {{.msg_name = &sources[index],
+                        .msg_namelen = sizeof(sockaddr_in),
+                        .msg_iov = &vectors[index],
+                        .msg_iovlen = 1,
+                        .msg_control = controls[index].data(),
+                        .msg_controllen = controls[index].size()}};
   }
   const int received_count = transfer_messages(
       [&] { return recvmmsg(socket.get_descriptor(), messages.data(), messages.size(), 0, nullptr); });
   datagrams_.clear();
   for (int index = 0; index < received_count; ++index) {
-    datagrams_.push_back({to_endpoint(sources[index]), {&buffer_[index * kSlotSize], messages[index].msg_len}});
+    datagrams_.push_back({to_endpoint(sources[index]),
+                          {&buffer_[index * kSlotSize], messages[index].msg_len},
+                          read_timestamp(messages[index].msg_hdr)});
   }
   return {datagrams_.data(), datagrams_.size()};
 }

@@ -19,6 +19,7 @@ class DatagramSocket {
 
   // Lets sockets that have all called this bind to one endpoint.
   void enable_port_reuse();
+  void enable_timestamps();
   void bind_to(Endpoint local);
   // From now on the kernel delivers datagrams from `remote` only.
   void connect_to(Endpoint remote);
@@ -37,9 +38,13 @@ class DatagramSocket {
   std::atomic<std::uint64_t> transmit_drop_count_ = 0;
 };
 
+using SocketClock = std::chrono::system_clock;
+
 struct ReceivedDatagram {
   Endpoint source;
   MutableBytes bytes;
+  // When the kernel received it, if the socket has timestamps enabled.
+  SocketClock::time_point arrival_time;
 };
 
 class DatagramReceiver {

@@ -92,7 +92,7 @@ TEST_F(SegmentPortTest, NeverTransmitsAFullBatchThatIsDiscarded) {
   send_frames(*queue, {{42}});
   std::vector<std::size_t> body_sizes;
   for (const TimePoint deadline = Clock::now() + 10s; body_sizes.empty() && Clock::now() < deadline;) {
-    for (const auto& [source, bytes] : receive_datagrams()) {
+    for (const auto& [source, bytes, arrival_time] : receive_datagrams()) {
       if (bytes.size() > kDatagramHeaderSize) body_sizes.push_back(bytes.size() - kDatagramHeaderSize);
     }
   }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/traffic/records.hpp"
+#include "packet/rtp.hpp"
 #include "tests/support/frames.hpp"
 
 namespace pomona::lab {
@@ -39,7 +41,8 @@ struct TestSwitch : FrameSink {
   }
 
   Switch shared_switch;
-  Forwarder forwarder{shared_switch, *this, 1};
+  RecordStore records;
+  Forwarder forwarder{shared_switch, *this, 1, &records};
   std::vector<PortIndex> egress_ports;
   std::vector<Frame> frames;
 };
@@ -92,6 +95,24 @@ TEST(Forwarder, ImpairsAtTheGivenRates) {
   EXPECT_EQ(network.forwarder.get_deadline(), TimePoint{40ms});
   network.forwarder.advance_time(TimePoint{40ms});
   EXPECT_NEAR(network.frames.size(), 12'000, 300);
+}
+
+TEST(Forwarder, RecordsImpairedFramesButNotThoseOnACutLink) {
+  TestSwitch network;
+  network.send_unicast(3, 3);
+  Frame rtp(packet::kRtpHeaderSize);
+  packet::write_rtp_header(rtp.data(), {});
+  const LinkRule loss{.impairment = {.loss = 0.999999}};
+  for (const auto& rules : std::vector<std::vector<LinkRule>>{
+           {loss}, {loss, {.impairment = {.loss = 1}}}, {{.impairment = {.duplicate = 1, .reorder = 1}}}}) {
+    network.shared_switch.set_link_rules(rules);
+    network.forward_frame(2, packet::build_udp_frame({make_header(2, 3)}, rtp));
+  }
+  std::vector<ImpairmentEffect> effects;
+  visit_records<ImpairmentRecord>(network.records.copy_content(),
+                                  [&](const ImpairmentRecord& record) { effects.push_back(record.effect); });
+  EXPECT_THAT(effects,
+              ElementsAre(ImpairmentEffect::dropped, ImpairmentEffect::duplicated, ImpairmentEffect::reordered));
 }
 
 TEST(Forwarder, KeepsOrderWhenADelayEnds) {

@@ -127,6 +127,37 @@ TEST_F(SegmentTest, NoFrameOfAZombieFollowsTheAnnouncement) {
   }
 }
 
+TEST(SegmentWorker, DropsFramesThatExceedTheTransitDelayBeforeOrAfterSwitching) {
+  Switch shared_switch({});
+  AttachmentTable attachments(get_attachment_index(2, 0));
+  for (std::uint8_t index = 0; index < 2; ++index) {
+    attachments[get_attachment_index(index, 0)] =
+        std::make_unique<Attachment>(Attachment{.port = *shared_switch.attach_port(make_mac_address(index)),
+                                                .socket = std::make_unique<port::DatagramSocket>(1 << 20)});
+  }
+  Attachment& input = *attachments[0];
+  input.remote = allocate_loopback_endpoint();
+  input.socket->enable_timestamps();
+  input.socket->bind_to(input.remote);
+  input.socket->connect_to(input.remote);
+  // The kernel starts taking timestamps asynchronously.
+  std::this_thread::sleep_for(200ms);
+  port::DatagramWriter writer({}, port::kMinDatagramSize);
+  const Frame frame = build_host_frame(make_broadcast_header(0));
+  std::ranges::copy(frame, writer.allocate_frame(frame.size()));
+
+  RecordStore records;
+  SegmentWorker worker(shared_switch, attachments, port::kDefaultDatagramSize, 1, records);
+  for (const Duration input_delay : {kMaxTransitDelay, Duration::zero()}) {
+    input.socket->send_datagrams({&writer, 1});
+    std::this_thread::sleep_for(input_delay + 1ms);
+    worker.forward_batch(input);
+    std::this_thread::sleep_for(kMaxTransitDelay - input_delay);
+    worker.flush_output();
+  }
+  EXPECT_EQ(worker.get_forwarder().get_counters()[SegmentCounter::expired_datagrams], 2U);
+}
+
 TEST(TapPort, ALinuxHostAnswersArp) {
   const BridgeNamespace network;
   if (!network.is_available()) GTEST_SKIP() << "a TAP interface needs root";
