@@ -11,6 +11,7 @@ constexpr Duration kTickInterval = 5ms;
 // A failed relay is silent. The minimum exceeds the drain interval; the timeout doubles until a request is answered.
 constexpr Duration kMinTimeout = 250ms;
 constexpr Duration kMaxTimeout = 2s;
+constexpr Duration kRefusalRetryInterval = 1s;
 
 // The relay is not the active, whether or not it knows which one is.
 bool is_from_inactive_relay(const PipelinedResponse& response) {
@@ -27,7 +28,9 @@ ApiClient::Connection::Connection(ApiClient& client, net::EventLoop& loop, std::
           [&client, this] { client.abandon_connection(*this); }) {}
 
 ApiClient::ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border)
-    : timeout_(kMinTimeout), timer_(loop, [this] { handle_tick(); }) {
+    : timeout_(kMinTimeout),
+      timer_(loop, [this] { handle_tick(); }),
+      refusal_timer_(loop, [this] { repeat_requests(refused_requests_); }) {
   for (const RelayPlan& relay : plan.groups.at(border.groups.at(0)).relays) {
     for (std::size_t count = 0; count < kRequestClassCount; ++count) {
       connections_.emplace_back(*this, loop, relay_urls_.size(), plan.get_route(border, relay.api_endpoint));
@@ -35,6 +38,7 @@ ApiClient::ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const Border
     relay_urls_.push_back(fmt::format("http://{}/", pomona::to_string(relay.api_endpoint)));
   }
   timer_.schedule_every(kTickInterval);
+  refusal_timer_.schedule_every(kRefusalRetryInterval);
 }
 
 void ApiClient::send_request(RequestClass request_class, std::string text, ResponseHandler handler) {
@@ -58,6 +62,9 @@ void ApiClient::handle_response(Connection& connection, const PipelinedResponse&
     return;
   }
   timeout_ = kMinTimeout;
+  // Only a setup can be refused for good.
+  if (response.status == 503 && !request.text.starts_with("PUT"))
+    return refused_requests_.push_back(std::move(request));
   request.handler(response, request.was_repeated);
 }
 
@@ -85,7 +92,11 @@ void ApiClient::handle_tick() {
     has_timed_out |= is_selected;
   }
   if (has_timed_out) timeout_ = std::min(2 * timeout_, kMaxTimeout);
-  for (Request& request : std::exchange(repeats_, {})) {
+  repeat_requests(repeats_);
+}
+
+void ApiClient::repeat_requests(std::vector<Request>& requests) {
+  for (Request& request : std::exchange(requests, {})) {
     request.was_repeated = true;
     transmit_request(std::move(request));
   }

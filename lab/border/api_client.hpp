@@ -45,14 +45,17 @@ class ApiClient {
   // Selects the relay at `location`, or else the one after `failed_index`, unless another has been selected already.
   void select_relay(std::size_t failed_index, std::string_view location);
   void handle_tick();
+  void repeat_requests(std::vector<Request>& requests);
 
   std::vector<std::string> relay_urls_;
   std::size_t selected_index_ = 0;
   // By relay, then by RequestClass.
   std::deque<Connection> connections_;
   std::vector<Request> repeats_;
+  std::vector<Request> refused_requests_;
   Duration timeout_;
   net::Timer timer_;
+  net::Timer refusal_timer_;
 };
 
 }  // namespace pomona::lab

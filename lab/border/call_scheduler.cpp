@@ -9,8 +9,11 @@ constexpr Duration kExpectedStartDelay = 500ms;
 // Limits the requests outstanding before and after the measured phase, which alone is open loop.
 constexpr std::size_t kRequestWindow = 512;
 constexpr Duration kPollInterval = 1ms;
-// At a high rate, arrivals within this time share one wake-up and one write.
-constexpr Duration kMinWakeInterval = 100us;
+// Requests that are due close together share one wake-up and one write, which cost more than the requests themselves.
+// The wait counts as setup latency, so it is long only where the rate requires it.
+constexpr Duration kMinBatchInterval = 100us;
+constexpr Duration kMaxBatchInterval = 1ms;
+constexpr double kSetupsPerSAtMaxBatchInterval = 50'000;
 // After the measured phase, requests count as unanswered once no response has arrived for this long.
 constexpr Duration kFinalResponseTimeout = 5s;
 
@@ -18,6 +21,11 @@ Duration compute_ramp_duration(const ClusterPlan& plan) {
   std::vector<std::uint32_t> call_counts(plan.groups.size());
   for (const BorderPlan& border : plan.borders) call_counts.at(border.groups.at(0)) += border.initial_call_count;
   return from_seconds(std::ranges::max(call_counts) / kInitialSetupsPerGroupPerS);
+}
+
+Duration compute_batch_interval(const Traffic& traffic) {
+  const double fraction = std::min(traffic.setups_per_s / kSetupsPerSAtMaxBatchInterval, 1.0);
+  return std::max(from_seconds(fraction * to_seconds(kMaxBatchInterval)), kMinBatchInterval);
 }
 
 TimePoint get_first_time(const auto& queue) { return queue.empty() ? kNever : queue.top().first; }
@@ -77,7 +85,9 @@ void CallScheduler::run_phase() {
   if (phase_ == Phase::establishing) next_time = start_initial_calls(now);
   if (phase_ == Phase::measuring) next_time = run_churn(now);
   if (phase_ == Phase::draining || phase_ == Phase::verifying) next_time = verify_calls(now);
-  if (next_time != kNever) timer_.schedule_at(std::max(next_time, now + kMinWakeInterval) - lab_clock_offset.load());
+  if (next_time == kNever) return;
+  next_time = std::max(next_time, now + compute_batch_interval(plan_.scenario.traffic));
+  timer_.schedule_at(next_time - lab_clock_offset.load());
 }
 
 TimePoint CallScheduler::start_initial_calls(TimePoint now) {

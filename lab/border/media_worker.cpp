@@ -26,9 +26,10 @@ MediaWorker::MediaWorker(const BorderPlan& border, port::Queue& queue, ArpCache&
 void MediaWorker::post_command(const LegCommand& command) {
   std::unique_lock lock(mutex_);
   posted_commands_.push_back(command);
-  const bool is_first = posted_commands_.size() == 1;
+  // The other commands can wait for the next frame or packet, before which the thread applies them.
+  const bool needs_wake = command.type == LegCommand::Type::start && !std::exchange(is_woken_, true);
   lock.unlock();
-  if (is_first) queue_.wake();
+  if (needs_wake) queue_.wake();
 }
 
 void MediaWorker::run_loop(const std::stop_token& stop) {
@@ -77,6 +78,7 @@ void MediaWorker::apply_commands(TimePoint now) {
   {
     const std::scoped_lock lock(mutex_);
     commands_.swap(posted_commands_);
+    is_woken_ = false;
   }
   for (const LegCommand& command : commands_) {
     switch (command.type) {

@@ -39,6 +39,7 @@ class MediaWorker {
   std::atomic<std::uint64_t> received_frame_count_ = 0;
   alignas(64) std::mutex mutex_;
   std::vector<LegCommand> posted_commands_;
+  bool is_woken_ = false;
   std::jthread thread_;
 };
 

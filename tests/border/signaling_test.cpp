@@ -24,7 +24,7 @@ struct FakeGroup {
       return describe_call(id);
     }
     if (const auto* teardown = std::get_if<control::DeleteCall>(&request)) {
-      deleted_ids.insert(teardown->id);
+      if (deleted_ids.insert(teardown->id).second && is_full) return {Outcome::overloaded};
       return {ssrcs.erase(teardown->id) != 0 ? Outcome::ok : Outcome::not_found};
     }
     return describe_call(std::get<control::GetCall>(request).id);
@@ -166,7 +166,7 @@ TEST_F(Signaling, FindsUnansweredRequests) {
   EXPECT_GT(count_calls(CallDefect::unanswered_request), calls.size() - kCallCount);
 }
 
-TEST_F(Signaling, RecordsRefusalsWithoutRetrying) {
+TEST_F(Signaling, RepeatsRefusedTeardownsButNotSetups) {
   run_calls([&] { group.is_full = true; });
   EXPECT_EQ(count_calls(SetupOutcome::refused), calls.size() - kCallCount);
   EXPECT_EQ(count_calls(CallDefect::none), calls.size());
