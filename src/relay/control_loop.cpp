@@ -101,7 +101,7 @@ void ControlLoop::send_to_engine(control::ConnectionId connection, std::string m
   connections_.send_to_engine(connection, message);
 }
 
-void ControlLoop::send_to_dataplane(dataplane::Command command) { dataplane_.submit_command(std::move(command)); }
+void ControlLoop::send_to_dataplane(dataplane::Command command) { dataplane_.submit_command(command); }
 
 void ControlLoop::send_response(control::RequestId request, control::Response response) {
   requests_.queue_response(request, std::move(response));

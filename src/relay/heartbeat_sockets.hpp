@@ -7,7 +7,7 @@
 namespace pomona::relay {
 
 // One UDP socket receives heartbeats, and one per peer sends them. While ARP fails for a dead peer, the kernel queues
-// its datagrams against the sending socket's buffer, so a shared socket would stop sending to the live peers too.
+// its datagrams against the sending socket's buffer, so two dead peers would fill a shared socket.
 class HeartbeatSockets {
  public:
   // Throws std::runtime_error if it cannot bind to `local`.

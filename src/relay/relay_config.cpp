@@ -254,7 +254,9 @@ RelayConfig read_relay_config(const Table& root) {
   read_identity(root, config);
   read_listeners(root.get_table("listen"), config);
   read_etcd(root.get_table("etcd"), config);
-  config.port = port::read_port_config(root.get_table("port"));
+  const Table port = root.get_table("port");
+  if (!port.contains("type")) port.report_error("type", "missing; expected xdp or segment");
+  config.port = port::read_port_config(port);
   config.dataplane.endpoint_space = read_virtual_endpoints(root.get_table("virtual_endpoints"));
   config.control.virtual_endpoints = config.dataplane.endpoint_space;
   read_media(root.get_table("media"), config);
