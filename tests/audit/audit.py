@@ -1,0 +1,98 @@
+#!/usr/bin/python3
+"""The promise audit: records an independent client's traffic while nodes fail, then judges the record. Needs root."""
+
+import argparse
+import asyncio
+import resource
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from random import Random
+
+from calls import Client
+from checker import check_directory
+from cluster import Cluster, record_scheduling_delays, start_cluster
+from incidents import IncidentRunner
+from media import write_prompt
+from record import FRAME_FILE, Recorder
+
+# Short calls reuse ports in every incident, and long ones cross many incidents.
+MEAN_HOLD_TIMES_S = (0.7, 5, 60)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("output_directory", type=Path, help="receives the record and the logs of all nodes")
+    parser.add_argument("--calls", type=int, default=150, help="concurrent calls of the audit's client")
+    parser.add_argument("--background-calls", type=int, default=120000, help="concurrent calls of the lab's SBCs")
+    parser.add_argument("--seed", type=int, default=1, help="of the calls and of the order and timing of incidents")
+    parser.add_argument("--duration-s", type=float, default=0, help="repeat the round of incidents for this long")
+    parser.add_argument("--incidents", nargs="+", metavar="NAME", help="run only these; see incidents.py")
+    parser.add_argument("--record-only", action="store_true", help="leave the verdict to checker.py")
+    return parser.parse_args()
+
+
+@contextmanager
+def capture_frames(cluster: Cluster, path: Path) -> Iterator[None]:
+    """Records the headers of all frames that the client's interface receives."""
+    command = ["ip", "netns", "exec", cluster.namespace,
+               "dumpcap", "-q", "-P", "-i", "eth0", "-f", "inbound", "-s", "64", "-B", "64", "-w", "-"]
+    with path.open("wb") as output, subprocess.Popen(command, stdout=output) as process:
+        try:
+            yield
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+async def run_incidents(runner: IncidentRunner, names: list[str] | None, duration_s: float) -> None:
+    await runner.back_up_etcd()
+    end_time = time.time() + duration_s
+    while True:
+        incidents = runner.draw_incidents()
+        if unknown_names := set(names or []) - {fault.name for fault, _, _ in incidents}:
+            raise ValueError(f"--incidents: unknown names {sorted(unknown_names)}")
+        for incident in incidents:
+            if names is None or incident[0].name in names:
+                await runner.run_incident(incident)
+        if time.time() >= end_time:
+            return
+
+
+async def record_traffic(cluster: Cluster, recorder: Recorder, arguments: argparse.Namespace) -> None:
+    async with asyncio.TaskGroup() as services:
+        async with asyncio.TaskGroup() as calls:
+            client = Client(cluster, recorder, calls)
+            service_tasks = [services.create_task(client.media.exchange_packets()),
+                             services.create_task(record_scheduling_delays(cluster, recorder))]
+            for index in range(arguments.calls):
+                hold_time_s = MEAN_HOLD_TIMES_S[index % len(MEAN_HOLD_TIMES_S)]
+                calls.create_task(client.make_calls(Random(f"{arguments.seed}/{index}"), hold_time_s))
+            await asyncio.sleep(2)
+            runner = IncidentRunner(cluster, client, Random(arguments.seed))
+            await run_incidents(runner, arguments.incidents, arguments.duration_s)
+            client.is_stopping = True
+        for task in service_tasks:
+            task.cancel()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = arguments.output_directory.resolve()
+    directory.mkdir(parents=True, exist_ok=True)
+    # Like Ctrl-C, SIGTERM must stop the lab.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    with (start_cluster(directory, arguments.background_calls, arguments.calls, arguments.seed) as cluster,
+          capture_frames(cluster, directory / FRAME_FILE), closing(Recorder(directory)) as recorder):
+        write_prompt(Path(cluster.read_description()["prompt_directory"]))
+        asyncio.run(record_traffic(cluster, recorder, arguments))
+    return 0 if arguments.record_only else check_directory(directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

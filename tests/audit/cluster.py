@@ -1,0 +1,92 @@
+"""A running lab, as its documented commands and cluster.json present it."""
+
+import asyncio
+import ctypes
+import json
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from record import Recorder, SchedulingDelay
+
+BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
+POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
+MIN_RECORDED_DELAY_S = 0.04
+
+
+@dataclass
+class Cluster:
+    state_directory: Path
+    namespace: str
+    engine_count: int
+    engine_capacity: int
+
+    def read_description(self) -> Any:
+        return json.loads((self.state_directory / "cluster.json").read_text())
+
+    async def apply_fault(self, arguments: str) -> None:
+        await run_command(POMONA_LAB, "fault", "--state-dir", self.state_directory, *arguments.split())
+
+    def open_socket(self, family: int = socket.AF_INET, socket_type: int = socket.SOCK_DGRAM) -> socket.socket:
+        """Returns a socket of the client namespace."""
+        with open("/proc/thread-self/ns/net") as original, open(f"/run/netns/{self.namespace}") as client:
+            enter_namespace(client.fileno())
+            try:
+                return socket.socket(family, socket_type | socket.SOCK_NONBLOCK)
+            finally:
+                enter_namespace(original.fileno())
+
+
+def enter_namespace(descriptor: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(descriptor, 0) != 0:
+        raise OSError(ctypes.get_errno(), "setns failed")
+
+
+async def run_command(*command: str | Path) -> None:
+    result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{command} exited with status {result.returncode}: {result.stderr}")
+
+
+@contextmanager
+def start_cluster(directory: Path, background_call_count: int, call_count: int, seed: int) -> Iterator[Cluster]:
+    engine_count = max(5, min(20, background_call_count // 6000))
+    # A call whose teardown is lost keeps its capacity until the idle timeout.
+    capacity = round((background_call_count * 1.1 + 6 * call_count) / (engine_count - 3))
+    cluster = Cluster(directory / "lab", f"pomona-audit-{os.getpid()}", engine_count, capacity)
+    scenario_path = directory / "scenario.toml"
+    scenario_path.write_text(
+        f"seed = {seed}\n[cluster]\nengines = {engine_count}\nengine_capacity = {capacity}\n"
+        f"[traffic]\ncalls = {background_call_count}\nsetups_per_s = {background_call_count // 60}\n"
+        f"packet_rate_scale = 0.05\nfull_rate_calls = {background_call_count // 30}\n")
+    subprocess.run([POMONA_LAB, "up", scenario_path, "--state-dir", cluster.state_directory,
+                    "--client-namespace", cluster.namespace], check=True)
+    try:
+        # Junk shares this queue with the calls, and must not displace their packets before the relay sees them.
+        subprocess.run(["ip", "-netns", cluster.namespace, "link", "set", "eth0", "txqueuelen", "30000"], check=True)
+        yield cluster
+    finally:
+        subprocess.run([POMONA_LAB, "down", "--state-dir", cluster.state_directory], check=True)
+
+
+async def record_scheduling_delays(cluster: Cluster, recorder: Recorder) -> None:
+    """Samples the kernel's run queue delay of each thread. This explains a violation, and never excuses one."""
+    totals: dict[Path, float] = {}
+    while True:
+        description = cluster.read_description()
+        pids = {node["name"]: node["pid"] for key in ("relays", "segments", "engines") for node in description[key]}
+        for name, pid in (pids | {"lab": description["pid"], "client": os.getpid()}).items():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for task in Path(f"/proc/{pid}/task").iterdir():
+                    total_s = int((task / "schedstat").read_bytes().split()[1]) / 1e9
+                    if (delay_s := total_s - totals.get(task, total_s)) >= MIN_RECORDED_DELAY_S:
+                        thread = f"{name}/{(task / 'comm').read_text().strip()}"
+                        recorder.add_event(SchedulingDelay(time.time(), thread, delay_s))
+                    totals[task] = total_s
+            await asyncio.sleep(0.3 / len(pids))

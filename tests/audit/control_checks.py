@@ -1,0 +1,98 @@
+"""Checks of responses and epochs: P1, P5, P6 and admission."""
+
+import struct
+from collections import defaultdict
+from itertools import pairwise
+
+from history import CallHistory, History
+from record import FORGED_EPOCH, Assertion, Exchange, Fault, Status
+from verdict import Verdict
+
+# 198.18.1.0/24 holds the lab's virtual IPs of group 0.
+VIRTUAL_PREFIX = bytes([198, 18, 1])
+
+
+def check_rule(call: CallHistory, verdict: Verdict) -> None:
+    exists = False
+    identities: dict[tuple[str, int], object] = {}
+    for exchange in call.exchanges:
+        context = exchange.end_time, "call {}: {} returned {}", call.call.number, exchange.operation, exchange.attempts
+        if exchange.operation == "create":
+            exists = exchange.outcome == "ok"
+        elif not exists:
+            verdict.judge_item("P1 ended call stays absent", exchange.outcome != "ok", *context)
+        else:
+            is_retried_delete = exchange.operation == "delete" and len(exchange.attempts) > 1
+            verdict.judge_item("P1 call exists", exchange.outcome != "not_found" or is_retried_delete, *context)
+            exists = exchange.operation != "delete"
+        if exists and exchange.remote_ports:
+            expected_ports = [rtp_port for rtp_port, _ in exchange.ports]
+            verdict.judge_item("P1 rule is as acknowledged", exchange.remote_ports == expected_ports, *context)
+        for name in ("local_endpoints", "ssrcs"):
+            for index, value in enumerate(getattr(exchange, name)):
+                if value is not None:
+                    is_unchanged = identities.setdefault((name, index), value) == value
+                    verdict.judge_item("P1 rule is as acknowledged", is_unchanged, *context)
+
+
+def check_responses(history: History, verdict: Verdict) -> None:
+    faults = history.record.list_events(Fault)
+    for exchange in history.record.list_events(Exchange):
+        call = history.calls[exchange.call_number].call
+        context = exchange.end_time, "call {}: {} returned {}", call.number, exchange.operation, exchange.attempts[-1:]
+        is_answered = exchange.outcome != "unanswered" and (exchange.outcome != "error" or exchange.is_duplicate)
+        verdict.judge_item("request is answered", is_answered, *context)
+        if exchange.is_duplicate:
+            continue
+        if exchange.operation == "create" or exchange.outcome == "refused":
+            scopes = {fault.allowed_refusals for fault in faults if exchange.operation == "create"
+                      and fault.start_time <= exchange.end_time and exchange.start_time <= fault.end_time}
+            may_refuse = "all" in scopes or ("normal" in scopes and not call.is_emergency)
+            is_justified = exchange.outcome == "ok" or (exchange.outcome == "refused" and may_refuse)
+            verdict.judge_item("refusal is justified", is_justified, *context)
+    for assertion in history.record.list_events(Assertion):
+        verdict.judge_item("incident ends as expected", assertion.holds, assertion.time, "{}", assertion.description)
+
+
+def parse_epoch(frame: bytes) -> int | None:
+    """Returns the epoch of a frame from a virtual IP. Fragments carry none; unsigned ARP counts as epoch 0."""
+    if frame[12:14] == b"\x08\x06" and frame[28:31] == VIRTUAL_PREFIX:
+        return int.from_bytes(frame[48:52], "big") if frame[42:46] == b"POM1" else 0
+    if frame[12:14] == b"\x08\x00" and frame[26:29] == VIRTUAL_PREFIX:
+        identification, fragment_field = struct.unpack_from("!HH", frame, 18)
+        return None if fragment_field & 0x3fff else int(identification)
+    return None
+
+
+def check_epochs(history: History, verdict: Verdict) -> None:
+    highest_epoch = 0
+    senders: dict[int, bytes] = {}
+    for time, frame in history.record.frames:
+        if (epoch := parse_epoch(frame)) is None:
+            continue
+        verdict.judge_item("P5 no older epoch", epoch >= highest_epoch, time, "epoch {} after {}", epoch, highest_epoch)
+        verdict.judge_item("P5 one sender per epoch", senders.setdefault(epoch, frame[6:12]) == frame[6:12], time,
+                           "epoch {} has a second source MAC address", epoch)
+        if epoch > highest_epoch:
+            verdict.judge_item("P5 forged epoch is ignored", epoch < FORGED_EPOCH, time, "epoch {}", epoch)
+            highest_epoch = epoch
+
+
+def check_capacity(history: History, verdict: Verdict) -> None:
+    capacities = {}
+    for status in history.record.list_events(Status):
+        for engine in status.body["engines"]:
+            capacities[engine["name"]] = engine["capacity"]
+            verdict.judge_item("P6 reported load", engine["load"] <= engine["capacity"], status.time, "{}", engine)
+    # Independent of the relay's sums: a call counts between two successive responses that name the same engine.
+    changes = []
+    for call in history.calls.values():
+        for first, second in pairwise(exchange for exchange in call.exchanges if exchange.engine):
+            if first.engine == second.engine:
+                changes += [(first.end_time, call.call.cost, first.engine),
+                            (second.start_time, -call.call.cost, first.engine)]
+    loads: dict[str | None, int] = defaultdict(int)
+    for time, cost, name in sorted(changes):
+        loads[name] += cost
+        verdict.judge_item("P6 acknowledged load", loads[name] <= capacities[name], time,
+                           "{} has load {} and capacity {}", name, loads[name], capacities[name])
