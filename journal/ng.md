@@ -1,0 +1,63 @@
+# The ng front end
+
+## Problem
+
+ng is a stateful dialog over UDP without ordering. A takeover may fall between an offer and its answer, or between a
+request and its retransmission. rtpengine caches replies in memory by cookie alone, which does not survive a failover
+and has joined unrelated calls (sipwise/rtpengine issue 1634).
+
+## Where the state is
+
+| Option | Verdict |
+|---|---|
+| A reply cache and dialog table in the front end | Lost in a takeover |
+| Offer/answer logic in the control state machine | One request per command, but SDP work would delay re-pins |
+| Replicating each reply | An SDP per command in the log and in every snapshot |
+| **Read the call, change it, write it conditionally** | Chosen; the only one built. Two control requests per command |
+
+The dialog is a protobuf inside the replicated call. Each write carries a hash of source, cookie and body, which the
+group remembers. A repeat changes nothing, and its reply is rebuilt from the request and the call. The cost: a repeated
+`delete` gets `ok` without statistics.
+
+## Dialog rules
+
+- A re-offer takes effect with its answer. A rejected re-INVITE then needs no rollback. The cost: packets from the
+  offerer's new port are dropped until the answer.
+- `rtpengine_manage()` sends the same `delete` for a rejected re-INVITE as for a BYE. Keeping a dead call until its idle
+  timeout is cheaper than ending a live one, so an ambiguous `delete` keeps the call. An offer that we refuse (T.38) is
+  recorded for the same reason.
+- Deleting the connected fork restores an earlier answer only if the proxy deletes by via-branch. Otherwise that fork
+  may have ended long ago, and its port may belong to another call.
+- `a=ssrc` is removed, not rewritten: it is optional, and the relay replaces both SSRC and CNAME.
+
+The first version stored one offer per dialog. Tests written from SIP call flows failed in five cases: colliding
+re-INVITEs deleted the call; the first of them could not be answered; a via-branch used again after its deletion could
+not be deleted; a hold in a transcoded call offered the other side no codec that it had; and a reply sent to the ng port
+was answered with an error, which could loop. Offers are now stored per side. My first fix cleared the other side's
+offer on every answer, so a retransmitted 200 OK cancelled a re-INVITE in progress; a test caught that too.
+
+## Speed
+
+The target is 23,000 offer + answer + delete cycles per second. I guessed that one thread would nearly do it.
+`build/bin/front_end_benchmark --benchmark_filter=ng_calls/256` uses the production rule table on its own thread, without
+replication or a network. The variants ran alternately **on a busy machine** (load average 37 to 47 on 32 vCPUs). Each row
+adds one change to the row above.
+
+| Variant | Front-end CPU per cycle, us | Cycles/s |
+|---|---|---|
+| One thread | 96, 89, 93 | 9,200, 10,500, 10,200 |
+| One memory block for the statistics reply | 88, 80, 90 | 10,000, 11,800, 9,900 |
+| Three threads, selected by call-id | 99, 96, 104 | 20,100, 20,100, 17,900 |
+| jemalloc, preloaded | 58, 57, 64 | 36,900, 38,400, 32,900 |
+
+`perf` put 29% of the first variant in glibc's allocator and 24% in context switches; no parser or SDP function reached
+2%. Protobuf messages are allocated on one thread and freed on another. The allocator alone, on the first variant at
+load 60: glibc 98, 98, 95 us; mimalloc 88, 90, 60; jemalloc 76, 50, 57. Not tried: handing the control thread a
+serialized call, which would remove most of those frees.
+
+## Fuzzing
+
+Three fuzzers aborted within 1,000 inputs, inside fmt's `{:?}` on invalid UTF-8. I suspected fmt 9.1, but it formatted
+two million random strings correctly. Debian's `libspdlog.so` exports its own, faulty instantiation of fmt's formatter,
+and the dynamic linker prefers it when it is loaded first and the program has no copy of its own. A five-line program
+aborts with `-lspdlog -lfmt` and passes with `-lfmt -lspdlog`. With libfmt loaded first, 40 s of each fuzzer found nothing.
