@@ -136,6 +136,9 @@ class StreamAnalyzer {
     const Duration delay =
         arrival_time - next.send_time - (previous.has_arrived() ? get_latency(previous) : Duration{});
     interruption.gap += delay;
+    // A reordered packet, which is two ptimes late per link, is still the next one if no other overtakes it.
+    if (is_injected(next, 0, next.send_time))
+      interruption.gap -= std::clamp(delay, Duration{}, 4 * call_.profile.get_ptime());
     interruption.range.end = arrival_time;
     if (!interruption.loss_times.empty() && delay < GapRecord::kMinDelay) {
       interruption.range.end = std::min(arrival_time, interruption.loss_times.back() + interval_ + get_latency(next));

@@ -38,7 +38,13 @@ class StreamJudge {
 
  private:
   // An interruption that outlasts a fault's deadline is reported under a fault with a later deadline, if there is one.
+  // A fault that must affect no stream gets only the interruptions that no other fault explains.
   bool is_reported_under(const FaultWindow& window, const Interruption& interruption) const {
+    if (!window.affects_streams()) {
+      return std::ranges::none_of(windows_, [&](const FaultWindow& other) {
+        return other.affects_streams() && other.get_range().overlaps(interruption.range);
+      });
+    }
     return interruption.range.end <= window.deadline || std::ranges::none_of(windows_, [&](const FaultWindow& other) {
              return other.affects_streams() && !other.bounds_each_gap && other.start_time <= window.deadline &&
                     other.deadline > window.deadline;
