@@ -3,9 +3,13 @@
 ## Flow table
 
 Slots are allocated first-in first-out, so within minutes all 393,216 have been used. An array indexed by slot would
-then be resident in full: over 160 MiB of the relay's 256 (calculated). Legs are instead stored densely behind a 4-byte
+then be resident in full: 168 MiB of the relay's 256 (calculated). Legs are instead stored densely behind a 4-byte
 index per slot. That costs a second dependent load, which is prefetched too. The whole benchmark process peaks at
-88 MiB with 120,000 legs, including its queue of 120,000 commands.
+82 MiB with 120,000 legs, including its queue of 120,000 commands.
+
+A leg first took 512 bytes: 90 MiB, and 820 MiB with 1,200,000 legs. Removing padding made it 448. An odd number of cache
+lines should also use the cache sets better, but no gain showed on a busy machine: 51 / 55 / 50 ns per packet in memory
+before, 52 / 51 / 75 after.
 
 ## Cost per packet
 

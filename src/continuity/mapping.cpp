@@ -17,7 +17,7 @@ constexpr StreamTime kMaxTime = std::chrono::years{100};
 constexpr std::uint32_t kMaxRate = 1'000'000;
 
 auto tie_fields(Mapping& mapping) {
-  auto& [anchor, checkpoint, digit, initial_sequence] = mapping;
+  auto& [anchor, initial_sequence, checkpoint, digit] = mapping;
   return std::tie(anchor.pin_token, anchor.time, anchor.source_ssrc, anchor.previous_ssrc, anchor.first_sequence,
                   anchor.timestamp_offset, anchor.sequence_offset, checkpoint.time, checkpoint.sequence,
                   checkpoint.timestamp, checkpoint.packets_per_kilosecond, checkpoint.clock_rate, initial_sequence);

@@ -36,11 +36,12 @@ struct DigitAnchor {
 };
 
 struct Mapping {
-  Anchor anchor;
-  Checkpoint checkpoint;
-  std::optional<DigitAnchor> digit;
+  // The attribute lets the next member use the anchor's padding.
+  [[no_unique_address]] Anchor anchor;
   // Output sequence number of the stream's first packet.
   std::uint32_t initial_sequence = 0;
+  Checkpoint checkpoint;
+  std::optional<DigitAnchor> digit;
 
   bool operator==(const Mapping&) const = default;
 };

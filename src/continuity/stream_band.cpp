@@ -117,7 +117,7 @@ std::int32_t Stream::get_sequence_threshold() const { return kMinSequenceThresho
 
 // The prediction only grows, so a sequence limit computed at `now` stays safe.
 void Stream::enable_fast_path(StreamTime now) {
-  const auto& [anchor, checkpoint, digit, initial_sequence] = *mapping_;
+  const auto& [anchor, initial_sequence, checkpoint, digit] = *mapping_;
   const std::int32_t window = get_sequence_threshold() - checkpoint.get_sequence_lead(hot_.highest_sequence, now);
   hot_.source_ssrc = anchor.source_ssrc;
   hot_.timestamp_offset = anchor.timestamp_offset;

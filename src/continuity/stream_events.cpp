@@ -80,7 +80,7 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
                                                             packet::TelephoneEvent event, StreamTime start_time,
                                                             const Context& context) const {
   if (!mapping_) return get_next_timestamp(context.now);
-  const auto& [anchor, checkpoint, digit, initial_sequence] = *mapping_;
+  const auto& [anchor, initial_sequence, checkpoint, digit] = *mapping_;
   if (digit && matches_digit(*digit, header)) return digit->output_timestamp;
   if (continues_digit(header, event, start_time)) return local_.digit->anchor.output_timestamp;
 

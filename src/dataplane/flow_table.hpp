@@ -58,6 +58,8 @@ struct alignas(kCacheLineSize) Leg {
   TimePoint activity_time;
 };
 
+// An odd number of lines spreads the hot ones over all cache sets.
+static_assert(sizeof(Leg) == 7 * kCacheLineSize);
 static_assert(sizeof(InboundFlow) == kCacheLineSize);
 static_assert(sizeof(OutboundFlow) + continuity::Stream::kHotSize == kCacheLineSize);
 
