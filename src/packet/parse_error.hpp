@@ -25,8 +25,8 @@ inline std::string_view to_string(ParseError error) { return boost::describe::en
 
 // A value, whose spans point into the parser's input, or a ParseError.
 //
-// This is not tl::expected, because GCC keeps a union in memory and copies it with loads that stall on the narrower
-// stores before them. See journal/packet-parsing.md.
+// This is not tl::expected, which GCC 12 keeps in memory and copies with loads that stall on the narrower stores
+// before them. See journal/packet-parsing.md.
 template <typename Value>
 class Parsed {
  public:

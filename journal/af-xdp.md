@@ -1,0 +1,45 @@
+# The AF_XDP port
+
+## Steering
+
+A leg belongs to one worker, chosen by destination port, but the NIC chooses a queue by its own hash, and an AF_XDP
+socket accepts frames from one device queue only.
+
+| Option | Assessment |
+|---|---|
+| NIC flow rules | Specific to the driver, and veth has none |
+| Pass frames between workers | A copy and a wake-up for most frames; a stalled worker delays the others' legs |
+| **One socket per worker on every device queue, chosen by the XDP program** | Workers share each device queue's fill ring |
+
+Only the last was built. A worker returns chunks with `try_lock`, and keeps them until its next batch if that fails, so
+it never waits. Each device queue has enough chunks to fill every worker's ring. Worker N transmits on device queue N
+alone, so completion rings are not shared.
+
+## ARP
+
+The relay and the kernel both need ARP, including other hosts' announcements, and XDP cannot clone a frame. The program
+copies ARP into a BPF ring buffer and passes the original on. A packet socket would have cost a system call per batch.
+
+## Measurements
+
+`xdp_benchmark`: veth and a bridge, copy mode, 214-byte frames, checksums verified and computed. The forwarding thread
+pays for the bridge and the receiver's copy. The machine was busy (0 to 62% idle).
+
+| Configuration | Packets/s per core | Lost |
+|---|---|---|
+| 1 queue, guard | 175,000 / 179,000 / 190,000 | 0 |
+| 1 queue, no guard | 178,000 / 210,000 / 195,000 | 0 |
+| 3 queues, guard | 146,000 / 171,000 / 163,000 | 4,983 / 912 / 1,273 |
+
+In two more runs with 3 queues (177,000 and 180,000 per core), the loss of 139 and 1,059 frames equaled the transmit drop
+counter of the bridge-side veth. So with six saturating senders, veth drops frames before the XDP program runs; the port
+lost none.
+
+## Traps
+
+- The first VLAN tests failed: the bridge hands the tag to veth as metadata, and XDP sees an untagged frame. `txvlan off`
+  on the bridge-side veth fixes it. A NIC's `rxvlan` offload has the same effect, so a port that needs tags refuses such an
+  interface and names the command.
+- Frames submitted while the interface is down stay in the ring and would leave when it comes up, perhaps after their
+  call has ended. They cannot be withdrawn, so the port overwrites them with zeros.
+- Zero-copy mode has not been run: no available interface supports it.
