@@ -41,7 +41,7 @@ void ControlLoop::post_assignment(failover::Assignment assignment) {
 }
 
 void ControlLoop::post_datagram(dataplane::ControlDatagram datagram) {
-  loop_.post_task([this, datagram = std::move(datagram)]() mutable { dataplane_.submit_command(std::move(datagram)); });
+  loop_.post_task([this, datagram = std::move(datagram)] { dataplane_.submit_command(datagram); });
 }
 
 void ControlLoop::post_config(const RelayConfig& config) {
