@@ -56,6 +56,7 @@ void ReferenceEngine::handle_packets(std::span<const engine::MediaPacket> packet
                                      engine::MediaOutput& output) {
   if (is_stalled_) return;
   const TimePoint lab_time = to_lab_time(now);
+  for (const engine::MediaPacket& packet : packets) __builtin_prefetch(&sessions_[packet.session]);
   for (std::size_t position = 0; position < packets.size(); ++position) {
     if (position + kPrefetchDistance < packets.size()) {
       const auto& [index, tunnel] = packets[position + kPrefetchDistance];

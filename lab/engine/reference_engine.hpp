@@ -34,7 +34,8 @@ class ReferenceEngine final : public engine::Application {
   std::uint64_t get_received_packet_count() const { return received_packet_count_; }
 
  private:
-  struct Session {
+  // Aligned so that it lies in one cache line.
+  struct alignas(32) Session {
     // Has no legs for an AudioCall.
     LoadSession load;
     std::uint32_t cost = 0;

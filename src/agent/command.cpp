@@ -1,5 +1,7 @@
 #include "agent/command.hpp"
 
+#include <systemd/sd-daemon.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 
@@ -34,6 +36,7 @@ void run_agent(const std::string& config_path) {
   };
   signals.async_wait(handle_signal);
   spdlog::info("event=started engine={:?} capacity={}", config->engine.name, config->engine.capacity);
+  sd_notify(0, "READY=1");
   loop.run();
 }
 

@@ -18,6 +18,7 @@ void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
 
 bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   const std::span<const Datagram> datagrams = transport.receive_datagrams();
+  prefetch_sessions(datagrams);
   const bool is_healthy = application_.is_healthy(now);
   for (const Datagram& datagram : datagrams) {
     const auto tunnel = packet::parse_tunnel(datagram.payload);
@@ -36,6 +37,16 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   }
   deliver_packets(now);
   return !datagrams.empty();
+}
+
+// A session gets one packet per ptime, so its table entry is rarely in the cache.
+void MediaPlane::prefetch_sessions(std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    const auto tunnel = packet::parse_tunnel(datagram.payload);
+    if (!tunnel) continue;
+    if (const Group* group = find_attached_group(tunnel->header.group))
+      group->sessions.prefetch(tunnel->header.pin_token);
+  }
 }
 
 MediaPlane::Group* MediaPlane::find_attached_group(GroupId id) {

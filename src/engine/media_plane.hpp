@@ -70,6 +70,7 @@ class MediaPlane final : public MediaOutput {
     HoldBuffer hold_buffer;
   };
 
+  void prefetch_sessions(std::span<const Datagram> datagrams);
   Group* find_attached_group(GroupId id);
   void answer_probe(Group& group, Transport& transport, const Datagram& datagram);
   // Returns whether `tunnel` counts as consumed.
