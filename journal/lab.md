@@ -66,6 +66,11 @@ delay in the network beyond the relay's 100 ms drain interval is outside the ass
 seed passed two minutes later. The kernel's autogroup scheduler gives a whole session one weight, so the lab's 31 nodes competed
 as one. Each node now has a session of its own. The gain of that change alone was not measured.
 
+## The client's interface
+
+The segment process first owned the client namespace's TAP interface, so `restart segment` deleted the client's `eth0` for good. The
+orchestrator owns it now, and attaches it to the segment like any other port.
+
 ## Readiness
 
 The lab first waited until every engine was up in every group. With eight groups that never happens, because an engine serves at most

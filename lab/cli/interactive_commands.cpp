@@ -11,6 +11,7 @@
 #include "lab/cluster/planner.hpp"
 #include "lab/orchestrator/orchestrator.hpp"
 #include "lab/scenario/reader.hpp"
+#include "lab/segment/tap_port.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -116,7 +117,13 @@ ExitCode serve_lab(const LabOptions& options, StartupPipe& startup_pipe) {
   CommandServer server(get_orchestrator_endpoint(plan), plan.settings.cluster_secret);
   Orchestrator orchestrator(plan);
   orchestrator.start_traffic();
-  if (!options.client_namespace.empty()) create_client_namespace(plan, options.client_namespace);
+  // The TAP interface belongs to this process, so that it survives a restart of the segment.
+  std::optional<TapPort> tap_port;
+  if (!options.client_namespace.empty()) {
+    if (options.network == NetworkType::segment)
+      tap_port.emplace(plan.settings.client_interface_name, plan.groups.front().segment.endpoint);
+    create_client_namespace(plan, options.client_namespace);
+  }
   std::vector<int> written_pids;
   update_cluster_description(plan, orchestrator.get_monitor(), written_pids);
   ::prctl(PR_SET_PDEATHSIG, 0);

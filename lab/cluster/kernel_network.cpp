@@ -51,7 +51,7 @@ std::vector<MacAddress> list_bridge_hosts(const ClusterPlan& plan) {
   for (const NodePlan* node : plan.list_nodes()) {
     if (!node->interface_name.empty()) addresses.push_back(node->mac_address);
   }
-  if (!plan.settings.tap_name.empty()) addresses.push_back(make_mac_address(kClientAddress));
+  if (!plan.settings.client_interface_name.empty()) addresses.push_back(make_mac_address(kClientAddress));
   return addresses;
 }
 
@@ -71,8 +71,8 @@ void enter_bridge_namespace(const ClusterPlan& plan) {
     if (!node->interface_name.empty())
       add_bridge_port(plan, node->interface_name, node->mac_address, node->thread_count);
   }
-  if (!plan.settings.tap_name.empty())
-    add_bridge_port(plan, plan.settings.tap_name, make_mac_address(kClientAddress), 1);
+  if (!plan.settings.client_interface_name.empty())
+    add_bridge_port(plan, plan.settings.client_interface_name, make_mac_address(kClientAddress), 1);
   if (plan.scenario.cluster.engine_type != EngineType::rtpengine) return;
   for (const EnginePlan& engine : plan.engines) configure_agent_interface(plan, engine);
 }
@@ -92,7 +92,7 @@ void check_namespace_name(const std::string& name) {
 
 void create_client_namespace(const ClusterPlan& plan, const std::string& name) {
   run_commands(plan, {{"ip", "netns", "add", name},
-                      {"ip", "link", "set", plan.settings.tap_name, "netns", name, "name", "eth0"},
+                      {"ip", "link", "set", plan.settings.client_interface_name, "netns", name, "name", "eth0"},
                       // With offload, a veth leaves the UDP checksum unfinished for an AF_XDP receiver.
                       {"ip", "netns", "exec", name, "ethtool", "--offload", "eth0", "tx", "off"},
                       {"ip", "-netns", name, "address", "add",

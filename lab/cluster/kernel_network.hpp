@@ -20,7 +20,8 @@ void enter_bridge_namespace(const ClusterPlan& plan);
 // Throws LabError if `name` is not valid or is in use.
 void check_namespace_name(const std::string& name);
 
-// Creates the namespace `name` and moves the interface `plan.settings.tap_name` into it as a host on the SBC side.
+// Creates the namespace `name` and moves the interface `plan.settings.client_interface_name` into it as a host on the
+// SBC side.
 void create_client_namespace(const ClusterPlan& plan, const std::string& name);
 
 // Does nothing if the namespace does not exist.

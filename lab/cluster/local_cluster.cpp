@@ -41,7 +41,8 @@ LabSettings make_settings(const LabOptions& options, const Scenario& scenario, I
       fmt::format("/dev/shm/pomona-lab-{}-{}", derive_key("lab directory"), options.host_index);
   settings.core_count = count_cores();
   settings.is_interactive = is_interactive;
-  if (!options.client_namespace.empty()) settings.tap_name = fmt::format("pomona{:08x}", to_underlying(local_address));
+  if (!options.client_namespace.empty())
+    settings.client_interface_name = fmt::format("pomona{:08x}", to_underlying(local_address));
   return settings;
 }
 

@@ -31,9 +31,8 @@ struct LabSettings {
   std::uint32_t core_count = 1;
   // Under `up`: traffic continues past duration_s until the lab stops, and nobody collects records.
   bool is_interactive = false;
-  // If not empty, the segment of group 0 creates a TAP interface of this name before it answers commands. The
-  // orchestrator then moves it into the client namespace and gives it kClientAddress.
-  std::string tap_name;
+  // If not empty, the TAP or veth interface that the orchestrator moves into the client namespace.
+  std::string client_interface_name;
   // On tmpfs, and deleted when the lab stops: etcd's data and the nodes' records.
   std::string scratch_directory;
   std::string cluster_secret;

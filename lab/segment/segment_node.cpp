@@ -1,7 +1,6 @@
 #include "lab/segment/segment_node.hpp"
 
 #include "lab/segment/segment.hpp"
-#include "lab/segment/tap_port.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -45,16 +44,12 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
 
 class SegmentNode final : public Node {
  public:
-  SegmentNode(const ClusterPlan& plan, std::uint32_t index) : segment_(make_segment_config(plan, index)) {
-    if (index == 0 && !plan.settings.tap_name.empty())
-      tap_port_.emplace(plan.settings.tap_name, segment_.get_endpoint());
-  }
+  SegmentNode(const ClusterPlan& plan, std::uint32_t index) : segment_(make_segment_config(plan, index)) {}
 
   void set_link_rules(const std::vector<LinkRule>& rules) override { segment_.set_link_rules(rules); }
 
  private:
   Segment segment_;
-  std::optional<TapPort> tap_port_;
 };
 
 }  // namespace

@@ -127,3 +127,12 @@ def test_orchestrator_crash_deletes_the_namespace(start_cluster: Callable[..., C
     os.kill(cluster.description["pid"], signal.SIGKILL)
     wait_for_cleanup(cluster.list_pids(), cluster.state_directory)
     wait_until(lambda: not namespace_path.exists(), "the namespace is deleted")
+
+
+def test_client_namespace_survives_a_segment_restart(start_cluster: Callable[..., Cluster], network: str) -> None:
+    cluster = start_cluster(network=network, has_client=True)
+    cluster.apply_fault("restart", "segment")
+    ng_path = "/dev/udp/" + cluster.description["ng_address"].replace(":", "/")
+    ping = cluster.make_client_command(
+        "bash", "-c", f"exec 3<>{ng_path}; printf '1 d7:command4:pinge' >&3; timeout 0.3 cat <&3")
+    wait_until(lambda: b"pong" in subprocess.run(ping, capture_output=True).stdout, "the relay answers an ng ping")

@@ -49,7 +49,7 @@ def test_audio_recovers_from_disruptive_fault(tmp_path: Path, fault: Table) -> N
 
 
 @pytest.mark.parametrize("fault", INAUDIBLE_FAULTS, ids=describe_fault)
-def test_inaudible_fault_causes_no_unplanned_loss(tmp_path: Path, fault: Table) -> None:
+def test_inaudible_fault_refuses_no_call(tmp_path: Path, fault: Table) -> None:
     report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=[fault]))
     assert report["setups"]["refused"] == 0
 
@@ -66,7 +66,8 @@ def test_impaired_links(tmp_path: Path, network: str) -> None:
     impairment = {"duration_s": 1, "loss": 0.01, "duplicate": 0.01, "reorder": 0.01, "delay_ms": 2}
     faults = [make_fault(1, "impair", "segment", **impairment), make_fault(3, "impair", "active", **impairment)]
     report = run_scenario(write_scenario(tmp_path, duration_s=5, faults=faults), "--network", network)
-    assert all(fault["lost_packets"] > 0 for fault in report["faults"])
+    # The report leaves out injected loss, so the delay of the reordered packets shows that the faults were applied.
+    assert report["media"]["latency_ms"]["p999"] > 40
 
 
 def test_zombie_active_with_stale_arp_cache(tmp_path: Path, network: str) -> None:
