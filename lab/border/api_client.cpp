@@ -37,6 +37,7 @@ ApiClient::ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const Border
     }
     relay_urls_.push_back(fmt::format("http://{}/", pomona::to_string(relay.api_endpoint)));
   }
+  silent_tick_counts_.resize(relay_urls_.size());
   timer_.schedule_every(kTickInterval);
   refusal_timer_.schedule_every(kRefusalRetryInterval);
 }
@@ -53,7 +54,7 @@ void ApiClient::transmit_request(Request request) {
 
 void ApiClient::handle_response(Connection& connection, const PipelinedResponse& response) {
   if (connection.requests.empty()) return abandon_connection(connection);
-  connection.silent_tick_count = 0;
+  connection.silent_tick_count = silent_tick_counts_[connection.relay_index] = 0;
   Request request = std::move(connection.requests.front());
   connection.requests.pop_front();
   if (is_from_inactive_relay(response)) {
@@ -83,11 +84,15 @@ void ApiClient::select_relay(std::size_t failed_index, std::string_view location
 }
 
 void ApiClient::handle_tick() {
+  for (std::uint32_t& count : silent_tick_counts_) ++count;
   bool has_timed_out = false;
   for (Connection& connection : connections_) {
     if (connection.requests.empty()) continue;
     const bool is_selected = connection.relay_index == selected_index_;
-    if (++connection.silent_tick_count * kTickInterval < (is_selected ? timeout_ : kMinTimeout)) continue;
+    const Duration timeout = is_selected ? timeout_ : kMinTimeout;
+    // Repeating requests to a relay that is merely slow would overload it further.
+    const bool is_relay_silent = silent_tick_counts_[connection.relay_index] * kTickInterval >= timeout;
+    if (++connection.silent_tick_count * kTickInterval < (is_relay_silent ? timeout : kMaxTimeout)) continue;
     abandon_connection(connection);
     has_timed_out |= is_selected;
   }

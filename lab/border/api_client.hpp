@@ -48,6 +48,8 @@ class ApiClient {
   void repeat_requests(std::vector<Request>& requests);
 
   std::vector<std::string> relay_urls_;
+  // By relay: ticks since its last response on any connection.
+  std::vector<std::uint32_t> silent_tick_counts_;
   std::size_t selected_index_ = 0;
   // By relay, then by RequestClass.
   std::deque<Connection> connections_;

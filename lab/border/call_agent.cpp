@@ -51,7 +51,10 @@ void CallAgent::start_call(const PlannedCall& planned_call, TimePoint scheduled_
   const CallProfile& profile = planned_call.profile;
   const auto call = std::make_shared<Call>(records_, CallRecord{profile, scheduled_time, get_lab_time()});
   if (free_slots_.size() < profile.leg_count) {
-    call->record.outcome = SetupOutcome::not_sent;
+    // There are twice as many endpoints as the scenario needs, so a backlog that holds this many is the relay's fault.
+    const bool is_backlogged = requesting_calls_.size() > live_calls_.size() / 2;
+    call->record.outcome = is_backlogged ? SetupOutcome::failed : SetupOutcome::not_sent;
+    if (is_backlogged) call->record_defect(CallDefect::unanswered_request, 0);
     return;
   }
   call->hold_time = planned_call.hold_time;

@@ -6,6 +6,7 @@ namespace {
 constexpr double kJustifiedUtilization = 0.95;
 // A returning engine counts as live this long after its fault ends.
 constexpr Duration kEngineReturnTime = 5s;
+constexpr Duration kMaxCommitDelay = 100ms;
 
 // The sum over time of values that each hold for a period.
 class StepFunction {
@@ -85,9 +86,12 @@ double compute_refusal_threshold(const Judgment& judgment, TimePoint time) {
 // Returns the period in which an acknowledged call uses capacity.
 TimeRange find_usage_range(const CallEvidence& call) {
   const std::span<const LegEvidence> sessions = call.find_sessions();
+  // The relay admits a call shortly before its session starts, which may be long after a queued request.
+  const TimePoint commit_time =
+      std::min(call.response_time, sessions.empty() ? kNever : sessions.front().lifetime.start);
   // After a lost teardown, only the end of the last session shows when the relay has removed the call.
   const bool has_ended_session = !sessions.empty() && sessions.back().lifetime.end >= call.end_time;
-  return {call.request_time,
+  return {std::max(call.request_time, commit_time - kMaxCommitDelay),
           std::min(call.teardown_response_time, has_ended_session ? sessions.back().lifetime.end : kNever)};
 }
 
