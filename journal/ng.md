@@ -48,7 +48,7 @@ adds one change to the row above.
 | One thread | 96, 89, 93 | 9,200, 10,500, 10,200 |
 | One memory block for the statistics reply | 88, 80, 90 | 10,000, 11,800, 9,900 |
 | Three threads, selected by call-id | 99, 96, 104 | 20,100, 20,100, 17,900 |
-| jemalloc, preloaded | 58, 57, 64 | 36,900, 38,400, 32,900 |
+| jemalloc, which `pomona` links (here preloaded) | 58, 57, 64 | 36,900, 38,400, 32,900 |
 
 `perf` put 29% of the first variant in glibc's allocator and 24% in context switches; no parser or SDP function reached
 2%. Protobuf messages are allocated on one thread and freed on another. The allocator alone, on the first variant at

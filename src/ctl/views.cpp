@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 #include <functional>
 
 #include "ctl/table.hpp"
@@ -114,15 +115,19 @@ std::string format_status(const json::value& status) {
 }
 
 std::string format_engines(const json::value& response) {
-  return format_list(response.at("engines"), {{"NAME", "/name"},
-                                              {"STATE", get_engine_state},
-                                              {"ADDRESS", "/media_address"},
-                                              {"DOMAIN", "/failure_domain"},
-                                              {"CALLS", "/call_count"},
-                                              {"LOAD", "/load"},
-                                              {"QUOTA", "/quota"},
-                                              {"USED", compute_utilization},
-                                              {"CAPACITY", "/capacity"}});
+  json::array engines = response.at("engines").as_array();
+  std::ranges::sort(engines, [](const json::value& left, const json::value& right) {
+    return strverscmp(left.at("name").as_string().c_str(), right.at("name").as_string().c_str()) < 0;
+  });
+  return format_list(engines, {{"NAME", "/name"},
+                               {"STATE", get_engine_state},
+                               {"ADDRESS", "/media_address"},
+                               {"DOMAIN", "/failure_domain"},
+                               {"CALLS", "/call_count"},
+                               {"LOAD", "/load"},
+                               {"QUOTA", "/quota"},
+                               {"USED", compute_utilization},
+                               {"CAPACITY", "/capacity"}});
 }
 
 std::string format_calls(const json::value& response) {
