@@ -30,7 +30,7 @@ void EventLoop::stop_thread() {
 
 ResponseHandler EventLoop::bind_handler(ResponseHandler handler) {
   const std::uint64_t handler_id = next_handler_id_++;
-  handlers_.emplace(handler_id, std::move(handler));
+  handlers_[handler_id] = std::move(handler);
   return [completions = completions_, handler_id](control::Response response) {
     completions->push({handler_id, std::move(response)});
   };

@@ -19,11 +19,6 @@ constexpr Duration kTimeoutCheckInterval = 250ms;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr std::size_t kMaxQueuedEventCount = 16384;
 
-struct SharedState {
-  Backend& backend;
-  FailoverHistory failovers;
-};
-
 std::shared_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config) {
   if (config.tls_certificate_file.empty() && config.tls_key_file.empty()) return nullptr;
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
@@ -52,10 +47,8 @@ struct Settings {
 // One thread and its connections.
 class ServerThread {
  public:
-  ServerThread(SharedState& shared, Settings settings)
-      : shared_(shared),
-        settings_(std::move(settings)),
-        router_({settings_.config, shared.backend, loop_, shared.failovers}) {
+  ServerThread(Backend& backend, const FailoverHistory& failovers, Settings settings)
+      : settings_(std::move(settings)), router_({settings_.config, backend, loop_, failovers}) {
     schedule_timeout_check();
   }
 
@@ -105,7 +98,6 @@ class ServerThread {
     });
   }
 
-  SharedState& shared_;
   Settings settings_;
   const std::uint32_t thread_count_ = settings_.config.thread_count;
   EventLoop loop_;
@@ -115,10 +107,10 @@ class ServerThread {
   std::vector<std::shared_ptr<Connection>> connections_;
 };
 
-std::deque<ServerThread> make_threads(SharedState& shared, const Settings& settings) {
+std::deque<ServerThread> make_threads(Backend& backend, const FailoverHistory& failovers, const Settings& settings) {
   check_invariant(sodium_init() >= 0, "libsodium initializes");
   std::deque<ServerThread> threads;
-  while (threads.size() < settings.config.thread_count) threads.emplace_back(shared, settings);
+  while (threads.size() < settings.config.thread_count) threads.emplace_back(backend, failovers, settings);
   return threads;
 }
 
@@ -136,8 +128,7 @@ asio::ip::tcp::acceptor open_acceptor(asio::io_context& context, Endpoint endpoi
 class Server::Implementation {
  public:
   Implementation(const ServerConfig& config, Backend& backend)
-      : shared_{backend},
-        threads_(make_threads(shared_, Settings(config))),
+      : threads_(make_threads(backend, failovers_, Settings(config))),
         acceptor_(open_acceptor(loop_.get_context(), config.listen)) {
     accept_connection();
     loop_.start_thread("api-accept");
@@ -159,7 +150,7 @@ class Server::Implementation {
 
   void publish_event(control::Event event) {
     TimedEvent timed_event{std::chrono::system_clock::now(), std::move(event)};
-    shared_.failovers.record_event(timed_event);
+    failovers_.record_event(timed_event);
     if (!events_.push(std::move(timed_event))) ++dropped_event_count_;
   }
 
@@ -191,7 +182,7 @@ class Server::Implementation {
     }
   }
 
-  SharedState shared_;
+  FailoverHistory failovers_;
   std::deque<ServerThread> threads_;
   // Accepts connections and formats events. Destroyed before threads_, whose socket its pending accept owns.
   EventLoop loop_;

@@ -167,13 +167,14 @@ Agreement negotiate_answer(const proto::Offer& offer, proto::Media answer) {
     if (common != codecs.end()) std::rotate(codecs.begin(), common, common + 1);
   }
   const bool answerer_multiplexes = offer.forwards_rtcp_mux() && answer.rtcp_mux();
-  proto::Media forwarded;
+  Agreement agreement;
+  proto::Media& forwarded = agreement.forwarded_answer;
   *forwarded.mutable_codecs() = select_offerer_codecs(offer.media().codecs(), answer.codecs());
   forwarded.set_rtcp_mux(offer.media().rtcp_mux() && (offer.accepts_rtcp_mux() || answerer_multiplexes));
   forwarded.set_direction(get_effective_direction(answer));
-  return {.offerer_leg = make_leg(offer.media(), forwarded.codecs(), forwarded.rtcp_mux()),
-          .answerer_leg = make_leg(answer, answer.codecs(), answerer_multiplexes),
-          .forwarded_answer = std::move(forwarded)};
+  agreement.offerer_leg = make_leg(offer.media(), forwarded.codecs(), forwarded.rtcp_mux());
+  agreement.answerer_leg = make_leg(answer, answer.codecs(), answerer_multiplexes);
+  return agreement;
 }
 
 proto::Leg make_leg(const proto::Media& media, const Codecs& codecs, bool rtcp_mux) {

@@ -71,7 +71,7 @@ TEST_F(Connection, RejectsMalformedAndOversizedRequests) {
            {"PUT /v1/calls/a HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n", 413},
            {format_request("PUT /v1/calls/a", padding), 413},
            {chunked + "ffff\r\n", 413},
-           {chunked + "1;" + padding, 431},
+           {fmt::format("{}1;{}", chunked, padding), 431},
            {"GET / HTTP/1.1\r\nX: " + padding, 431}}) {
     PipeliningClient client(server->get_port());
     client.write_text(text);

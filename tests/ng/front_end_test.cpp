@@ -22,6 +22,7 @@ TEST_F(FrontEnd, RepliesInTheEncodingOfTheRequest) {
 
 TEST_F(FrontEnd, ReportsMalformedRequests) {
   EXPECT_THAT(send_datagram("1 d7:command"), HasSubstr("invalid bencode"));
+  EXPECT_THAT(send_datagram("1 d\xc8"), HasSubstr(R"("\xc8")"));
   EXPECT_THAT(send_datagram("1 {"), HasSubstr("invalid JSON"));
   EXPECT_THAT(send_datagram("1 le"), HasSubstr("not a dictionary"));
   EXPECT_THAT(send_datagram("1 d7:command4:pinke"), HasSubstr(R"(Unrecognized command "pink")"));
@@ -29,7 +30,7 @@ TEST_F(FrontEnd, ReportsMalformedRequests) {
   EXPECT_THAT(send_datagram("1 " + std::string(40000, 'd')), HasSubstr("above the limit"));
   EXPECT_THAT(send_answer({"a"}, make_sdp(5000)), HasSubstr("to-tag: required"));
   EXPECT_THAT(send_offer({"a"}, "junk"), HasSubstr("Failed to parse SDP"));
-  EXPECT_EQ(front_end->get_counters().error_count, 8);
+  EXPECT_EQ(front_end->get_counters().error_count, 9);
 }
 
 TEST_F(FrontEnd, StaysSilentWhereAReplyWouldHarm) {
