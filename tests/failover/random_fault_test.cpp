@@ -82,11 +82,30 @@ void inject_fault(SimulatedGroup& group) {
   faults[group.draw_index(static_cast<int>(faults.size()))]();
 }
 
-void run_schedule(std::uint64_t seed) {
+// The documented condition for a restore: all relays hear each other.
+bool can_restore_store(const SimulatedGroup& group) {
+  for (int index = 0; index < kRelayCount; ++index) {
+    if (!group.is_running(index) || group.get_relay(index).heartbeat_thread.paused_until >= group.get_time() ||
+        !std::ranges::all_of(group.get_relay(index).coordinator.get_status().peers,
+                             [](const auto& peer) { return peer.is_reachable; })) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void run_schedule(std::uint64_t seed, bool restores_store = false) {
   SimulatedGroup group(seed);
+  std::vector<std::optional<std::string>> backups{std::nullopt};
   group.advance_time(group.draw_duration(100ms));
   for (int fault_index = 0; fault_index < 80; ++fault_index) {
+    backups.push_back(group.store.value);
+    if (restores_store && group.draw_event(0.1) && can_restore_store(group)) {
+      group.restore_store(backups[group.draw_index(static_cast<int>(backups.size()))]);
+    }
     inject_fault(group);
+    // Only one fault may fall between a restore and its repair.
+    group.wait_until([&] { return group.is_store_current(); });
     group.advance_time(draw_fault_duration(group) / (1 + seed % 8));
   }
   group.advance_time(kMaxFaultDuration + 500ms);
@@ -105,13 +124,17 @@ void run_schedule(std::uint64_t seed) {
   }
 }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) {
+void run_schedules(bool restores_store) {
   const std::uint64_t first_seed = get_environment_number("POMONA_FIRST_SEED", 1);
   const std::uint64_t seed_count = get_environment_number("POMONA_SEED_COUNT", 100);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
-    run_schedule(seed);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
+    run_schedule(seed, restores_store);
   }
 }
+
+TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) { run_schedules(false); }
+
+TEST(RandomFaults, LoseNoAcknowledgedEntryWhenTheStoreIsRestored) { run_schedules(true); }
 
 TEST(RandomFaults, StandbyThatFlappedRejoinsSoonAfterTheLastFault) { run_schedule(4284); }
 

@@ -66,6 +66,13 @@ void SimulatedGroup::replace_connection(int source, int destination) {
   }
 }
 
+void SimulatedGroup::restore_store(std::optional<std::string> backup) {
+  store.value = std::move(backup);
+  ++restore_count_;
+  trace += fmt::format("{:.3f} ms, store: restored epoch={} sequence={}\n", to_milliseconds(now_.time_since_epoch()),
+                       to_underlying(get_stored_view().epoch), get_stored_view().sequence);
+}
+
 void SimulatedGroup::advance_time(Duration duration) {
   const TimePoint end = now_ + duration;
   while (tasks_.begin()->first <= end) {
@@ -211,7 +218,10 @@ void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& reques
   if (is_unknown) {
     send_result(100us, {.id = request.id});
   }
-  schedule_task(draw_duration(store.max_delay), [=, this] {
+  schedule_task(draw_duration(store.max_delay), [=, this, restore_count = restore_count_] {
+    if (restore_count != restore_count_) {
+      return;
+    }
     StoreResult result = execute_store_request(request);
     if (!is_unknown) {
       send_result(draw_duration(store.max_delay), std::move(result));
@@ -224,19 +234,12 @@ StoreResult SimulatedGroup::execute_store_request(const StoreRequest& request) {
     if (store.value != request.expected_value) {
       return {request.id, StoreResult::Outcome::conflict, store.value};
     }
-    const View previous = get_stored_view();
+    const Epoch previous_epoch = get_stored_view().epoch;
     store.value = request.new_value;
     const View view = get_stored_view();
-    if (view.epoch > highest_stored_epoch_ && view.cause == EpochCause::table_lost) {
-      for (const auto& relay : relays_) {
-        check_property(!relay || std::ranges::count(previous.get_members(), relay->member) == 0,
-                       "the table is declared lost while a member runs");
-      }
-    }
-    if (view.epoch > highest_stored_epoch_ && starts_empty(view.cause)) {
-      empty_start_epoch_ = view.epoch;
-      acknowledged.clear();
-      acknowledged_index_ = 0;
+    const bool is_repair = !written_values_.insert(request.new_value).second;
+    if (!is_repair && view.epoch > previous_epoch && starts_empty(view.cause)) {
+      handle_empty_start(view);
     }
     highest_stored_epoch_ = std::max(highest_stored_epoch_, view.epoch);
     written_view_ = view;
@@ -244,6 +247,19 @@ StoreResult SimulatedGroup::execute_store_request(const StoreRequest& request) {
     check_member_logs();
   }
   return {request.id, StoreResult::Outcome::success, store.value};
+}
+
+void SimulatedGroup::handle_empty_start(const View& view) {
+  for (const auto& relay : relays_) {
+    check_property(view.cause == EpochCause::operator_recovery || !relay ||
+                       std::ranges::count(written_view_.get_members(), relay->member) == 0,
+                   "the table is declared lost while a member runs");
+  }
+  // If the store and all relays have lost their state, the epoch restarts until an engine names a higher one.
+  highest_stored_epoch_ = empty_start_epoch_ = view.epoch;
+  acknowledged.clear();
+  acknowledged_epoch_ = {};
+  acknowledged_index_ = 0;
 }
 
 void SimulatedGroup::handle_assignment(Relay& relay, const Assignment& assignment) {

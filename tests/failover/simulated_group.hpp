@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 
 #include "failover/coordinator.hpp"
 #include "replication/replica.hpp"
@@ -78,6 +79,8 @@ class SimulatedGroup {
   void set_isolated(int index, bool is_isolated);
   // Loses a suffix of the messages in flight; the rest arrives interleaved with those of the new connection.
   void replace_connection(int source, int destination);
+  // A restore restarts the store, so the requests in flight are lost.
+  void restore_store(std::optional<std::string> backup);
   void schedule_task(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
   void advance_time(Duration duration);
   // Returns the time that passed, or Duration::max() if `condition` does not hold within 5 s.
@@ -88,6 +91,7 @@ class SimulatedGroup {
   bool is_running(int index) const { return relays_.at(index) != nullptr; }
   Relay& get_relay(int index) const { return *relays_.at(index); }
   View get_stored_view() const { return decode_view(store.value.value_or("")).value_or(View{}); }
+  bool is_store_current() const { return get_stored_view() == written_view_; }
   int get_active_index() const { return to_underlying(get_stored_view().active.relay); }
   bool has_lease(int index) const {
     return is_running(index) && get_local_time(index) < get_relay(index).lease_deadline;
@@ -119,6 +123,7 @@ class SimulatedGroup {
   void send_datagram(int source, const Datagram& datagram);
   void send_store_request(Relay& relay, const StoreRequest& request);
   StoreResult execute_store_request(const StoreRequest& request);
+  void handle_empty_start(const View& view);
   void handle_assignment(Relay& relay, const Assignment& assignment);
   void poll_replica(Relay& relay);
   void deliver_stream_message(int source, int destination);
@@ -134,6 +139,8 @@ class SimulatedGroup {
   std::multimap<TimePoint, Task> tasks_;
   std::array<std::unique_ptr<Relay>, kRelayCount> relays_;
   std::uint64_t entry_count_ = 0;
+  std::uint64_t restore_count_ = 0;
+  std::set<std::string> written_values_;
   // The last view that a relay wrote, even if the store has lost it.
   View written_view_;
   Epoch highest_stored_epoch_{};
