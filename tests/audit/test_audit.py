@@ -1,0 +1,137 @@
+"""Runs a short audit. The checker must pass its record, and fail it for each defect that is added."""
+
+import copy
+import os
+import subprocess
+import sys
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from checker import judge_record, print_violations
+from control_checks import parse_epoch
+from history import History
+from media_checks import is_digit
+from record import FORGED_EPOCH, Assertion, Datagram, Fault, Frame, Record, Status, read_record
+
+INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs"]
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
+        pytest.skip("the promise audit needs root with permission to create network namespaces")
+    directory = tmp_path_factory.mktemp("audit")
+    subprocess.run([sys.executable, Path(__file__).with_name("audit.py"), directory, "--record-only", "--calls=24",
+                    "--background-calls=300", "--incidents", *INCIDENTS], check=True)
+    return read_record(directory)
+
+
+class RecordEditor:
+    """Changes a copy of a record, by default in the bridged call that received the most packets."""
+
+    def __init__(self, record: Record) -> None:
+        self.record = Record(copy.deepcopy(record.events), list(record.datagrams), list(record.frames))
+        self.calls = sorted(History(self.record).calls.values(), key=lambda call: -len(call.legs[0].received_rtp))
+        self.call = next(call for call in self.calls if call.call.service == "bridge")
+        self.packets = self.call.legs[0].received_rtp
+        self.packet = next(packet for packet in self.packets[20:] if not is_digit(packet))
+        self.query = next(exchange for exchange in self.call.exchanges if exchange.operation == "get")
+
+    def replace_datagram(self, original: Datagram, replacement: Datagram) -> None:
+        self.record.datagrams[self.record.datagrams.index(original)] = replacement
+
+    def add_to_field(self, offset: int, size: int, increment: int, datagram: Datagram | None = None) -> None:
+        datagram = datagram or self.packet
+        payload = bytearray(datagram.payload)
+        value = (int.from_bytes(payload[offset:offset + size], "big") + increment) % 256**size
+        payload[offset:offset + size] = value.to_bytes(size, "big")
+        self.replace_datagram(datagram, datagram._replace(payload=bytes(payload)))
+
+    def append_frame(self, epoch_step: int, source_mac: bytes | None = None) -> None:
+        time, frame = next(frame for frame in reversed(self.record.frames) if frame.content[12:14] == b"\x08\x00")
+        identification = ((parse_epoch(frame) or 0) + epoch_step).to_bytes(2, "big")
+        self.record.frames.append(
+            Frame(time, frame[:6] + (source_mac or frame[6:12]) + frame[12:18] + identification + frame[20:]))
+
+    def drop_packets(self, fault_name: str, duration_s: float) -> None:
+        start = next(fault.start_time for fault in self.record.list_events(Fault) if fault.name == fault_name)
+        self.record.datagrams = [datagram for datagram in self.record.datagrams
+                                 if datagram.is_sent or not start <= datagram.time <= start + duration_s]
+
+    def reuse_port(self) -> None:
+        """Adds a call that was acknowledged on the same ports while the packets of `call` went on."""
+        self.record.events += [replace(self.call.call, number=0), replace(
+            self.call.exchanges[0], call_number=0, start_time=self.packet.time - 0.01, end_time=self.packet.time - 0.01,
+            local_endpoints=[])]
+
+    def repeat_digit(self) -> None:
+        packets = [packet for call in self.calls for packet in call.legs[0].received_rtp if is_digit(packet)]
+        self.add_to_field(4, 4, 1, packets[1])
+
+    def shift_prompt(self) -> None:
+        call = next(call for call in self.calls if call.call.service == "prompt")
+        self.add_to_field(12, 1, 50, call.legs[0].received_rtp[0])
+
+
+DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
+    ("P1 call exists", lambda editor: setattr(editor.query, "outcome", "not_found")),
+    ("P1 ended call stays absent", lambda editor: setattr(editor.call.exchanges[0], "outcome", "refused")),
+    ("P1 rule is as acknowledged", lambda editor: setattr(editor.query, "remote_ports", [0, 0])),
+    ("P1 rule is as acknowledged", lambda editor: editor.query.local_endpoints.reverse()),
+    ("P2 endpoint belongs to the call", RecordEditor.reuse_port),
+    ("P2 endpoint belongs to the call", lambda editor: editor.record.datagrams.append(editor.packet._replace(port=2))),
+    ("P2 endpoint belongs to the call",
+     lambda editor: editor.record.datagrams.append(editor.packet._replace(peer=("198.18.1.1", 4096)))),
+    ("P2 payload is the peer's", lambda editor: editor.add_to_field(12, 4, 1)),
+    ("P3 gap", lambda editor: editor.drop_packets("relay_kill", 0.56)),
+    ("P3 gap", lambda editor: editor.drop_packets("wrong_source", 0.16)),
+    # Within the deadline, but also on the calls of the other engines.
+    ("P3 gap", lambda editor: editor.drop_packets("engine_kill", 0.2)),
+    ("P3 loss in planned work", lambda editor: editor.drop_packets("switchover", 0.05)),
+    ("P3 prompt keeps its offset", RecordEditor.shift_prompt),
+    ("P4 one SSRC", lambda editor: editor.add_to_field(8, 4, 1)),
+    ("P4 RTCP identity", lambda editor: editor.add_to_field(4, 4, 1, editor.call.legs[0].received_rtcp[0])),
+    ("P4 sequence number", lambda editor: editor.record.datagrams.insert(
+        editor.record.datagrams.index(editor.packet), editor.packet)),
+    ("P4 sequence number", lambda editor: editor.add_to_field(2, 2, 3000, editor.packets[-1])),
+    ("P4 timestamp", lambda editor: editor.add_to_field(4, 4, -80000)),
+    ("P4 timestamp follows time", lambda editor: editor.add_to_field(4, 4, 4800)),
+    ("P4 digit is heard once", RecordEditor.repeat_digit),
+    ("P5 no older epoch", lambda editor: editor.append_frame(-1)),
+    ("P5 one sender per epoch", lambda editor: editor.append_frame(0, bytes(6))),
+    ("P5 forged epoch is ignored", lambda editor: editor.append_frame(FORGED_EPOCH)),
+    ("P6 acknowledged load", lambda editor: setattr(editor.call.call, "cost", 10**6)),
+    ("P6 reported load", lambda editor: editor.record.list_events(Status)[0].body["engines"][0].update(load=10**6)),
+    ("refusal is justified", lambda editor: setattr(editor.call.exchanges[0], "outcome", "refused")),
+    ("request is answered", lambda editor: setattr(editor.query, "outcome", "unanswered")),
+    ("incident ends as expected", lambda editor: editor.record.events.append(Assertion(0, "a standby joins", False))),
+    ("record is complete", lambda editor: editor.record.frames.clear()),
+]
+
+
+def count_violations(record: Record) -> Counter[str]:
+    return Counter(violation.check for violation in judge_record(record).violations)
+
+
+@pytest.fixture(scope="module")
+def original_counts(record: Record) -> Counter[str]:
+    return count_violations(record)
+
+
+def test_every_promise_holds(record: Record) -> None:
+    verdict = judge_record(record)
+    print_violations(record, verdict.violations)
+    assert len(verdict.violations) == 0
+    assert set(verdict.item_counts) == {check for check, _ in DEFECTS}
+
+
+@pytest.mark.parametrize("check, add_defect", DEFECTS, ids=[check for check, _ in DEFECTS])
+def test_checker_reports_defect(record: Record, original_counts: Counter[str], check: str,
+                                add_defect: Callable[[RecordEditor], object]) -> None:
+    editor = RecordEditor(record)
+    add_defect(editor)
+    assert count_violations(editor.record)[check] > original_counts[check]
