@@ -61,7 +61,7 @@ touches one cache line of checker state. `traffic_benchmark`, in memory, ns per 
 | 30,000 | no | 164-234 | 285-445 | 233-299 | 254-387 |
 | 30,000 | yes | 37-42 | 55-66 | 46-54 | 96-118 |
 
-Without prefetching, cache misses alone exceed the budget. On the segment port, at about 17 M packets/s
+Without prefetching, cache misses alone exceed the budget. On the segment port, at about 16 M packets/s
 (`bridged_full_rate`, which the machine could not sustain), the SBCs' media threads used 3.2 cores and the engines' 4.8,
 kernel included.
 
