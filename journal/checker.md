@@ -63,7 +63,8 @@ touches one cache line of checker state. `traffic_benchmark`, in memory, ns per 
 
 Without prefetching, cache misses alone exceed the budget. On the segment port, at about 16 M packets/s
 (`bridged_full_rate`, which the machine could not sustain), the SBCs' media threads used 3.2 cores and the engines' 4.8,
-kernel included.
+kernel included. In a passing run of `pocatel_full_rate` (12.0 M packets/s) they used 2.6 and 3.7. The budget at
+24 M packets/s has not been confirmed.
 
 ## Signaling
 
