@@ -66,6 +66,9 @@ delay in the network beyond the relay's 100 ms drain interval is outside the ass
 seed passed two minutes later. The kernel's autogroup scheduler gives a whole session one weight, so the lab's 31 nodes competed
 as one. Each node now has a session of its own. The gain of that change alone was not measured.
 
+Small runs are not immune. At a load average near 60, one system test failed on a single lost packet: the active relay, heartbeat
+thread included, was silent for about 70 ms for an unknown reason, and a standby took over. The test was left as it is.
+
 ## The client's interface
 
 The segment process first owned the client namespace's TAP interface, so `restart segment` deleted the client's `eth0` for good. The

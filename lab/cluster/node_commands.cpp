@@ -108,7 +108,7 @@ CommandLine prepare_rtpengine_command(const ClusterPlan& plan, const EnginePlan&
           "--table=-1",
           "--interface=" + to_string(endpoint.address),
           "--listen-ng=" + to_string(endpoint),
-          "--port-min=4000",
+          "--port-min=3000",
           "--port-max=32000",
           "--num-threads=4",
           "--recording-method=pcap",
@@ -120,14 +120,14 @@ std::string format_agent_config(const ClusterPlan& plan, const EnginePlan& engin
   std::string text = fmt::format(
       "name = {:?}\nmedia_address = {:?}\ncapacity = {}\nsecret_file = \"cluster.secret\"\nlocal_address = {:?}\n",
       engine.name, to_string(engine.media_address), engine.capacity, to_string(endpoint.address));
+  text += fmt::format("prompt_directory = {:?}\n", plan.get_prompt_directory().filename().string());
   for (const std::uint32_t group : engine.groups) {
     std::vector<std::string> relays;
     for (const RelayPlan& relay : plan.groups[group].relays)
       relays.push_back(to_string(plan.get_route(engine, relay.engine_endpoint)));
     text += fmt::format("\n[[groups]]\nid = {}\nrelays = {}\n", group, relays);
   }
-  return text + fmt::format("\n[rtpengine]\nng = {:?}\nprompt_directory = {:?}\n", to_string(endpoint),
-                            plan.get_prompt_directory().filename().string());
+  return text + fmt::format("\n[rtpengine]\nng = {:?}\n", to_string(endpoint));
 }
 
 CommandLine prepare_product_command(const ClusterPlan& plan, const NodePlan& node, const std::string& subcommand,

@@ -12,7 +12,7 @@ BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).paren
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
 
 # A cluster with no traffic of its own.
-IDLE_SCENARIO = "[cluster]\nengines = 3\nborder_controllers = 1\n[traffic]\ncalls = 0\n"
+IDLE_SCENARIO = "[cluster]\nengines = 3\nengine_capacity = 300\nborder_controllers = 1\n[traffic]\ncalls = 0\n"
 
 
 def run_lab(*arguments: str | Path, timeout_s: float = 180) -> subprocess.CompletedProcess[str]:
