@@ -13,10 +13,10 @@ void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
   if (message.sender_mac == context_.mac) return;
   if (context_.config.endpoint_space.contains(message.sender_address)) return handle_rival(*packet);
 
-  for (WorkerChannel& channel : context_.shared.channels) {
-    channel.bindings.push({message.sender_address, message.sender_mac});
+  if (const NeighborBinding binding{message.sender_address, message.sender_mac}; neighbors_.admit_binding(binding)) {
+    for (WorkerChannel& channel : context_.shared.channels) channel.bindings.push(binding);
+    has_new_bindings_ = true;
   }
-  has_new_bindings_ = true;
   if (message.operation == packet::ArpOperation::request) {
     answer_request(message, frame.header.source);
   } else if (message.target_address == context_.config.media_address) {

@@ -8,8 +8,13 @@ namespace pomona::dataplane {
 
 class ArpHandler {
  public:
-  ArpHandler(WorkerContext& context, Transmitter& transmitter, Announcer& announcer, LinkMonitor& link_monitor)
-      : context_(context), transmitter_(transmitter), announcer_(announcer), link_monitor_(link_monitor) {}
+  ArpHandler(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors, Announcer& announcer,
+             LinkMonitor& link_monitor)
+      : context_(context),
+        transmitter_(transmitter),
+        neighbors_(neighbors),
+        announcer_(announcer),
+        link_monitor_(link_monitor) {}
 
   // Worker 0 only. What it learns goes to WorkerChannel::bindings of every worker.
   void handle_frame(const packet::EthernetFrame& frame);
@@ -22,6 +27,7 @@ class ArpHandler {
 
   WorkerContext& context_;
   Transmitter& transmitter_;
+  NeighborTable& neighbors_;
   Announcer& announcer_;
   LinkMonitor& link_monitor_;
   bool has_new_bindings_ = false;

@@ -66,6 +66,7 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   engine.min_reply_sequence_number = sequence_number + 1;
 
   link_monitor_.record_round_trip();
+  neighbors_.mark_verified(engine.next_hop);
   const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
   if (config.is_behind_guard && has_crossed_guard && reply->epoch == context_.role.epoch) {
     renew_confirmation(sequence_number);

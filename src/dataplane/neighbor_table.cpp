@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kMaxRequestInterval = 500ms;
 constexpr Duration kRefreshInterval = 10s;
+// Several probe intervals of a standby.
+constexpr Duration kVerificationDuration = 200ms;
 constexpr std::size_t kMaxRefreshCount = 256;
 // Keeps a neighbor that never answers from filling the frame pool.
 constexpr std::uint32_t kMaxHeldFrameCount = 2048;
@@ -28,6 +30,19 @@ NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
 
 void NeighborTable::release_neighbor(NeighborIndex index) {
   if (index != NeighborIndex::none) --get_neighbor(index).reference_count;
+}
+
+void NeighborTable::mark_verified(NeighborIndex index) {
+  get_neighbor(index).verification_deadline = context_.now + kVerificationDuration;
+}
+
+bool NeighborTable::admit_binding(const NeighborBinding& binding) {
+  const auto found = indexes_.find(binding.address);
+  if (found == indexes_.end()) return true;
+  Neighbor& neighbor = get_neighbor(found->second);
+  if (binding.mac == neighbor.mac || context_.now >= neighbor.verification_deadline) return true;
+  neighbor.next_request_time = std::min(neighbor.next_request_time, neighbor.verification_deadline);
+  return false;
 }
 
 void NeighborTable::learn_binding(const NeighborBinding& binding, FrameList& backlog) {

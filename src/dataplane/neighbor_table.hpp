@@ -26,6 +26,8 @@ struct Neighbor {
   FrameList held_frames;
   TimePoint next_request_time = TimePoint::min();
   Duration request_interval{};
+  // Until then, an engine's probe reply shows that `mac` is right. Worker 0 only.
+  TimePoint verification_deadline = TimePoint::min();
   TimePoint last_announcement_time = TimePoint::min();
   // Indexed by virtual IP; empty until the first leg.
   std::vector<AddressUse> address_uses;
@@ -53,6 +55,11 @@ class NeighborTable {
     return nullptr;
   }
 
+  // An engine behind this next hop has answered a probe.
+  void mark_verified(NeighborIndex index);
+  // Returns false if `binding` contradicts a verified MAC. ARP is not authenticated, so any host could otherwise divert
+  // an engine's media. The neighbor is then asked again, in case it has really moved.
+  bool admit_binding(const NeighborBinding& binding);
   // Updates an existing entry, and moves the frames that waited for it to the front of `backlog`.
   void learn_binding(const NeighborBinding& binding, FrameList& backlog);
   // Sends the requests that are due, for a bounded number of entries.

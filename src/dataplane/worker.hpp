@@ -58,7 +58,7 @@ class Worker {
   NeighborTable neighbors_{context_, pool_, transmitter_};
   LinkMonitor link_monitor_{context_, neighbors_};
   Announcer announcer_{context_, transmitter_, neighbors_};
-  ArpHandler arp_handler_{context_, transmitter_, announcer_, link_monitor_};
+  ArpHandler arp_handler_{context_, transmitter_, neighbors_, announcer_, link_monitor_};
   EngineTable engines_{context_, transmitter_, neighbors_, link_monitor_};
   ControlSocket control_socket_{context_, transmitter_, neighbors_};
   FlowTable table_{context_.config.endpoint_space.get_slot_count()};

@@ -62,22 +62,32 @@ async def send_from_wrong_source(cluster: Cluster, client: Client, random: Rando
         await asyncio.sleep(0.02)
 
 
+async def claim_addresses(cluster: Cluster, addresses: list[str], padding: bytes = b"") -> None:
+    """Announces the client's MAC address for `addresses`, as ARP requests and replies."""
+    with cluster.open_socket(socket.AF_PACKET, socket.SOCK_RAW) as raw_socket:
+        raw_socket.bind(("eth0", 0))
+        mac_address = raw_socket.getsockname()[4]
+        for operation in [1, 2] * 10:
+            for address in addresses:
+                raw_socket.send(b"\xff" * 6 + mac_address + struct.pack("!HHHBBH", 0x806, 1, 0x800, 6, 4, operation)
+                                + (mac_address + socket.inet_aton(address)) * 2 + padding)
+            await asyncio.sleep(0.005)
+
+
 async def send_forged_epochs(cluster: Cluster, client: Client, random: Random) -> None:
     """Names FORGED_EPOCH without the cluster secret, in each type of tunnel packet and in ARP announcements."""
     description = cluster.read_description()
     virtual_address, _ = parse_endpoint(description["ng_address"])
     addresses = [virtual_address] + [node["media_address"] for node in description["engines"] + description["relays"]]
-    with cluster.open_socket(socket.AF_PACKET, socket.SOCK_RAW) as raw_socket:
-        raw_socket.bind(("eth0", 0))
-        mac_address, packed_address = raw_socket.getsockname()[4], socket.inet_aton(virtual_address)
-        for index in range(20):
-            for address, packet_type in itertools.product(addresses, range(4)):
-                header = struct.pack("!BBHIIQ", 0x10 | packet_type, 0, 0, FORGED_EPOCH, index, random.getrandbits(64))
-                client.media.send_datagram(UNSIGNALED_PORT, (address, FIRST_TUNNEL_PORT), header + b"\x80" + bytes(43))
-            raw_socket.send(b"\xff" * 6 + mac_address + struct.pack("!HHHBBH", 0x806, 1, 0x800, 6, 4, 1 + index % 2)
-                            + (mac_address + packed_address) * 2
-                            + struct.pack("!4sHIQ", b"POM1", 0, FORGED_EPOCH, random.getrandbits(64)))
-            await asyncio.sleep(0.005)
+    for address, packet_type, slot in itertools.product(addresses, range(4), range(8)):
+        header = struct.pack("!BBHIIQ", 0x10 | packet_type, 0, 0, FORGED_EPOCH, slot, random.getrandbits(64))
+        client.media.send_datagram(UNSIGNALED_PORT, (address, FIRST_TUNNEL_PORT), header + b"\x80" + bytes(43))
+    padding = struct.pack("!4sHIQ", b"POM1", 0, FORGED_EPOCH, random.getrandbits(64))
+    await claim_addresses(cluster, [virtual_address], padding)
+
+
+async def claim_engine_addresses(cluster: Cluster, client: Client, random: Random) -> None:
+    await claim_addresses(cluster, [engine["media_address"] for engine in cluster.read_description()["engines"]])
 
 
 async def send_bad_http(cluster: Cluster, client: Client, random: Random) -> None:

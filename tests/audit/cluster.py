@@ -70,6 +70,9 @@ def start_cluster(directory: Path, background_call_count: int, call_count: int, 
     try:
         # Junk shares this queue with the calls, and must not displace their packets before the relay sees them.
         subprocess.run(["ip", "-netns", cluster.namespace, "link", "set", "eth0", "txqueuelen", "30000"], check=True)
+        # The lab is a session of its own, and with autogroups a nice value counts only within a session.
+        if (autogroup_path := Path(f"/proc/{cluster.read_description()['pid']}/autogroup")).exists():
+            autogroup_path.write_text(str(os.nice(0)))
         yield cluster
     finally:
         subprocess.run([POMONA_LAB, "down", "--state-dir", cluster.state_directory], check=True)

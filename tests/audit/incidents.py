@@ -87,6 +87,7 @@ class IncidentRunner:
              [partial(self._overload_engines, (make_engine_fault("engine_kill_in_overload"), [kill_engine], 1))], 0),
             # An ARP claim diverts the client's own packets until the active answers it, whatever its epoch.
             (make_relay_fault("forged_epochs"), [self._bind_arguments(bad_input.send_forged_epochs)], 0),
+            (Fault("engine_address_conflict"), [self._bind_arguments(bad_input.claim_engine_addresses)], 0),
             (Fault("junk"), [self._bind_arguments(bad_input.send_junk)], 0),
             (Fault("wrong_source"), [self._bind_arguments(bad_input.send_from_wrong_source)], 0),
             (Fault("bad_http"), [self._bind_arguments(bad_input.send_bad_http)], 0),

@@ -17,7 +17,7 @@ from history import History
 from media_checks import is_digit
 from record import FORGED_EPOCH, Assertion, Datagram, Fault, Frame, Record, Status, read_record
 
-INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs"]
+INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs", "engine_address_conflict"]
 
 
 @pytest.fixture(scope="module")

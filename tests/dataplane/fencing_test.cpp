@@ -122,6 +122,20 @@ TEST_F(FencingTest, IgnoresReplayedAndUnauthenticatedProbeReplies) {
   EXPECT_EQ(count_sent_media(), 2U);
 }
 
+TEST_F(FencingTest, FollowsAnEngineToAnotherMacOnlyAfterItsProbeRepliesStop) {
+  activate_relay();
+  receive_frame(probe_engine(kEpoch));
+  Host moved_engine = kEngine;
+  moved_engine.mac = {2, 0, 0, 0, 0, 99};
+  hosts = {kBorder, moved_engine};
+  receive_frame(make_arp_reply(moved_engine));
+  receive_media(1);
+  EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, kEngine.mac);
+  advance_time(250ms);
+  receive_media(2);
+  EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, moved_engine.mac);
+}
+
 TEST_F(FencingTest, ProbeRepliesDoNotReplaceTheLeaseWithoutAGuard) {
   activate_relay();
   receive_frame(probe_engine(kEpoch));
