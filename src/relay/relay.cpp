@@ -16,7 +16,10 @@ enum class Priority : std::uint8_t {
 };
 
 bool set_thread_priority(Priority priority) {
-  if (priority == Priority::high) return setpriority(PRIO_PROCESS, gettid(), -10) == 0;
+  if (priority == Priority::high) {
+    // A process that was started with a higher priority keeps it.
+    return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
+  }
   const sched_param parameters{.sched_priority = 10};
   return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
