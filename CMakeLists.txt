@@ -11,6 +11,8 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -g1)
 # GCC 12 reports false positives for these inside libstdc++ and Boost at -O2 and above.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-stringop-overread;-Wno-tsan>")
 add_link_options(-fuse-ld=mold)
+# Debian's libspdlog exports a copy of fmt's formatter that aborts on invalid UTF-8, so libfmt must be loaded first.
+add_link_options("LINKER:--push-state,--no-as-needed,-lfmt,--pop-state")
 if(POMONA_SANITIZERS)
   add_compile_options(-fsanitize=${POMONA_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${POMONA_SANITIZERS})
