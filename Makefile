@@ -2,14 +2,21 @@ BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src lab tests benchmarks -name '*.cpp' -o -name '*.hpp')
+PYTHON_FILES = $(shell find tools tests benchmarks -name '*.py')
+# Tests need no annotations.
+TYPED_PYTHON_FILES = $(shell find tools tests/audit benchmarks -name '*.py' ! -name 'test_*' ! -name conftest.py)
+CORE_COUNT := $(shell nproc)
+FUZZ_SECONDS ?= 600
 
-.PHONY: build dependencies configure build-all test demo package lint format
+.NOTPARALLEL:
+.PHONY: build dependencies configure build-all test-dependencies test unit-test system-test mutation-test \
+  sanitize-address sanitize-thread fuzz demo package lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
 
 dependencies:
-	@tools/install-packages tools/packages.txt
+	@tools/install-packages tools/packages/build.txt
 
 configure: dependencies
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=Release \
@@ -18,9 +25,34 @@ configure: dependencies
 build-all: configure
 	cmake --build $(BUILD_DIRECTORY)
 
-test: build-all
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(shell nproc)
-	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin $(PYTHON) -m pytest -ra tests/system
+test-dependencies:
+	@tools/install-packages tools/packages/*.txt
+
+test: unit-test system-test
+
+unit-test: test-dependencies build-all
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($(CORE_COUNT) + 1) / 2 )) $(CTEST_OPTIONS)
+	@grep -h -A1 ': Skipped$$' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log || true
+
+# Each test starts a whole cluster, so one runs per eight cores.
+system-test: test-dependencies build
+	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin $(PYTHON) -m pytest -ra --durations=5 \
+	  --numprocesses $$(( $(CORE_COUNT) / 8 )) tests/system tests/audit
+
+mutation-test: dependencies
+	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations
+
+sanitize-address: SANITIZERS = address,undefined
+sanitize-thread: SANITIZERS = thread
+sanitize-address sanitize-thread:
+	$(MAKE) unit-test BUILD_DIRECTORY=build-$@ CMAKE_OPTIONS=-DPOMONA_SANITIZERS=$(SANITIZERS) \
+	  CTEST_OPTIONS='--label-exclude model'
+
+fuzz: test-dependencies
+	CC=clang-16 CXX=clang++-16 $(MAKE) configure BUILD_DIRECTORY=build-fuzz \
+	  CMAKE_OPTIONS='-DPOMONA_FUZZ=ON -DPOMONA_SANITIZERS=address,undefined'
+	cmake --build build-fuzz --target fuzzers
+	tools/run-fuzzers build-fuzz/fuzz $(FUZZ_SECONDS)
 
 demo: build
 	$(BUILD_DIRECTORY)/bin/pomona-lab demo
@@ -29,7 +61,9 @@ package: build
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
 	rm -r $(BUILD_DIRECTORY)/packages/_CPack_Packages
 
-lint: build-all
+lint: test-dependencies build-all
+	$(PYTHON) -m flake8 $(PYTHON_FILES)
+	$(PYTHON) -m mypy --strict $(TYPED_PYTHON_FILES)
 	clang-format-16 --dry-run --Werror $(CXX_FILES)
 	run-clang-tidy-16 -quiet -p $(BUILD_DIRECTORY) -extra-arg=-Wno-unknown-warning-option '\.cpp$$'
 

@@ -1,4 +1,4 @@
-# Libraries that several modules use. tools/packages.txt lists the Debian packages that provide them.
+# Libraries that several modules use. tools/packages/build.txt lists the Debian packages that provide them.
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
 find_package(Protobuf REQUIRED)

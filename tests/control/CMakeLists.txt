@@ -1,1 +1,2 @@
 pomona_add_test(control_test pomona_simulation)
+pomona_add_fuzzer(engine_message_fuzzer pomona_control)

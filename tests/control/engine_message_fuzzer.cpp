@@ -1,0 +1,52 @@
+// Feeds newline-separated messages from engines to the active's side of the engine protocol.
+#include <absl/strings/str_split.h>
+
+#include "control/engine_links.hpp"
+
+namespace pomona::control {
+namespace {
+
+class DiscardedEffects final : public Effects {
+ public:
+  void send_to_peer(RelayId /*peer*/, std::string /*message*/) override {}
+  void send_to_engine(ConnectionId /*connection*/, std::string /*message*/) override {}
+  void send_to_dataplane(dataplane::Command /*command*/) override {}
+  void send_response(RequestId /*request*/, Response /*response*/) override {}
+  void report_progress(failover::Progress /*progress*/) override {}
+  void report_event(Event /*event*/) override {}
+};
+
+void handle_messages(const std::string& input) {
+  const Config config{.virtual_endpoints = {.address_count = 1, .port_count = 128}};
+  DiscardedEffects effects;
+  ResponseQueue responses(config, effects);
+  ReplicatedTable state(config, responses);
+  EngineLinks links(config, state, effects);
+  links.activate_links(Epoch{1});
+
+  // Connection 0 starts registered; connection 1 takes over after each error.
+  proto::EngineMessage message;
+  proto::Register& registration = *message.mutable_registration();
+  registration.set_protocol_version(1);
+  registration.set_name("engine");
+  registration.set_incarnation(1);
+  registration.set_media_address(1);
+  registration.set_capacity(100);
+  ConnectionId connection{0};
+  check_invariant(links.handle_message(connection, message.SerializeAsString()).has_value(), "the engine registers");
+  for (const auto payload : absl::StrSplit(input, '\n')) {
+    if (!links.handle_message(connection, {payload.data(), payload.size()})) connection = ConnectionId{1};
+    links.encode_session_changes();
+  }
+  for (const rules::Engine& engine : state.get_table().get_engines()) {
+    check_invariant(engine.record.quota() <= engine.record.capacity(), "no quota exceeds its engine's capacity");
+  }
+}
+
+}  // namespace
+}  // namespace pomona::control
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  pomona::control::handle_messages({data, data + size});
+  return 0;
+}
