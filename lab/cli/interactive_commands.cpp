@@ -165,6 +165,9 @@ ExitCode send_fault(const std::filesystem::path& state_directory, const Fault& f
   const ClusterPlan plan = load_plan(state_directory);
   if (const auto error = find_fault_error(fault, plan.scenario.cluster))
     throw_error(ExitCode::bad_input, "{}: {}", error->key, error->message);
+  using enum FaultAction;
+  if (plan.settings.has_direct_links && (fault.action == isolate || fault.action == cut_link || fault.action == impair))
+    throw_error(ExitCode::bad_input, "action: {:?} needs a lab without --direct-links", to_string(fault.action));
   if (!is_lab_running(state_directory))
     throw_error(ExitCode::bad_input, "--state-dir: no lab is running in {:?}", state_directory.string());
   const auto result = LabClient(plan).call_command(get_orchestrator_endpoint(plan), Command::apply_fault,

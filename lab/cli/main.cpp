@@ -112,6 +112,8 @@ void add_cluster_options(CLI::App& command, Arguments& arguments) {
       .add_option("--network", arguments.network, "segment: a user-space switch. xdp: veth pairs on a bridge (root)")
       ->check(CLI::IsMember({"segment", "xdp"}));
   add_seed_option(command, arguments.lab.seed, "Replaces the scenario's seed");
+  command.add_option("--scale", arguments.lab.scale, "Multiplies the scenario's calls, setup rates and capacities")
+      ->check(make_range_validator(0.0001, 1));
 }
 
 void add_run_options(CLI::App& command, Arguments& arguments) {
@@ -183,6 +185,8 @@ void add_interactive_commands(CLI::App& program, Arguments& arguments) {
   add_cluster_options(up, arguments);
   up.add_option("--client-namespace", arguments.lab.client_namespace,
                 "Creates this network namespace on the SBC side (root)");
+  up.add_flag("--direct-links", arguments.lab.has_direct_links,
+              "For benchmarks: control links bypass the fault proxy, and `fault` refuses link faults");
   up.callback([&] { arguments.exit_code = start_lab(load_options(arguments)); });
 
   add_fault_command(program, arguments);

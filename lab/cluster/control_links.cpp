@@ -15,13 +15,14 @@ NodeType get_node_type(const FaultTarget& target) {
 }
 
 bool needs_proxy(const ClusterPlan& plan, NodeType source, NodeType destination) {
-  return plan.settings.is_interactive || std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
-           const NodeType target = get_node_type(fault.target);
-           if (fault.external || (target != source && target != destination)) return false;
-           if (fault.action == FaultAction::cut_link)
-             return get_node_type(fault.peer) == (target == source ? destination : source);
-           return fault.action == FaultAction::isolate || fault.action == FaultAction::impair;
-         });
+  if (plan.settings.is_interactive && !plan.settings.has_direct_links) return true;
+  return std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
+    const NodeType target = get_node_type(fault.target);
+    if (fault.external || (target != source && target != destination)) return false;
+    if (fault.action == FaultAction::cut_link)
+      return get_node_type(fault.peer) == (target == source ? destination : source);
+    return fault.action == FaultAction::isolate || fault.action == FaultAction::impair;
+  });
 }
 
 }  // namespace

@@ -31,6 +31,8 @@ LabSettings make_settings(const LabOptions& options, const Scenario& scenario, I
   LabSettings settings{.seed = options.seed.value_or(scenario.seed),
                        .network = options.network,
                        .hosts = options.hosts.empty() ? std::vector{local_address} : options.hosts,
+                       .has_direct_links = options.has_direct_links,
+                       .scale = options.scale,
                        .api_token = options.secret.empty() ? generate_secret() : options.secret};
   // Machines whose plans would differ get different secrets, and so cannot join one run.
   const auto derive_key = [&, plan_input = encode_json(settings) + options.scenario_text](std::string_view purpose) {

@@ -211,6 +211,7 @@ Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::file
     return make_error("cluster.engine_type: \"rtpengine\" needs `up`, --network xdp and traffic.calls = 0");
   }
   scenario.seed = settings.seed;
+  scale_scenario(scenario, settings.scale);
   ClusterPlan plan{
       .scenario = std::move(scenario), .settings = std::move(settings), .state_directory = std::move(state_directory)};
   return Planner(plan).add_nodes().map([&] { return std::move(plan); });

@@ -31,6 +31,10 @@ struct LabSettings {
   std::uint32_t core_count = 1;
   // Under `up`: traffic continues past duration_s until the lab stops, and nobody collects records.
   bool is_interactive = false;
+  // Under `up`: as under `run`, only the control links that the scenario's own faults touch pass through the proxy.
+  bool has_direct_links = false;
+  // See scale_scenario.
+  double scale = 1;
   // If not empty, the TAP or veth interface that the orchestrator moves into the client namespace.
   std::string client_interface_name;
   // On tmpfs, and deleted when the lab stops: etcd's data and the nodes' records.

@@ -2,9 +2,23 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
+
 #include "lab/scenario/names.hpp"
 
 namespace pomona::lab {
+
+void scale_scenario(Scenario& scenario, double factor) {
+  const auto scale_count = [factor](std::uint32_t& count) {
+    if (count > 0) count = std::max(1L, std::lround(count * factor));
+  };
+  scale_count(scenario.traffic.calls);
+  scale_count(scenario.traffic.full_rate_calls);
+  std::ranges::for_each(scenario.cluster.engine_capacity, scale_count);
+  scenario.traffic.setups_per_s *= factor;
+  for (Burst& burst : scenario.bursts) burst.setups_per_s *= factor;
+}
 
 std::string to_string(FaultAction action) { return std::string(kActionNames.at(static_cast<std::size_t>(action))); }
 

@@ -144,6 +144,10 @@ struct Scenario {
   std::vector<std::pair<double, double>> refusal_windows_s;
 };
 
+// Multiplies call counts, setup rates and engine capacities by `factor`. Hold times, utilization and faults are
+// unchanged.
+void scale_scenario(Scenario& scenario, double factor);
+
 // These return the spelling of the scenario file.
 std::string to_string(FaultAction action);
 std::string to_string(const FaultTarget& target);
