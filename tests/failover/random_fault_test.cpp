@@ -82,12 +82,15 @@ void inject_fault(SimulatedGroup& group) {
   faults[group.draw_index(static_cast<int>(faults.size()))]();
 }
 
-// The documented condition for a restore: all relays hear each other.
+// The documented condition for a restore: all relays hear each other, and so know the newest view.
 bool can_restore_store(const SimulatedGroup& group) {
   for (int index = 0; index < kRelayCount; ++index) {
-    if (!group.is_running(index) || group.get_relay(index).heartbeat_thread.paused_until >= group.get_time() ||
-        !std::ranges::all_of(group.get_relay(index).coordinator.get_status().peers,
-                             [](const auto& peer) { return peer.is_reachable; })) {
+    if (!group.is_running(index) || group.get_relay(index).heartbeat_thread.paused_until >= group.get_time()) {
+      return false;
+    }
+    const Status status = group.get_relay(index).coordinator.get_status();
+    if (status.view != group.get_stored_view() ||
+        !std::ranges::all_of(status.peers, [](const auto& peer) { return peer.is_reachable; })) {
       return false;
     }
   }
