@@ -20,6 +20,8 @@ Response make_no_capacity(const proto::Call& call) {
   return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost());
 }
 
+std::uint64_t get_refusal_key(Fingerprint fingerprint) { return ~to_underlying(fingerprint); }
+
 bool restarts_service(const rules::Rule& rule, const proto::Service& service) {
   proto::Call previous;
   previous.ParseFromString(rule.description);
@@ -48,10 +50,18 @@ PendingResponse CallService::execute_request(const Request& request) {
   return std::visit([this](const auto& body) { return execute(body); }, request);
 }
 
+void CallService::record_refusal(const Request& request) {
+  const auto* setup = std::get_if<CreateCall>(&request);
+  if (setup != nullptr && setup->fingerprint != Fingerprint::none) add_tombstone(get_refusal_key(setup->fingerprint));
+}
+
 PendingResponse CallService::execute(const CreateCall& request) {
   const proto::Call& call = request.call;
   const rules::Rule* rule = table_.find_rule(call.id());
   if (is_duplicate(request.fingerprint)) return describe_result(Outcome::duplicate, rule);
+  if (request.fingerprint != Fingerprint::none && table_.has_tombstone(get_refusal_key(request.fingerprint))) {
+    return {.response = make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.id())};
+  }
   if (rule != nullptr) {
     if (rule->description == call.SerializeAsString()) return describe_result(Outcome::ok, rule);
     return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.id())};
@@ -93,6 +103,10 @@ PendingResponse CallService::execute(const UpdateCall& request) {
     return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.id(),
                                      rule->version, request.expected_version)};
   }
+  if (call.has_request_order() && call.request_order() < rule->request_order) {
+    return {.response = make_failure(Outcome::conflict, "request_order: {} is lower than the call's, which is {}",
+                                     call.request_order(), rule->request_order.value_or(0))};
+  }
   if (std::ssize(rule->legs) != call.legs_size()) {
     return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
                                      rule->legs.size(), call.legs_size())};
@@ -105,9 +119,12 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   rules::encode_rule(*rule, state);
   bool releases_endpoint = false;
   for (int index = 0; index < call.legs_size(); ++index) {
-    if (rules::decode_endpoint(call.legs(index).remote()) == rule->legs[index].remote) continue;
-    state.mutable_legs(index)->set_is_detached(false);
-    releases_endpoint |= rule->legs[index].holds_endpoint();
+    const rules::Leg& leg = rule->legs[index];
+    const bool keeps_remote = rules::decode_endpoint(call.legs(index).remote()) == leg.remote;
+    if (keeps_remote && rules::decode_rtcp_endpoint(call.legs(index)) == leg.remote_rtcp) continue;
+    state.mutable_legs(index)->set_is_detached(leg.is_detached && keeps_remote);
+    state.mutable_legs(index)->set_is_rtcp_detached(false);
+    releases_endpoint |= leg.holds_endpoint();
   }
   if (restarts_service(*rule, call.service())) state.set_service_start_time_us(state_.get_time().count());
   PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
@@ -211,30 +228,52 @@ std::optional<Response> CallService::check_endpoints(const proto::Call& call, co
         !(leg.shares_endpoint() && call.legs(0).shares_endpoint())) {
       return make_failure(Outcome::invalid, "legs[{}].remote: {} is also the first leg's", index, to_string(remote));
     }
-    if (!is_ordered || (rule != nullptr && rule->legs[index].remote == remote)) continue;
-    for (const LegSlot slot : table_.find_endpoint_holders(remote)) {
-      const rules::Rule& holder = *table_.find_rule(slot);
-      if (leg.shares_endpoint() && holder.get_leg(slot).shares_endpoint) break;
-      if (&holder != rule && holder.request_order > call.request_order()) {
+    if (!is_ordered) continue;
+    for (const Endpoint endpoint : {remote, rules::decode_rtcp_endpoint(leg)}) {
+      if (rule != nullptr && (endpoint == rule->legs[index].remote || endpoint == rule->legs[index].remote_rtcp))
+        continue;
+      if (const rules::Rule* holder = find_newer_holder(call, leg, endpoint)) {
         return make_failure(Outcome::conflict, "legs[{}].remote: {} belongs to the newer call {:?}", index,
-                            to_string(remote), holder.id);
+                            to_string(endpoint), holder->id);
       }
     }
   }
   return std::nullopt;
 }
 
-void CallService::detach_older_legs(const rules::Rule& rule) {
-  for (const rules::Leg& leg : rule.legs) {
-    // `leg` is the last holder. If there are several before it, all of those share the endpoint.
-    while (leg.holds_endpoint()) {
-      const LegSlot slot = table_.find_endpoint_holders(leg.remote).front();
-      const rules::Rule& holder = *table_.find_rule(slot);
-      if (&holder == &rule || (leg.shares_endpoint && holder.get_leg(slot).shares_endpoint)) break;
-      state_.get_transaction().events.push_back(
-          {{.type = Event::Type::call_detached, .subject = holder.id, .cause = "endpoint_reused", .call_count = 1}});
-      state_.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
+const rules::Rule* CallService::find_newer_holder(const proto::Call& call, const proto::Leg& leg,
+                                                  Endpoint endpoint) const {
+  if (rules::is_default_rtcp_endpoint(endpoint, rules::decode_endpoint(leg.remote()))) return nullptr;
+  for (const LegSlot slot : table_.find_endpoint_holders(endpoint)) {
+    const rules::Rule& holder = *table_.find_rule(slot);
+    const rules::Leg& other = holder.get_leg(slot);
+    if (leg.shares_endpoint() && other.shares_endpoint) break;
+    if (holder.id != call.id() && holder.request_order > call.request_order() &&
+        !rules::is_default_rtcp_endpoint(endpoint, other.remote)) {
+      return &holder;
     }
+  }
+  return nullptr;
+}
+
+void CallService::claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint) {
+  const auto detach_rtcp = [&](LegSlot slot) {
+    state_.execute_command([&](proto::Command& command) { command.set_detach_rtcp(to_underlying(slot)); });
+  };
+  // `leg` is the last holder. If there are several before it, all of those share the endpoint.
+  while (true) {
+    const LegSlot slot = table_.find_endpoint_holders(endpoint).front();
+    const rules::Rule& holder = *table_.find_rule(slot);
+    const rules::Leg& other = holder.get_leg(slot);
+    if (&holder == &rule || (leg.shares_endpoint && other.shares_endpoint)) return;
+    if (other.remote != endpoint) {
+      detach_rtcp(slot);
+      continue;
+    }
+    if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
+    state_.get_transaction().events.push_back(
+        {{.type = Event::Type::call_detached, .subject = holder.id, .cause = "endpoint_reused", .call_count = 1}});
+    state_.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
   }
 }
 
@@ -265,7 +304,9 @@ PendingResponse CallService::put_rule(proto::PutRule state, const proto::Call& c
   state_.execute_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
   if (fingerprint != Fingerprint::none) add_tombstone(to_underlying(fingerprint));
   const rules::Rule& rule = *table_.find_rule(first_slot);
-  detach_older_legs(rule);
+  for (const rules::Leg& leg : rule.legs) {
+    for (const Endpoint endpoint : leg.list_held_endpoints()) claim_endpoint(rule, leg, endpoint);
+  }
   return describe_result(Outcome::ok, &rule);
 }
 
@@ -286,8 +327,9 @@ PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule*
   PendingResponse result{.response = {.outcome = outcome}};
   if (rule == nullptr) return result;
   result.response.calls.push_back(describe_call(*rule));
-  result.waits_for_drain =
-      std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) { return responses_.is_draining(leg.remote); });
+  result.waits_for_drain = std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) {
+    return responses_.is_draining(leg.remote) || responses_.is_draining(leg.remote_rtcp);
+  });
   return result;
 }
 

@@ -13,6 +13,9 @@ class CallService {
 
   // Returns the response to send once the open transaction has committed. A refusal changes nothing.
   PendingResponse execute_request(const Request& request);
+  // Makes the refusal of a setup with a fingerprint final. Its client reuses the endpoint, so a delayed copy that was
+  // admitted would detach a live call.
+  void record_refusal(const Request& request);
 
   // Reaps the call if all its legs are idle.
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
@@ -29,8 +32,10 @@ class CallService {
 
   // Returns the response to `call` if it names an endpoint that it cannot have. `rule` is its present state, if any.
   std::optional<Response> check_endpoints(const proto::Call& call, const rules::Rule* rule) const;
-  // Detaches the other legs that hold the endpoints of `rule`.
-  void detach_older_legs(const rules::Rule& rule);
+  // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
+  const rules::Rule* find_newer_holder(const proto::Call& call, const proto::Leg& leg, Endpoint endpoint) const;
+  // Takes `endpoint`, which `leg` of `rule` holds, from the legs of other calls.
+  void claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const proto::Call& call, const rules::Rule* rule);
   PendingResponse put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin, Fingerprint fingerprint);

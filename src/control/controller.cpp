@@ -255,7 +255,10 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   if (may_wait && (outcome == Outcome::no_standby || (outcome == Outcome::no_capacity && may_gain_quota()))) {
     return false;
   }
-  counters_.refused_call_count += is_refusal(outcome) ? 1 : 0;
+  if (is_refusal(outcome)) {
+    ++counters_.refused_call_count;
+    executor_->calls.record_refusal(request.request);
+  }
   // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
   pending.request = request.id;
   std::vector<PendingResponse>& responses = state_.get_transaction().responses;

@@ -74,7 +74,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .first_slot = rule.get_first_slot(),
         .leg_index = leg_index++,
         .remote = leg.holds_endpoint() ? leg.remote : Endpoint{},
-        .remote_rtcp = leg.holds_endpoint() ? leg.remote_rtcp : Endpoint{},
+        .remote_rtcp = leg.holds_rtcp_endpoint() ? leg.remote_rtcp : Endpoint{},
         .rtcp_mux = leg.rtcp_mux,
         .sends_rtp_to_remote = leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY,
         .ssrc = leg.ssrc,

@@ -7,6 +7,7 @@ void decode_leg(const proto::LegState& state, const proto::Leg& description, Leg
   leg.slot = LegSlot{state.slot()};
   leg.ssrc = Ssrc{state.ssrc()};
   leg.is_detached = state.is_detached();
+  leg.is_rtcp_detached = state.is_rtcp_detached();
   leg.shares_endpoint = description.shares_endpoint();
   leg.rtcp_mux = description.rtcp_mux();
   leg.dtmf_payload_type = description.dtmf_payload_type();
@@ -14,15 +15,24 @@ void decode_leg(const proto::LegState& state, const proto::Leg& description, Leg
   leg.clock_rate = description.codec().clock_rate();
   leg.direction = description.direction();
   leg.remote = decode_endpoint(description.remote());
-  leg.remote_rtcp = leg.remote;
-  if (description.has_remote_rtcp()) {
-    leg.remote_rtcp = decode_endpoint(description.remote_rtcp());
-  } else if (!leg.rtcp_mux) {
-    ++leg.remote_rtcp.port;
-  }
+  leg.remote_rtcp = decode_rtcp_endpoint(description);
 }
 
 }  // namespace
+
+Endpoint decode_rtcp_endpoint(const proto::Leg& leg) {
+  Endpoint endpoint = decode_endpoint(leg.remote());
+  if (leg.rtcp_mux()) return endpoint;
+  if (leg.has_remote_rtcp()) return decode_endpoint(leg.remote_rtcp());
+  ++endpoint.port;
+  return endpoint;
+}
+
+LegEndpoints Leg::list_held_endpoints() const {
+  if (!holds_endpoint()) return {};
+  if (is_rtcp_detached || remote_rtcp == remote || !remote_rtcp.is_specified()) return {remote};
+  return {remote, remote_rtcp};
+}
 
 void CallSet::add_rule(Rule& rule) {
   rule.call_set_index = rules.size();
@@ -66,6 +76,7 @@ void encode_rule(const Rule& rule, proto::PutRule& command) {
     state.set_slot(to_underlying(leg.slot));
     state.set_ssrc(to_underlying(leg.ssrc));
     state.set_is_detached(leg.is_detached);
+    state.set_is_rtcp_detached(leg.is_rtcp_detached);
   }
 }
 

@@ -23,10 +23,15 @@ struct Pin {
   bool operator==(const Pin&) const = default;
 };
 
+// An RTP endpoint, and the RTCP endpoint if it is another one.
+using LegEndpoints = absl::InlinedVector<Endpoint, 2>;
+
 struct Leg {
   LegSlot slot{};
   Ssrc ssrc{};
+  // Another call has taken the RTP endpoint, which ends all media; or only the RTCP endpoint.
   bool is_detached = false;
+  bool is_rtcp_detached = false;
 
   // Decoded from Rule::description, so that a re-pin parses nothing.
   bool shares_endpoint = false;
@@ -41,6 +46,8 @@ struct Leg {
   EncodedMapping mapping;
 
   bool holds_endpoint() const { return remote.is_specified() && !is_detached; }
+  bool holds_rtcp_endpoint() const { return holds_endpoint() && !is_rtcp_detached; }
+  LegEndpoints list_held_endpoints() const;
 };
 
 struct Rule {
@@ -86,6 +93,14 @@ struct Engine {
 
 inline Endpoint decode_endpoint(const proto::Endpoint& endpoint) {
   return {Ipv4Address{endpoint.address()}, static_cast<std::uint16_t>(endpoint.port())};
+}
+
+Endpoint decode_rtcp_endpoint(const proto::Leg& leg);
+
+// RTCP defaults to the port after RTP's, even for an SBC that gives that port to another call. So such an endpoint
+// never takes precedence over an RTP endpoint.
+inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
+  return endpoint.address == remote.address && endpoint.port == remote.port + 1;
 }
 
 // Sets every field of `rule` except call_set_index and the mappings. `call` is `command.call()`, parsed.

@@ -5,6 +5,18 @@
 #include "rules/snapshot.hpp"
 
 namespace pomona::rules {
+namespace {
+
+// Returns those of `previous` that `leg` no longer holds.
+LegEndpoints list_released_endpoints(const LegEndpoints& previous, const Leg& leg) {
+  const LegEndpoints current = leg.list_held_endpoints();
+  LegEndpoints released;
+  std::ranges::copy_if(previous, std::back_inserter(released),
+                       [&](Endpoint endpoint) { return std::ranges::count(current, endpoint) == 0; });
+  return released;
+}
+
+}  // namespace
 
 RuleTable::RuleTable(const TableConfig& config)
     : config_(config), rules_by_slot_(config.slot_count), slots_{.slot_count = config.slot_count} {}
@@ -23,7 +35,9 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kSetMapping:
       return set_mapping(command.set_mapping(), observer);
     case proto::Command::kDetachLeg:
-      return detach_leg(LegSlot{command.detach_leg()}, observer);
+      return detach_leg(LegSlot{command.detach_leg()}, &Leg::is_detached, observer);
+    case proto::Command::kDetachRtcp:
+      return detach_leg(LegSlot{command.detach_rtcp()}, &Leg::is_rtcp_detached, observer);
     case proto::Command::kAddTombstone:
       return add_tombstone(command.add_tombstone(), now);
     case proto::Command::kPutEngine:
@@ -63,7 +77,7 @@ std::span<const LegSlot> RuleTable::find_endpoint_holders(Endpoint remote) const
 void RuleTable::put_rule(const proto::PutRule& command, TableObserver& observer) {
   check_invariant(parsed_call_.ParseFromString(command.call()), "PutRule holds a serialized Call");
   const LegSlot first_slot{command.legs(0).slot()};
-  std::array<Endpoint, kMaxLegCount> previous_remotes{};
+  std::array<LegEndpoints, kMaxLegCount> previous_endpoints;
   if (find_rule(first_slot) == nullptr) {
     for (Snapshot* snapshot : snapshots_) snapshot->save_slot(first_slot);
     const auto new_rule = std::make_shared<Rule>();
@@ -77,7 +91,7 @@ void RuleTable::put_rule(const proto::PutRule& command, TableObserver& observer)
     const Rule& previous = modify_rule(first_slot);
     remove_from_indexes(previous);
     for (std::size_t index = 0; index < previous.legs.size(); ++index) {
-      if (previous.legs[index].holds_endpoint()) previous_remotes[index] = previous.legs[index].remote;
+      previous_endpoints[index] = previous.legs[index].list_held_endpoints();
     }
   }
 
@@ -87,8 +101,9 @@ void RuleTable::put_rule(const proto::PutRule& command, TableObserver& observer)
   add_to_indexes(rule);
   observer.handle_rule_change(rule, previous_pin);
   for (std::size_t index = 0; index < rule.legs.size(); ++index) {
-    const Endpoint remote = previous_remotes[index];
-    if (remote.is_specified() && remote != rule.legs[index].remote) observer.handle_endpoint_release(remote);
+    for (const Endpoint endpoint : list_released_endpoints(previous_endpoints[index], rule.legs[index])) {
+      observer.handle_endpoint_release(endpoint);
+    }
   }
 }
 
@@ -97,7 +112,7 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
   const std::shared_ptr<const Rule> rule = rules_by_slot_[to_underlying(first_slot)];
   observer.handle_rule_erasure(*rule);
   for (const Leg& leg : rule->legs) {
-    if (leg.holds_endpoint()) observer.handle_endpoint_release(leg.remote);
+    for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
     slots_.released_slots.push_value(leg.slot, now + config_.port_quarantine);
     rules_by_slot_[to_underlying(leg.slot)].reset();
   }
@@ -122,13 +137,16 @@ void RuleTable::set_mapping(const proto::SetMapping& command, TableObserver& obs
   observer.handle_mapping_change(leg);
 }
 
-void RuleTable::detach_leg(LegSlot slot, TableObserver& observer) {
+void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer) {
   Rule& rule = modify_rule(slot);
   Leg& leg = rule.get_leg(slot);
-  remove_endpoint_holder(leg);
-  leg.is_detached = true;
+  const LegEndpoints previous_endpoints = leg.list_held_endpoints();
+  leg.*flag = true;
   observer.handle_rule_change(rule, rule.pin);
-  observer.handle_endpoint_release(leg.remote);
+  for (const Endpoint endpoint : list_released_endpoints(previous_endpoints, leg)) {
+    remove_endpoint_holder(endpoint, slot);
+    observer.handle_endpoint_release(endpoint);
+  }
 }
 
 void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {
@@ -167,7 +185,9 @@ void RuleTable::add_to_indexes(Rule& rule) {
   rules_by_id_.get_shard(rule.id).emplace(rule.id, &rule);
   get_call_set(rule.pin).add_rule(rule);
   for (const Leg& leg : rule.legs) {
-    if (leg.holds_endpoint()) endpoint_holders_.get_shard(leg.remote)[leg.remote].push_back(leg.slot);
+    for (const Endpoint endpoint : leg.list_held_endpoints()) {
+      endpoint_holders_.get_shard(endpoint)[endpoint].push_back(leg.slot);
+    }
   }
 }
 
@@ -175,15 +195,15 @@ void RuleTable::remove_from_indexes(const Rule& rule) {
   rules_by_id_.get_shard(rule.id).erase(rule.id);
   get_call_set(rule.pin).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
-    if (leg.holds_endpoint()) remove_endpoint_holder(leg);
+    for (const Endpoint endpoint : leg.list_held_endpoints()) remove_endpoint_holder(endpoint, leg.slot);
   }
 }
 
-void RuleTable::remove_endpoint_holder(const Leg& leg) {
-    auto& shard = endpoint_holders_.get_shard(leg.remote);
-    const auto entry = shard.find(leg.remote);
-    entry->second.erase(std::ranges::find(entry->second, leg.slot));
-    if (entry->second.empty()) shard.erase(entry);
+void RuleTable::remove_endpoint_holder(Endpoint endpoint, LegSlot slot) {
+  auto& shard = endpoint_holders_.get_shard(endpoint);
+  const auto entry = shard.find(endpoint);
+  entry->second.erase(std::ranges::find(entry->second, slot));
+  if (entry->second.empty()) shard.erase(entry);
 }
 
 CallSet& RuleTable::get_call_set(Pin pin) {

@@ -51,7 +51,8 @@ class RuleTable {
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
   const Rule* find_rule(std::string_view id) const;
-  // Returns the legs that send to `remote`, in the order of their last PutRule: more than one only if all of them share it.
+  // Returns the legs that send RTP or RTCP to `remote`, in the order of their last PutRule: more than one only if all
+  // of them share it.
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const;
   bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
 
@@ -69,7 +70,8 @@ class RuleTable {
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
   void set_pins(const proto::SetPins& command, TableObserver& observer);
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);
-  void detach_leg(LegSlot slot, TableObserver& observer);
+  // Sets `flag`, which is is_detached or is_rtcp_detached.
+  void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
   void add_tombstone(std::uint64_t key, GroupTime now);
   void expire_tombstones(GroupTime now);
   void put_engine(const proto::EngineRecord& record, TableObserver& observer);
@@ -78,7 +80,7 @@ class RuleTable {
   Rule& modify_rule(LegSlot slot);
   void add_to_indexes(Rule& rule);
   void remove_from_indexes(const Rule& rule);
-  void remove_endpoint_holder(const Leg& leg);
+  void remove_endpoint_holder(Endpoint endpoint, LegSlot slot);
   CallSet& get_call_set(Pin pin);
 
   TableConfig config_;

@@ -61,6 +61,73 @@ TEST_F(RequestTest, OlderSetupDoesNotEvictANewerCall) {
   EXPECT_FALSE(get_call(newer).legs[0].is_detached);
 }
 
+TEST_F(RequestTest, OlderUpdateDoesNotUndoANewerOne) {
+  proto::Call older = border.describe_call(1);
+  start_call(older);
+  proto::Call newer = older;
+  newer.set_request_order(older.request_order() + 1);
+  EXPECT_EQ(execute_request(UpdateCall{newer, 1}).outcome, Outcome::ok);
+  EXPECT_EQ(execute_request(UpdateCall{older, 2}).outcome, Outcome::conflict);
+}
+
+class RtcpEndpointTest : public ClusterTest {
+ protected:
+  // Without `rtcp_port`, RTCP uses the port after `rtp_port`.
+  proto::Call describe_call(std::uint16_t rtp_port, std::optional<std::uint16_t> rtcp_port = std::nullopt) {
+    proto::Call call = border.describe_call(1);
+    proto::Leg& leg = *call.mutable_legs(0);
+    address_ = address_.value_or(leg.remote().address());
+    leg.set_direction(proto::INACTIVE);
+    leg.mutable_remote()->set_address(*address_);
+    leg.mutable_remote()->set_port(rtp_port);
+    if (rtcp_port) {
+      leg.mutable_remote_rtcp()->set_address(*address_);
+      leg.mutable_remote_rtcp()->set_port(*rtcp_port);
+    }
+    return call;
+  }
+
+  // Returns whether the request took an endpoint from some leg, as its waiting for the drain interval shows.
+  bool waits_for_drain(const control::Request& request) {
+    const TimePoint start_time = scheduler.get_time();
+    EXPECT_EQ(execute_request(request).outcome, Outcome::ok);
+    return scheduler.get_time() - start_time >= control::Config{}.drain_interval;
+  }
+
+ private:
+  std::optional<std::uint32_t> address_;
+};
+
+TEST_F(RtcpEndpointTest, NewerCallTakesItAndLeavesTheOlderCallItsAudio) {
+  const proto::Call older = describe_call(4000, 5000);
+  execute_request(CreateCall{older});
+  EXPECT_TRUE(waits_for_drain(CreateCall{describe_call(5000)}));
+  replace_active();
+  EXPECT_FALSE(waits_for_drain(UpdateCall{older, 1}));
+  EXPECT_FALSE(get_call(older).legs[0].is_detached);
+}
+
+TEST_F(RtcpEndpointTest, ExplicitOneDetachesOnlyAnOlderCall) {
+  const std::array calls{describe_call(3000, 4000), describe_call(4000), describe_call(5000, 4000)};
+  execute_request(CreateCall{calls[1]});
+  EXPECT_EQ(execute_request(CreateCall{calls[0]}).outcome, Outcome::conflict);
+  EXPECT_TRUE(waits_for_drain(CreateCall{calls[2]}));
+  EXPECT_TRUE(get_call(calls[1]).legs[0].is_detached);
+}
+
+TEST_F(RtcpEndpointTest, CallsOnConsecutivePortsKeepTheirAudioInAnyOrder) {
+  const std::array calls{describe_call(4000), describe_call(4002), describe_call(4001)};
+  for (const int index : {2, 0, 1}) EXPECT_EQ(execute_request(CreateCall{calls[index]}).outcome, Outcome::ok);
+  EXPECT_EQ(get_status().counters.detached_leg_count, 0U);
+}
+
+TEST_F(RtcpEndpointTest, ChangeIsAcknowledgedAfterTheDrainInterval) {
+  proto::Call call = describe_call(4000, 5000);
+  execute_request(CreateCall{call});
+  call.mutable_legs(0)->mutable_remote_rtcp()->set_port(6000);
+  EXPECT_TRUE(waits_for_drain(UpdateCall{call, 1}));
+}
+
 TEST_F(RequestTest, EndpointIsSharedOnlyWhileAllLegsOptIn) {
   std::array calls{border.describe_call(1), border.describe_call(1), border.describe_call(1)};
   *calls[2].mutable_legs() = calls[0].legs();
@@ -134,6 +201,19 @@ TEST_F(FewPortsTest, QuarantineSurvivesATakeover) {
   EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::no_ports);
   scheduler.advance_time(control::Config{}.port_quarantine + 1s);
   EXPECT_EQ(start_call(border.describe_call(1)).calls.at(0).legs[0].local, local);
+}
+
+TEST_F(FewPortsTest, CopyOfARefusedSetupIsRefusedAcrossATakeover) {
+  const proto::Call first = border.describe_call(1);
+  start_call(first);
+  for (int count = 1; count < 64; ++count) start_call(border.describe_call(1));
+  const proto::Call refused = border.describe_call(1);
+  ASSERT_EQ(execute_request(CreateCall{refused, Fingerprint{1}}).outcome, Outcome::no_ports);
+  border.end_call(get_number(first), false);
+  replace_active();
+  scheduler.advance_time(control::Config{}.port_quarantine + 1s);
+  EXPECT_EQ(execute_request(CreateCall{refused, Fingerprint{1}}).outcome, Outcome::overloaded);
+  EXPECT_EQ(execute_request(CreateCall{refused, Fingerprint{2}}).outcome, Outcome::ok);
 }
 
 }  // namespace

@@ -94,7 +94,7 @@ TEST(RuleTable, ChangingARemoteReleasesOnlyTheOldEndpoint) {
   ReleaseRecorder observer;
   for (const std::uint16_t port : {10, 10, 20})
     table.apply_command(make_put_rule("a", {LegSlot{0}}, port), 0s, observer);
-  EXPECT_THAT(observer.released_ports, testing::ElementsAre(10));
+  EXPECT_THAT(observer.released_ports, testing::ElementsAre(10, 11));
   EXPECT_TRUE(table.find_endpoint_holders({Ipv4Address{1}, 10}).empty());
   EXPECT_EQ(table.find_endpoint_holders({Ipv4Address{1}, 20}).size(), 1U);
   EXPECT_EQ(table.get_unpinned_calls().load, 2U);
