@@ -118,7 +118,8 @@ void Dataplane::set_peer_media_addresses(const std::vector<Ipv4Address>& address
   }
 }
 
-void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop_token) {
+void Dataplane::run_worker(std::size_t worker_index, const std::function<void()>& before_poll,
+                           const std::stop_token& stop_token) {
   SharedState& shared = state_->shared;
   port::Queue& queue = shared.port.get_queue(worker_index);
   const std::uint64_t& frame_count = shared.channels[worker_index].counters.received_frame_count;
@@ -127,7 +128,10 @@ void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop
     const TimePoint next_cycle_time = shared.read_clock() + shared.config.batch_interval;
     const std::uint64_t previous_frame_count = frame_count;
     Duration timeout{};
-    while (timeout == Duration::zero() && !stop_token.stop_requested()) timeout = poll_worker(worker_index);
+    while (timeout == Duration::zero() && !stop_token.stop_requested()) {
+      before_poll();
+      timeout = poll_worker(worker_index);
+    }
     if (frame_count - previous_frame_count > 1) std::this_thread::sleep_for(next_cycle_time - shared.read_clock());
     queue.wait_for_frames(timeout);
   }

@@ -35,8 +35,9 @@ class Dataplane {
 
   // The next two are for the thread of worker `worker_index`.
 
-  // Polls and sleeps until a stop is requested: the whole body of a std::jthread.
-  void run_worker(std::size_t worker_index, const std::stop_token& stop_token);
+  // Polls and sleeps until a stop is requested: the whole body of a std::jthread. Calls `before_poll` each time.
+  void run_worker(std::size_t worker_index, const std::function<void()>& before_poll,
+                  const std::stop_token& stop_token);
   // Handles one bounded batch of commands, frames and timers without blocking. Returns how long the worker may sleep
   // unless a frame or command arrives; zero if it must be polled again at once.
   Duration poll_worker(std::size_t worker_index);

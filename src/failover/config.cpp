@@ -17,7 +17,8 @@ Result<> validate_timers(const Timers& timers) {
   for (const Result<>& result : {
            check_order("heartbeat_interval", timers.heartbeat_interval, "suspicion_timeout", timers.suspicion_timeout),
            check_order("suspicion_timeout", timers.suspicion_timeout, "eviction_timeout", timers.eviction_timeout),
-           check_order("eviction_timeout", timers.eviction_timeout, "lease_duration", timers.lease_duration),
+           check_order("eviction_timeout", timers.eviction_timeout, "lease_duration",
+                       std::max(timers.lease_duration, timers.partial_silence_timeout)),
            check_order("lease_duration + max_round_trip", timers.lease_duration + timers.max_round_trip,
                        "the longest grant", kMaxGrantDuration),
            check_order("store_retry_interval", timers.store_retry_interval, "store_timeout", timers.store_timeout),
@@ -35,8 +36,17 @@ Result<> validate_timers(const Timers& timers) {
 Timers make_timers(Duration heartbeat_interval, Duration lease_duration) {
   return {.heartbeat_interval = heartbeat_interval,
           .lease_duration = lease_duration,
+          .max_takeover_timeout = lease_duration,
           .eviction_timeout = lease_duration * 4 / 5,
           .suspicion_timeout = lease_duration * 2 / 5};
+}
+
+Timers make_guarded_timers(Duration heartbeat_interval, Duration lease_duration) {
+  Timers timers = make_timers(heartbeat_interval, std::max(lease_duration, Timers{}.lease_duration));
+  timers.lease_duration = lease_duration;
+  timers.suspicion_timeout = std::min(timers.suspicion_timeout, lease_duration / 2);
+  timers.partial_silence_timeout = 150ms;
+  return timers;
 }
 
 Result<> validate_config(const Config& config) {

@@ -15,9 +15,14 @@ inline constexpr Duration kMaxGrantDuration = 60s;
 // The relays of a group may use different values: the active names the lease duration in each heartbeat.
 struct Timers {
   Duration heartbeat_interval = 3ms;
-  // A standby takes over after this much silence.
+  // A standby takes over after at least this much silence.
   Duration lease_duration = 30ms;
-  // The active evicts a standby after this much silence. Less than lease_duration.
+  // The takeover timeout rises to this limit after silences that the active recovered from.
+  Duration max_takeover_timeout = 30ms;
+  // While keepalives or other standbys show that the active runs, a standby does without its heartbeats for this long.
+  // The active allows a standby that sends keepalives half of it. It is useful only behind a guard.
+  Duration partial_silence_timeout{};
+  // The active evicts a standby after this much silence. Less than lease_duration or partial_silence_timeout.
   Duration eviction_timeout = 24ms;
   // After this much silence a standby reads the view store, so that the answer is there when its grant expires.
   Duration suspicion_timeout = 12ms;
@@ -64,6 +69,12 @@ struct Timers {
 
 // Returns the defaults, with eviction_timeout and suspicion_timeout in proportion to `lease_duration`.
 Timers make_timers(Duration heartbeat_interval, Duration lease_duration);
+
+// Behind a guard the active forwards without a lease, so a late heartbeat thread delays no media and the lease can be
+// shorter than a scheduling stall. See journal/takeover-gap.md.
+inline constexpr Duration kGuardedLeaseDuration = 12ms;
+Timers make_guarded_timers(Duration heartbeat_interval = Timers{}.heartbeat_interval,
+                           Duration lease_duration = kGuardedLeaseDuration);
 
 struct Config {
   GroupId group{};

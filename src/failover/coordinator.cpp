@@ -39,8 +39,7 @@ Result<> Coordinator::handle_heartbeat(const proto::Heartbeat& heartbeat) {
                       to_underlying(config.self.relay), to_underlying(config.group));
   }
   Peer& peer = entry->second;
-  if (!peer.accept_heartbeat(heartbeat, config.self.incarnation, state_.get_running_time()) ||
-      heartbeat.view().empty()) {
+  if (!accept_message(peer, heartbeat) || heartbeat.has_keepalive_timestamp() || heartbeat.view().empty()) {
     return {};
   }
   if (auto learned = state_.tracker.learn_view(heartbeat.view(), state_.now); !learned) {
@@ -53,6 +52,27 @@ Result<> Coordinator::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   return {};
 }
 
+bool Coordinator::accept_message(Peer& peer, const proto::Heartbeat& message) {
+  const RunningTime now = state_.get_running_time();
+  const Duration silence = now - peer.get_message_time();
+  if (!(message.has_keepalive_timestamp() ? peer.accept_keepalive(message, now)
+                                          : peer.accept_heartbeat(message, state_.config.self.incarnation, now))) {
+    return false;
+  }
+  // The first message from a replaced active shows how long a timeout would have avoided the takeover.
+  const bool is_replaced_active = replaced_active_ == peer.get_member();
+  if (is_replaced_active) {
+    replaced_active_.reset();
+  }
+  if (is_replaced_active || (state_.is_in_view() && state_.get_view().active == peer.get_member())) {
+    state_.silence_history.record_silence(silence, now);
+  }
+  if (follower_role_ && message.has_keepalive_timestamp() && state_.get_view().active == peer.get_member()) {
+    follower_role_->handle_active_timestamp(from_timestamp(message.keepalive_timestamp()));
+  }
+  return true;
+}
+
 void Coordinator::dispatch_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat) {
   if (active_role_) {
     active_role_->handle_heartbeat(peer, heartbeat);
@@ -63,6 +83,8 @@ void Coordinator::dispatch_heartbeat(Peer& peer, const proto::Heartbeat& heartbe
     if (state_.now <= peer.get_newest_echo() + timers.lease_duration + timers.max_round_trip) {
       clock_tracker_.add_sample(GroupTime(heartbeat.active_state().group_time_us()), state_.now);
     }
+  } else if (follower_role_ && heartbeat.has_active_timestamp()) {
+    follower_role_->handle_active_timestamp(from_timestamp(heartbeat.active_timestamp()));
   }
 }
 
@@ -166,6 +188,7 @@ void Coordinator::apply_view() {
 void Coordinator::begin_epoch() {
   const View& view = state_.get_view();
   const TimePoint heard_at = (follower_role_ ? follower_role_->get_heard_time() : std::nullopt).value_or(state_.now);
+  replaced_active_ = applied_view_ ? std::optional(applied_view_->active) : std::nullopt;
   follower_role_.reset();
   end_active_role();
   if (pass_on_ && pass_on_->successor != view.active) {
@@ -294,20 +317,16 @@ std::optional<Assignment> Coordinator::update_assignment() {
 
 proto::Heartbeat Coordinator::make_heartbeat(Peer& peer) const {
   const Config& config = state_.config;
-  proto::Heartbeat heartbeat;
-  heartbeat.set_group(to_underlying(config.group));
-  heartbeat.set_sender_relay(to_underlying(config.self.relay));
-  heartbeat.set_sender_incarnation(to_underlying(config.self.incarnation));
+  proto::Heartbeat heartbeat = make_heartbeat_header(config);
   heartbeat.set_view(state_.tracker.get_text().value_or(""));
   heartbeat.set_health(static_cast<proto::Heartbeat::Health>(state_.health));
   heartbeat.set_is_leaving(state_.is_leaving);
-  heartbeat.set_media_mac(config.media_mac.data(), config.media_mac.size());
   heartbeat.set_api_url(config.api_url);
   peer.address_heartbeat(heartbeat, state_.now);
   if (active_role_) {
     active_role_->fill_heartbeat(peer, clock_tracker_.get_clock(), heartbeat);
-  } else if (follower_role_ && peer.get_member() == applied_view_->active) {
-    follower_role_->fill_heartbeat(heartbeat);
+  } else if (follower_role_) {
+    follower_role_->fill_heartbeat(peer, heartbeat);
   }
   return heartbeat;
 }

@@ -76,6 +76,8 @@ class Coordinator {
   };
 
   Result<> handle_heartbeat(const proto::Heartbeat& heartbeat);
+  // Returns whether `message`, a heartbeat or keepalive, is the newest from `peer`. If so, it ends a silence.
+  bool accept_message(Peer& peer, const proto::Heartbeat& message);
   // `heartbeat` is the newest from `peer`, and of the current epoch.
   void dispatch_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat);
   // Brings the role up to date with the tracker's view.
@@ -99,6 +101,8 @@ class Coordinator {
   std::optional<ActiveRole> active_role_;
   std::optional<FollowerRole> follower_role_;
   std::optional<PassOn> pass_on_;
+  // The previous epoch's active, until it is heard again.
+  std::optional<Member> replaced_active_;
   // The last one passed to the control thread.
   Assignment assignment_;
   Epoch last_active_epoch_{};

@@ -1,5 +1,7 @@
 #include "failover/follower_role.hpp"
 
+#include "failover/heartbeat_codec.hpp"
+
 namespace pomona::failover {
 
 FollowerRole::FollowerRole(GroupState& state)
@@ -10,6 +12,8 @@ FollowerRole::FollowerRole(GroupState& state)
 void FollowerRole::handle_heartbeat(Peer& active, const proto::Heartbeat& heartbeat) {
   const proto::Heartbeat::ActiveState& request = heartbeat.active_state();
   heard_at_ = state_.get_running_time();
+  heartbeat_timestamp_ = from_timestamp(heartbeat.timestamp());
+  active_timestamp_ = heartbeat_timestamp_;
   heard_at_local_ = state_.now;
   switchover_id_ = request.switchover_id();
   state_.is_hint_unrelated |= request.has_lease() && active.get_newest_echo() > state_.hinted_at;
@@ -23,6 +27,12 @@ void FollowerRole::handle_heartbeat(Peer& active, const proto::Heartbeat& heartb
   grant_->set_duration_ns(request.lease_duration_ns());
   grant_expiry_ = std::max(grant_expiry_, heard_at_ + std::chrono::nanoseconds(request.lease_duration_ns()));
   active.request_heartbeat();
+}
+
+void FollowerRole::handle_active_timestamp(TimePoint timestamp) {
+  if (heard_at_local_) {
+    active_timestamp_ = std::max(active_timestamp_, timestamp);
+  }
 }
 
 void FollowerRole::consider_takeover() {
@@ -43,10 +53,24 @@ void FollowerRole::consider_takeover() {
     return;
   }
   is_withholding_grants_ = is_lease_missing;
-  if (state_.check_timeout(grant_expiry_, get_takeover_delay())) {
+  if (state_.check_timeout(grant_expiry_, get_takeover_delay()) && (is_lease_missing || detect_failure())) {
     state_.tracker.propose_view(state_.make_successor_view(
         state_.config.self, is_silent ? EpochCause::active_silent : EpochCause::active_without_lease));
   }
+}
+
+bool FollowerRole::detect_failure() {
+  const Timers& timers = state_.config.timers;
+  const RunningTime now = state_.get_running_time();
+  // Unsigned, because the difference of two arbitrary timestamps may overflow.
+  const std::uint64_t lead_ns =
+      static_cast<std::uint64_t>(to_timestamp(active_timestamp_)) - to_timestamp(heartbeat_timestamp_);
+  const RunningTime running_at = heard_at_ + Duration(std::min<std::uint64_t>(lead_ns, (now - heard_at_).count()));
+  // A stall of this thread may have stopped the active too, which then needs time to resume.
+  const RunningTime observed_since = std::max(running_at, state_.running_clock.get_stall_end_time());
+  return state_.check_timeout(heard_at_, timers.partial_silence_timeout) ||
+         state_.check_timeout(running_at, timers.max_takeover_timeout) ||
+         state_.check_timeout(observed_since, state_.silence_history.get_timeout(timers, now));
 }
 
 Duration FollowerRole::get_takeover_delay() const {
@@ -57,7 +81,13 @@ Duration FollowerRole::get_takeover_delay() const {
   return has_healthier_member || state_.is_leaving ? state_.config.timers.unhealthy_delay : Duration::zero();
 }
 
-void FollowerRole::fill_heartbeat(proto::Heartbeat& heartbeat) const {
+void FollowerRole::fill_heartbeat(const Peer& peer, proto::Heartbeat& heartbeat) const {
+  if (peer.get_member() != state_.get_view().active) {
+    if (heard_at_local_) {
+      heartbeat.set_active_timestamp(to_timestamp(active_timestamp_));
+    }
+    return;
+  }
   if (grant_) {
     *heartbeat.mutable_grant() = *grant_;
   }

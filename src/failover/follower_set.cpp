@@ -118,7 +118,10 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
     return "leaving";
   }
   const Duration delay = peer->get_health() > state_.health ? timers.unhealthy_delay : Duration::zero();
-  if (state_.check_timeout(std::min(peer->get_answer_time(), follower.granted_at), timers.eviction_timeout + delay)) {
+  const RunningTime answered_at = std::min(peer->get_answer_time(), follower.granted_at);
+  if (state_.check_timeout(answered_at, timers.eviction_timeout + delay) &&
+      (state_.check_timeout(peer->get_keepalive_time(), timers.eviction_timeout) ||
+       state_.check_timeout(answered_at, timers.partial_silence_timeout / 2))) {
     return "silent";
   }
   if (get_progress(follower.member).lag >= get_lag_timeout() + peer->get_round_trip() + delay) {

@@ -6,6 +6,7 @@
 #include "failover/config.hpp"
 #include "failover/peer.hpp"
 #include "failover/running_clock.hpp"
+#include "failover/silence_history.hpp"
 #include "failover/view_tracker.hpp"
 
 namespace pomona::failover {
@@ -46,6 +47,7 @@ struct GroupState {
   RunningClock running_clock;
   std::map<RelayId, Peer> peers;
   ViewTracker tracker;
+  SilenceHistory silence_history;
   Epoch hinted_epoch{};
   TimePoint hinted_at;
   // The hinted epoch is proven not to descend from the view, so the table is current although its epoch is lower.

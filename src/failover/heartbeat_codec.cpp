@@ -38,6 +38,22 @@ Result<> validate_heartbeat(const proto::Heartbeat& heartbeat) {
 
 }  // namespace
 
+proto::Heartbeat make_heartbeat_header(const Config& config) {
+  proto::Heartbeat heartbeat;
+  heartbeat.set_group(to_underlying(config.group));
+  heartbeat.set_sender_relay(to_underlying(config.self.relay));
+  heartbeat.set_sender_incarnation(to_underlying(config.self.incarnation));
+  heartbeat.set_media_mac(config.media_mac.data(), config.media_mac.size());
+  return heartbeat;
+}
+
+std::string HeartbeatCodec::encode_keepalive(const Config& config, RelayId destination, TimePoint now) const {
+  proto::Heartbeat keepalive = make_heartbeat_header(config);
+  keepalive.set_destination_relay(to_underlying(destination));
+  keepalive.set_keepalive_timestamp(to_timestamp(now));
+  return encode_heartbeat(std::move(keepalive));
+}
+
 std::string HeartbeatCodec::encode_heartbeat(proto::Heartbeat heartbeat) const {
   heartbeat.set_version(kProtocolVersion);
   std::string datagram = heartbeat.SerializeAsString();

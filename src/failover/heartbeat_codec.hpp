@@ -10,6 +10,9 @@ namespace pomona::failover {
 
 inline constexpr std::size_t kMaxHeartbeatSize = 1400;
 
+// Returns a heartbeat with the fields that identify its sender.
+proto::Heartbeat make_heartbeat_header(const Config& config);
+
 // Converts between heartbeats and authenticated datagrams. Replays are detected later, by Peer.
 class HeartbeatCodec {
  public:
@@ -17,6 +20,8 @@ class HeartbeatCodec {
 
   // Sets the protocol version.
   std::string encode_heartbeat(proto::Heartbeat heartbeat) const;
+  // Returns a datagram that tells `destination` that the process `config.self` was running at `now`.
+  std::string encode_keepalive(const Config& config, RelayId destination, TimePoint now) const;
   // Checks the tag before parsing, then the version and the range of each field.
   Result<proto::Heartbeat> decode_heartbeat(Bytes datagram) const;
 

@@ -28,15 +28,27 @@ bool Peer::accept_heartbeat(const proto::Heartbeat& heartbeat, Incarnation own_i
     member_.incarnation = incarnation;
     accepted_after_ = sent_at_;
     newest_echo_ = TimePoint::min();
+    keepalive_timestamp_ = INT64_MIN;
     candidate_echo_.reset();
   } else if (heartbeat.timestamp() <= newest_heartbeat_.timestamp()) {
     return false;
   }
   newest_heartbeat_ = heartbeat;
+  heartbeat_received_at_ = running_time;
   if (echo > newest_echo_) {
     newest_echo_ = echo;
     answered_at_ = running_time;
   }
+  return true;
+}
+
+bool Peer::accept_keepalive(const proto::Heartbeat& keepalive, RunningTime running_time) {
+  if (Incarnation{keepalive.sender_incarnation()} != member_.incarnation ||
+      keepalive.keepalive_timestamp() <= std::max(keepalive_timestamp_, newest_heartbeat_.timestamp())) {
+    return false;
+  }
+  keepalive_timestamp_ = keepalive.keepalive_timestamp();
+  keepalive_received_at_ = running_time;
   return true;
 }
 

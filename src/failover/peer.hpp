@@ -19,6 +19,8 @@ class Peer {
   // Returns true if `heartbeat` is the newest from the current incarnation, and false for a duplicate, an overtaken
   // heartbeat, a replay, or an incarnation that has not yet echoed a timestamp of `own_incarnation`.
   bool accept_heartbeat(const proto::Heartbeat& heartbeat, Incarnation own_incarnation, RunningTime running_time);
+  // Returns true if `keepalive` is from the current incarnation and newer than all of its earlier messages.
+  bool accept_keepalive(const proto::Heartbeat& keepalive, RunningTime running_time);
   // Sets the destination, timestamp and echoes of a heartbeat to this peer.
   void address_heartbeat(proto::Heartbeat& heartbeat, TimePoint now);
   void record_round_trip(Duration sample);
@@ -38,6 +40,8 @@ class Peer {
   }
   // When the peer last echoed a new timestamp, which takes a working path in both directions.
   RunningTime get_answer_time() const { return answered_at_; }
+  RunningTime get_keepalive_time() const { return keepalive_received_at_; }
+  RunningTime get_message_time() const { return std::max(heartbeat_received_at_, keepalive_received_at_); }
   // The newest heartbeat was sent after this local time.
   TimePoint get_newest_echo() const { return newest_echo_; }
   Duration get_round_trip() const { return round_trip_; }
@@ -58,6 +62,9 @@ class Peer {
   TimePoint accepted_after_ = TimePoint::min();
   TimePoint newest_echo_ = TimePoint::min();
   RunningTime answered_at_;
+  RunningTime heartbeat_received_at_;
+  RunningTime keepalive_received_at_;
+  std::int64_t keepalive_timestamp_ = INT64_MIN;
   Duration round_trip_{};
   bool is_heartbeat_requested_ = true;
 };

@@ -18,16 +18,20 @@ class RunningClock {
   explicit RunningClock(Duration stall_threshold) : stall_threshold_(stall_threshold) {}
 
   void advance_to(TimePoint now) {
-    time_ += std::clamp(now - previous_.value_or(now), Duration::zero(), stall_threshold_);
+    const Duration interval = now - previous_.value_or(now);
+    time_ += std::clamp(interval, Duration::zero(), stall_threshold_);
+    if (interval > stall_threshold_) stall_end_time_ = time_;
     previous_ = std::max(now, previous_.value_or(now));
   }
 
   RunningTime get_time() const { return time_; }
+  RunningTime get_stall_end_time() const { return stall_end_time_; }
 
  private:
   Duration stall_threshold_;
   std::optional<TimePoint> previous_;
   RunningTime time_;
+  RunningTime stall_end_time_;
 };
 
 }  // namespace pomona::failover

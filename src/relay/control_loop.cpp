@@ -25,8 +25,11 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
       controller_(config.control, *this),
       connections_(loop_, config, controller_) {}
 
-void ControlLoop::run(const std::stop_token& stop_token) {
-  run_poll_loop(loop_, stop_token, [this] { return run_iteration(); });
+void ControlLoop::run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token) {
+  run_poll_loop(loop_, stop_token, [&] {
+    send_keepalives();
+    return run_iteration();
+  });
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {

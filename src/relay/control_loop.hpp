@@ -29,7 +29,7 @@ class ControlLoop final : private control::Effects {
   ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs);
 
   // The body of the thread.
-  void run(const std::stop_token& stop_token);
+  void run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token);
 
   // The rest is for any thread.
   void submit_request(control::Request request, api::ResponseHandler handler);

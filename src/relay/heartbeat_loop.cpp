@@ -10,6 +10,8 @@ using control::Response;
 using failover::Health;
 
 constexpr Duration kStatusInterval = 10ms;
+// Keepalives start when the heartbeat thread is this late, and repeat at the same interval.
+constexpr Duration kKeepaliveInterval = 1ms;
 
 failover::Config add_media_mac(failover::Config config, MacAddress media_mac) {
   config.media_mac = media_mac;
@@ -22,7 +24,8 @@ HeartbeatLoop::HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, da
                              ControlThread control_thread)
     : dataplane_(dataplane),
       control_thread_(std::move(control_thread)),
-      coordinator_(add_media_mac(config.failover, media_mac), Clock::now()),
+      config_(add_media_mac(config.failover, media_mac)),
+      coordinator_(config_, Clock::now()),
       sockets_(loop_, config.heartbeat_listen, [this](Bytes datagram) { handle_datagram(datagram); }),
       view_store_(
           loop_, config.etcd,
@@ -43,6 +46,13 @@ void HeartbeatLoop::post_progress(failover::Progress progress) {
   if (progress == posted_progress_) return;
   posted_progress_ = std::move(progress);
   loop_.post_task([] {});
+}
+
+void HeartbeatLoop::send_due_keepalives() {
+  const TimePoint now = Clock::now();
+  TimePoint due_time = keepalive_time_.load(std::memory_order_relaxed);
+  if (now < due_time || !keepalive_time_.compare_exchange_strong(due_time, now + kKeepaliveInterval)) return;
+  sockets_.send_to_all_peers([&](RelayId peer) { return keepalive_codec_.encode_keepalive(config_, peer, now); });
 }
 
 void HeartbeatLoop::post_epoch_hint(Epoch epoch) {
@@ -106,6 +116,7 @@ TimePoint HeartbeatLoop::run_iteration() {
   for (const failover::Datagram& datagram : effects.datagrams) {
     sockets_.send_datagram(datagram.destination, datagram.payload);
   }
+  keepalive_time_.store(effects.next_deadline + kKeepaliveInterval, std::memory_order_relaxed);
   if (effects.assignment) {
     control_thread_.post_assignment(std::move(*effects.assignment));
     next_status_time_ = now;

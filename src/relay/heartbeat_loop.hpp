@@ -28,6 +28,9 @@ class HeartbeatLoop {
   void post_progress(failover::Progress progress);
 
   // The rest is for any thread.
+  // If this thread is late, tells the peers that the process runs. A scheduling stall usually stops one CPU and a crash
+  // stops all, so each thread that calls it makes a false takeover less likely. Never blocks.
+  void send_due_keepalives();
   void post_epoch_hint(Epoch epoch);
   // Applies the peers of `config`.
   void post_config(const RelayConfig& config);
@@ -49,6 +52,8 @@ class HeartbeatLoop {
 
   dataplane::Dataplane& dataplane_;
   const ControlThread control_thread_;
+  const failover::Config config_;
+  const failover::HeartbeatCodec keepalive_codec_{config_.cluster_secret};
   net::EventLoop loop_;
   failover::Coordinator coordinator_;
   HeartbeatSockets sockets_;
@@ -64,6 +69,7 @@ class HeartbeatLoop {
   TimePoint next_status_time_;
 
   std::atomic<TimePoint> progress_time_;
+  std::atomic<TimePoint> keepalive_time_ = TimePoint::max();
   SharedValue<failover::Status> status_;
   SharedValue<failover::Progress> log_progress_;
   // Used by the control thread only: the last progress that it posted, without the lags.

@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
+#include <shared_mutex>
 
 #include "failover/coordinator.hpp"
 #include "net/asio_address.hpp"
@@ -13,6 +14,12 @@ using boost::system::error_code;
 
 struct HeartbeatSockets::State {
   struct Sender {
+    // Asio permits concurrent synchronous sends on one socket.
+    void send_payload(std::string_view payload) {
+      error_code ignored;
+      socket.send_to(boost::asio::buffer(payload), destination, 0, ignored);
+    }
+
     udp::socket socket;
     udp::endpoint destination;
   };
@@ -36,12 +43,13 @@ struct HeartbeatSockets::State {
   Endpoint local;
   udp::socket receiver;
   std::function<void(Bytes)> handle_datagram;
+  std::shared_mutex sender_mutex;
   std::map<RelayId, Sender> senders;
   std::array<std::uint8_t, failover::kMaxHeartbeatSize> buffer;
 };
 
 HeartbeatSockets::HeartbeatSockets(net::EventLoop& loop, Endpoint local, std::function<void(Bytes)> handle_datagram)
-    : state_(std::make_unique<State>(State{local, udp::socket(loop.get_context()), std::move(handle_datagram)})) {
+    : state_(new State{local, udp::socket(loop.get_context()), std::move(handle_datagram)}) {
   if (const error_code error = state_->open_socket(state_->receiver, local.port)) {
     throw std::runtime_error(
         fmt::format("listen.heartbeat: cannot listen on {}: {}", to_string(local), error.message()));
@@ -52,6 +60,7 @@ HeartbeatSockets::HeartbeatSockets(net::EventLoop& loop, Endpoint local, std::fu
 HeartbeatSockets::~HeartbeatSockets() = default;
 
 void HeartbeatSockets::set_peers(const std::vector<PeerConfig>& peers) {
+  const std::scoped_lock lock(state_->sender_mutex);
   state_->senders.clear();
   for (const PeerConfig& peer : peers) {
     udp::socket socket(state_->receiver.get_executor());
@@ -63,10 +72,16 @@ void HeartbeatSockets::set_peers(const std::vector<PeerConfig>& peers) {
 }
 
 void HeartbeatSockets::send_datagram(RelayId peer, std::string_view payload) {
+  const std::shared_lock lock(state_->sender_mutex, std::try_to_lock);
+  if (!lock) return;
   const auto entry = state_->senders.find(peer);
-  if (entry == state_->senders.end()) return;
-  error_code ignored;
-  entry->second.socket.send_to(boost::asio::buffer(payload), entry->second.destination, 0, ignored);
+  if (entry != state_->senders.end()) entry->second.send_payload(payload);
+}
+
+void HeartbeatSockets::send_to_all_peers(const std::function<std::string(RelayId)>& make_payload) {
+  const std::shared_lock lock(state_->sender_mutex, std::try_to_lock);
+  if (!lock) return;
+  for (auto& [peer, sender] : state_->senders) sender.send_payload(make_payload(peer));
 }
 
 }  // namespace pomona::relay

@@ -15,8 +15,10 @@ class HeartbeatSockets {
   ~HeartbeatSockets();
 
   void set_peers(const std::vector<PeerConfig>& peers);
-  // Never blocks. Drops `payload` if `peer` is unknown or unreachable.
+  // For any thread. Never blocks. Drops `payload` if `peer` is unknown or unreachable.
   void send_datagram(RelayId peer, std::string_view payload);
+  // Like send_datagram, to every peer.
+  void send_to_all_peers(const std::function<std::string(RelayId)>& make_payload);
 
  private:
   struct State;

@@ -68,11 +68,14 @@ Relay::Relay(RelayConfig config)
 }
 
 void Relay::start_threads() {
+  const auto send_keepalives = [this] { heartbeat_.send_due_keepalives(); };
   for (std::size_t index = 0; index < dataplane_.get_worker_count(); ++index) {
-    threads_.push_back(start_thread(fmt::format("worker-{}", index), Priority::high,
-                                    std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index)));
+    threads_.push_back(
+        start_thread(fmt::format("worker-{}", index), Priority::high,
+                     std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index, send_keepalives)));
   }
-  threads_.push_back(start_thread("control", Priority::high, std::bind_front(&ControlLoop::run, &control_)));
+  threads_.push_back(
+      start_thread("control", Priority::high, std::bind_front(&ControlLoop::run, &control_, send_keepalives)));
   threads_.push_back(start_thread("heartbeat", Priority::real_time, std::bind_front(&HeartbeatLoop::run, &heartbeat_)));
 }
 

@@ -223,8 +223,11 @@ void read_duration(const Table& table, std::string_view key, Value& value, confi
 void read_timers(const Table& table, RelayConfig& config) {
   failover::Timers timers;
   read_duration(table, "heartbeat_interval_ms", timers.heartbeat_interval, {1ms, 100ms});
+  const bool is_behind_guard = config.dataplane.is_behind_guard;
+  if (is_behind_guard) timers.lease_duration = failover::kGuardedLeaseDuration;
   read_duration(table, "lease_ms", timers.lease_duration, {4 * timers.heartbeat_interval, 1s});
-  config.failover.timers = failover::make_timers(timers.heartbeat_interval, timers.lease_duration);
+  const auto make_timers = is_behind_guard ? failover::make_guarded_timers : failover::make_timers;
+  config.failover.timers = make_timers(timers.heartbeat_interval, timers.lease_duration);
   read_duration(table, "stall_timeout_ms", config.stall_timeout, {50ms, 10s});
   read_duration(table, "media_link_timeout_ms", config.dataplane.media_link_timeout, {100ms, 10s});
 

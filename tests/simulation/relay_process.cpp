@@ -32,6 +32,7 @@ failover::Config make_failover_config(const Topology& topology, std::size_t grou
   for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
     if (relay != to_underlying(self.relay)) config.peers.push_back(static_cast<RelayId>(relay));
   }
+  if (topology.has_guard) config.timers = failover::make_guarded_timers();
   return config;
 }
 
