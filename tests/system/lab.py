@@ -1,10 +1,13 @@
 """Drives pomona-lab and a running lab's call API, as a user would."""
 
+import ctypes
 import json
 import os
+import socket
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -73,3 +76,16 @@ class Cluster:
         """Returns a command line that runs `command` in the client namespace."""
         assert self.client_namespace is not None
         return ["ip", "netns", "exec", self.client_namespace, *command]
+
+    def open_client_socket(self, port: int = 0) -> socket.socket:
+        """Returns a UDP socket of the client namespace."""
+        def create_socket() -> socket.socket:
+            with open(f"/run/netns/{self.client_namespace}") as namespace:
+                assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+            return socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+
+        # setns affects only the temporary thread.
+        with ThreadPoolExecutor(1) as pool:
+            udp_socket = pool.submit(create_socket).result()
+        udp_socket.bind((self.description["client_address"], port))
+        return udp_socket

@@ -1,0 +1,46 @@
+"""Runs the example Kamailio configuration in a lab's client namespace."""
+
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from lab import Cluster, wait_until
+
+CONFIG_PATH = Path(__file__).parents[2] / "examples/kamailio.cfg"
+PROXY_PORT = 5060
+
+
+def make_rtpengine_scenario(engine_count: int, engine_capacity: int, relay_thread_count: int = 1) -> str:
+    return (f"[cluster]\nengine_type = 'rtpengine'\nengines = {engine_count}\nengine_capacity = {engine_capacity}\n"
+            f"relay_threads = {relay_thread_count}\nborder_controllers = 1\n[traffic]\ncalls = 0\n")
+
+
+@contextmanager
+def run_client_process(cluster: Cluster, name: str, *command: str | Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs `command` in the client namespace and the state directory, with its output in logs/NAME.log."""
+    with (cluster.state_directory / f"logs/{name}.log").open("w") as log, subprocess.Popen(
+            cluster.make_client_command(*command), cwd=cluster.state_directory, stdin=subprocess.DEVNULL, stdout=log,
+            stderr=log) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+            try:
+                process.wait(5)
+            except subprocess.TimeoutExpired:
+                process.kill()
+
+
+def wait_until_bound(cluster: Cluster, port: int) -> None:
+    command = cluster.make_client_command("ss", "--no-header", "--numeric", "--udp", "--all", f"sport = {port}")
+    wait_until(lambda: subprocess.check_output(command), f"UDP port {port} is bound")
+
+
+@contextmanager
+def run_kamailio(cluster: Cluster) -> Iterator[None]:
+    # Kamailio signals its whole process group when it exits, so it gets its own.
+    with run_client_process(cluster, "kamailio", "setsid", "kamailio", "-DD", "-E", "-m", "256", "-f", CONFIG_PATH,
+                            "-Y", cluster.state_directory):
+        wait_until_bound(cluster, PROXY_PORT)
+        yield

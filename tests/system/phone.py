@@ -1,0 +1,148 @@
+"""A scripted SIP user agent with one dialog. Unlike SIPp, it can check the audio that it receives."""
+
+import itertools
+import re
+import select
+import struct
+import time
+import uuid
+from dataclasses import dataclass
+
+from kamailio import PROXY_PORT
+from lab import Cluster
+
+PCMU, PCMA = 0, 8
+TIMEOUT_S = 3
+RTP_PORTS = itertools.count(10000, 2)
+
+
+@dataclass
+class Message:
+    text: str
+
+    def list_headers(self, name: str) -> list[str]:
+        return re.findall(rf"^{name}: (.*)\r$", self.text, re.MULTILINE)
+
+    def copy_headers(self, *names: str) -> list[str]:
+        return [f"{name}: {value}" for name in names for value in self.list_headers(name)]
+
+    def get_media_endpoint(self) -> tuple[str, int] | None:
+        match = re.search(r"c=IN IP4 (\S+).*m=audio (\d+)", self.text, re.DOTALL)
+        return (match[1], int(match[2])) if match else None
+
+
+class RtpEndpoint:
+    def __init__(self, cluster: Cluster, payload_type: int = PCMU,
+                 relay_endpoint: tuple[str, int] | None = None) -> None:
+        self.socket = cluster.open_client_socket(next(RTP_PORTS))
+        self.payload_type = payload_type
+        self.relay_endpoint = relay_endpoint
+        self.sequence_number = 0
+
+    def send_audio(self, payload: bytes) -> None:
+        self.sequence_number += 1
+        header = struct.pack("!BBHII", 0x80, self.payload_type, self.sequence_number, 160 * self.sequence_number,
+                             self.socket.getsockname()[1])
+        self.socket.sendto(header + payload, self.relay_endpoint)
+
+    def receive_audio(self) -> list[bytes]:
+        """Returns the payloads that have arrived in this endpoint's codec."""
+        payloads = []
+        while select.select([self.socket], [], [], 0)[0]:
+            packet, source = self.socket.recvfrom(1500)
+            assert source == self.relay_endpoint
+            if packet[1] & 0x7F == self.payload_type:
+                payloads.append(packet[12:])
+        return payloads
+
+    def is_heard_by(self, receiver: "RtpEndpoint", payload: bytes = b"", expected_payload: bytes = b"") -> bool:
+        """Sends `payload`, by default a unique one, for up to 1 s."""
+        payload = payload or uuid.uuid4().bytes * 10
+        receiver.receive_audio()
+        for _ in range(50):
+            self.send_audio(payload)
+            time.sleep(0.02)
+            if (expected_payload or payload) in receiver.receive_audio():
+                return True
+        return False
+
+
+class Phone:
+    def __init__(self, cluster: Cluster, sip_port: int = 0, payload_type: int = PCMU) -> None:
+        self.socket = cluster.open_client_socket(sip_port)
+        self.address, self.sip_port = self.socket.getsockname()
+        self.socket.connect((self.address, PROXY_PORT))
+        self.media = RtpEndpoint(cluster, payload_type)
+        self.local_party = f"<{self.make_uri()}>;tag={uuid.uuid4().hex}"
+        self.call_id = uuid.uuid4().hex
+        self.remote_party = self.remote_target = self.via = ""
+        self.routes: list[str] = []
+        self.sequence_number = 0
+        self.request = Message("")
+        self.received_texts: set[str] = set()
+
+    def make_uri(self, user: str = "phone") -> str:
+        return f"sip:{user}@{self.address}:{self.sip_port}"
+
+    def make_sdp(self, *attributes: str) -> str:
+        lines = ["v=0", f"o=- 1 {time.time_ns()} IN IP4 {self.address}", "s=-", f"c=IN IP4 {self.address}", "t=0 0",
+                 f"m=audio {self.media.socket.getsockname()[1]} RTP/AVP {self.media.payload_type}", *attributes]
+        return "\r\n".join(lines) + "\r\n"
+
+    def send_message(self, lines: list[str], sdp: str) -> None:
+        lines += [f"Contact: <{self.make_uri()}>", "Content-Type: application/sdp"][:2 if sdp else 1]
+        self.socket.send("\r\n".join([*lines, f"Content-Length: {len(sdp)}", "", sdp]).encode())
+
+    def send_request(self, method: str, sdp: str = "", continues_transaction: bool = False) -> None:
+        """`continues_transaction` is for CANCEL, and for the ACK of a failure."""
+        if not continues_transaction:
+            self.via = f"SIP/2.0/UDP {self.address}:{self.sip_port};branch=z9hG4bK{uuid.uuid4().hex}"
+            self.sequence_number += method != "ACK"
+        self.send_message([f"{method} {self.remote_target} SIP/2.0", f"Via: {self.via}", f"From: {self.local_party}",
+                           f"To: {self.remote_party}", f"Call-ID: {self.call_id}", *self.routes,
+                           f"CSeq: {self.sequence_number} {method}"], sdp)
+
+    def send_response(self, status: int, sdp: str = "") -> None:
+        """Answers the last request."""
+        headers = self.request.copy_headers("Via", "Record-Route", "From", "Call-ID", "CSeq")
+        self.send_message([f"SIP/2.0 {status} Status", f"To: {self.local_party}", *headers], sdp)
+
+    def receive_message(self, pattern: str) -> Message:
+        """Skips retransmissions, and messages that do not match `pattern`."""
+        deadline = time.monotonic() + TIMEOUT_S
+        while True:
+            self.socket.settimeout(max(deadline - time.monotonic(), 0.001))
+            text = self.socket.recv(65535).decode()
+            if re.match(pattern, text, re.DOTALL) and text not in self.received_texts:
+                break
+        self.received_texts.add(text)
+        message = Message(text)
+        if endpoint := message.get_media_endpoint():
+            assert endpoint[0] != self.address, "the SDP was not rewritten"
+            assert self.media.relay_endpoint in (None, endpoint), "the virtual endpoint changed"
+            self.media.relay_endpoint = endpoint
+        return message
+
+    def store_dialog(self, message: Message, party_header: str) -> None:
+        self.call_id, self.remote_party = message.list_headers("Call-ID")[0], message.list_headers(party_header)[0]
+        self.remote_target = message.list_headers("Contact")[0].strip("<>")
+        self.routes = self.routes or [f"Route: {route}" for route in message.list_headers("Record-Route")]
+
+    def receive_request(self, method: str) -> Message:
+        self.request = self.receive_message(f"{method} ")
+        if method == "INVITE":
+            self.store_dialog(self.request, "From")
+        return self.request
+
+    def receive_response(self, status: int, method: str = "INVITE") -> Message:
+        response = self.receive_message(f"SIP/2.0 {status} .*CSeq: {self.sequence_number} {method}")
+        if method == "INVITE" and status == 200:
+            self.store_dialog(response, "To")
+        elif method == "INVITE" and status > 200:
+            self.remote_party = response.list_headers("To")[0]
+            self.send_request("ACK", continues_transaction=True)
+        return response
+
+    def start_call(self, uri: str, sdp: str | None = None) -> None:
+        self.remote_target, self.remote_party = uri, f"<{uri}>"
+        self.send_request("INVITE", self.make_sdp() if sdp is None else sdp)

@@ -1,0 +1,137 @@
+#!/usr/bin/python3
+"""Carries SIPp calls through Kamailio, Pomona and rtpengine engines, and through three faults. Needs root."""
+
+import argparse
+import csv
+import math
+import sys
+import tempfile
+import time
+import uuid
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+from kamailio import PROXY_PORT, make_rtpengine_scenario, run_client_process, run_kamailio, wait_until_bound
+from lab import Cluster, run_lab, wait_until
+from rtp_capture import (CALLEE_FIRST_PORT, CALLER_FIRST_PORT, MEDIA_PORTS, Fault, count_violations, read_packets,
+                         write_audio)
+
+SIP_PORTS = {"caller": 5070, "callee": 5071}
+SETUPS_PER_S = 250
+CALLS_PER_ENGINE = 125
+CALLS_PER_RELAY_THREAD = 250
+MAX_CALL_COUNT = 2500
+FAULT_INTERVAL_S = 1.5
+# From the last setup to the first teardown. It covers the faults.
+STEADY_DURATION_S = 11
+
+
+def make_sipp_command(cluster: Cluster, role: str, call_count: int, call_duration_s: float) -> list[str]:
+    """Also writes the audio file that the command plays."""
+    is_caller = role == "caller"
+    write_audio(cluster.state_directory / f"{role}.pcap", is_caller, call_duration_s)
+    address = cluster.description["client_address"]
+    options = {"sf": Path(__file__).resolve().with_name("sipp") / f"{role}.xml", "i": address, "p": SIP_PORTS[role],
+               "mi": address, "mp": CALLER_FIRST_PORT if is_caller else CALLEE_FIRST_PORT, "m": call_count,
+               "stf": f"{role}.csv", "ci": "127.0.0.1"}
+    if is_caller:
+        options |= {"r": SETUPS_PER_S, "l": call_count, "d": round(call_duration_s * 1000),
+                    "rsa": f"{address}:{PROXY_PORT}"}
+    arguments = [text for name, value in options.items() for text in (f"-{name}", str(value))]
+    destination = [f"{address}:{SIP_PORTS['callee']}"] if is_caller else []
+    return ["sipp", "-nostdin", "-trace_stat", "-trace_err", *arguments, *destination]
+
+
+def count_successful_calls(statistics_path: Path) -> int:
+    *_, last_row = csv.DictReader(statistics_path.read_text().splitlines(), delimiter=";")
+    return int(last_row["SuccessfulCall(C)"])
+
+
+def start_capture(cluster: Cluster, stack: ExitStack) -> None:
+    # SIPp has a raw socket per call that it never reads, and the kernel would copy each packet to all of them. The
+    # capture sees a packet before this rule drops it.
+    rule = ("add table ip sipp; add chain ip sipp input { type filter hook prerouting priority 0; }; "
+            f"add rule ip sipp input iifname eth0 udp dport {MEDIA_PORTS} drop")
+    with run_client_process(cluster, "nft", "nft", rule) as process:
+        assert process.wait() == 0, "nft failed; see logs/nft.log"
+    stack.enter_context(run_client_process(
+        cluster, "dumpcap", "dumpcap", "-q", "-i", "eth0", "-B", "256", "-b", "packets:100000", "-w", "capture.pcapng",
+        "-f", f"dst host {cluster.description['client_address']} and udp dst portrange {MEDIA_PORTS}"))
+    wait_until(lambda: list_capture_files(cluster), "the capture starts")
+
+
+def list_capture_files(cluster: Cluster) -> list[Path]:
+    return sorted(cluster.state_directory.glob("capture_*.pcapng"))
+
+
+def apply_fault(cluster: Cluster, fault: Fault) -> None:
+    time.sleep(FAULT_INTERVAL_S)
+    fault.start_time_s = time.time()
+    cluster.apply_fault(fault.action, fault.target, "--duration-s", str(fault.duration_s))
+    fault.end_time_s = time.time()
+    time.sleep(fault.duration_s)
+
+
+def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter[str]:
+    call_duration_s = call_count / SETUPS_PER_S + STEADY_DURATION_S
+    with ExitStack() as stack:
+        stack.enter_context(run_kamailio(cluster))
+        start_capture(cluster, stack)
+        processes = []
+        for role in ("callee", "caller"):
+            command = make_sipp_command(cluster, role, call_count, call_duration_s)
+            processes.append(stack.enter_context(run_client_process(cluster, role, *command)))
+            wait_until_bound(cluster, SIP_PORTS[role])
+        wait_until(lambda: cluster.get_status()["call_count"] == call_count, "all calls are set up", call_duration_s)
+        for fault in faults:
+            apply_fault(cluster, fault)
+        for process in processes:
+            process.wait(call_duration_s)
+    violations = count_violations(read_packets(list_capture_files(cluster)), faults, 2 * call_count)
+    for role in SIP_PORTS:
+        violations["failed_calls"] += call_count - count_successful_calls(cluster.state_directory / f"{role}.csv")
+    violations["leaked_calls"] = cluster.get_status()["call_count"]
+    return +violations
+
+
+def run_load(call_count: int, state_directory: Path) -> tuple[Counter[str], list[Fault]]:
+    """Returns the violations, and the faults with their gaps."""
+    faults = [Fault("kill", "active", 0.5), Fault("pause", "active", 0.5, duration_s=3),
+              Fault("kill", "engine:busiest", 0.3)]
+    engine_count = max(3, math.ceil(call_count / CALLS_PER_ENGINE))
+    scenario_path = state_directory / "sip.toml"
+    scenario_path.write_text(make_rtpengine_scenario(
+        engine_count, math.ceil(1.1 * call_count / (engine_count - 1)), math.ceil(call_count / CALLS_PER_RELAY_THREAD)))
+    namespace = f"pomona-sip-{uuid.uuid4().hex[:8]}"
+    result = run_lab("up", scenario_path, "--state-dir", state_directory, "--network", "xdp", "--direct-links",
+                     "--client-namespace", namespace)
+    assert result.returncode == 0, result.stderr
+    try:
+        return run_calls(Cluster(state_directory, namespace), call_count, faults), faults
+    finally:
+        run_lab("down", "--state-dir", state_directory).check_returncode()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--calls", type=int, default=1000, help="default: 1000, which needs about 16 cores")
+    parser.add_argument("--state-dir", type=Path, help="a new directory that keeps the logs and the capture")
+    arguments = parser.parse_args()
+    if not 1 <= arguments.calls <= MAX_CALL_COUNT:
+        parser.error(f"--calls: expected 1 to {MAX_CALL_COUNT}, got {arguments.calls}")
+    if arguments.state_dir and arguments.state_dir.exists():
+        parser.error(f"--state-dir: {arguments.state_dir} already exists")
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        state_directory = Path(arguments.state_dir or temporary_directory).resolve()
+        state_directory.mkdir(parents=True, exist_ok=True)
+        violations, faults = run_load(arguments.calls, state_directory)
+    for fault in faults:
+        print(f"{fault.action} {fault.target}: worst gap {fault.worst_gap_s * 1000:.0f} ms, "
+              f"limit {fault.max_gap_s * 1000:.0f} ms")
+    print(f"{arguments.calls} calls:", f"FAILED {dict(violations)}" if violations else "passed")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,229 @@
+"""Call flows through Kamailio with the example configuration, real relays, and rtpengine behind the agent."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from kamailio import make_rtpengine_scenario, run_kamailio
+from lab import Cluster, wait_until
+from phone import PCMA, Message, Phone, RtpEndpoint
+
+ENGINE_CAPACITY = 4
+# examples/kamailio.cfg forks a call for "group" to this port too.
+FORK_PORT = 5072
+# The largest positive sample.
+PCMU_PAYLOAD, PCMA_PAYLOAD = b"\x80" * 160, b"\xaa" * 160
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Iterator[Cluster]:
+    cluster = start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY), network="xdp", has_client=True)
+    with run_kamailio(cluster):
+        yield cluster
+
+
+def parse_endpoint(text: str) -> tuple[str, int]:
+    address, port = text.split(":")
+    return address, int(port)
+
+
+def accept_invite(offerer: Phone, answerer: Phone, *attributes: str) -> Message:
+    answerer.send_response(200, answerer.make_sdp(*attributes))
+    response = offerer.receive_response(200)
+    offerer.send_request("ACK")
+    return response
+
+
+def connect_call(caller: Phone, callee: Phone, user: str = "phone") -> tuple[Phone, Phone]:
+    caller.start_call(callee.make_uri(user))
+    callee.receive_request("INVITE")
+    accept_invite(caller, callee)
+    return caller, callee
+
+
+def send_reinvite(offerer: Phone, answerer: Phone, *attributes: str) -> Message:
+    offerer.send_request("INVITE", offerer.make_sdp(*attributes))
+    return answerer.receive_request("INVITE")
+
+
+def check_audio(first: Phone, second: Phone) -> None:
+    assert first.media.is_heard_by(second.media)
+    assert second.media.is_heard_by(first.media)
+
+
+def check_transcoding(pcmu_endpoint: RtpEndpoint, pcma_endpoint: RtpEndpoint) -> None:
+    assert pcmu_endpoint.is_heard_by(pcma_endpoint, PCMU_PAYLOAD, PCMA_PAYLOAD)
+    assert pcma_endpoint.is_heard_by(pcmu_endpoint, PCMA_PAYLOAD, PCMU_PAYLOAD)
+
+
+def end_call(cluster: Cluster, sender: Phone, receiver: Phone) -> None:
+    call_count = cluster.get_status()["call_count"]
+    sender.send_request("BYE")
+    receiver.receive_request("BYE")
+    receiver.send_response(200)
+    sender.receive_response(200, "BYE")
+    wait_until(lambda: cluster.get_status()["call_count"] == call_count - 1, "the relay has deleted the call")
+
+
+def list_recording_engines(cluster: Cluster) -> set[str]:
+    directory = Path(cluster.description["recording_directory"])
+    return {path.relative_to(directory).parts[0] for path in directory.rglob("*.pcap")
+            if PCMU_PAYLOAD in path.read_bytes()}
+
+
+def test_early_media_then_answer_from_another_port(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    callee.send_response(183, callee.make_sdp())
+    caller.receive_response(183)
+    ringback = callee.media
+    assert ringback.is_heard_by(caller.media)
+    callee.media = RtpEndpoint(cluster, relay_endpoint=ringback.relay_endpoint)
+    accept_invite(caller, callee)
+    check_audio(caller, callee)
+    assert not ringback.is_heard_by(caller.media)
+    end_call(cluster, callee, caller)
+
+
+def test_late_offer(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), sdp="")
+    callee.receive_request("INVITE")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", caller.make_sdp())
+    callee.receive_request("ACK")
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+def test_answering_fork_replaces_the_fork_with_early_media(cluster: Cluster) -> None:
+    caller, ringing_fork, answering_fork = Phone(cluster), Phone(cluster), Phone(cluster, FORK_PORT)
+    caller.start_call(ringing_fork.make_uri("group"))
+    invite = ringing_fork.receive_request("INVITE")
+    answering_fork.receive_request("INVITE")
+    ringing_fork.send_response(183, ringing_fork.make_sdp())
+    caller.receive_response(183)
+    assert ringing_fork.media.is_heard_by(caller.media)
+    accept_invite(caller, answering_fork)
+    # This crosses the CANCEL.
+    ringing_fork.send_response(183, ringing_fork.make_sdp())
+    ringing_fork.receive_request("CANCEL")
+    ringing_fork.send_response(200)
+    ringing_fork.request = invite
+    ringing_fork.send_response(487)
+    assert not caller.media.is_heard_by(ringing_fork.media)
+    check_audio(caller, answering_fork)
+    end_call(cluster, answering_fork, caller)
+
+
+def test_reinvite_and_hold_from_either_side(cluster: Cluster) -> None:
+    phones = connect_call(Phone(cluster), Phone(cluster))
+    for offerer, answerer in (phones, phones[::-1]):
+        offerer.media = RtpEndpoint(cluster, relay_endpoint=offerer.media.relay_endpoint)
+        send_reinvite(offerer, answerer, "a=rtcp-mux")
+        assert "a=rtcp-mux" in accept_invite(offerer, answerer, "a=rtcp-mux").text
+        check_audio(*phones)
+        assert "a=sendonly" in send_reinvite(offerer, answerer, "a=sendonly").text
+        assert "a=recvonly" in accept_invite(offerer, answerer, "a=recvonly").text
+        assert offerer.media.is_heard_by(answerer.media)
+        assert not answerer.media.is_heard_by(offerer.media)
+        send_reinvite(offerer, answerer)
+        accept_invite(offerer, answerer)
+        check_audio(*phones)
+    end_call(cluster, *phones)
+
+
+def test_rejected_reinvites_keep_the_call_and_bye_during_a_reinvite_ends_it(cluster: Cluster) -> None:
+    caller, callee = connect_call(Phone(cluster), Phone(cluster))
+    send_reinvite(caller, callee, "a=inactive")
+    callee.send_response(488)
+    caller.receive_response(488)
+    callee.send_request("INVITE", callee.make_sdp().replace("RTP/AVP", "RTP/SAVP"))
+    callee.receive_response(488)
+    check_audio(caller, callee)
+    send_reinvite(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+def test_failed_call_is_deleted(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    assert len(cluster.call_api("GET", "/v1/calls")["calls"]) == 1
+    callee.send_response(486)
+    caller.receive_response(486)
+    assert cluster.call_api("GET", "/v1/calls")["calls"] == []
+
+
+def test_sdp_larger_than_the_mtu(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    attributes = [f"a=x-vendor-{index}:{'x' * 100}" for index in range(60)]
+    caller.start_call(callee.make_uri(), caller.make_sdp(*attributes))
+    assert "\r\n".join(attributes) in callee.receive_request("INVITE").text
+    assert "\r\n".join(attributes) in accept_invite(caller, callee, *attributes).text
+    check_audio(caller, callee)
+
+
+def test_load_limit_refuses_only_new_normal_calls(cluster: Cluster) -> None:
+    calls = [connect_call(Phone(cluster), Phone(cluster)) for _ in range(ENGINE_CAPACITY)]
+    refused_caller = Phone(cluster)
+    refused_caller.start_call(refused_caller.make_uri())
+    refused_caller.receive_response(503)
+    calls.append(connect_call(Phone(cluster), Phone(cluster), "112"))
+    for phones in calls:
+        check_audio(*phones)
+        end_call(cluster, *phones)
+    check_audio(*connect_call(Phone(cluster), Phone(cluster)))
+
+
+def test_takeover_between_offer_and_answer(cluster: Cluster) -> None:
+    """rtpengine issue 660."""
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    cluster.apply_fault("kill", "active")
+    accept_invite(caller, callee)
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+def test_recording_requested_by_the_proxy(cluster: Cluster) -> None:
+    caller, callee = connect_call(Phone(cluster), Phone(cluster), "record")
+    wait_until(lambda: caller.media.is_heard_by(callee.media, PCMU_PAYLOAD) and list_recording_engines(cluster),
+               "the recording has audio")
+
+
+def test_transcoding_and_recording_survive_relay_and_engine_crash(cluster: Cluster) -> None:
+    """rtpengine issue 1602."""
+    caller, callee = connect_call(Phone(cluster), Phone(cluster, payload_type=PCMA), "transcode")
+    with cluster.open_client_socket() as ng_socket:
+        ng_socket.settimeout(3)
+        ng_socket.sendto(b'1 {"command": "start recording", "call-id": "%b"}' % caller.call_id.encode(),
+                         parse_endpoint(cluster.description["ng_address"]))
+        assert ng_socket.recv(1500) == b'1 {"result":"ok"}'
+
+    def count_recording_engines() -> int:
+        check_transcoding(caller.media, callee.media)
+        return len(list_recording_engines(cluster))
+
+    wait_until(lambda: count_recording_engines() == 1, "the first engine records")
+    cluster.apply_fault("kill", "active")
+    check_transcoding(caller.media, callee.media)
+    cluster.apply_fault("kill", list_recording_engines(cluster).pop().replace("-", ":"))
+    wait_until(lambda: count_recording_engines() == 2, "the second engine records")
+    send_reinvite(callee, caller)
+    accept_invite(callee, caller)
+    check_transcoding(caller.media, callee.media)
+
+
+def test_echo_survives_an_engine_crash(cluster: Cluster) -> None:
+    endpoint = RtpEndpoint(cluster)
+    call = cluster.call_api("PUT", "/v1/calls/echo", {
+        "legs": [{"remote": "%s:%d" % endpoint.socket.getsockname(), "codec": "PCMU"}], "service": {"type": "echo"}})
+    endpoint.relay_endpoint = parse_endpoint(call["legs"][0]["local"])
+    assert endpoint.is_heard_by(endpoint)
+    cluster.apply_fault("kill", call["engine"].replace("-", ":"))
+    assert endpoint.is_heard_by(endpoint)
