@@ -8,6 +8,9 @@ namespace {
 constexpr std::uint32_t kProtocolVersion = 1;
 constexpr std::size_t kMaxNameSize = 128;
 constexpr Duration kDemandInterval = 50ms;
+// TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Demand is
+// repeated at this interval, which also makes the engine repeat a lost receipt.
+constexpr Duration kDemandRepeatInterval = 12ms;
 // A longer list of sessions is split, to stay far below the transport's limit.
 constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
 
@@ -54,7 +57,9 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
 
   Link& link = entry->second;
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
-  if (message.has_demand_receipt()) link.awaits_receipt = false;
+  if (message.has_demand_receipt() && std::exchange(link.unanswered_round_count, std::nullopt)) {
+    link.demand_delay = kDemandInterval;
+  }
   return message.has_quota_offer() ? accept_offer(connection, link, message.quota_offer()) : Result<>{};
 }
 
@@ -114,13 +119,14 @@ void EngineLinks::encode_session_changes() {
 
 void EngineLinks::finish_round(const proto::Demand& demand) {
   for (auto& [connection, link] : links_) {
-    const bool is_due = ++link.rounds_since_demand * config_.engine_health.probe_interval >= kDemandInterval;
-    if (link.awaits_receipt || !is_due) continue;
+    if (link.unanswered_round_count) ++*link.unanswered_round_count;
+    link.demand_delay -= config_.engine_health.probe_interval;
+    if (link.demand_delay > 0s) continue;
     proto::RelayMessage message = create_message();
     *message.mutable_demand() = demand;
     effects_.send_to_engine(connection, message.SerializeAsString());
-    link.awaits_receipt = true;
-    link.rounds_since_demand = 0;
+    link.unanswered_round_count = link.unanswered_round_count.value_or(0);
+    link.demand_delay = kDemandRepeatInterval;
     if (link.reported_quota > link.offer.quota() && get_quota_in_use(link) < link.reported_quota) {
       report_quota(connection, link);
     }
@@ -130,8 +136,7 @@ void EngineLinks::finish_round(const proto::Demand& demand) {
 std::optional<std::uint32_t> EngineLinks::get_unanswered_round_count(const rules::Engine& engine) const {
   const auto connection = connections_by_incarnation_.find(engine.record.incarnation());
   if (connection == connections_by_incarnation_.end()) return std::nullopt;
-  const Link& link = links_.at(connection->second);
-  return link.awaits_receipt ? link.rounds_since_demand : 0;
+  return links_.at(connection->second).unanswered_round_count.value_or(0);
 }
 
 bool EngineLinks::is_registered(std::string_view name) const {
@@ -160,7 +165,7 @@ void EngineLinks::activate_link(ConnectionId connection, Link& link) {
   message.mutable_activate();
   effects_.send_to_engine(connection, message.SerializeAsString());
   // Demand follows in the next round.
-  link.rounds_since_demand = kDemandInterval / config_.engine_health.probe_interval;
+  link.demand_delay = {};
 }
 
 void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory) {

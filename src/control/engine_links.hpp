@@ -36,8 +36,10 @@ class EngineLinks {
     proto::Register registration;
     // Its sessions equal the table's once the messages of all transactions have arrived.
     bool is_reconciled = false;
-    bool awaits_receipt = false;
-    std::uint32_t rounds_since_demand = 0;
+    // Set while a Demand is unanswered.
+    std::optional<std::uint32_t> unanswered_round_count;
+    // Until the next Demand, counted in rounds.
+    Duration demand_delay{};
     proto::QuotaOffer offer;
     std::uint64_t reported_quota = 0;
   };

@@ -20,6 +20,9 @@ constexpr Duration kConnectTimeout = 375ms;
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kKeepaliveInterval = 250ms;
 constexpr Duration kSilenceTimeout = 1s;
+// The interval doubles after each tail probe.
+constexpr Duration kFirstTailProbeInterval = 5ms;
+constexpr Duration kLastTailProbeInterval = 40ms;
 
 ConnectionId allocate_connection_id() {
   static std::atomic<std::uint64_t> last_id = 0;
@@ -126,6 +129,20 @@ void MessageConnection::queue_message(Bytes message) {
   }
   queue_length(message.size());
   queue_bytes(to_string_view(message));
+  has_new_message_ = true;
+}
+
+bool MessageConnection::queue_tail_probe(TimePoint now) {
+  if (get_queued_size() > 0) return false;
+  if (std::exchange(has_new_message_, false)) {
+    tail_probe_interval_ = kFirstTailProbeInterval;
+    tail_probe_time_ = now + tail_probe_interval_;
+  }
+  if (now < tail_probe_time_) return false;
+  tail_probe_interval_ *= 2;
+  tail_probe_time_ = tail_probe_interval_ <= kLastTailProbeInterval ? now + tail_probe_interval_ : TimePoint::max();
+  queue_length(kKeepaliveLength);
+  return true;
 }
 
 void MessageConnection::queue_length(std::uint32_t length) {

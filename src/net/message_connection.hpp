@@ -36,6 +36,8 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   void handle_tick();
 
   void queue_message(Bytes message);
+  // Queues a keepalive if one is due behind the last message. Returns whether it did.
+  bool queue_tail_probe(TimePoint now);
   void write_queue();
 
   ConnectionId get_id() const { return id_; }
@@ -68,6 +70,9 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   bool is_waiting_for_space_ = false;
   int silent_tick_count_ = 0;
   int idle_tick_count_ = 0;
+  bool has_new_message_ = false;
+  Duration tail_probe_interval_{};
+  TimePoint tail_probe_time_ = TimePoint::max();
 
   std::vector<std::uint8_t> read_buffer_;
   std::string received_plaintext_;

@@ -81,6 +81,13 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
     unflushed_connections_.clear();
   }
 
+  void send_tail_probes(TimePoint now) {
+    for (const auto& [id, connection] : connections_) {
+      if (connection->queue_tail_probe(now)) unflushed_connections_.push_back(connection);
+    }
+    flush_messages();
+  }
+
   void close_connection(ConnectionId id) {
     if (const auto connection = find_connection(id)) {
       if (connection->is_authenticated()) connection->write_queue();
@@ -220,6 +227,7 @@ void MessageTransport::send_message(ConnectionId connection, Bytes message) {
   state_->send_message(connection, message);
 }
 void MessageTransport::flush_messages() { state_->flush_messages(); }
+void MessageTransport::send_tail_probes(TimePoint now) { state_->send_tail_probes(now); }
 void MessageTransport::close_connection(ConnectionId connection) { state_->close_connection(connection); }
 
 std::size_t MessageTransport::get_queued_size(ConnectionId connection) const {

@@ -61,6 +61,9 @@ class MessageTransport {
   void send_message(ConnectionId connection, Bytes message);
   // Writes the queued messages now instead of at the end of the iteration.
   void flush_messages();
+  // TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. This sends a few keepalives
+  // behind the last message of each connection. An owner that cannot wait 200 ms calls it every few milliseconds.
+  void send_tail_probes(TimePoint now);
   std::size_t get_queued_size(ConnectionId connection) const;
   // Writes as much of the queue as the socket takes without blocking, then closes.
   void close_connection(ConnectionId connection);

@@ -55,6 +55,8 @@ void ControlConnections::send_to_engine(control::ConnectionId connection, std::s
 void ControlConnections::flush_messages() {
   peer_transport_.flush_messages();
   engine_transport_.flush_messages();
+  // For the engines, which are many, the controller repeats only what is unanswered.
+  peer_transport_.send_tail_probes(Clock::now());
 }
 
 net::TransportHandlers ControlConnections::make_peer_handlers() {

@@ -2,6 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/asio_address.hpp"
 #include "tests/support/loopback.hpp"
 
 namespace pomona::net {
@@ -118,6 +124,43 @@ TEST_F(MessageTransportTest, DetectsSilentPeerAndReconnects) {
   ASSERT_TRUE(run_until(loop, [&] { return !client.close_reasons.empty(); }));
   EXPECT_EQ(client.close_reasons[0], "keepalive timeout");
   EXPECT_TRUE(wait_for_connections(2));
+}
+
+TEST_F(MessageTransportTest, SendsFourTailProbesBehindTheLastMessage) {
+  using boost::asio::ip::tcp;
+  Node client(loop);
+  Node server(loop);
+  const Endpoint proxy_endpoint = test::allocate_loopback_endpoint();
+  tcp::acceptor acceptor(loop.get_context(), to_asio_endpoint<tcp>(proxy_endpoint));
+  client.transport.add_dialer(DialerId{1}, proxy_endpoint);
+  tcp::socket client_side = acceptor.accept();
+  tcp::socket server_side(loop.get_context());
+  server_side.connect(to_asio_endpoint<tcp>(server.transport.listen(endpoint).value()));
+  const auto forward_bytes = [](tcp::socket& source, tcp::socket& destination) {
+    std::string bytes(source.available(), '\0');
+    boost::asio::read(source, boost::asio::buffer(bytes));
+    return boost::asio::write(destination, boost::asio::buffer(bytes));
+  };
+  // Returns the number of bytes that the client sent meanwhile.
+  const auto forward_until = [&](const std::function<bool()>& condition) {
+    std::size_t byte_count = 0;
+    EXPECT_TRUE(run_until(loop, [&] {
+      forward_bytes(server_side, client_side);
+      byte_count += forward_bytes(client_side, server_side);
+      return condition();
+    }));
+    return byte_count;
+  };
+  forward_until([&] { return !server.connections.empty(); });
+
+  client.transport.send_message(client.connections.at(0), {});
+  client.transport.flush_messages();
+  for (TimePoint now; now < TimePoint{1s}; now += 1ms) client.transport.send_tail_probes(now);
+  client.transport.send_message(client.connections[0], {});
+  client.transport.close_connection(client.connections[0]);
+  // A TLS record that holds only a length.
+  constexpr std::size_t kRecordSize = 26;
+  EXPECT_EQ(forward_until([&] { return server.messages.size() == 2; }), (2 + 4) * kRecordSize);
 }
 
 TEST_F(MessageTransportTest, ListenErrorNamesEndpoint) {
