@@ -11,6 +11,7 @@ constexpr Duration kDemandInterval = 50ms;
 // TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Demand is
 // repeated at this interval, which also makes the engine repeat a lost receipt.
 constexpr Duration kDemandRepeatInterval = 12ms;
+constexpr std::size_t kActivationRoundCount = 12;
 // A longer list of sessions is split, to stay far below the transport's limit.
 constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
 
@@ -69,10 +70,7 @@ void EngineLinks::handle_disconnection(ConnectionId connection) {
   }
 }
 
-void EngineLinks::activate_links(Epoch epoch) {
-  active_epoch_ = epoch;
-  for (auto& [connection, link] : links_) activate_link(connection, link);
-}
+void EngineLinks::activate_links(Epoch epoch) { active_epoch_ = epoch; }
 
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
@@ -99,7 +97,11 @@ void EngineLinks::encode_session_changes() {
 
   for (const auto& [engine, changes] : changes_by_engine) {
     const auto connection = connections_by_incarnation_.find(table.get_engine(engine).record.incarnation());
-    if (connection == connections_by_incarnation_.end() || !links_.at(connection->second).is_reconciled) continue;
+    if (connection == connections_by_incarnation_.end()) continue;
+    if (Link& link = links_.at(connection->second); !link.is_reconciled) {
+      activate_link(connection->second, link);
+      continue;
+    }
     google::protobuf::Arena arena;
     auto& message = *google::protobuf::Arena::CreateMessage<proto::RelayMessage>(&arena);
     message = create_message();
@@ -118,7 +120,10 @@ void EngineLinks::encode_session_changes() {
 }
 
 void EngineLinks::finish_round(const proto::Demand& demand) {
+  std::size_t activation_count = 0;
   for (auto& [connection, link] : links_) {
+    if (!link.is_activated && activation_count++ > links_.size() / kActivationRoundCount) continue;
+    activate_link(connection, link);
     if (link.unanswered_round_count) ++*link.unanswered_round_count;
     link.demand_delay -= config_.engine_health.probe_interval;
     if (link.demand_delay > 0s) continue;
@@ -161,6 +166,7 @@ Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Regi
 }
 
 void EngineLinks::activate_link(ConnectionId connection, Link& link) {
+  if (std::exchange(link.is_activated, true)) return;
   proto::RelayMessage message = create_message();
   message.mutable_activate();
   effects_.send_to_engine(connection, message.SerializeAsString());

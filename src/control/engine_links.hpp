@@ -17,7 +17,8 @@ class EngineLinks {
   Result<> handle_message(ConnectionId connection, std::string_view payload);
   void handle_disconnection(ConnectionId connection);
 
-  // Starts acting as the active of `epoch`.
+  // Starts acting as the active of `epoch`. Engines are told over the next rounds, or when they have session changes:
+  // their inventories would otherwise delay the first commits, which the media waits for.
   void activate_links(Epoch epoch);
   void deactivate_links();
 
@@ -34,6 +35,7 @@ class EngineLinks {
  private:
   struct Link {
     proto::Register registration;
+    bool is_activated = false;
     // Its sessions equal the table's once the messages of all transactions have arrived.
     bool is_reconciled = false;
     // Set while a Demand is unanswered.
