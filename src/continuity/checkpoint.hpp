@@ -13,6 +13,7 @@ using StreamTime = std::chrono::milliseconds;
 
 // No packet is sent further ahead of a checkpoint's prediction than this.
 inline constexpr std::int32_t kSequenceBand = 512;
+inline constexpr std::int32_t kProvisionalSequenceBand = 64;
 inline constexpr StreamTime kTimestampBand = 120ms;
 
 // Returns `left - right` in serial number arithmetic (RFC 1982).
@@ -61,11 +62,6 @@ struct Checkpoint {
 
   StreamTime get_timestamp_lead(std::uint32_t value, StreamTime now) const {
     return to_stream_time(subtract_serial(value, predict_timestamp(now)), clock_rate);
-  }
-
-  bool permits_packet(std::uint32_t packet_sequence, std::uint32_t packet_timestamp, StreamTime now) const {
-    return get_sequence_lead(packet_sequence, now) < kSequenceBand &&
-           get_timestamp_lead(packet_timestamp, now) < kTimestampBand;
   }
 
   bool operator==(const Checkpoint&) const = default;

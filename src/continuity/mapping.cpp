@@ -17,10 +17,11 @@ constexpr StreamTime kMaxTime = std::chrono::years{100};
 constexpr std::uint32_t kMaxRate = 1'000'000;
 
 auto tie_fields(Mapping& mapping) {
-  auto& [anchor, initial_sequence, checkpoint, digit] = mapping;
+  auto& [anchor, band, initial_sequence, checkpoint, digit] = mapping;
   return std::tie(anchor.pin_token, anchor.time, anchor.source_ssrc, anchor.previous_ssrc, anchor.first_sequence,
                   anchor.timestamp_offset, anchor.sequence_offset, checkpoint.time, checkpoint.sequence,
-                  checkpoint.timestamp, checkpoint.packets_per_kilosecond, checkpoint.clock_rate, initial_sequence);
+                  checkpoint.timestamp, checkpoint.packets_per_kilosecond, checkpoint.clock_rate, initial_sequence,
+                  band);
 }
 
 auto tie_fields(DigitAnchor& digit) {
@@ -56,7 +57,7 @@ bool is_in_range(const Mapping& mapping) {
   const Checkpoint& checkpoint = mapping.checkpoint;
   const auto [earliest, latest] = std::minmax(checkpoint.time, mapping.anchor.time);
   return earliest > -kMaxTime && latest < kMaxTime && checkpoint.clock_rate != 0 && checkpoint.clock_rate <= kMaxRate &&
-         checkpoint.packets_per_kilosecond <= kMaxRate;
+         checkpoint.packets_per_kilosecond <= kMaxRate && mapping.band <= Band::provisional;
 }
 
 }  // namespace

@@ -35,13 +35,30 @@ struct DigitAnchor {
   bool operator==(const DigitAnchor&) const = default;
 };
 
+enum class Band : std::uint8_t {
+  full,
+  // No timestamp above the checkpoint's is sent. This applies from a start above an inherited band until the first
+  // audio packet, so that further takeovers in between do not each add a band to the step that the SBC sees.
+  provisional,
+};
+
 struct Mapping {
-  // The attribute lets the next member use the anchor's padding.
+  // The attribute lets the next members use the anchor's padding.
   [[no_unique_address]] Anchor anchor;
+  Band band = Band::full;
   // Output sequence number of the stream's first packet.
   std::uint32_t initial_sequence = 0;
   Checkpoint checkpoint;
   std::optional<DigitAnchor> digit;
+
+  bool is_provisional() const { return band == Band::provisional; }
+  std::int32_t get_sequence_band() const { return is_provisional() ? kProvisionalSequenceBand : kSequenceBand; }
+
+  bool permits_packet(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const {
+    return checkpoint.get_sequence_lead(sequence, now) < get_sequence_band() &&
+           (is_provisional() ? subtract_serial(timestamp, checkpoint.timestamp) <= 0
+                             : checkpoint.get_timestamp_lead(timestamp, now) < kTimestampBand);
+  }
 
   bool operator==(const Mapping&) const = default;
 };

@@ -97,7 +97,8 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
                               : translate_audio(header, payload.size(), context.now);
   local_.is_blocked = verdict == Verdict::hold;
   disable_fast_path();
-  if (is_anchored() && !local_.proposal && !local_.is_position_inherited && !local_.needs_marker) {
+  if (is_anchored() && !local_.proposal && !local_.is_position_inherited && !local_.needs_marker &&
+      !mapping_->is_provisional()) {
     enable_fast_path(context.now);
   }
   return verdict;
@@ -129,6 +130,11 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
   header.marker |= std::exchange(local_.needs_marker, false);
   set_audio_position(timestamp, now);
   emit_packet(header, sequence, timestamp, payload_size);
+  if (mapping_->is_provisional() && !local_.proposal) {
+    Mapping mapping = *mapping_;
+    mapping.band = Band::full;
+    propose_mapping(mapping, now);
+  }
   return Verdict::forward;
 }
 
@@ -184,8 +190,8 @@ Verdict Stream::propose_anchor(const packet::RtpHeader& header, StreamTime now) 
                     .sequence_offset = static_cast<std::uint16_t>(sequence - header.sequence_number)};
   mapping.checkpoint = make_checkpoint(sequence, timestamp, now);
   mapping.checkpoint.clock_rate = parameters_.clock_rate;
+  if (std::exchange(local_.is_position_inherited, false)) mapping.band = Band::provisional;
   propose_mapping(mapping, now);
-  local_.is_position_inherited = false;
   local_.needs_marker = true;
   return Verdict::hold;
 }

@@ -27,9 +27,10 @@ void Stream::enter_epoch(const Context& context) {
   hot_.has_unsent_proposal = false;
   if (mapping_) {
     const StreamTime latest_send_time = context.activation_time + kClockErrorMargin;
-    const StreamTime band_time = latest_send_time + kTimestampBand;
+    const StreamTime band_time =
+        mapping_->is_provisional() ? mapping_->checkpoint.time : latest_send_time + kTimestampBand;
     hot_.sequence_offset = mapping_->anchor.sequence_offset;
-    hot_.highest_sequence = mapping_->checkpoint.predict_sequence(latest_send_time) + kSequenceBand;
+    hot_.highest_sequence = mapping_->checkpoint.predict_sequence(latest_send_time) + mapping_->get_sequence_band();
     set_audio_position(mapping_->checkpoint.predict_timestamp(band_time), band_time);
   }
   disable_fast_path();
@@ -54,13 +55,13 @@ bool Stream::resume_position(std::uint32_t sequence, std::uint32_t timestamp, St
 // Returns whether a packet may be sent, and proposes a checkpoint if one is due.
 bool Stream::admit_to_band(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) {
   const Checkpoint& checkpoint = mapping_->checkpoint;
-  if (!local_.proposal && (checkpoint.get_sequence_lead(sequence, now) > get_sequence_threshold() ||
+  const bool is_permitted = mapping_->permits_packet(sequence, timestamp, now);
+  if (!local_.proposal && (!is_permitted || checkpoint.get_sequence_lead(sequence, now) > get_sequence_threshold() ||
                            checkpoint.get_timestamp_lead(timestamp, now) >= kTimestampThreshold)) {
     propose_checkpoint(make_checkpoint(sequence, get_later_serial(timestamp, checkpoint.predict_timestamp(now)), now));
   }
   // A standby may already hold the pending checkpoint, so both bands apply.
-  return checkpoint.permits_packet(sequence, timestamp, now) &&
-         (!local_.proposal || local_.proposal->checkpoint.permits_packet(sequence, timestamp, now));
+  return is_permitted && (!local_.proposal || local_.proposal->permits_packet(sequence, timestamp, now));
 }
 
 void Stream::check_band(const Context& context) {
@@ -75,7 +76,7 @@ void Stream::check_band(const Context& context) {
 
   if (local_.is_position_inherited) {
     // Silent since the takeover: stop the band where it then was, so that further takeovers do not widen it.
-    const std::uint32_t center = hot_.highest_sequence - kSequenceBand;
+    const std::uint32_t center = hot_.highest_sequence - mapping_->get_sequence_band();
     if (checkpoint.get_sequence_lead(center, now) < -get_sequence_threshold()) {
       propose_checkpoint({now, center, checkpoint.predict_timestamp(now), 0, checkpoint.clock_rate});
     }
@@ -117,7 +118,7 @@ std::int32_t Stream::get_sequence_threshold() const { return kMinSequenceThresho
 
 // The prediction only grows, so a sequence limit computed at `now` stays safe.
 void Stream::enable_fast_path(StreamTime now) {
-  const auto& [anchor, initial_sequence, checkpoint, digit] = *mapping_;
+  const auto& [anchor, band, initial_sequence, checkpoint, digit] = *mapping_;
   const std::int32_t window = get_sequence_threshold() - checkpoint.get_sequence_lead(hot_.highest_sequence, now);
   hot_.source_ssrc = anchor.source_ssrc;
   hot_.timestamp_offset = anchor.timestamp_offset;

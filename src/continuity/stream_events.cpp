@@ -3,6 +3,8 @@
 // An event of the anchored source is mapped like its audio. Any other event is inserted: it takes the next output
 // sequence number and a timestamp from a committed DigitAnchor. An event never starts an Anchor, because its timestamp
 // lags real time and its source may carry no audio.
+#include <utility>
+
 #include "continuity/stream.hpp"
 
 namespace pomona::continuity {
@@ -80,7 +82,7 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
                                                             packet::TelephoneEvent event, StreamTime start_time,
                                                             const Context& context) const {
   if (!mapping_) return get_next_timestamp(context.now);
-  const auto& [anchor, initial_sequence, checkpoint, digit] = *mapping_;
+  const auto& [anchor, band, initial_sequence, checkpoint, digit] = *mapping_;
   if (digit && matches_digit(*digit, header)) return digit->output_timestamp;
   if (continues_digit(header, event, start_time)) return local_.digit->anchor.output_timestamp;
 
@@ -113,8 +115,8 @@ Verdict Stream::propose_digit(const DigitAnchor& digit, bool ends_anchor, Stream
   if (!mapping_ || local_.is_position_inherited) {
     mapping.checkpoint = make_checkpoint(hot_.highest_sequence + 1, get_next_timestamp(now), now);
   }
+  if (std::exchange(local_.is_position_inherited, false)) mapping.band = Band::provisional;
   propose_mapping(mapping, now);
-  local_.is_position_inherited = false;
   return Verdict::hold;
 }
 

@@ -70,12 +70,7 @@ class RandomCall : public StreamHarness {
     return {ssrc, static_cast<std::uint16_t>(value), value * 2654435761U};
   }
 
-  // Each takeover that cannot know the last packet adds one band to the step, so the limits on the step hold for two
-  // takeovers between audio packets: the most that three relays survive at once.
   void fail_relay(bool has_pending_proposal) {
-    const auto audio_count = std::ranges::count_if(output, [](const TestPacket& packet) { return !packet.event; });
-    if (std::ranges::count(takeover_audio_counts_, audio_count) == 2) return;
-    takeover_audio_counts_.push_back(audio_count);
     context.now += 30ms;
     take_over(has_pending_proposal);
   }
@@ -89,9 +84,23 @@ class RandomCall : public StreamHarness {
     }
   }
 
-  std::vector<std::ptrdiff_t> takeover_audio_counts_;
   Source event_source_{Ssrc{2}, 123, 456};
 };
+
+TEST(StreamProperty, StepsDoNotGrowWithTakeoversThatSendNoAudio) {
+  for (const Action action : {Action::send_digit_on_second_ssrc, Action::delay_commits}) {
+    RandomCall call;
+    call.send_audio(call.source, 10);
+    for (std::uint32_t index = 0; index < 20; ++index) {
+      call.apply_action(Action::take_over, 0);
+      call.apply_action(Action::repin_call, 100 + index);
+      call.apply_action(action, 1);
+    }
+    call.send_audio(call.source, 10);
+    EXPECT_EQ(call.find_violation(), "");
+    EXPECT_EQ(call.output.back().time, call.context.now);
+  }
+}
 
 TEST(StreamProperty, OutputMovesForwardAndResumesUnderAnySchedule) {
   EXPECT_TRUE(rc::check([] {

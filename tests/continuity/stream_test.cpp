@@ -165,11 +165,13 @@ TEST_F(StreamTest, BoundsTheStepAfterLongSilenceAndManyTakeovers) {
     take_over();
     advance_time(10min);
   }
+  EXPECT_EQ(commit_count, 2);
   take_over();
   repin_call();
-  send_audio(second, 1);
+  send_audio(second, 100);
   EXPECT_LT(get_sequence_step(100), 600);
-  EXPECT_LE(commit_count, 3);
+  // The anchor with a provisional band, and then the full band.
+  EXPECT_EQ(commit_count, 4);
 }
 
 TEST_F(StreamTest, HoldsPacketsAtTheEdgeOfTheBand) {
