@@ -96,9 +96,18 @@ bool Cluster::is_group_settled(std::size_t group) const {
     return false;
   const control::Status status = get_relay(get_active_host(group)).get_status();
   const auto is_usable = [](const control::EngineStatus& engine) { return engine.is_up && engine.is_connected; };
-  // An engine that several groups share need not give quota to each.
-  const std::size_t required_count = environment.topology.group_count == 1 ? engines_.size() : 0;
+  // A shared engine need not give quota to each group, but only a full pool may leave a group with none.
+  std::size_t required_count = engines_.size();
+  if (environment.topology.group_count > 1) required_count = is_pool_full() ? 0 : 1;
   return status.is_serving && status.engines.size() >= required_count && std::ranges::all_of(status.engines, is_usable);
+}
+
+bool Cluster::is_pool_full() const {
+  const std::vector<std::uint32_t>& capacities = environment.topology.engine_capacities;
+  std::uint32_t free_cost = 0;
+  for (std::size_t index = 0; index < engines_.size(); ++index)
+    free_cost += capacities[index] - engines_[index]->get_load();
+  return free_cost <= std::ranges::max(capacities);
 }
 
 void Cluster::detect_table_loss(std::size_t group) {

@@ -38,6 +38,8 @@ class Cluster {
   void detect_table_loss(std::size_t group);
   Duration maintain_connections();
   bool is_group_settled(std::size_t group) const;
+  // No more than the capacity of the largest engine is free.
+  bool is_pool_full() const;
 
   std::deque<RelayProcess> relay_processes_;
   std::deque<EngineProcess> engine_processes_;

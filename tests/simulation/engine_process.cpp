@@ -114,8 +114,7 @@ void EngineProcess::dial_relay(engine::RelayAddress address, RelayProcess& relay
 }
 
 void EngineProcess::check_capacity() const {
-  std::uint32_t load = 0;
-  for (const auto& [index, session] : sessions_) load += session.description.call.cost();
+  const std::uint32_t load = get_load();
   check_promise(load <= capacity_, "P6: host {} has a load of {} and a capacity of {}", host, load, capacity_);
 }
 
@@ -156,6 +155,12 @@ void EngineProcess::handle_tick(TimePoint now, engine::MediaOutput& output) {
                          session.streams[leg].create_packet(scheduler.get_time()));
     }
   }
+}
+
+std::uint32_t EngineProcess::get_load() const {
+  std::uint32_t load = 0;
+  for (const auto& [index, session] : sessions_) load += session.description.call.cost();
+  return load;
 }
 
 }  // namespace pomona::simulation

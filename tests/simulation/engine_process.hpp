@@ -18,6 +18,7 @@ class EngineProcess final : public Process, private engine::Application {
   void reset_connections(HostIndex reset_host);
   std::size_t get_session_count() const { return sessions_.size(); }
   const proto::Call* find_session(CallNumber call) const;
+  std::uint32_t get_load() const;
 
   // While set, the engine answers control requests and probes, but neither sends nor consumes RTP.
   TimePoint media_stalled_until;
