@@ -127,6 +127,7 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
     late_arrivals_.emplace_back(make_packet_key(anomaly.stream, 0, anomaly.actual), anomaly.time);
   });
   visit_records<ImpairmentRecord>(records.records, [&](const ImpairmentRecord& record) {
+    ++impaired_packet_counts.at(to_underlying(record.effect));
     const PayloadTag& tag = record.tag;
     if (record.is_audio && record.effect != ImpairmentEffect::duplicated) {
       injected_losses_.emplace_back(make_packet_key(tag.stream, tag.sender, tag.packet_index), record.time);

@@ -85,6 +85,8 @@ class Evidence {
   std::vector<CallEvidence> calls;
   std::vector<LegEvidence> legs;
   std::vector<AnomalyEvidence> anomalies;
+  // Indexed by ImpairmentEffect.
+  std::array<std::uint64_t, 3> impaired_packet_counts{};
 
  private:
   // Sorted pairs of a packet's identity, whose counters wrap, and a time.

@@ -8,9 +8,10 @@ BOOST_DESCRIBE_STRUCT(ViolationExample, (), (counter, at_s, description))
 BOOST_DESCRIBE_STRUCT(FaultReport, (),
                       (at_s, action, target, nodes, max_recovery_ms, affected_streams, worst_gap_ms, lost_packets))
 BOOST_DESCRIBE_STRUCT(LatencyReport, (), (p50, p99, p999, max))
+BOOST_DESCRIBE_STRUCT(ImpairmentReport, (), (dropped, reordered, duplicated))
 BOOST_DESCRIBE_STRUCT(MediaReport, (),
                       (forwarded_packets_per_s, loss_fraction, latency_ms, worst_unaffected_gap_ms, unrecorded_gaps,
-                       sent_digits, received_digits))
+                       sent_digits, received_digits, impaired_packets))
 BOOST_DESCRIBE_STRUCT(SetupReport, (), (acknowledged_per_s, refused, latency_ms))
 BOOST_DESCRIBE_STRUCT(LoadReport, (),
                       (generated, skipped_packet_fraction, late_setup_fraction, longest_sender_stall_ms))

@@ -60,6 +60,13 @@ struct LatencyReport {
   double max = 0;
 };
 
+// Packets that `impair` faults hit.
+struct ImpairmentReport {
+  std::uint64_t dropped = 0;
+  std::uint64_t reordered = 0;
+  std::uint64_t duplicated = 0;
+};
+
 struct MediaReport {
   double forwarded_packets_per_s = 0;
   double loss_fraction = 0;
@@ -68,6 +75,7 @@ struct MediaReport {
   std::uint64_t unrecorded_gaps = 0;
   std::uint64_t sent_digits = 0;
   std::uint64_t received_digits = 0;
+  ImpairmentReport impaired_packets;
 };
 
 struct SetupReport {

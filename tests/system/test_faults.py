@@ -66,7 +66,7 @@ def test_impaired_links(tmp_path: Path, network: str) -> None:
     impairment = {"duration_s": 1, "loss": 0.01, "duplicate": 0.01, "reorder": 0.01, "delay_ms": 2}
     faults = [make_fault(1, "impair", "segment", **impairment), make_fault(3, "impair", "active", **impairment)]
     report = run_scenario(write_scenario(tmp_path, duration_s=5, faults=faults), "--network", network)
-    # The report leaves out injected loss, so the delay of the reordered packets shows that the faults were applied.
+    assert min(report["media"]["impaired_packets"].values()) > 0
     assert report["media"]["latency_ms"]["p999"] > 40
 
 
