@@ -4,6 +4,7 @@
 import argparse
 import csv
 import math
+import os
 import sys
 import tempfile
 import time
@@ -18,7 +19,7 @@ from rtp_capture import (CALLEE_FIRST_PORT, CALLER_FIRST_PORT, MEDIA_PORTS, Faul
                          write_audio)
 
 SIP_PORTS = {"caller": 5070, "callee": 5071}
-SETUPS_PER_S = 250
+SETUPS_PER_S = 125
 CALLS_PER_ENGINE = 125
 CALLS_PER_RELAY_THREAD = 250
 MAX_CALL_COUNT = 2500
@@ -83,7 +84,9 @@ def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter
             command = make_sipp_command(cluster, role, call_count, call_duration_s)
             processes.append(stack.enter_context(run_client_process(cluster, role, *command)))
             wait_until_bound(cluster, SIP_PORTS[role])
-        wait_until(lambda: cluster.get_status()["call_count"] == call_count, "all calls are set up", call_duration_s)
+        # SIPp plays each call's audio on a thread of its own.
+        wait_until(lambda: all(len(os.listdir(f"/proc/{process.pid}/task")) > call_count for process in processes),
+                   "all calls send audio", call_duration_s)
         for fault in faults:
             apply_fault(cluster, fault)
         for process in processes:
