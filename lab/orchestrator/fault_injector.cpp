@@ -171,6 +171,8 @@ void FaultInjector::send_operator_command(std::uint32_t group, const std::string
         }
         --pending_command_count_;
         if (response && response->status < 300) return;
+        // An engine serves only some of a large pool's groups.
+        if (response && response->status == 404 && path.ends_with("/drain") && plan_.groups.size() > 1) return;
         const std::string message =
             fmt::format("POST {} failed: {}", path, response ? response->body : response.error());
         // Another fault can make the command impossible. Without one, the fault must not pass as applied.

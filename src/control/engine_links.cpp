@@ -29,6 +29,7 @@ Result<> validate_registration(const proto::Register& registration, GroupId grou
     return make_error("failure_domain has more than {} bytes", kMaxNameSize);
   }
   if (registration.incarnation() == 0) return make_error("incarnation is 0");
+  if (registration.run_id() == 0) return make_error("run_id is 0");
   if (registration.media_address() == 0) return make_error("media_address is 0");
   return {};
 }
@@ -129,6 +130,7 @@ void EngineLinks::finish_round(const proto::Demand& demand) {
     if (link.demand_delay > 0s) continue;
     proto::RelayMessage message = create_message();
     *message.mutable_demand() = demand;
+    message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
     effects_.send_to_engine(connection, message.SerializeAsString());
     link.unanswered_round_count = link.unanswered_round_count.value_or(0);
     link.demand_delay = kDemandRepeatInterval;
@@ -144,8 +146,19 @@ std::optional<std::uint32_t> EngineLinks::get_unanswered_round_count(const rules
   return links_.at(connection->second).unanswered_round_count.value_or(0);
 }
 
-bool EngineLinks::is_registered(std::string_view name) const {
-  return std::ranges::any_of(links_, [&](const auto& entry) { return entry.second.registration.name() == name; });
+bool EngineLinks::is_replaced(const proto::EngineRecord& record) const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const proto::Register& registration = entry.second.registration;
+    if (registration.name() != record.name()) return false;
+    return !record.is_draining() || registration.run_id() != record.run_id() ||
+           find_engine(registration.incarnation()) != nullptr;
+  });
+}
+
+bool EngineLinks::is_run_drained(std::uint64_t run_id) const {
+  return std::ranges::any_of(state_.get_table().get_engines(), [&](const rules::Engine& engine) {
+    return engine.record.is_draining() && engine.record.run_id() == run_id;
+  });
 }
 
 Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Register& registration) {
@@ -210,6 +223,8 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
     if (record.index() >= kMaxEngineCount) return make_error("the group already has {} engines", kMaxEngineCount);
     record.set_name(registration.name());
     record.set_incarnation(registration.incarnation());
+    record.set_run_id(registration.run_id());
+    record.set_is_draining(is_run_drained(registration.run_id()));
     record.set_media_address(registration.media_address());
     record.set_capacity(registration.capacity());
     record.set_failure_domain(registration.failure_domain());

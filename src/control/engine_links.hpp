@@ -30,7 +30,9 @@ class EngineLinks {
 
   // Returns the number of rounds for which the engine has owed an answer, or nothing if it has no connection.
   std::optional<std::uint32_t> get_unanswered_round_count(const rules::Engine& engine) const;
-  bool is_registered(std::string_view name) const;
+  // Returns whether the disconnected engine of `record` has registered again, and `record` holds no drain that the new
+  // incarnation has yet to inherit.
+  bool is_replaced(const proto::EngineRecord& record) const;
 
  private:
   struct Link {
@@ -53,6 +55,7 @@ class EngineLinks {
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;
   void report_quota(ConnectionId connection, Link& link);
+  bool is_run_drained(std::uint64_t run_id) const;
   const rules::Engine* find_engine(std::uint64_t incarnation) const;
   proto::RelayMessage create_message() const;
 

@@ -13,6 +13,8 @@ constexpr Duration kRepinRetryInterval = 30ms;
 constexpr Duration kUnpinDelay = 1s;
 // An engine that is down stays in the table, for operators to see, for this long or until it has restarted.
 constexpr Duration kDownEngineRetention = 10min;
+// A drain lasts as long as the engine's record does.
+constexpr Duration kDrainedEngineRetention = 24h;
 // A drain moves few calls per round, so that each has its new session and anchor well within one ptime.
 constexpr std::size_t kDrainBatchSize = 32;
 
@@ -111,11 +113,11 @@ void EngineSupervisor::erase_unused_engines(TimePoint now) {
   const auto engines = state_.get_table().get_engines();
   for (const rules::Engine& engine : engines) {
     if (!engine.is_present() || !engine.calls.rules.empty()) continue;
-    const bool is_gone = !engine.record.is_up() && !links_.get_unanswered_round_count(engine) &&
-                         (now - health_.get_last_progress_time(engine) >= kDownEngineRetention ||
-                          links_.is_registered(engine.record.name()));
-    // The record of a drained engine is what keeps it drained if it offers quota again.
-    if (is_gone || (engine.record.quota() == 0 && (!engine.record.is_draining() || engine.record.is_leaving()))) {
+    const Duration retention = engine.record.is_draining() ? kDrainedEngineRetention : kDownEngineRetention;
+    const bool is_gone =
+        !engine.record.is_up() && !links_.get_unanswered_round_count(engine) &&
+        (now - health_.get_last_progress_time(engine) >= retention || links_.is_replaced(engine.record));
+    if (is_gone || (engine.record.quota() == 0 && !engine.record.is_draining())) {
       state_.execute_command([&](proto::Command& command) { command.set_erase_engine(engine.record.index()); });
     }
   }

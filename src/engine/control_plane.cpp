@@ -69,6 +69,7 @@ void ControlPlane::set_groups(GroupTable groups, TimePoint now, Effects& effects
 }
 
 void ControlPlane::renew_incarnation(TimePoint now, Effects& effects) {
+  run_id_ = generate_identifier();
   for (auto& [id, group] : std::exchange(groups_, {})) {
     group.membership.detach(effects);
     if (group.phase == Phase::serving) add_group(id, Phase::serving, now, effects);
@@ -82,7 +83,7 @@ std::uint64_t ControlPlane::get_held_quota() const {
 }
 
 void ControlPlane::add_group(GroupId id, Phase phase, TimePoint now, Effects& effects) {
-  groups_.emplace(id, Group{Membership(config_, id, Incarnation{random_() | 1}, now, effects), phase});
+  groups_.emplace(id, Group{Membership(config_, id, run_id_, Incarnation{generate_identifier()}, now, effects), phase});
 }
 
 void ControlPlane::add_initial_groups(TimePoint now, Effects& effects) {
@@ -117,6 +118,8 @@ bool ControlPlane::is_finished(const Group& group, TimePoint now) const {
   const bool is_absent = !membership.has_active_relay() && !membership.has_sessions() && silence > kAbsenceTimeout;
   const bool is_empty = !membership.has_sessions() && membership.get_held_quota() == 0;
   if (group.phase == Phase::serving) return is_absent && !(is_empty && can_serve_all_groups());
+  // Only the connection tells the engine when its drain ends.
+  if (group.phase == Phase::retiring && membership.is_drained()) return is_absent;
   return is_absent || is_empty || now >= group.leave_deadline;
 }
 
@@ -147,7 +150,7 @@ void ControlPlane::start_visit(TimePoint now, Effects& effects) {
 
 void ControlPlane::evaluate_candidate(GroupId id, Group& candidate) {
   const std::optional<GroupDemand>& demand = candidate.membership.get_demand();
-  if (!demand || !candidate.membership.has_active_relay()) return;
+  if (!demand || !candidate.membership.has_active_relay() || is_drained()) return;
   const ServedGroups served = list_served_groups();
   if (!should_serve_group(*demand, served.demands, config_.capacity)) return;
   if (count_groups(Phase::serving) >= config_.max_served_group_count) {
@@ -184,6 +187,10 @@ void ControlPlane::update_offer(Group& group, std::uint32_t target, double toler
   if (!offer || offer->is_leaving() != is_leaving || std::abs(quota - offer->quota()) > tolerance) {
     group.membership.send_offer(quota, is_leaving, effects);
   }
+}
+
+bool ControlPlane::is_drained() const {
+  return std::ranges::any_of(groups_, [](const auto& entry) { return entry.second.membership.is_drained(); });
 }
 
 std::size_t ControlPlane::count_groups(Phase phase) const {

@@ -54,6 +54,8 @@ class ControlPlane {
     std::vector<GroupDemand> demands;
   };
 
+  // Never returns 0.
+  std::uint64_t generate_identifier() { return random_() | 1; }
   void add_group(GroupId id, Phase phase, TimePoint now, Effects& effects);
   void add_initial_groups(TimePoint now, Effects& effects);
   void remove_finished_groups(TimePoint now, Effects& effects);
@@ -67,12 +69,15 @@ class ControlPlane {
   void update_offer(Group& group, std::uint32_t target, double tolerance, Effects& effects);
 
   std::size_t count_groups(Phase phase) const;
+  // Returns whether an operator has drained the engine in any group.
+  bool is_drained() const;
   bool can_serve_all_groups() const { return config_.groups.size() <= config_.max_served_group_count; }
   // Returns the groups in Phase::serving that have an active relay.
   ServedGroups list_served_groups();
 
   Config config_;
   std::mt19937_64 random_;
+  std::uint64_t run_id_ = generate_identifier();
   std::map<GroupId, Group> groups_;
   // The rest of a random permutation of the configured groups.
   std::vector<GroupId> candidates_;

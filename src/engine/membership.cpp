@@ -28,11 +28,13 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
 
 }  // namespace
 
-Membership::Membership(const Config& config, GroupId group, Incarnation incarnation, TimePoint now, Effects& effects)
+Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation,
+                       TimePoint now, Effects& effects)
     : group_(group), last_contact_time_(now) {
   registration_.set_protocol_version(kProtocolVersion);
   registration_.set_group_id(to_underlying(group));
   registration_.set_name(config.name);
+  registration_.set_run_id(run_id);
   registration_.set_incarnation(to_underlying(incarnation));
   registration_.set_media_address(to_underlying(config.media_address));
   registration_.set_capacity(config.capacity);
@@ -83,6 +85,7 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
   if (message.has_demand()) {
     const proto::Demand& demand = message.demand();
+    is_drained_ = demand.is_draining();
     // The total counts offers, not a load that exceeds them.
     const std::uint32_t own_quota = offer_ ? std::min(offer_->quota(), committed_quota_) : committed_quota_;
     demand_ = {.required_quota = static_cast<double>(demand.load() + demand.reserve()),

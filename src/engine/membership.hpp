@@ -18,7 +18,8 @@ inline constexpr std::uint32_t kProtocolVersion = 1;
 // still records belongs to an incarnation that never accepts a session again.
 class Membership {
  public:
-  Membership(const Config& config, GroupId group, Incarnation incarnation, TimePoint now, Effects& effects);
+  Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation, TimePoint now,
+             Effects& effects);
 
   // Dials the `relays` that are new and disconnects from those that are no longer listed.
   void set_relays(const std::vector<Endpoint>& relays, Effects& effects);
@@ -37,6 +38,7 @@ class Membership {
   TimePoint get_last_contact_time() const { return last_contact_time_; }
   // Returns the most that the group may place on this engine, whichever of the offers its log holds.
   std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
+  bool is_drained() const { return is_drained_; }
   bool has_sessions() const { return !sessions_.empty(); }
   // Returns the last offer to the present active. Without one, the active is waiting for it.
   const std::optional<proto::QuotaOffer>& get_offer() const { return offer_; }
@@ -70,6 +72,7 @@ class Membership {
   std::uint32_t unconfirmed_quota_ = 0;
   std::uint32_t committed_quota_ = 0;
   std::optional<GroupDemand> demand_;
+  bool is_drained_ = false;
 };
 
 }  // namespace pomona::engine

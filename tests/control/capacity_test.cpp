@@ -59,6 +59,38 @@ TEST_F(CapacityTest, EngineThatResumesLosesItsStaleSessions) {
   EXPECT_TRUE(cluster.is_settled());
 }
 
+class DrainTest : public CapacityTest {
+ protected:
+  void SetUp() override {
+    CapacityTest::SetUp();
+    ASSERT_EQ(execute_request(control::SetEngineDraining{"engine-0"}).outcome, Outcome::ok);
+  }
+
+  // Returns the number of sessions on engine-0 once the faults have ended and the group is full.
+  std::size_t count_sessions_after_faults() {
+    scheduler.advance_time(faults.get_remaining_time() + 1s);
+    EXPECT_TRUE(cluster.is_settled());
+    fill_engines(false);
+    return cluster.get_engine(0).get_session_count();
+  }
+
+  const HostIndex engine_host = environment.topology.get_engine_host(0);
+};
+
+TEST_F(DrainTest, LastsAcrossARejoinAndATakeoverUntilItIsResumed) {
+  // After 5 s without sessions or an active relay, the engine leaves the group and registers as a new incarnation.
+  faults.isolate_host(engine_host, Plane::control, 8s);
+  faults.restart_host(cluster.get_active_host(), 200ms);
+  EXPECT_EQ(count_sessions_after_faults(), 0U);
+  ASSERT_EQ(execute_request(control::SetEngineDraining{"engine-0", false}).outcome, Outcome::ok);
+  EXPECT_GT(count_sessions_after_faults(), 0U);
+}
+
+TEST_F(DrainTest, EndsWithARestart) {
+  faults.restart_host(engine_host, 1s);
+  EXPECT_GT(count_sessions_after_faults(), 0U);
+}
+
 class SharedPoolTest : public CapacityTest {
  protected:
   SharedPoolTest() : CapacityTest({.group_count = 2, .engine_capacities = {40, 40, 40, 40}}) {}

@@ -30,6 +30,7 @@ void handle_messages(const std::string& input) {
   registration.set_protocol_version(1);
   registration.set_name("engine");
   registration.set_incarnation(1);
+  registration.set_run_id(1);
   registration.set_media_address(1);
   registration.set_capacity(100);
   ConnectionId connection{0};

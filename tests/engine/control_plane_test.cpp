@@ -96,6 +96,26 @@ TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithVersionsAndTheOffer) {
   EXPECT_EQ(get_offer(kStandby).quota(), 1000U);
 }
 
+TEST_F(ControlPlaneTest, JoinsNoOtherGroupWhileDrained) {
+  add_second_group();
+  engine::GroupTable groups = kTwoGroups;
+  for (const GroupId id : {GroupId{2}, GroupId{3}}) groups[id] = {Endpoint{}};
+  set_groups(groups);
+  const auto count_joined_groups = [&](bool is_draining) {
+    proto::RelayMessage message = make_relay_message(1);
+    message.mutable_demand()->set_is_draining(is_draining);
+    send_message(kActive, message);
+    while (plane.get_group_count() == kTwoGroups.size()) advance_time(engine::ControlPlane::kTickInterval);
+    const RelayAddress visited = connections.rbegin()->first;
+    message.mutable_demand()->set_is_draining(false);
+    send_message(visited, make_activate());
+    send_message(visited, message);
+    return plane.get_group_count() - kTwoGroups.size();
+  };
+  EXPECT_EQ(count_joined_groups(true), 0U);
+  EXPECT_EQ(count_joined_groups(false), 1U);
+}
+
 TEST_F(ControlPlaneTest, IgnoresAReplacedActive) {
   send_message(kActive, make_session(5));
   send_message(kStandby, make_activate(2));
