@@ -10,6 +10,9 @@ namespace {
 
 engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
   engine::Config config{.name = node.name, .media_address = node.media_address, .capacity = node.capacity};
+  if (const std::uint32_t size = plan.scenario.cluster.engines_per_failure_domain; size > 1) {
+    config.failure_domain = fmt::format("domain-{}", node.index / size);
+  }
   for (const std::uint32_t group : node.groups) {
     for (const RelayPlan& relay : plan.groups[group].relays) {
       config.groups[plan.groups[group].id].push_back(plan.get_route(node, relay.engine_endpoint));
@@ -18,10 +21,14 @@ engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
   return config;
 }
 
-// Engines that share a machine wake about 1,500 times per second and core in all, within the limits below.
-Duration compute_tick_interval(const ClusterPlan& plan) {
-  const std::size_t core_count = plan.settings.core_count * std::max<std::size_t>(plan.settings.hosts.size(), 1);
-  return std::clamp<Duration>(667us * plan.engines.size() / core_count, 1ms, 3ms);
+// Wake-ups cost a lightly loaded engine more than its packets do. So the engines of one machine together wake about
+// 1,000 times per second and core, within the limits below.
+engine::RuntimeOptions make_runtime_options(const ClusterPlan& plan, const EnginePlan& node) {
+  const auto engine_count = std::ranges::count(plan.engines, node.host_index, &EnginePlan::host_index);
+  const std::int64_t core_count = plan.settings.core_count;
+  return {.secret = plan.settings.cluster_secret,
+          .tick_interval = std::clamp<Duration>(1000us * engine_count / core_count, 1ms, 5ms),
+          .runs_loop_on_media_thread = engine_count > 2 * core_count};
 }
 
 std::vector<std::unique_ptr<engine::Transport>> make_transports(const std::vector<std::unique_ptr<port::Port>>& ports,
@@ -37,14 +44,15 @@ std::vector<std::unique_ptr<engine::Transport>> make_transports(const std::vecto
 
 class EngineNode final : public Node {
  public:
-  EngineNode(const ClusterPlan& plan, const EnginePlan& node)
+  EngineNode(const ClusterPlan& plan, const EnginePlan& node, const engine::RuntimeOptions& options)
       : records_(plan.get_record_path(node)),
         // A restarted engine must not repeat its SSRCs, so the scenario's seed is not used.
         engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory()},
                 records_),
         ports_(open_node_ports(plan, node)),
-        runtime_(loop_, make_config(plan, node), {plan.settings.cluster_secret, compute_tick_interval(plan)},
-                 make_transports(ports_, node.media_address), engine_) {}
+        runtime_(loop_, make_config(plan, node), options, make_transports(ports_, node.media_address), engine_) {
+    if (!options.runs_loop_on_media_thread) control_thread_ = std::jthread([this] { loop_.run(); });
+  }
 
   ~EngineNode() override { loop_.stop(); }
 
@@ -62,14 +70,15 @@ class EngineNode final : public Node {
   std::vector<std::unique_ptr<port::Port>> ports_;
   net::EventLoop loop_;
   engine::Runtime runtime_;
-  std::jthread control_thread_{[this] { loop_.run(); }};
+  std::jthread control_thread_;
 };
 
 }  // namespace
 
 std::unique_ptr<Node> make_engine_node(const ClusterPlan& plan, std::uint32_t index) {
   std::filesystem::create_directories(plan.get_recording_directory());
-  return std::make_unique<EngineNode>(plan, plan.engines.at(index));
+  const EnginePlan& node = plan.engines.at(index);
+  return std::make_unique<EngineNode>(plan, node, make_runtime_options(plan, node));
 }
 
 }  // namespace pomona::lab

@@ -23,6 +23,8 @@ struct ClusterSize {
   std::uint32_t engines = 20;
   // One entry per engine.
   std::vector<std::uint32_t> engine_capacity = std::vector<std::uint32_t>(20, 7000);
+  // Of consecutive indexes.
+  std::uint32_t engines_per_failure_domain = 1;
   std::uint32_t border_controllers = 4;
   EngineType engine_type = EngineType::reference;
   // Per relay, per segment, and for all borders together. 0: sized to the load and the machine.

@@ -19,7 +19,7 @@ Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOption
                  std::vector<std::unique_ptr<Transport>> transports, Application& application)
     : control_plane_(config, generate_seed()),
       media_plane_(config.media_address, options.secret, application),
-      media_thread_(media_plane_, std::move(transports), options.tick_interval),
+      media_loop_(media_plane_, std::move(transports), options.tick_interval),
       connections_(loop, {.secret = options.secret, .purpose = std::string(kTransportPurpose)},
                    {.handle_open = [this](auto connection, auto dialer) { handle_open(connection, *dialer); },
                     .handle_message = std::bind_front(&Runtime::handle_message, this),
@@ -27,6 +27,12 @@ Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOption
       timer_(loop, [this] { handle_tick(); }) {
   timer_.schedule_every(ControlPlane::kTickInterval);
   handle_tick();
+  media_thread_ =
+      std::jthread([this, &loop, runs_loop = options.runs_loop_on_media_thread](const std::stop_token& stop_token) {
+        media_loop_.run_ticks(stop_token, [&] {
+          if (runs_loop) loop.run_ready_handlers(0s);
+        });
+      });
 }
 
 void Runtime::set_groups(GroupTable groups) {
@@ -62,7 +68,7 @@ void Runtime::handle_message(net::ConnectionId connection, Bytes bytes) {
     return handle_close(connection, "the relay sent a malformed message");
   }
   // Dropping the connection loses nothing, because the relay reconciles on the next one.
-  if (media_thread_.get_queued_command_count() > kMaxQueuedCommandCount) {
+  if (media_loop_.get_queued_command_count() > kMaxQueuedCommandCount) {
     return handle_close(connection, "the command queue of the media thread is full");
   }
   control_plane_.handle_message(*relay, message, Clock::now(), effects_);
@@ -91,7 +97,7 @@ std::optional<RelayAddress> Runtime::find_relay(net::ConnectionId connection) co
 }
 
 void Runtime::perform_effects() {
-  media_thread_.submit_commands(effects_.media_commands);
+  media_loop_.submit_commands(effects_.media_commands);
   for (const RelayEffect& effect : effects_.relay_effects) {
     std::visit([&](const auto& body) { perform_effect(effect.relay, body); }, effect.body);
   }

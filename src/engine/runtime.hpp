@@ -3,9 +3,10 @@
 #pragma once
 
 #include <functional>
+#include <thread>
 
 #include "engine/control_plane.hpp"
-#include "engine/media_thread.hpp"
+#include "engine/media_loop.hpp"
 #include "net/message_transport.hpp"
 
 namespace pomona::engine {
@@ -17,6 +18,10 @@ struct RuntimeOptions {
   std::string secret;
   // The longest that a packet waits for the media thread.
   Duration tick_interval = 1ms;
+  // The media thread runs `loop` once per tick, and the caller must not, so control messages wake no thread. Off by
+  // default because TLS handshakes and large session batches then delay media. Set it where several engines share each
+  // core. See journal/fleet.md.
+  bool runs_loop_on_media_thread = false;
 };
 
 // All functions are called on the thread of `loop`.
@@ -52,7 +57,7 @@ class Runtime {
 
   ControlPlane control_plane_;
   MediaPlane media_plane_;
-  MediaThread media_thread_;
+  MediaLoop media_loop_;
   Effects effects_;
   std::map<RelayAddress, Link> links_;
   std::uint64_t dialer_count_ = 0;
@@ -60,6 +65,7 @@ class Runtime {
   std::function<void()> handle_left_;
   net::MessageTransport connections_;
   net::Timer timer_;
+  std::jthread media_thread_;
 };
 
 }  // namespace pomona::engine

@@ -1,7 +1,9 @@
-#include "engine/media_thread.hpp"
+#include "engine/media_loop.hpp"
 
 #include <poll.h>
 #include <pthread.h>
+
+#include <thread>
 
 namespace pomona::engine {
 namespace {
@@ -11,24 +13,21 @@ constexpr int kMaxBatchesPerTick = 8;
 
 }  // namespace
 
-MediaThread::MediaThread(MediaPlane& plane, std::vector<std::unique_ptr<Transport>> transports, Duration tick_interval)
-    : plane_(plane),
-      transports_(std::move(transports)),
-      tick_interval_(tick_interval),
-      thread_([this](const std::stop_token& stop_token) { run_ticks(stop_token); }) {}
+MediaLoop::MediaLoop(MediaPlane& plane, std::vector<std::unique_ptr<Transport>> transports, Duration tick_interval)
+    : plane_(plane), transports_(std::move(transports)), tick_interval_(tick_interval) {}
 
-void MediaThread::submit_commands(std::vector<MediaCommand>& commands) {
+void MediaLoop::submit_commands(std::vector<MediaCommand>& commands) {
   const std::scoped_lock lock(mutex_);
   std::ranges::move(commands, std::back_inserter(commands_));
   commands.clear();
 }
 
-std::size_t MediaThread::get_queued_command_count() {
+std::size_t MediaLoop::get_queued_command_count() {
   const std::scoped_lock lock(mutex_);
   return commands_.size();
 }
 
-void MediaThread::run_ticks(const std::stop_token& stop_token) {
+void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control) {
   pthread_setname_np(pthread_self(), "engine-media");
   std::vector<pollfd> descriptors;
   descriptors.reserve(transports_.size());
@@ -46,6 +45,7 @@ void MediaThread::run_ticks(const std::stop_token& stop_token) {
         ++batch_count;
       has_backlog |= batch_count == kMaxBatchesPerTick;
     }
+    poll_control();
     // A control thread that is preempted inside submit_commands must not delay the probe replies.
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && !plane_.has_pending_commands()) {
       plane_.submit_commands(std::exchange(commands_, {}));

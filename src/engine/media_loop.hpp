@@ -1,18 +1,22 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
-#include <thread>
+#include <stop_token>
 
 #include "engine/media_plane.hpp"
 
 namespace pomona::engine {
 
-// Runs a MediaPlane on its own thread. The thread wakes once per `tick_interval` rather than once per packet, which
+// The media thread's main loop. It wakes once per `tick_interval` rather than once per packet, which
 // bounds its wake-ups and makes its batches grow with the load.
-class MediaThread {
+class MediaLoop {
  public:
   // `plane` must outlive this object, and no other thread may use it meanwhile.
-  MediaThread(MediaPlane& plane, std::vector<std::unique_ptr<Transport>> transports, Duration tick_interval);
+  MediaLoop(MediaPlane& plane, std::vector<std::unique_ptr<Transport>> transports, Duration tick_interval);
+
+  // Calls `poll_control` once per tick, before the submitted commands are applied.
+  void run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control);
 
   // Moves the entries out of `commands`. Any thread may call it.
   void submit_commands(std::vector<MediaCommand>& commands);
@@ -20,14 +24,11 @@ class MediaThread {
   std::size_t get_queued_command_count();
 
  private:
-  void run_ticks(const std::stop_token& stop_token);
-
   MediaPlane& plane_;
   std::vector<std::unique_ptr<Transport>> transports_;
   Duration tick_interval_;
   std::mutex mutex_;
   std::vector<MediaCommand> commands_;
-  std::jthread thread_;
 };
 
 }  // namespace pomona::engine
