@@ -23,7 +23,7 @@ void run_node(NodeType type, const std::filesystem::path& state_directory, std::
   const ClusterPlan plan = load_plan(state_directory);
   for (const NodePlan* node : plan.list_nodes()) {
     if (node->type == type && node->index == index)
-      serve_node(*make_node(plan, *node), node->control_endpoint, plan.settings.cluster_secret);
+      serve_node(*node, plan.settings.cluster_secret, [&] { return make_node(plan, *node); });
   }
   throw_error(ExitCode::bad_input, "--index: the plan has no such node with index {}", index);
 }

@@ -59,7 +59,6 @@ Orchestrator::Orchestrator(const ClusterPlan& plan)
 
 void Orchestrator::start_traffic(std::optional<TimePoint> start_time) {
   wait_for_hosts();
-  for (const NodePlan* node : plan_.list_nodes()) send_clock_offset(*node);
   wait_for_readiness();
   establish_calls();
   wait_for_readiness();
@@ -81,7 +80,12 @@ void Orchestrator::wait_for_hosts() {
   const auto missing_hosts = std::make_shared<std::set<std::uint32_t>>();
   for (std::uint32_t host_index = 1; host_index < plan_.settings.hosts.size(); ++host_index) {
     missing_hosts->insert(host_index);
-    measure_clock_offset(host_index, kClockSampleCount, [=] { missing_hosts->erase(host_index); });
+    measure_clock_offset(host_index, kClockSampleCount, [=, this] {
+      missing_hosts->erase(host_index);
+      for (const NodePlan* node : plan_.list_nodes()) {
+        if (node->host_index == host_index) send_clock_offset(*node);
+      }
+    });
   }
   if (client_.wait_until(Clock::now() + kHostTimeout, [&] { return missing_hosts->empty(); })) return;
   throw_error(ExitCode::failure, "--hosts: no lab with the same scenario, options and secret answers at host index {}",

@@ -54,9 +54,11 @@ class StreamAnalyzer {
 
   // `previous` has not arrived at the start of the stream, nor `next` at its end.
   void analyze_pair(const Reception& previous, Reception next, bool changes_receiver) {
-    if (next.arrival_time < range_.start || (previous.has_arrived() && previous.send_time > range_.end)) return;
     const LegEvidence* previous_sender = find_sender(previous);
     const LegEvidence* next_sender = find_sender(next);
+    if (next.arrival_time < range_.start || (previous_sender != nullptr && previous.send_time > range_.end)) return;
+    // A lost machine's last sessions have no record. The following pair counts their packets as never delivered.
+    if (next.has_arrived() && next_sender == nullptr) return;
     Interruption interruption{.changes_path = changes_receiver};
     if (previous_sender != nullptr && next_sender != nullptr) {
       interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
