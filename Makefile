@@ -1,5 +1,6 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+PREFIX ?= /usr/local
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src lab tests benchmarks -name '*.cpp' -o -name '*.hpp')
 PYTHON_FILES = $(shell find tools tests benchmarks -name '*.py')
@@ -10,7 +11,7 @@ FUZZ_SECONDS ?= 600
 
 .NOTPARALLEL:
 .PHONY: build dependencies configure build-all test-dependencies test unit-test system-test mutation-test \
-  sanitize-address sanitize-thread fuzz demo package lint format
+  sanitize-address sanitize-thread fuzz demo package install lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
@@ -60,6 +61,11 @@ demo: build
 package: build
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
 	rm -r $(BUILD_DIRECTORY)/packages/_CPack_Packages
+
+# The default location also gets the services' user and /etc/pomona.
+install: build
+	DESTDIR='$(DESTDIR)' cmake --install $(BUILD_DIRECTORY) --prefix '$(PREFIX)'
+	[ '$(DESTDIR)$(PREFIX)' != /usr/local ] || packaging/debian/postinst configure
 
 lint: test-dependencies build-all
 	$(PYTHON) -m flake8 $(PYTHON_FILES)

@@ -5,8 +5,13 @@
 
 namespace pomona::lab {
 
-// An empty `report_path` writes no report.
-ExitCode run_scenario(const LabOptions& options, const std::string& report_path);
+// An empty path writes no report.
+struct ReportPaths {
+  std::string json;
+  std::string html;
+};
+
+ExitCode run_scenario(const LabOptions& options, const ReportPaths& report_paths);
 
 // `up`: returns once a background process has the lab running.
 ExitCode start_lab(const LabOptions& options);

@@ -17,7 +17,7 @@ namespace {
 struct Arguments {
   LabOptions lab;
   std::string network = "segment";
-  std::string report_path;
+  ReportPaths report_paths;
   std::vector<std::string> host_names;
   std::string secret_path;
   std::optional<double> start_unix_time;
@@ -118,7 +118,8 @@ void add_cluster_options(CLI::App& command, Arguments& arguments) {
 
 void add_run_options(CLI::App& command, Arguments& arguments) {
   add_cluster_options(command, arguments);
-  command.add_option("--report", arguments.report_path, "Writes the report to this file as JSON");
+  command.add_option("--report", arguments.report_paths.json, "Writes the report to this file as JSON");
+  command.add_option("--html", arguments.report_paths.html, "Writes the report to this file as a page with plots");
   add_state_directory_option(command, arguments);
 }
 
@@ -139,13 +140,13 @@ void add_run_commands(CLI::App& program, Arguments& arguments) {
                    ->needs(hosts));
   run.add_option("--start-at", arguments.start_unix_time, "Unix time of t = 0, for external faults")
       ->check(make_range_validator(0, 9e9));
-  run.callback([&] { arguments.exit_code = run_scenario(load_options(arguments), arguments.report_path); });
+  run.callback([&] { arguments.exit_code = run_scenario(load_options(arguments), arguments.report_paths); });
 
   CLI::App& demo = *program.add_subcommand("demo", "Run a failover scenario that is sized to this machine");
   add_run_options(demo, arguments);
   demo.callback([&] {
     arguments.lab.scenario_text = make_demo_scenario(count_cores());
-    arguments.exit_code = run_scenario(load_options(arguments), arguments.report_path);
+    arguments.exit_code = run_scenario(load_options(arguments), arguments.report_paths);
   });
 }
 

@@ -12,28 +12,35 @@ namespace pomona::lab {
 namespace {
 
 // Fails before the run rather than after it, and leaves an earlier report intact.
-void check_writable(const std::string& report_path) {
+void check_writable(std::string_view option, const std::string& report_path) {
+  if (report_path.empty()) return;
   const bool existed = std::filesystem::exists(report_path);
   if (!std::ofstream(report_path, std::ios::app))
-    throw_error(ExitCode::bad_input, "--report: cannot write {:?}: {}", report_path, std::strerror(errno));
+    throw_error(ExitCode::bad_input, "{}: cannot write {:?}: {}", option, report_path, std::strerror(errno));
   if (!existed) std::filesystem::remove(report_path);
 }
 
-void print_heading(const ClusterPlan& plan) {
-  const Scenario& scenario = plan.scenario;
-  fmt::print("{} calls and {} setups/s for {} s, seed {}. Relays: {}, etcd members: {}, engines: {}, SBCs: {}.\n\n",
-             format_count(scenario.traffic.calls), format_count(scenario.traffic.setups_per_s), scenario.duration_s,
-             scenario.seed, scenario.cluster.groups * scenario.cluster.relays, plan.arbiters.size(),
-             plan.engines.size(), scenario.cluster.border_controllers);
+void write_report(const std::string& report_path, const std::string& text) {
+  if (!report_path.empty() && !(std::ofstream(report_path) << text << std::flush))
+    throw_error(ExitCode::failure, "cannot write the report {:?}: {}", report_path, std::strerror(errno));
 }
 
-ExitCode judge_result(const ClusterPlan& plan, const RunResult& result, const std::string& report_path) {
+std::string describe_run(const ClusterPlan& plan) {
+  const Scenario& scenario = plan.scenario;
+  return fmt::format("{} calls and {} setups/s for {} s, seed {}. Relays: {}, etcd members: {}, engines: {}, SBCs: {}.",
+                     format_count(scenario.traffic.calls), format_count(scenario.traffic.setups_per_s),
+                     scenario.duration_s, scenario.seed, scenario.cluster.groups * scenario.cluster.relays,
+                     plan.arbiters.size(), plan.engines.size(), scenario.cluster.border_controllers);
+}
+
+ExitCode judge_result(const LabOptions& options, const ClusterPlan& plan, const RunResult& result,
+                      const ReportPaths& report_paths) {
   const Report report = judge_run(plan, result.log);
   fmt::print("{}", format_summary(report, result.statistics));
-  if (!report_path.empty() &&
-      !(std::ofstream(report_path) << format_json_report(report, result.statistics) << std::flush)) {
-    throw_error(ExitCode::failure, "--report: cannot write {:?}: {}", report_path, std::strerror(errno));
-  }
+  const std::string title = std::filesystem::path(options.scenario_path).filename();
+  write_report(report_paths.json, format_json_report(report, result.statistics));
+  write_report(report_paths.html,
+               format_html_report(title.empty() ? "demo" : title, describe_run(plan), report, result.statistics));
   return static_cast<ExitCode>(report.get_exit_code());
 }
 
@@ -51,19 +58,22 @@ ExitCode catch_errors(const std::function<ExitCode()>& command,
   }
 }
 
-ExitCode run_scenario(const LabOptions& options, const std::string& report_path) {
-  if (!report_path.empty() && options.host_index == 0) check_writable(report_path);
+ExitCode run_scenario(const LabOptions& options, const ReportPaths& report_paths) {
+  if (options.host_index == 0) {
+    check_writable("--report", report_paths.json);
+    check_writable("--html", report_paths.html);
+  }
   install_interrupt_handler();
   LocalCluster cluster(options, false);
   if (options.host_index != 0) return cluster.get_supervisor().serve_until_shutdown();
 
-  print_heading(cluster.get_plan());
+  fmt::print("{}\n\n", describe_run(cluster.get_plan()));
   cluster.start_supervisor_thread();
   Orchestrator orchestrator(cluster.get_plan());
   const ExitCode exit_code = catch_errors(
       [&] {
         orchestrator.start_traffic(options.start_time);
-        return judge_result(cluster.get_plan(), orchestrator.finish_run(), report_path);
+        return judge_result(options, cluster.get_plan(), orchestrator.finish_run(), report_paths);
       },
       [&](ExitCode code, const std::string& message) {
         orchestrator.shut_down_hosts(code);

@@ -1,1 +1,10 @@
 pomona_add_library(lab_orchestrator lab_cluster lab_verdict)
+
+set(style_path ${PROJECT_SOURCE_DIR}/src/api/page_style.css)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${style_path} report_page.html report_page.js)
+file(READ ${style_path} page_style)
+file(READ report_page.js page_script)
+file(READ report_page.html report_page_html)
+string(CONFIGURE "${report_page_html}" report_page_html @ONLY)
+configure_file(report_page.hpp.in report_page.hpp @ONLY)
+target_include_directories(lab_orchestrator PRIVATE ${PROJECT_BINARY_DIR})

@@ -1,64 +1,86 @@
 #include "lab/orchestrator/summary.hpp"
 
+#include <absl/strings/str_replace.h>
+
 #include <boost/json.hpp>
 
 #include "lab/cluster/errors.hpp"
 #include "lab/orchestrator/progress_display.hpp"
+#include "lab/orchestrator/report_page.hpp"
 
 namespace pomona::lab {
 namespace {
 
 namespace json = boost::json;
 
-struct Promise {
-  std::string_view title;
-  // Members of Violations.
-  std::vector<std::string_view> counters;
+struct PromiseVerdict {
+  std::string_view name;
+  std::string_view statement;
+  // The members of Violations that belong to this promise and are not zero.
+  json::object violations;
 };
+BOOST_DESCRIBE_STRUCT(PromiseVerdict, (), (name, statement, violations))
 
-std::string format_promise(std::string_view title, const json::object& counters) {
-  std::vector<std::string> violations;
-  for (const auto& [name, count] : counters) {
-    if (count != 0)
-      violations.push_back(fmt::format("{} = {}", std::string_view(name), format_count(count.to_number<double>())));
+std::vector<PromiseVerdict> judge_promises(const Violations& violations) {
+  const json::value counters = json::value_from(violations);
+  json::object remaining;
+  for (const auto& [name, count] : counters.as_object()) {
+    if (count != 0) remaining[name] = count;
   }
-  return fmt::format("{:<62}{}{}\n", title, violations.empty() ? "held" : "VIOLATED: ", fmt::join(violations, ", "));
+  const auto take_counters = [&](std::initializer_list<std::string_view> names) {
+    json::object taken;
+    for (const std::string_view name : names) {
+      if (remaining.erase(name) > 0) taken[name] = counters.at(name);
+    }
+    return taken;
+  };
+  return {
+      {"P1", "No acknowledged call is lost or on the wrong engine",
+       take_counters({"lost_calls", "wrong_engine_packets"})},
+      {"P2", "No packet reaches another call", take_counters({"misdelivered_packets"})},
+      {"P3", "Audio resumes within the deadline, without signaling",
+       take_counters({"recovery_deadline_misses", "unaffected_stream_gaps", "signaling_messages"})},
+      {"P4", "One SSRC; sequence numbers and timestamps only advance",
+       take_counters({"ssrc_changes", "sequence_violations", "timestamp_violations"})},
+      {"P5", "Older epochs are dropped; no call is refused needlessly",
+       take_counters({"stale_epoch_packets", "unjustified_refusals"})},
+      {"P6", "No engine exceeds its capacity", take_counters({"capacity_overruns"})},
+      {"", "Requests are answered; payloads and digits arrive intact", remaining},
+  };
+}
+
+std::string_view get_outcome_name(const Report& report) {
+  if (report.passed) return "PASSED";
+  return report.get_exit_code() == to_underlying(ExitCode::insufficient_machine) ? "INCONCLUSIVE" : "FAILED";
 }
 
 std::string format_promises(const Violations& violations) {
-  const std::vector<Promise> promises = {
-      {"P1  No acknowledged call is lost or on the wrong engine", {"lost_calls", "wrong_engine_packets"}},
-      {"P2  No packet reaches another call", {"misdelivered_packets"}},
-      {"P3  Audio resumes within the deadline, without signaling",
-       {"recovery_deadline_misses", "unaffected_stream_gaps", "signaling_messages"}},
-      {"P4  One SSRC; sequence numbers and timestamps only advance",
-       {"ssrc_changes", "sequence_violations", "timestamp_violations"}},
-      {"P5  Older epochs are dropped; no call is refused needlessly", {"stale_epoch_packets", "unjustified_refusals"}},
-      {"P6  No engine exceeds its capacity", {"capacity_overruns"}},
-  };
-  json::object remaining = json::value_from(violations).as_object();
   std::string text = fmt::format("\n{:<62}Verdict\n", "Promise");
-  for (const Promise& promise : promises) {
-    json::object counters;
-    for (const std::string_view name : promise.counters) {
-      counters[name] = remaining.at(name);
-      remaining.erase(name);
+  for (const PromiseVerdict& promise : judge_promises(violations)) {
+    std::vector<std::string> counts;
+    for (const auto& [name, count] : promise.violations) {
+      counts.push_back(fmt::format("{} = {}", std::string_view(name), format_count(count.to_number<double>())));
     }
-    text += format_promise(promise.title, counters);
+    text += fmt::format("{:<4}{:<58}{}{}\n", promise.name, promise.statement,
+                        counts.empty() ? "held" : "VIOLATED: ", fmt::join(counts, ", "));
   }
-  return text + format_promise("    Requests are answered; payloads and digits arrive intact", remaining);
+  return text;
 }
 
 std::string format_faults(const std::vector<FaultReport>& faults) {
   if (faults.empty()) return {};
-  static constexpr std::string_view kRow = "{:>8}  {:<40}{:>12}{:>10}{:>11}{:>14}\n";
-  std::string text = "\n" + fmt::format(kRow, "Time", "Fault", "Worst gap", "Limit", "Streams", "Lost packets");
+  static constexpr std::string_view kRow = "{:>8}  {:<40}{:>12}{:>10}{:>11}{:>14}{}\n";
+  std::string text = "\n" + fmt::format(kRow, "Time", "Fault", "Worst gap", "Limit", "Streams", "Lost packets", "");
   for (const FaultReport& fault : faults) {
     text += fmt::format(kRow, fmt::format("{:.2f} s", fault.at_s), fault.action + " " + fault.target,
                         fmt::format("{:.1f} ms", fault.worst_gap_ms), fmt::format("{:.0f} ms", fault.max_recovery_ms),
-                        format_count(fault.affected_streams), format_count(fault.lost_packets));
+                        format_count(fault.affected_streams), format_count(fault.lost_packets),
+                        fault.shared_streams > 0 ? " *" : "");
   }
-  return text;
+  if (std::ranges::none_of(faults, &FaultReport::shared_streams)) return text;
+  return text +
+         "* Shares streams with an overlapping fault. The latest deadline applies to them, and a gap is\n"
+         "  listed under the faults whose limit allows it.\n";
 }
 
 std::string format_figures(const Report& report, const ClusterStatistics& statistics) {
@@ -88,9 +110,19 @@ std::string format_outcome(const Report& report) {
         "late; the longest stall was {:.0f} ms.\n",
         report.load.skipped_packet_fraction, report.load.late_setup_fraction, report.load.longest_sender_stall_ms);
   }
-  if (report.passed) return text + "PASSED\n";
-  return text +
-         (report.get_exit_code() == to_underlying(ExitCode::insufficient_machine) ? "INCONCLUSIVE\n" : "FAILED\n");
+  return fmt::format("{}{}\n", text, get_outcome_name(report));
+}
+
+json::object make_json_report(const Report& report, const ClusterStatistics& statistics) {
+  json::object object = to_json(report);
+  object["relay"] = {{"cpu_cores", statistics.relay_cpu_cores}, {"rss_mib", statistics.relay_rss_mib}};
+  object["unplanned_takeovers"] = statistics.unplanned_takeovers;
+  object["unplanned_repins"] = statistics.unplanned_repins;
+  object["time_without_standby_ms"] = statistics.time_without_standby_ms;
+  object["node_cpu_cores"] = json::value_from(statistics.node_cpu_cores);
+  object["outcome"] = get_outcome_name(report);
+  object["promises"] = json::value_from(judge_promises(report.violations));
+  return object;
 }
 
 }  // namespace
@@ -101,13 +133,16 @@ std::string format_summary(const Report& report, const ClusterStatistics& statis
 }
 
 std::string format_json_report(const Report& report, const ClusterStatistics& statistics) {
-  json::object object = to_json(report);
-  object["relay"] = {{"cpu_cores", statistics.relay_cpu_cores}, {"rss_mib", statistics.relay_rss_mib}};
-  object["unplanned_takeovers"] = statistics.unplanned_takeovers;
-  object["unplanned_repins"] = statistics.unplanned_repins;
-  object["time_without_standby_ms"] = statistics.time_without_standby_ms;
-  object["node_cpu_cores"] = json::value_from(statistics.node_cpu_cores);
-  return json::serialize(object) + "\n";
+  return json::serialize(make_json_report(report, statistics)) + "\n";
+}
+
+std::string format_html_report(std::string_view title, std::string_view description, const Report& report,
+                               const ClusterStatistics& statistics) {
+  const json::object data{
+      {"title", title}, {"description", description}, {"report", make_json_report(report, statistics)}};
+  // No string may close the script element that holds the data.
+  const std::string escaped_data = absl::StrReplaceAll(json::serialize(data), {{"<", R"(\u003c)"}});
+  return absl::StrReplaceAll(kReportPageHtml, {{"REPORT_DATA", escaped_data}});
 }
 
 }  // namespace pomona::lab

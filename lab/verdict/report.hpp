@@ -51,6 +51,8 @@ struct FaultReport {
   std::uint64_t affected_streams = 0;
   double worst_gap_ms = 0;
   std::uint64_t lost_packets = 0;
+  // The affected streams that another fault affects at the same time.
+  std::uint64_t shared_streams = 0;
 };
 
 struct LatencyReport {

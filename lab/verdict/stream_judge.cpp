@@ -14,7 +14,12 @@ class StreamJudge {
   // Returns the number of packets lost outside the recovery windows.
   std::uint64_t judge_stream(StreamId stream) {
     for (const FaultWindow& window : windows_) {
-      if (window.affects_streams()) ++report_.faults[window.fault_index].affected_streams;
+      if (!window.affects_streams()) continue;
+      FaultReport& fault = report_.faults[window.fault_index];
+      ++fault.affected_streams;
+      fault.shared_streams += std::ranges::any_of(windows_, [&](const FaultWindow& other) {
+        return &other != &window && other.affects_streams() && other.get_range().overlaps(window.get_range());
+      });
     }
     std::uint64_t lost_packet_count = 0;
     bool is_lossless = std::ranges::none_of(windows_, &FaultWindow::affects_streams);
@@ -38,6 +43,7 @@ class StreamJudge {
 
  private:
   // An interruption that outlasts a fault's deadline is reported under a fault with a later deadline, if there is one.
+  // One that exceeds a fault's limit is reported under an overlapping fault whose limit allows it, if there is one.
   // A fault that must affect no stream gets only the interruptions that no other fault explains.
   bool is_reported_under(const FaultWindow& window, const Interruption& interruption) const {
     if (!window.affects_streams()) {
@@ -45,6 +51,11 @@ class StreamJudge {
         return other.affects_streams() && other.get_range().overlaps(interruption.range);
       });
     }
+    const auto allows_gap = [&](const FaultWindow& other) {
+      return other.get_range().overlaps(interruption.range) && interruption.range.end <= other.deadline &&
+             interruption.gap <= other.max_recovery;
+    };
+    if (interruption.gap > window.max_recovery && std::ranges::any_of(windows_, allows_gap)) return false;
     return interruption.range.end <= window.deadline || std::ranges::none_of(windows_, [&](const FaultWindow& other) {
              return other.affects_streams() && !other.bounds_each_gap && other.start_time <= window.deadline &&
                     other.deadline > window.deadline;

@@ -34,10 +34,25 @@ void check_config(const std::string& path, std::string type) {
 
 void add_check_config_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("check-config", "Report every mistake in a configuration file");
-  const CLI::Option* file = command->add_option("file,-c,--config", "Configuration file")->type_name("FILE")->required();
+  const CLI::Option* file =
+      command->add_option("file,-c,--config", "Configuration file")->type_name("FILE")->required();
   const CLI::Option* type = command->add_option("--type", "What the file configures; by default, its keys decide")
                                 ->check(CLI::IsMember({"relay", "agent", "guard"}));
   command->callback([file, type] { check_config(file->as<std::string>(), type->as<std::string>()); });
+}
+
+// CLI11 reports a misspelled subcommand as a missing one, and lists no alternatives.
+std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<std::string> unknown_arguments = app->remaining(true);
+  while (!app->get_subcommands().empty()) app = app->get_subcommands().back();
+  if (app->get_require_subcommand_min() == 0 || error.get_name() != "RequiredError")
+    return CLI::FailureMessage::simple(app, error);
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : app->get_subcommands({})) names.push_back(subcommand->get_name());
+  return fmt::format(
+      "{}; expected one of: {}\n",
+      unknown_arguments.empty() ? error.what() : fmt::format("Unknown subcommand {:?}", unknown_arguments.front()),
+      fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -52,6 +67,7 @@ int main(int argc, char** argv) {
   pomona::ctl::add_ctl_command(app);
   pomona::add_check_config_command(app);
   app.require_subcommand(1);
+  app.failure_message(pomona::format_usage_error);
   try {
     CLI11_PARSE(app, argc, argv);
   } catch (const std::exception& error) {

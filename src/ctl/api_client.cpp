@@ -1,11 +1,13 @@
 #include "ctl/api_client.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <boost/json/parse.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <fstream>
+#include <optional>
 
 namespace pomona::ctl {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kMaxRedirectCount = 4;
+constexpr Duration kHealthCheckTimeout = 2s;
 constexpr unsigned kTemporaryRedirect = 307;
 
 template <typename Value>
@@ -42,24 +45,53 @@ json::value decode_response(const net::HttpResponse& response, const net::Url& s
                                            : fmt::format("unexpected body {:?}", response.body.substr(0, 100))));
 }
 
+// Probes first instead of retrying the request on the next relay, because a switchover must not run twice.
+net::Url select_relay(const std::string& urls, const net::HttpClientOptions& http_options) {
+  std::vector<net::Url> relays;
+  for (const auto url : absl::StrSplit(urls, ',')) {
+    relays.push_back(get_value_or_throw(net::parse_url(std::string(absl::StripAsciiWhitespace(url))), "--url"));
+  }
+  if (relays.size() == 1) return relays.front();
+  std::optional<net::Url> unhealthy_relay;
+  std::string errors;
+  for (const net::Url& relay : relays) {
+    const auto response = net::BlockingHttpClient(relay, http_options)
+                              .send_request({.target = "/healthz", .timeout = kHealthCheckTimeout});
+    if (!response) {
+      errors += fmt::format("\n  {}: {}", relay.get_origin(), response.error());
+    } else if (response->status / 100 == 2) {
+      return relay;
+    } else if (!unhealthy_relay) {
+      unhealthy_relay = relay;
+    }
+  }
+  if (!unhealthy_relay) throw std::runtime_error("no relay of --url answers:" + errors);
+  return *unhealthy_relay;
+}
+
 }  // namespace
 
-json::value send_api_request(const ClientOptions& options, std::string method, const std::string& target) {
-  net::Url server = get_value_or_throw(net::parse_url(options.url), "--url");
+ApiClient::ApiClient(const ClientOptions& options)
+    : http_options_{.tls = {.ca_file = options.ca_file}},
+      timeout_(std::chrono::seconds(options.timeout_s)),
+      token_(load_token(options)),
+      server_(select_relay(options.urls, http_options_)) {}
+
+json::value ApiClient::send_request(std::string method, const std::string& target) {
   net::HttpRequest request{.method = std::move(method),
                            .target = target,
-                           .headers = {{"Authorization", "Bearer " + load_token(options)}},
-                           .timeout = std::chrono::seconds(options.timeout_s)};
+                           .headers = {{"Authorization", "Bearer " + token_}},
+                           .timeout = timeout_};
   for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
-    net::BlockingHttpClient client(server, {.tls = {.ca_file = options.ca_file}});
-    net::HttpResponse response = get_value_or_throw(client.send_request(request), server.get_origin());
-    if (response.status != kTemporaryRedirect) return decode_response(response, server);
+    net::BlockingHttpClient client(server_, http_options_);
+    net::HttpResponse response = get_value_or_throw(client.send_request(request), server_.get_origin());
+    if (response.status != kTemporaryRedirect) return decode_response(response, server_);
     const net::Url location = get_value_or_throw(net::parse_url(response.headers["location"]), "Location");
-    if (server.uses_tls && !location.uses_tls) {
+    if (server_.uses_tls && !location.uses_tls) {
       throw std::runtime_error(
           fmt::format("the redirect to {} would send the token without TLS", location.get_origin()));
     }
-    server = location;
+    server_ = location;
     request.target = location.target;
   }
   throw std::runtime_error(fmt::format("no active relay was found in {} redirects", kMaxRedirectCount));

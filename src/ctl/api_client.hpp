@@ -8,7 +8,8 @@
 namespace pomona::ctl {
 
 struct ClientOptions {
-  std::string url = "http://127.0.0.1:8400";
+  // Comma-separated URLs of relays of one group.
+  std::string urls = "http://127.0.0.1:8400";
   std::string token;
   // Takes precedence over `token`.
   std::string token_file;
@@ -16,9 +17,22 @@ struct ClientOptions {
   std::uint32_t timeout_s = 10;
 };
 
-// Sends one request, follows redirects to the active relay, and returns the response's JSON (null if it has no body).
-// Throws std::runtime_error unless the status is 2xx.
-boost::json::value send_api_request(const ClientOptions& options, std::string method, const std::string& target);
+// Its functions throw std::runtime_error.
+class ApiClient {
+ public:
+  // Of several URLs, selects the first healthy relay, or else the first that answers.
+  explicit ApiClient(const ClientOptions& options);
+
+  // Returns the JSON of a 2xx response (null if it has no body). Follows redirects to the active relay, which then
+  // gets the later requests too.
+  boost::json::value send_request(std::string method, const std::string& target);
+
+ private:
+  net::HttpClientOptions http_options_;
+  Duration timeout_;
+  std::string token_;
+  net::Url server_;
+};
 
 // Percent-encodes `text` for use as a path segment or a query value.
 std::string encode_url_component(std::string_view text);

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/json/serialize.hpp>
+#include <thread>
 
 #include "ctl/api_client.hpp"
 #include "ctl/views.hpp"
@@ -12,6 +13,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kPageSize = 1000;
+constexpr Duration kPollInterval = 100ms;
 
 struct Options {
   ClientOptions client;
@@ -19,6 +21,9 @@ struct Options {
   // The call, engine, relay or address that the subcommand names.
   std::string subject;
   std::size_t max_call_count = SIZE_MAX;
+  std::size_t min_standby_count = 1;
+  std::size_t min_engine_count = 1;
+  bool waits = false;
   bool is_confirmed = false;
 };
 
@@ -32,7 +37,7 @@ using Action = Output (*)(const Options&);
 
 Output fetch_resource(const Options& options, const std::string& target,
                       std::string (*format_text)(const json::value&)) {
-  const json::value document = send_api_request(options.client, "GET", target);
+  const json::value document = ApiClient(options.client).send_request("GET", target);
   return {document, format_text(document)};
 }
 
@@ -53,12 +58,13 @@ Output show_call(const Options& options) {
 }
 
 Output list_calls(const Options& options) {
+  ApiClient client(options.client);
   Output output{json::object{{"calls", json::array()}}};
   json::array& calls = output.document.at("calls").get_array();
   for (json::value cursor = 0; !cursor.is_null() && calls.size() < options.max_call_count;) {
     const std::size_t limit = std::min(kPageSize, options.max_call_count - calls.size());
-    json::value page = send_api_request(options.client, "GET",
-                                        fmt::format("/v1/calls?limit={}&cursor={}", limit, json::serialize(cursor)));
+    json::value page =
+        client.send_request("GET", fmt::format("/v1/calls?limit={}&cursor={}", limit, json::serialize(cursor)));
     std::ranges::move(page.at("calls").as_array(), std::back_inserter(calls));
     cursor = page.at("next_cursor");
   }
@@ -67,26 +73,87 @@ Output list_calls(const Options& options) {
 }
 
 Output delete_call(const Options& options) {
-  send_api_request(options.client, "DELETE", "/v1/calls/" + encode_url_component(options.subject));
+  ApiClient(options.client).send_request("DELETE", "/v1/calls/" + encode_url_component(options.subject));
   return {json::object{{"result", "ok"}}, fmt::format("Deleted call {:?}.\n", options.subject)};
 }
 
+json::value fetch_active_status(ApiClient& client) {
+  // Only an active that can commit answers this request; any other relay redirects it.
+  client.send_request("GET", "/v1/calls?limit=1");
+  return client.send_request("GET", "/v1/status");
+}
+
+// Polls the active's status until `check_status` accepts it, and returns it. Throws the last error on timeout.
+json::value wait_for_status(const Options& options, const std::function<Result<>(const json::value&)>& check_status) {
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(options.client.timeout_s);
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    Result<> result;
+    try {
+      ApiClient client(options.client);
+      json::value status = fetch_active_status(client);
+      result = check_status(status);
+      if (result) return status;
+    } catch (const std::runtime_error& error) {
+      result = make_error("{}", error.what());
+    }
+    if (Clock::now() >= deadline) {
+      throw std::runtime_error(fmt::format("timeout after {} s: {}", options.client.timeout_s, result.error()));
+    }
+  }
+}
+
+Result<> check_readiness(const Options& options, const json::value& status) {
+  const std::size_t standby_count = status.at("standbys").as_array().size();
+  const std::size_t engine_count = std::ranges::count(status.at("engines").as_array(), "up", get_engine_state);
+  if (standby_count < options.min_standby_count) {
+    return make_error("{} standbys are confirmed, expected {}", standby_count, options.min_standby_count);
+  }
+  if (engine_count < options.min_engine_count) {
+    return make_error("{} engines are up, expected {}", engine_count, options.min_engine_count);
+  }
+  if (!status.at("arbiter_reachable").as_bool()) return make_error("the active cannot reach etcd");
+  return {};
+}
+
+Output wait_for_readiness(const Options& options) {
+  return {wait_for_status(options, std::bind_front(check_readiness, options)), "The group is ready.\n"};
+}
+
+Result<> check_drained(const std::string& name, const json::value& status) {
+  for (const json::value& engine : status.at("engines").as_array()) {
+    if (engine.at("name").as_string() == name && engine.at("call_count") != 0) {
+      return make_error("engine {:?} still has {} calls", name, json::serialize(engine.at("call_count")));
+    }
+  }
+  return {};
+}
+
 Output drain_engine(const Options& options) {
-  return {
-      send_api_request(options.client, "POST",
-                       fmt::format("/v1/engines/{}/drain", encode_url_component(options.subject))),
-      fmt::format("Engine {:?} is draining. `pomona ctl engines list` shows its remaining calls.\n", options.subject)};
+  const json::value document =
+      ApiClient(options.client)
+          .send_request("POST", fmt::format("/v1/engines/{}/drain", encode_url_component(options.subject)));
+  if (!options.waits) {
+    return {document, fmt::format("Engine {:?} is draining. `pomona ctl engines list` shows its remaining calls.\n",
+                                  options.subject)};
+  }
+  wait_for_status(options, std::bind_front(check_drained, options.subject));
+  return {document, fmt::format("Engine {:?} has no calls of this group.\n", options.subject)};
 }
 
 Output resume_engine(const Options& options) {
-  return {send_api_request(options.client, "POST",
-                           fmt::format("/v1/engines/{}/resume", encode_url_component(options.subject))),
+  return {ApiClient(options.client)
+              .send_request("POST", fmt::format("/v1/engines/{}/resume", encode_url_component(options.subject))),
           fmt::format("Engine {:?} is no longer draining.\n", options.subject)};
 }
 
 Output request_switchover(const Options& options) {
-  return {send_api_request(options.client, "POST", "/v1/switchover" + make_query("to", options.subject)),
-          "The active relay has handed over.\n"};
+  ApiClient client(options.client);
+  if (fetch_active_status(client).at("name").as_string() == options.subject) {
+    return {json::object{{"result", "ok"}}, fmt::format("Relay {:?} is already active.\n", options.subject)};
+  }
+  const json::value document = client.send_request("POST", "/v1/switchover" + make_query("to", options.subject));
+  const json::value status = wait_for_status(options, [](const json::value&) { return Result<>(); });
+  return {document, fmt::format("Relay {:?} is now active.\n", std::string_view(status.at("active").as_string()))};
 }
 
 Output recover_group(const Options& options) {
@@ -94,12 +161,12 @@ Output recover_group(const Options& options) {
     throw std::runtime_error(
         "recovery discards every call of the group; pass --yes once no relay that holds the table can return");
   }
-  return {send_api_request(options.client, "POST", "/v1/recover"), "The group starts with an empty table.\n"};
+  return {ApiClient(options.client).send_request("POST", "/v1/recover"), "The group starts with an empty table.\n"};
 }
 
 void add_common_options(CLI::App& ctl, Options& options) {
   ClientOptions& client = options.client;
-  ctl.add_option("--url", client.url, "API URL of any relay of the group")
+  ctl.add_option("--url", client.urls, "API URL of a relay of the group, or several with commas")
       ->envname("POMONA_URL")
       ->capture_default_str();
   ctl.add_option("--token-file", client.token_file, "File that holds the API token")->envname("POMONA_TOKEN_FILE");
@@ -107,7 +174,7 @@ void add_common_options(CLI::App& ctl, Options& options) {
       ->envname("POMONA_TOKEN");
   ctl.add_option("--ca-file", client.ca_file, "PEM certificates to trust instead of the system's")
       ->envname("POMONA_CA_FILE");
-  ctl.add_option("--timeout-s", client.timeout_s, "Timeout of each request")
+  ctl.add_option("--timeout-s", client.timeout_s, "Timeout of each request, and of waiting")
       ->check(CLI::Range(1, 3600))
       ->capture_default_str();
   ctl.add_flag("--json", options.prints_json, "Print JSON instead of tables");
@@ -127,6 +194,14 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   CLI::App* ctl = app.add_subcommand("ctl", "Inspect and operate a relay group")->require_subcommand(1)->fallthrough();
   add_common_options(*ctl, *options);
   add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status);
+  CLI::App* wait =
+      add_action(ctl, "wait", "Wait until the group has an active, standbys, engines and etcd", wait_for_readiness);
+  wait->add_option("--standbys", options->min_standby_count, "Minimum number of confirmed standbys")
+      ->check(CLI::Range(0, 255))
+      ->capture_default_str();
+  wait->add_option("--engines", options->min_engine_count, "Minimum number of engines that are up")
+      ->check(CLI::Range(0, 65535))
+      ->capture_default_str();
 
   CLI::App* calls = ctl->add_subcommand("calls", "List, show and delete calls")->require_subcommand(1);
   add_action(calls, "list", "List calls", list_calls)
@@ -141,9 +216,10 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
 
   CLI::App* engines = ctl->add_subcommand("engines", "List, drain and resume engines")->require_subcommand(1);
   add_action(engines, "list", "List engines and their load", list_engines);
-  add_action(engines, "drain", "Move an engine's calls to other engines and give it no new ones", drain_engine)
-      ->add_option("name", options->subject, "Engine name")
-      ->required();
+  CLI::App* drain =
+      add_action(engines, "drain", "Move an engine's calls to other engines and give it no new ones", drain_engine);
+  drain->add_option("name", options->subject, "Engine name")->required();
+  drain->add_flag("--wait", options->waits, "Return once the engine has no calls");
   add_action(engines, "resume", "Give calls to a drained engine again", resume_engine)
       ->add_option("name", options->subject, "Engine name")
       ->required();

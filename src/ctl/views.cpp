@@ -63,12 +63,6 @@ json::value compute_loss(const json::value& leg) {
   return compute_percentage(lost_count, lost_count + statistics->at("received_packet_count").to_number<double>(), 2);
 }
 
-json::value get_engine_state(const json::value& engine) {
-  if (!engine.at("up").as_bool()) return "down";
-  if (!engine.at("connected").as_bool()) return "disconnected";
-  return engine.at("draining").as_bool() ? "draining" : "up";
-}
-
 json::value summarize_engines(const json::value& status) {
   const json::array& engines = status.at("engines").as_array();
   const auto up_count =
@@ -88,6 +82,12 @@ json::value collect_leg_values(const char* key, const json::value& call) {
 }
 
 }  // namespace
+
+json::value get_engine_state(const json::value& engine) {
+  if (!engine.at("up").as_bool()) return "down";
+  if (!engine.at("connected").as_bool()) return "disconnected";
+  return engine.at("draining").as_bool() ? "draining" : "up";
+}
 
 std::string format_status(const json::value& status) {
   std::string text = format_fields(status, {{"Relay", "/name"},

@@ -12,4 +12,7 @@ std::string format_calls(const boost::json::value& response);
 std::string format_call(const boost::json::value& call);
 std::string format_groups(const boost::json::value& response);
 
+// Returns "up", "draining", "disconnected" or "down".
+boost::json::value get_engine_state(const boost::json::value& engine);
+
 }  // namespace pomona::ctl

@@ -13,8 +13,13 @@ const PskContext& get_context(const SSL* session) {
 }
 
 tl::unexpected<std::string> take_tls_error() {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
+  const unsigned long error = ERR_get_error();
+  const char* reason = ERR_reason_error_string(error);
   ERR_clear_error();
+  // What the server finds when the keys differ, and the alerts that it sends, depending on its OpenSSL version.
+  constexpr std::array kKeyMismatchReasons{SSL_R_BINDER_DOES_NOT_VERIFY, SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER,
+                                           SSL_R_TLSV1_ALERT_DECRYPT_ERROR};
+  if (std::ranges::count(kKeyMismatchReasons, ERR_GET_REASON(error)) > 0) reason = "the cluster secrets differ";
   return make_error("TLS: {}", reason != nullptr ? reason : "closed by the peer");
 }
 

@@ -1,20 +1,8 @@
 """Loads the status page in headless Chromium."""
-import shutil
-import subprocess
 from pathlib import Path
 from typing import Any
 
-import pytest
-
-pytestmark = pytest.mark.skipif(shutil.which("chromium") is None, reason="the package chromium is not installed")
-
-
-def render_page(url: str, profile_directory: Path) -> str:
-    """Returns the document after 2.5 s of virtual time. The browser can resolve no host but loopback."""
-    command = ["chromium", "--headless", "--no-sandbox", f"--user-data-dir={profile_directory}", "--no-proxy-server",
-               "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=2500",
-               "--dump-dom", url]
-    return subprocess.run(command, check=True, capture_output=True, text=True, timeout=120).stdout
+from browser import render_page
 
 
 def test_page_shows_live_status_as_text(server: dict[str, Any], tmp_path: Path) -> None:

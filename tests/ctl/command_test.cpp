@@ -5,6 +5,7 @@
 #include "api/call_json.hpp"
 #include "tests/api/server_fixture.hpp"
 #include "tests/support/child_process.hpp"
+#include "tests/support/loopback.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pomona::test {
@@ -71,7 +72,8 @@ TEST_F(Ctl, DrainsAndResumesEngine) {
 }
 
 TEST_F(Ctl, SwitchesOverAndFindsGroup) {
-  run_command("switchover --to relay-2");
+  EXPECT_THAT(run_command("switchover --to relay-0"), HasSubstr("already active"));
+  EXPECT_THAT(run_command("switchover --to relay-2"), HasSubstr(R"("relay-2" is now active)"));
   EXPECT_EQ(backend.get_status().active, "relay-2");
   EXPECT_THAT(run_command("groups 198.19.0.1"), HasSubstr("\n1      198.19.0.0/16  http://group-1.invalid:8400\n"));
 }
@@ -81,6 +83,21 @@ TEST_F(Ctl, RecoveryRequiresConfirmationAndLostTable) {
   backend.set_status({.role = api::Role::table_lost});
   EXPECT_THAT(run_command("recover"), HasSubstr("error: recovery discards every call"));
   EXPECT_THAT(run_command("recover --yes"), HasSubstr("empty table"));
+}
+
+TEST_F(Ctl, WaitNamesWhatIsMissing) {
+  EXPECT_EQ(run_command("wait --standbys 2"), "The group is ready.\n");
+  EXPECT_EQ(run_command("wait --standbys 3 --timeout-s 1"),
+            "error: timeout after 1 s: 2 standbys are confirmed, expected 3");
+  EXPECT_THAT(run_command("engines drain engine-0 --wait --timeout-s 1"), HasSubstr("still has 20 calls"));
+}
+
+TEST_F(Ctl, SkipsUnreachableRelay) {
+  const std::string unreachable_url = "http://" + to_string(allocate_loopback_endpoint());
+  url = unreachable_url + "," + url;
+  EXPECT_THAT(run_command("status"), ContainsRegex("Role +active\n"));
+  url = unreachable_url + "," + unreachable_url;
+  EXPECT_THAT(run_command("status"), HasSubstr("no relay of --url answers:\n  " + unreachable_url));
 }
 
 TEST_F(Ctl, FollowsRedirectToActive) {

@@ -70,6 +70,17 @@ TEST(EpochStore, KeepsTheEpochAcrossARestart) {
   EXPECT_TRUE(filter.filter_frame(build_relay_frame(kEthernet, 5)));
 }
 
+TEST(EpochStore, ReadsAndWritesFormatVersion1) {
+  // A released format: this text must stay readable.
+  const std::string version_1_text =
+      "version = 1\n\n[[groups]]\nid = 0\nepoch = 3\n\n[[groups]]\nid = 7\nepoch = 70000\n";
+  const EpochTable epochs{{GroupId{0}, Epoch{3}}, {GroupId{7}, Epoch{70000}}};
+  const TemporaryDirectory directory;
+  EXPECT_EQ(load_epochs(directory.write_file("released.toml", version_1_text)), epochs);
+  save_epochs(directory.get_path() / "saved.toml", epochs);
+  EXPECT_EQ(config::load_file(directory.get_path() / "saved.toml"), version_1_text);
+}
+
 TEST(EpochStore, IgnoresAnUnreadableFileAndReportsAnUnwritableOne) {
   const TemporaryDirectory directory;
   EXPECT_TRUE(load_epochs(directory.write_file("newer", "version = 2\n[[groups]]\nid = 7\nepoch = 5")).empty());

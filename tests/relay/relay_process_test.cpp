@@ -3,19 +3,30 @@
 #include <sys/ptrace.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
+#include <boost/endian/conversion.hpp>
 #include <boost/json.hpp>
 
+#include "common/keyed_hash.hpp"
 #include "config/reader.hpp"
 #include "lab/segment/segment.hpp"
+#include "net/asio_address.hpp"
 #include "net/http_client.hpp"
 #include "net/logging.hpp"
+#include "net/message_transport.hpp"
+#include "proto/engine.pb.h"
+#include "proto/heartbeat.pb.h"
+#include "proto/replication.pb.h"
 #include "tests/support/etcd_cluster.hpp"
 
 namespace pomona::relay {
 namespace {
 
 using testing::HasSubstr;
+
+constexpr const char* kSecret = "secret-0123456789abcdef";
+constexpr std::uint32_t kUnsupportedVersion = 99;
 
 struct RelayProcess {
   std::string heartbeat = to_string(test::allocate_loopback_endpoint());
@@ -30,7 +41,7 @@ class RelayProcessTest : public testing::Test {
   static void SetUpTestSuite() { spdlog::set_level(spdlog::level::warn); }
 
   void SetUp() override {
-    directory.write_file("secret", "secret-0123456789abcdef");
+    directory.write_file("secret", kSecret);
     directory.write_file("token", token);
   }
 
@@ -102,6 +113,36 @@ class RelayProcessTest : public testing::Test {
 
   bool wait_for_log(int id, const std::string& pattern) {
     return wait_until([&] { return testing::Value(read_log(id), testing::ContainsRegex(pattern)); });
+  }
+
+  // Sends relay 0 a heartbeat of kUnsupportedVersion.
+  void send_heartbeat(const std::string& secret) {
+    using boost::asio::ip::udp;
+    proto::Heartbeat heartbeat;
+    heartbeat.set_version(kUnsupportedVersion);
+    const std::string body = heartbeat.SerializeAsString();
+    const auto tag = boost::endian::native_to_little(KeyedHash(secret, "heartbeat").compute_tag(to_bytes(body)));
+    udp::socket(loop.get_context(), udp::v4())
+        .send_to(std::array{boost::asio::buffer(body), boost::asio::buffer(&tag, sizeof(tag))},
+                 net::to_asio_endpoint<udp>(*parse_endpoint(relays[0].heartbeat)));
+  }
+
+  // Offers `message` on a connection to `endpoint` of relay 0. Returns whether the relay logs `expected_log`, and
+  // closes the connection if it had accepted it.
+  bool is_refused(const std::string& endpoint, const net::TransportOptions& options, const std::string& message,
+                  const std::string& expected_log) {
+    bool is_open = false;
+    std::optional<net::MessageTransport> transport;
+    transport.emplace(loop, options,
+                      net::TransportHandlers{.handle_open =
+                                                 [&](net::ConnectionId connection, auto) {
+                                                   is_open = true;
+                                                   transport->send_message(connection, to_bytes(message));
+                                                 },
+                                             .handle_message = [](auto, auto) {},
+                                             .handle_close = [&](auto, auto) { is_open = false; }});
+    transport->add_dialer({}, *parse_endpoint(endpoint));
+    return wait_for_log(0, expected_log) && wait_until([&] { return !is_open; });
   }
 
   pid_t find_thread(int id, const std::string& name) {
@@ -183,6 +224,39 @@ TEST_F(RelayProcessTest, SighupAppliesGroupPrefixesOnlyFromReloadableFile) {
   };
   EXPECT_THAT(reload_and_create_call(3, "event=reload_failed .*media needs a restart"), HasSubstr("no_standby"));
   EXPECT_THAT(reload_and_create_call(2, "event=reloaded"), HasSubstr("wrong_group"));
+}
+
+TEST_F(RelayProcessTest, RefusesPeerAndEngineWithWrongSecret) {
+  const std::string secret = "another-secret-0123456789";
+  start_group(1);
+  send_heartbeat(secret);
+  EXPECT_TRUE(wait_for_log(0, "event=invalid_heartbeat .*does not match the cluster secret"));
+  for (const auto& [purpose, endpoint] :
+       {std::pair{"replication", relays[0].replication}, {"engine", relays[0].engines}}) {
+    EXPECT_TRUE(is_refused(
+        endpoint, {secret, purpose}, "",
+        fmt::format("event=connection_refused protocol={} remote=[0-9.:]+ reason=\"TLS: the cluster secrets differ",
+                    purpose)));
+  }
+}
+
+TEST_F(RelayProcessTest, RefusesPeerWithUnsupportedVersion) {
+  start_group(1);
+  send_heartbeat(kSecret);
+  EXPECT_TRUE(wait_for_log(0, "event=invalid_heartbeat .*version is 99, expected 1"));
+  proto::ReplicationMessage message;
+  message.set_version(kUnsupportedVersion);
+  EXPECT_TRUE(is_refused(relays[0].replication, {kSecret, "replication"}, message.SerializeAsString(),
+                         "event=invalid_message .*has version 99"));
+}
+
+TEST_F(RelayProcessTest, RefusesEngineWithUnsupportedVersion) {
+  start_group(1);
+  proto::EngineMessage message;
+  message.mutable_registration()->set_protocol_version(kUnsupportedVersion);
+  EXPECT_TRUE(is_refused(relays[0].engines, {kSecret, "engine"}, message.SerializeAsString(),
+                         "event=invalid_message .*protocol_version is 99, expected 1"));
+  EXPECT_TRUE(get_status(0).at("engines").as_array().empty());
 }
 
 TEST_F(RelayProcessTest, NotifiesServiceManager) {

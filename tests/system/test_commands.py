@@ -44,6 +44,7 @@ def running_lab(tmp_path: Path, start_process: Callable[..., subprocess.Popen[st
     ("run {scenario} --network wifi", "wifi"),
     ("run {scenario} --seed -1", "--seed"),
     ("run {scenario} --report {directory}/missing/report.json", "--report"),
+    ("run {scenario} --html {directory}/missing/report.html", "--html"),
     ("run {scenario} --hosts 127.0.0.1 --host-index 0", "--secret-file"),
     ("up {scenario}", "--state-dir"),
     ("up {scenario} --state-dir {scenario}", "--state-dir"),

@@ -190,6 +190,19 @@ TEST_F(GapCheck, UsesTheLatestDeadline) {
   EXPECT_EQ(report.faults[1].worst_gap_ms, 0);
 }
 
+TEST_F(GapCheck, ListsALongGapOnlyUnderTheFaultThatAllowsIt) {
+  establish_call();
+  apply_fault(FaultAction::drop_announcements, plan.borders[0], 2s);
+  advance_time(1600ms, drop_packet);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(200ms);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_NEAR(report.faults[0].worst_gap_ms, 1800, 1);
+  EXPECT_EQ(report.faults[1].worst_gap_ms, 0);
+  EXPECT_EQ(report.faults[1].shared_streams, 2);
+}
+
 TEST_F(GapCheck, RequiresScaledPacketsAfterTheDeadline) {
   for (int count = 0; count < 50; ++count) start_call({.interval_us = 400'000, .silence_fraction = count % 2 * 0.5F});
   advance_time(2s);
