@@ -46,7 +46,8 @@ void ControlPlane::handle_message(RelayAddress relay, const proto::RelayMessage&
   if (message.has_session_batch()) return;
   if (group.phase == Phase::visiting && group.membership.get_demand()) {
     group.phase = Phase::retiring;
-    evaluate_candidate(relay.group, group);
+    visited_relays_[relay.group] = relay.endpoint;
+    evaluate_candidate(relay.group, group, effects);
   }
   remove_finished_groups(now, effects);
   update_offers(effects);
@@ -84,6 +85,15 @@ std::uint64_t ControlPlane::get_held_quota() const {
 
 void ControlPlane::add_group(GroupId id, Phase phase, TimePoint now, Effects& effects) {
   groups_.emplace(id, Group{Membership(config_, id, run_id_, Incarnation{generate_identifier()}, now, effects), phase});
+  const std::vector<Endpoint>& relays = config_.groups.at(id);
+  const auto visited = visited_relays_.extract(id);
+  const bool knows_active = phase == Phase::visiting && visited && std::ranges::count(relays, visited.mapped()) > 0;
+  groups_.at(id).membership.set_relays(knows_active ? std::vector{visited.mapped()} : relays, effects);
+}
+
+void ControlPlane::start_serving(GroupId id, Effects& effects) {
+  groups_.at(id).phase = Phase::serving;
+  groups_.at(id).membership.set_relays(config_.groups.at(id), effects);
 }
 
 void ControlPlane::add_initial_groups(TimePoint now, Effects& effects) {
@@ -93,7 +103,7 @@ void ControlPlane::add_initial_groups(TimePoint now, Effects& effects) {
     const std::optional<GroupId> id = select_next_candidate();
     if (!id) return;
     if (groups_.contains(*id)) {
-      groups_.at(*id).phase = Phase::serving;
+      start_serving(*id, effects);
     } else {
       add_group(*id, Phase::serving, now, effects);
     }
@@ -142,13 +152,13 @@ void ControlPlane::start_visit(TimePoint now, Effects& effects) {
   const std::optional<GroupId> id = select_next_candidate();
   if (!id) return;
   if (groups_.contains(*id)) {
-    evaluate_candidate(*id, groups_.at(*id));
+    evaluate_candidate(*id, groups_.at(*id), effects);
   } else {
     add_group(*id, Phase::visiting, now, effects);
   }
 }
 
-void ControlPlane::evaluate_candidate(GroupId id, Group& candidate) {
+void ControlPlane::evaluate_candidate(GroupId id, Group& candidate, Effects& effects) {
   const std::optional<GroupDemand>& demand = candidate.membership.get_demand();
   if (!demand || !candidate.membership.has_active_relay() || is_drained()) return;
   const ServedGroups served = list_served_groups();
@@ -158,7 +168,7 @@ void ControlPlane::evaluate_candidate(GroupId id, Group& candidate) {
     if (!retired_index) return;
     served.groups[*retired_index]->phase = Phase::retiring;
   }
-  candidate.phase = Phase::serving;
+  start_serving(id, effects);
   spdlog::debug("event=group_joined group={} headroom={:.3f}", to_underlying(id), demand->get_headroom());
 }
 

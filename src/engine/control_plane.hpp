@@ -57,13 +57,14 @@ class ControlPlane {
   // Never returns 0.
   std::uint64_t generate_identifier() { return random_() | 1; }
   void add_group(GroupId id, Phase phase, TimePoint now, Effects& effects);
+  void start_serving(GroupId id, Effects& effects);
   void add_initial_groups(TimePoint now, Effects& effects);
   void remove_finished_groups(TimePoint now, Effects& effects);
   bool is_finished(const Group& group, TimePoint now) const;
 
   std::optional<GroupId> select_next_candidate();
   void start_visit(TimePoint now, Effects& effects);
-  void evaluate_candidate(GroupId id, Group& candidate);
+  void evaluate_candidate(GroupId id, Group& candidate, Effects& effects);
 
   void update_offers(Effects& effects);
   void update_offer(Group& group, std::uint32_t target, double tolerance, Effects& effects);
@@ -81,6 +82,8 @@ class ControlPlane {
   std::map<GroupId, Group> groups_;
   // The rest of a random permutation of the configured groups.
   std::vector<GroupId> candidates_;
+  // The relay that answered the last visit of each group. The next visit dials only this one.
+  std::map<GroupId, Endpoint> visited_relays_;
   std::optional<TimePoint> next_visit_time_;
 };
 

@@ -40,7 +40,6 @@ Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id
   registration_.set_capacity(config.capacity);
   registration_.set_failure_domain(config.failure_domain);
   effects.media_commands.push_back({group, AttachGroup{incarnation}});
-  set_relays(config.groups.at(group), effects);
 }
 
 void Membership::set_relays(const std::vector<Endpoint>& relays, Effects& effects) {

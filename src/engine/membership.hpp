@@ -18,6 +18,7 @@ inline constexpr std::uint32_t kProtocolVersion = 1;
 // still records belongs to an incarnation that never accepts a session again.
 class Membership {
  public:
+  // Dials no relay until set_relays.
   Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation, TimePoint now,
              Effects& effects);
 
