@@ -30,6 +30,7 @@ enum class Command : std::uint8_t {
   stop_processes,
   list_record_files,
   read_record_file,
+  read_record_delta,
   // Served by the orchestrator under `up`.
   apply_fault,
   // Served by supervisors and the orchestrator.

@@ -46,8 +46,12 @@ class Planner {
         load_(estimate_load(plan.scenario)),
         next_ports_(plan.settings.hosts.size(), kOrchestratorPort + 1) {}
 
-  // The order decides the machines: a border shares the first with the orchestrator, and engines get the last.
+  // The order decides the machines: engines get the last, and a border shares the first with the orchestrator unless
+  // there are more machines than nodes.
   Result<> add_nodes() {
+    const std::uint32_t total_count = std::max(size_.border_controllers, size_.groups) +
+                                      size_.groups * (1 + size_.relays) + size_.arbiters + size_.engines;
+    if (plan_.settings.hosts.size() > total_count) node_count_ = 1;
     add_borders();
     for (std::uint32_t index = 0; index < size_.groups; ++index) {
       if (Result<> result = add_group(index); !result) return result;

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "lab/channel/file_delta.hpp"
 #include "lab/cluster/control_links.hpp"
 #include "lab/cluster/node_commands.hpp"
 #include "lab/cluster/planner.hpp"
@@ -30,11 +31,11 @@ std::vector<std::string> list_file_names(const std::filesystem::path& directory)
   return names;
 }
 
-std::string read_file_part(const std::filesystem::path& directory, const RecordRequest& request) {
-  std::ifstream file(directory / std::filesystem::path(request.file_name).filename(), std::ios::binary);
+std::string read_file_part(const std::filesystem::path& directory, const RecordRequest& request, std::size_t max_size) {
+  std::ifstream file(directory / std::filesystem::path(request.file_name).filename(), std::ios::binary | std::ios::ate);
   if (!file) throw_error(ExitCode::failure, "cannot read the record file {:?}", request.file_name);
-  std::string part(kRecordPartSize, '\0');
-  part.resize(file.seekg(request.offset).read(part.data(), kRecordPartSize).gcount());
+  std::string part(std::min<std::size_t>(max_size, file.tellg()), '\0');
+  part.resize(file.seekg(request.offset).read(part.data(), std::ssize(part)).gcount());
   return part;
 }
 
@@ -105,7 +106,12 @@ std::string Supervisor::execute_command(Command command, std::string_view argume
     case Command::list_record_files:
       return encode_json(list_file_names(record_directory_));
     case Command::read_record_file:
-      return read_file_part(record_directory_, decode_json<RecordRequest>(argument));
+      return read_file_part(record_directory_, decode_json<RecordRequest>(argument), kRecordPartSize);
+    case Command::read_record_delta: {
+      const auto request = decode_json<RecordRequest>(argument);
+      return make_file_delta(read_file_part(record_directory_, request, std::string::npos),
+                             record_copies_[request.file_name]);
+    }
     case Command::stop_processes:
       signal_nodes(SIGSTOP);
       break;

@@ -42,6 +42,8 @@ class Supervisor {
   FaultProxy& proxy_;
   CommandServer server_;
   std::map<std::string, SupervisedNode> nodes_;
+  // What the orchestrator's copies of mirrored record files hold, by name.
+  std::map<std::string, std::string> record_copies_;
   TimePoint last_command_time_ = Clock::now();
   std::optional<ExitCode> exit_code_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/channel/file_delta.hpp"
 #include "lab/channel/messages.hpp"
 
 namespace pomona::lab {
@@ -18,7 +19,7 @@ RecordCollector::RecordCollector(const ClusterPlan& plan, LabClient& client)
       pending_counts_(plan.settings.hosts.size()),
       mirror_timer_(client.get_loop(), [this] {
         for (const std::uint32_t host_index : mirrored_hosts_) {
-          if (pending_counts_[host_index] == 0) fetch_files(host_index);
+          if (pending_counts_[host_index] == 0) start_transfers(host_index, &RecordCollector::fetch_delta);
         }
       }) {}
 
@@ -27,20 +28,20 @@ void RecordCollector::mirror_files(std::uint32_t host_index) {
   mirror_timer_.schedule_every(kMirrorInterval);
 }
 
-void RecordCollector::fetch_files(std::uint32_t host_index) {
+void RecordCollector::start_transfers(std::uint32_t host_index, Transfer transfer) {
   last_progress_time_ = Clock::now();
   ++pending_counts_[host_index];
-  client_.send_command(client_.get_supervisor(host_index), Command::list_record_files, {},
-                       [this, host_index](const std::string& result) {
-                         --pending_counts_[host_index];
-                         for (const std::string& file_name : decode_json<std::vector<std::string>>(result)) {
-                           for (const NodePlan* node : plan_.list_nodes()) {
-                             if (!file_name.starts_with(node->name + ".")) continue;
-                             ++pending_counts_[host_index];
-                             fetch_part(file_name, std::make_shared<NodeRecords>(NodeRecords{node, Clock::now()}));
-                           }
-                         }
-                       });
+  client_.send_command(
+      client_.get_supervisor(host_index), Command::list_record_files, {}, [=, this](const std::string& result) {
+        --pending_counts_[host_index];
+        for (const std::string& file_name : decode_json<std::vector<std::string>>(result)) {
+          for (const NodePlan* node : plan_.list_nodes()) {
+            if (!file_name.starts_with(node->name + ".")) continue;
+            ++pending_counts_[host_index];
+            (this->*transfer)(file_name, std::make_shared<NodeRecords>(NodeRecords{node, Clock::now()}));
+          }
+        }
+      });
 }
 
 void RecordCollector::fetch_part(const std::string& file_name, const std::shared_ptr<NodeRecords>& file) {
@@ -51,10 +52,30 @@ void RecordCollector::fetch_part(const std::string& file_name, const std::shared
                          last_progress_time_ = Clock::now();
                          file->records += part;
                          if (!part.empty()) return fetch_part(file_name, file);
-                         NodeRecords& stored = files_[file_name];
-                         if (file->collection_time > stored.collection_time) stored = std::move(*file);
-                         --pending_counts_[host_index];
+                         finish_transfer(file_name, std::move(*file));
                        });
+}
+
+void RecordCollector::fetch_delta(const std::string& file_name, const std::shared_ptr<NodeRecords>& file) {
+  client_.send_command(
+      client_.get_supervisor(file->node->host_index), Command::read_record_delta, encode_json(RecordRequest{file_name}),
+      [=, this](const std::string& delta) {
+        last_progress_time_ = Clock::now();
+        if (const auto stored = files_.find(file_name); file->records.empty() && stored != files_.end()) {
+          // The stored copy must stay intact if the machine is lost before the final delta.
+          const bool is_replaced = is_final_delta(delta) && file->collection_time > stored->second.collection_time;
+          file->records = is_replaced ? std::move(stored->second.records) : stored->second.records;
+        }
+        apply_file_delta(delta, file->records);
+        if (!is_final_delta(delta)) return fetch_delta(file_name, file);
+        finish_transfer(file_name, std::move(*file));
+      });
+}
+
+void RecordCollector::finish_transfer(const std::string& file_name, NodeRecords file) {
+  --pending_counts_[file.node->host_index];
+  NodeRecords& stored = files_[file_name];
+  if (file.collection_time > stored.collection_time) stored = std::move(file);
 }
 
 std::vector<std::uint32_t> RecordCollector::wait_for_files() {

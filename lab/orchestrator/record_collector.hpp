@@ -11,9 +11,9 @@ class RecordCollector {
   RecordCollector(const ClusterPlan& plan, LabClient& client);
 
   // Starts to fetch every file of a machine. A complete copy replaces an earlier one.
-  void fetch_files(std::uint32_t host_index);
+  void fetch_files(std::uint32_t host_index) { start_transfers(host_index, &RecordCollector::fetch_part); }
 
-  // Copies a machine's files again and again, because it may be lost at any time.
+  // Copies the changes of a machine's files again and again, because it may be lost at any time.
   void mirror_files(std::uint32_t host_index);
 
   // Ends the mirroring, and waits until every transfer is complete or stalled. Returns the machines whose transfers
@@ -23,7 +23,12 @@ class RecordCollector {
   std::vector<NodeRecords> take_records();
 
  private:
+  using Transfer = void (RecordCollector::*)(const std::string&, const std::shared_ptr<NodeRecords>&);
+
+  void start_transfers(std::uint32_t host_index, Transfer transfer);
   void fetch_part(const std::string& file_name, const std::shared_ptr<NodeRecords>& file);
+  void fetch_delta(const std::string& file_name, const std::shared_ptr<NodeRecords>& file);
+  void finish_transfer(const std::string& file_name, NodeRecords file);
 
   const ClusterPlan& plan_;
   LabClient& client_;

@@ -129,6 +129,21 @@ TEST_F(GapCheck, JoinsTheRecordsOfTwoEngines) {
   EXPECT_NEAR(report.faults[0].worst_gap_ms, 360, 20);
 }
 
+TEST_F(GapCheck, CountsASessionWithoutARecordAsAGapUntilTheRepin) {
+  FakeCall& call = start_call();
+  advance_time(60ms);
+  apply_fault(FaultAction::kill, plan.engines[0], 300ms);
+  log.faults[0].start_time -= 60ms;
+  advance_time(100ms);
+  pin_call(call, 1);
+  advance_time(1s);
+  judge_records();
+  std::erase_if(log.records, [&](const NodeRecords& records) { return records.node == plan.engines.data(); });
+  const Report report = judge_run(plan, log);
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_NEAR(report.faults[0].worst_gap_ms, 160, 20);
+}
+
 TEST_F(GapCheck, CountsACallThatIsNeverRepinned) {
   establish_call();
   establish_call(kScaledProfile);
