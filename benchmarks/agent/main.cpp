@@ -13,13 +13,18 @@ void start_rig(AgentRig& rig) {
   check_invariant(rig.start_agent(), "the agent becomes healthy");
 }
 
-// Time from sending a batch of sessions, each with one RTP packet, until the last of them has sent audio.
+// Time from sending a batch of sessions, each with one RTP packet, until the last of them has sent audio. The
+// arguments are the numbers of sessions and of prepared calls.
 void time_repin(benchmark::State& state, const proto::Call& call) {
   const std::uint64_t call_count = state.range(0);
   for ([[maybe_unused]] const auto iteration : state) {
     AgentRig rig;
-    rig.engine_config.capacity = call_count;
+    rig.engine_config.capacity = call_count + 1;
+    rig.adapter_config.prepared_call_count = state.range(1);
     start_rig(rig);
+    rig.relay.send_message(make_session(call_count + 1, call));
+    check_invariant(rig.wait_for_engine_calls("pomona-prepared", state.range(1)), "the agent prepares calls");
+    check_invariant(rig.wait_for_engine_calls("pomona-health", 1), "the capacity check ends");
     proto::RelayMessage batch;
     for (std::uint64_t pin_token = 1; pin_token <= call_count; ++pin_token)
       batch.MergeFrom(make_session(pin_token, call, 5s));
@@ -59,13 +64,15 @@ void configure_runs(benchmark::internal::Benchmark* benchmark) {
 }
 
 BENCHMARK_CAPTURE(time_repin, bridge, make_call({make_leg("PCMU"), make_leg("PCMU")}))
-    ->Arg(300)
-    ->Arg(1000)
+    ->ArgsProduct({{300}, {0, 300}})
+    ->ArgsProduct({{1000}, {0, 1000}})
     ->Apply(configure_runs);
 BENCHMARK_CAPTURE(time_repin, transcode, make_call({make_leg("PCMU"), make_leg("PCMA")}))
-    ->Arg(300)
+    ->ArgsProduct({{300}, {0, 300}})
     ->Apply(configure_runs);
-BENCHMARK_CAPTURE(time_repin, prompt, make_prompt_call("prompt.wav"))->Arg(300)->Apply(configure_runs);
+BENCHMARK_CAPTURE(time_repin, prompt, make_prompt_call("prompt.wav"))
+    ->ArgsProduct({{300}, {0, 300}})
+    ->Apply(configure_runs);
 BENCHMARK(time_detection)->Apply(configure_runs);
 
 }  // namespace

@@ -13,14 +13,7 @@ constexpr Duration kRepairInterval = 1s;
 std::string serialize_media_settings(const proto::Call& call) {
   proto::Call settings;
   *settings.mutable_service() = call.service();
-  *settings.mutable_legs() = call.legs();
-  for (proto::Leg& leg : *settings.mutable_legs()) {
-    leg.clear_remote();
-    leg.clear_remote_rtcp();
-    leg.clear_rtcp_mux();
-    leg.clear_direction();
-    leg.clear_shares_endpoint();
-  }
+  for (const proto::Leg& leg : call.legs()) *settings.add_legs() = extract_media_settings(leg);
   return settings.SerializeAsString();
 }
 
@@ -28,7 +21,9 @@ std::string serialize_media_settings(const proto::Call& call) {
 
 Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
                  std::function<void()> handle_restart)
-    : prompts_(config.prompt_directory, disk_thread_),
+    : capacity_(capacity),
+      prepared_call_count_(config.prepared_call_count),
+      prompts_(config.prompt_directory, disk_thread_),
       driver_(make_backend, config.local_address),
       health_check_(driver_, capacity, config.health_timeout, std::move(handle_restart)) {}
 
@@ -65,13 +60,15 @@ void Adapter::handle_tick(TimePoint now, engine::MediaOutput& output) {
     next_repair_time_ = now + kRepairInterval;
     repair_calls(now);
   }
+  if (is_healthy(now)) refill_pool();
 }
 
 void Adapter::create_call(Session& session, TimePoint now) {
   const proto::Call& call = session.description.call;
-  CallRequest request{.name = engine::encode_call_id(call.id()),
-                      .parties = {Party{call.legs(0)}, Party{call.legs(call.legs_size() - 1)}},
-                      .is_recorded = call.service().record()};
+  CallRequest& request = session.request;
+  request = {.name = engine::encode_call_id(call.id()),
+             .parties = {Party{call.legs(0)}, Party{call.legs(call.legs_size() - 1)}},
+             .is_recorded = call.service().record()};
   session.prompt.reset();
   if (call.service().type() == proto::Service::TYPE_PROMPT) {
     // The engine transcodes from PCMU to the codecs that the agent cannot encode.
@@ -83,8 +80,12 @@ void Adapter::create_call(Session& session, TimePoint now) {
                        .payload_type = static_cast<std::uint8_t>(codec.payload_type()),
                        .ssrc = static_cast<Ssrc>(random_())}};
   }
-  session.call.emplace(driver_, std::move(request),
-                       std::bind_front(&Adapter::forward_to_relay, this, std::cref(session)));
+  const auto handle_packet = std::bind_front(&Adapter::forward_to_relay, this, std::cref(session));
+  session.call = pool_.take_call(request);
+  session.needs_check = session.call != nullptr;
+  if (session.call) return session.call->set_packet_handler(handle_packet);
+  pool_.limit_size(get_max_pool_size());
+  session.call = std::make_unique<BackendCall>(driver_, request, handle_packet);
 }
 
 void Adapter::send_prompt(Session& session, TimePoint now) {
@@ -114,13 +115,29 @@ void Adapter::forward_to_relay(const Session& session, std::size_t party_index, 
 // An engine may delete a call that has been silent, such as one on hold, but only the relay decides when a call ends.
 void Adapter::repair_calls(TimePoint now) {
   for (auto& [index, session] : sessions_) {
-    const BackendCall::Status status = session.call->get_status();
-    if (status == BackendCall::Status::failed || status == BackendCall::Status::lost) {
+    if (session.call->is_defunct()) {
       create_call(session, now);
-    } else if (now - session.last_receive_time > kRepairInterval) {
+    } else if (std::exchange(session.needs_check, false) || now - session.last_receive_time > kRepairInterval) {
       session.call->check_existence();
     }
   }
+  pool_.check_calls();
+  // Replacing the oldest call lets the pool follow a change in the codec mix.
+  if (pool_.get_size() > 1) pool_.limit_size(pool_.get_size() - 1);
+}
+
+// Prepared calls occupy only capacity that no session uses.
+std::size_t Adapter::get_max_pool_size() const {
+  return std::min(prepared_call_count_, capacity_ - std::min(capacity_, sessions_.size()));
+}
+
+// The calls of a failed engine resemble this engine's, so the sessions serve as templates in turn.
+void Adapter::refill_pool() {
+  if (sessions_.empty() || pool_.get_size() >= get_max_pool_size()) return;
+  const auto next = sessions_.upper_bound(last_sampled_index_);
+  const auto& [index, session] = next != sessions_.end() ? *next : *sessions_.begin();
+  last_sampled_index_ = index;
+  if (session.call->get_status() == BackendCall::Status::ready) pool_.prepare_call(session.request);
 }
 
 }  // namespace pomona::agent

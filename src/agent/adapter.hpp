@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "agent/call_pool.hpp"
 #include "agent/health_check.hpp"
 #include "audio/prompt_player.hpp"
 #include "engine/application.hpp"
@@ -15,6 +16,10 @@ struct AdapterConfig {
   Ipv4Address local_address{0x7f000001};
   Duration health_timeout = 60ms;
   std::filesystem::path prompt_directory;
+  // Saves about 0.2 ms of gap per call that a re-pin brings. It is off because the engine then lists calls under
+  // generic names, and a survivor in a large pool gets few calls. Turn it on where a survivor gets more than about 50.
+  // See "Prepared calls" in journal/agent.md.
+  std::uint32_t prepared_call_count = 0;
 };
 
 // Serves the relay's sessions with a third-party engine. Each session is a call of two parties:
@@ -45,7 +50,10 @@ class Adapter final : public engine::Application {
 
   struct Session {
     engine::SessionDescription description;
-    std::optional<BackendCall> call;
+    CallRequest request;
+    std::unique_ptr<BackendCall> call;
+    // The call came from the pool, and may have timed out in the engine just before.
+    bool needs_check = false;
     std::optional<PromptSource> prompt;
     TimePoint last_receive_time;
   };
@@ -54,13 +62,19 @@ class Adapter final : public engine::Application {
   static void send_prompt(Session& session, TimePoint now);
   void forward_to_relay(const Session& session, std::size_t party_index, Bytes packet);
   void repair_calls(TimePoint now);
+  std::size_t get_max_pool_size() const;
+  void refill_pool();
 
+  std::size_t capacity_;
+  std::size_t prepared_call_count_;
   audio::DiskThread disk_thread_;
   audio::PromptLibrary prompts_;
   std::mt19937 random_{std::random_device()()};
   BackendDriver driver_;
   HealthCheck health_check_;
   std::map<engine::SessionIndex, Session> sessions_;
+  CallPool pool_{driver_};
+  engine::SessionIndex last_sampled_index_ = 0;
   TimePoint next_repair_time_;
   // Valid during handle_tick.
   engine::MediaOutput* output_ = nullptr;

@@ -47,6 +47,8 @@ class BackendCall {
   ~BackendCall();
 
   Status get_status() const { return status_; }
+  bool is_defunct() const { return status_ == Status::failed || status_ == Status::lost; }
+  void set_packet_handler(PacketHandler handle_packet) { handle_packet_ = std::move(handle_packet); }
   // Sends RTP or RTCP as the party. The newest few packets are held while the status is pending.
   void send_packet(std::size_t party_index, Bytes packet);
   // Asks the engine whether it still has the call. If not, the status becomes lost.

@@ -52,6 +52,8 @@ Config read_config(const config::Table& root) {
   log_level = root.get_parsed("log_level", log_level, net::parse_log_level);
   adapter.prompt_directory = root.get_path("prompt_directory");
   adapter.local_address = root.get_parsed("local_address", adapter.local_address, parse_host_address);
+  adapter.prepared_call_count =
+      root.get_integer<std::uint32_t>("prepared_calls", adapter.prepared_call_count, {0, 2000});
   adapter.health_timeout = root.get_duration("health_timeout_ms", adapter.health_timeout, {15ms, 10s});
 
   const config::Table table = root.get_table("rtpengine");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/agent.hpp"
+#include "agent/ng_client.hpp"
 #include "tests/engine/mock_relay.hpp"
 #include "tests/support/child_process.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -15,10 +16,9 @@ struct AgentRig {
   bool start_agent(const std::vector<std::string>& rtpengine_options = {}) {
     start_rtpengine(rtpengine_options);
     agent.emplace(
-        loop, agent::Config{.engine = engine_config,
-                            .secret = kEngineSecret,
-                            .adapter = {.local_address = ng_endpoint.address, .prompt_directory = directory.get_path()},
-                            .rtpengine = {ng_endpoint}});
+        loop,
+        agent::Config{
+            .engine = engine_config, .secret = kEngineSecret, .adapter = adapter_config, .rtpengine = {ng_endpoint}});
     return wait_until_healthy() && run_until(loop, [&] { return relay.offer.quota() != 0; });
   }
 
@@ -39,6 +39,21 @@ struct AgentRig {
     return run_until(loop, [&] { return Clock::now() - relay.last_progress_time > 300ms; });
   }
 
+  // Asks rtpengine for its calls until `count` of them have a name that starts with `prefix`.
+  bool wait_for_engine_calls(std::string_view prefix, std::ptrdiff_t count) {
+    agent::NgClient client(loop, ng_endpoint, 1);
+    std::optional<std::ptrdiff_t> actual_count;
+    net::Timer timer(loop, [&] {
+      client.send_command({{"command", "list"}, {"limit", 1500}}, {}, [&](const Result<boost::json::object>& reply) {
+        actual_count = std::ranges::count_if(reply.value().at("calls").as_array(), [&](const boost::json::value& name) {
+          return name.as_string().starts_with(prefix);
+        });
+      });
+    });
+    timer.schedule_every(50ms);
+    return run_until(loop, [&] { return actual_count == count; });
+  }
+
   void run_for(Duration duration) {
     run_until(
         loop, [] { return false; }, duration);
@@ -50,6 +65,7 @@ struct AgentRig {
   net::EventLoop loop;
   MockRelay relay{loop};
   engine::Config engine_config = relay.make_engine_config();
+  agent::AdapterConfig adapter_config{.local_address = ng_endpoint.address, .prompt_directory = directory.get_path()};
   std::optional<agent::Agent> agent;
 };
 

@@ -173,6 +173,34 @@ TEST_F(RtpengineTest, RestoresACallThatTimedOutInTheEngine) {
   expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
 }
 
+class PreparedCallsTest : public RtpengineTest {
+ protected:
+  PreparedCallsTest() {
+    engine_config.capacity = 4;
+    adapter_config.prepared_call_count = 100;
+  }
+};
+
+TEST_F(PreparedCallsTest, ServeOnlyMatchingSessionsAndStayWithinTheCapacity) {
+  relay.send_message(make_session(1));
+  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
+  relay.send_message(make_session(2));
+  expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+  EXPECT_TRUE(relay.get_stream(1).empty());
+  EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
+  relay.send_message(make_session(3, make_call({make_leg("PCMU"), make_leg("PCMA")})));
+  expect_tone(exchange_tone(3, "PCMU", 0, 1), "PCMA");
+  EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 2));
+}
+
+TEST_F(PreparedCallsTest, AreReplacedAfterTheyTimeOutInTheEngine) {
+  relay.send_message(make_session(1));
+  run_for(6s);
+  EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
+  relay.send_message(make_session(2));
+  expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+}
+
 TEST_F(RtpengineTest, ReportsNoProgressWhileTheEngineHangs) {
   const std::uint64_t incarnation = relay.registration.incarnation();
   rtpengine->send_signal(SIGSTOP);
