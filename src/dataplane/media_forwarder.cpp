@@ -11,6 +11,15 @@ static_assert(continuity::kMaxRtcpGrowth <= packet::kTunnelHeaderSize);
 // Covers kReplyHoldTimeout at a ptime of 10 ms with interleaved events.
 constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 
+// The first packet of each stream in an epoch reads most of its leg. This covers the usual ptimes.
+constexpr Duration kWarmUpDuration = 80ms;
+
+[[gnu::always_inline]] inline void prefetch_leg(const Leg& leg) {
+  for (std::size_t offset = 0; offset < sizeof(Leg); offset += kCacheLineSize) {
+    __builtin_prefetch(reinterpret_cast<const std::uint8_t*>(&leg) + offset);
+  }
+}
+
 }  // namespace
 
 // Returns nullptr if the frame was dropped or held.
@@ -101,6 +110,7 @@ constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
+  const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
   // The direction is unpredictable, so the frames are partitioned by it without a branch.
   std::array<const MediaFrame*, kMaxGroupSize> remote_frames;
   std::array<const MediaFrame*, kMaxGroupSize> engine_frames;
@@ -114,6 +124,9 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
     }
     const std::size_t is_from_engine = frame.is_from_engine();
     __builtin_prefetch(reinterpret_cast<const std::uint8_t*>(frame.leg) + is_from_engine * kCacheLineSize);
+    if (is_warming_up) [[unlikely]] {
+      prefetch_leg(*frame.leg);
+    }
     remote_frames[remote_count] = engine_frames[engine_count] = &frame;
     remote_count += 1 - is_from_engine;
     engine_count += is_from_engine;

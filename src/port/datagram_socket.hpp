@@ -55,8 +55,8 @@ class DatagramReceiver {
  private:
   static constexpr std::size_t kSlotSize = 1 << 16;
 
-  std::unique_ptr<std::uint8_t[]> buffer_ =
-      std::make_unique_for_overwrite<std::uint8_t[]>(kDatagramBatchSize * kSlotSize);
+  // Zeroed, so that a standby has taken the page faults before a takeover.
+  std::unique_ptr<std::uint8_t[]> buffer_ = std::make_unique<std::uint8_t[]>(kDatagramBatchSize * kSlotSize);
   boost::container::static_vector<ReceivedDatagram, kDatagramBatchSize> datagrams_;
 };
 

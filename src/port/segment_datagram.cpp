@@ -31,7 +31,7 @@ std::optional<DatagramHeader> parse_datagram_header(Bytes datagram) {
 }
 
 DatagramWriter::DatagramWriter(const DatagramHeader& header, std::size_t max_datagram_size)
-    : buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(max_datagram_size)), capacity_(max_datagram_size) {
+    : buffer_(std::make_unique<std::uint8_t[]>(max_datagram_size)), capacity_(max_datagram_size) {
   check_invariant(capacity_ >= kMinDatagramSize && capacity_ <= kMaxDatagramSize, "max_datagram_size is in range");
   std::memset(buffer_.get(), 0, kDatagramHeaderSize);
   packet::store_big_endian(buffer_.get(), kMagic);
