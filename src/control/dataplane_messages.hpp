@@ -57,11 +57,14 @@ struct SetRole {
   // An active announces the virtual IPs and forwards. Other nodes stay silent on the virtual IPs.
   bool is_active = false;
   Epoch epoch{};
-  // Set on the previous active during a switchover: the relay to pass received frames to.
+  // Set on the previous active, from the start of a switchover or after a takeover: the relay to pass received frames
+  // to.
   std::optional<MacAddress> successor;
   // The previous active handed over, so the frames that it passed on are current. Otherwise they date from a canceled
   // switchover.
   bool follows_switchover = false;
+  // Set on an active that replaced a failed one.
+  std::optional<MacAddress> previous_active_mac;
 
   bool operator==(const SetRole&) const = default;
 };

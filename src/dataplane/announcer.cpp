@@ -8,6 +8,8 @@ constexpr Duration kFirstBroadcastInterval = 4ms;
 constexpr Duration kLastBroadcastInterval = 1s;
 // Limits the broadcasts that a rival's frames can cause.
 constexpr Duration kDefenseInterval = 20ms;
+// Covers three broadcasts. More would make the MAC flap between two ports if its owner is running.
+constexpr Duration kMacClaimDuration = 25ms;
 
 // The interval of unicast announcements grows with the age of the epoch.
 constexpr Duration kMinUnicastInterval = 10ms;
@@ -31,15 +33,18 @@ void Announcer::send_due_announcements() {
     broadcast_addresses();
   }
   if (context_.now < epoch_start_time_ + kMinUnicastInterval) return;
-  const Duration interval = std::clamp((context_.now - epoch_start_time_) / kEpochAgePerUnicastInterval, kMinUnicastInterval, kMaxUnicastInterval);
+  const Duration interval = std::clamp((context_.now - epoch_start_time_) / kEpochAgePerUnicastInterval,
+                                       kMinUnicastInterval, kMaxUnicastInterval);
   neighbors_.visit_neighbors(neighbor_cursor_, kMaxUnicastNeighborCount, [&](Neighbor& neighbor) {
-    if (neighbor.is_resolved && context_.now >= neighbor.last_announcement_time + interval) announce_to_neighbor(neighbor);
+    if (neighbor.is_resolved && context_.now >= neighbor.last_announcement_time + interval)
+      announce_to_neighbor(neighbor);
   });
 }
 
-void Announcer::send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message) {
+void Announcer::send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message,
+                                std::optional<MacAddress> source) {
   transmitter_.send_arp(Fencing::required, destination,
-                        packet::sign_arp(message, context_.config.group, context_.role.epoch, key_));
+                        packet::sign_arp(message, context_.config.group, context_.role.epoch, key_), source);
 }
 
 std::optional<Epoch> Announcer::verify_epoch(const packet::ArpPacket& packet) const {
@@ -54,6 +59,16 @@ void Announcer::broadcast_addresses() {
   for (std::uint32_t index = 0; index < context_.config.endpoint_space.address_count; ++index) {
     announce_address(index, packet::kBroadcastMac);
   }
+  claim_adopted_mac();
+}
+
+// Switches learn the MAC's new port from the source of this announcement, which the lease and the guard fence.
+void Announcer::claim_adopted_mac() {
+  const std::optional<MacAddress> adopted_mac = context_.get_adopted_mac();
+  if (!adopted_mac || context_.now >= epoch_start_time_ + kMacClaimDuration) return;
+  const Ipv4Address address = context_.config.endpoint_space.first_address;
+  send_signed_arp(packet::kBroadcastMac, {packet::ArpOperation::request, context_.mac, address, {}, address},
+                  adopted_mac);
 }
 
 // Announces each virtual IP on which `neighbor` has legs but has not yet sent to this relay.

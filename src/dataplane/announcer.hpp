@@ -19,12 +19,14 @@ class Announcer {
   void send_due_announcements();
 
   // Sends `message`, whose sender is a virtual IP, with the epoch in its padding.
-  void send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message);
+  void send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message,
+                       std::optional<MacAddress> source = {});
   // Returns the epoch that `packet` names for this group, if it is authentic.
   std::optional<Epoch> verify_epoch(const packet::ArpPacket& packet) const;
 
  private:
   void broadcast_addresses();
+  void claim_adopted_mac();
   void announce_to_neighbor(Neighbor& neighbor);
   void announce_address(std::uint32_t address_index, const MacAddress& destination);
 

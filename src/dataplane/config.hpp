@@ -39,6 +39,11 @@ struct DataplaneConfig {
   // active's packets after a takeover; turn it on if every relay's switch port has one. See journal/data-plane.md.
   bool is_behind_guard = false;
 
+  // Makes a new active claim the MAC of a failed one, so that neighbors which miss the announcements keep their audio.
+  // Off by default without a guard, because port security may shut down a switch port that shows a second MAC; turn it
+  // on if the relays' ports allow that. See journal/takeover-gap.md.
+  bool adopts_previous_mac = is_behind_guard;
+
   // A worker that has emptied its queue starts its next cycle no sooner than this after the previous one. It adds up
   // to this much latency, and spreads the fixed cost of a system call over more frames.
   Duration batch_interval = 250us;

@@ -172,7 +172,8 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
 
 // Ends the unicast announcements of the leg's virtual IP to its next hop, unless the frame took a detour.
 void MediaForwarder::confirm_next_hop(const MediaFrame& frame, Leg& leg) {
-  if (link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source)) return;
+  const packet::EthernetHeader ethernet = packet::parse_ethernet(frame.frame)->header;
+  if (ethernet.destination != context_.mac || link_monitor_.is_peer_mac(ethernet.source)) return;
   leg.inbound.confirmed_epoch = context_.role.epoch;
   legs_.get_address_use(leg).confirmed_epoch = context_.role.epoch;
 }

@@ -4,8 +4,9 @@
 
 namespace pomona::dataplane {
 
-void Transmitter::send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet) {
-  const packet::EthernetHeader ethernet{destination, context_.mac, context_.config.vlan_id};
+void Transmitter::send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet,
+                           std::optional<MacAddress> source) {
+  const packet::EthernetHeader ethernet{destination, source.value_or(context_.mac), context_.config.vlan_id};
   packet::write_arp_frame(allocate_frame(packet::get_arp_frame_size(ethernet), fencing), ethernet, packet);
 }
 

@@ -56,7 +56,9 @@ class Transmitter {
     }
   }
 
-  void send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet);
+  // `source` replaces this relay's MAC in the Ethernet header.
+  void send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet,
+                std::optional<MacAddress> source = {});
 
   // Transmits the batch. If it lacks the permission, holds it for retransmit_held_frames() instead.
   void flush_frames();

@@ -81,6 +81,10 @@ void Worker::apply_command(const SetRole& command) {
   context_.role = command;
   if (command.is_active) active_epoch_ = command.epoch;
   pool_.prepend_frames(returned_frames_, backlog_);
+  if (!is_replaced()) return;
+  // The successor has already forwarded later packets than those that are waiting here.
+  pool_.drop_frames(backlog_, DropReason::not_active);
+  discard_deadline_ = context_.now + kMaxDiscardDuration;
 }
 
 // Each poll ends with an empty transmit batch, and received frames that are held are looked up again when released. So

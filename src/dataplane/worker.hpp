@@ -32,6 +32,10 @@ class Worker {
   void apply_command(const QueryLegStatistics& command);
 
   Disposition get_disposition();
+  // Returns whether this relay passes frames on to one that took over from it.
+  bool is_replaced() const {
+    return context_.role.successor && !context_.role.follows_switchover && context_.role.epoch > active_epoch_;
+  }
   void begin_forwarding();
   void run_timers(bool is_forwarding);
   void wake_control_thread();
@@ -41,6 +45,7 @@ class Worker {
   void handle_frames(std::span<const MutableBytes> frames);
   bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
   bool dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame);
+  bool is_from_stale_neighbor(Bytes frame) const;
   void dispatch_other_frame(Bytes frame);
   void dispatch_non_udp_packet(Bytes frame, packet::ParseError error);
   bool admit_frame(Bytes frame, Ipv4Address destination);

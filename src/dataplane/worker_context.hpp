@@ -33,6 +33,10 @@ struct WorkerContext {
 
   bool may_transmit(TimePoint time) const { return role.is_active && shared.permission.is_granted(role.epoch, time); }
 
+  std::optional<MacAddress> get_adopted_mac() const {
+    return config.adopts_previous_mac ? role.previous_active_mac : std::nullopt;
+  }
+
   static void add_count(std::uint64_t& counter, std::uint64_t count = 1) {
     std::atomic_ref(counter).store(counter + count, std::memory_order_relaxed);
   }

@@ -60,7 +60,8 @@ bool is_tunnel_port(std::uint16_t port) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet || ethernet->ether_type != packet::EtherType::ipv4 ||
       ethernet->header.vlan_id != context_.config.vlan_id ||
-      std::memcmp(frame.data(), context_.mac.data(), context_.mac.size()) != 0) [[unlikely]] {
+      (std::memcmp(frame.data(), context_.mac.data(), context_.mac.size()) != 0 && !is_from_stale_neighbor(frame)))
+      [[unlikely]] {
     dispatch_other_frame(frame);
     return false;
   }
@@ -129,6 +130,13 @@ void Worker::replay_backlog(Disposition disposition) {
   }
 }
 
+// Engine frames to the adopted MAC do not count, because its owner may have forwarded later ones.
+bool Worker::is_from_stale_neighbor(Bytes frame) const {
+  if (packet::load_mac_address(frame.data()) != context_.get_adopted_mac()) return false;
+  const auto udp = packet::parse_udp_frame(frame);
+  return !udp || !is_tunnel_port(udp->header.destination.port);
+}
+
 // Handles a frame that is not IPv4 for this relay's MAC and VLAN.
 void Worker::dispatch_other_frame(Bytes frame) {
   const auto ethernet = packet::parse_ethernet(frame);
@@ -153,6 +161,7 @@ void Worker::dispatch_non_udp_packet(Bytes frame, packet::ParseError error) {
 bool Worker::is_overtaken(const MediaFrame& frame) const {
   // A held frame is checked when it is released.
   if (disposition_ == Disposition::hold) return false;
+  if (is_replaced()) return true;
   const auto [header, media] = *packet::parse_tunnel(frame.media);
   if (header.epoch < active_epoch_) {
     // Unless the previous active passed it on, it was sent to this relay before another relay's time as the active.

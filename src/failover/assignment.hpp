@@ -32,7 +32,7 @@ enum class SwitchoverPhase : std::uint8_t {
   // On the active: stop taking commands, wait until the log is committed, make the data plane pass frames on to the
   // successor, then report is_switchover_ready. A return to `none` in the active role cancels the switchover.
   draining,
-  // On the previous active, after the epoch has moved: keep passing frames on.
+  // On the previous active, after a switchover or takeover: pass frames on, for neighbors with a stale ARP cache.
   passing_on,
 };
 
@@ -65,6 +65,8 @@ struct Assignment {
   EpochCause cause = EpochCause::unknown;
   // Only in the active role: when the previous active was last heard, or the start of the epoch if it never was.
   TimePoint previous_active_heard_at;
+  // Only in the active role, and not after a switchover.
+  std::optional<MacAddress> previous_active_mac;
 
   bool operator==(const Assignment&) const = default;
 };

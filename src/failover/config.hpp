@@ -54,7 +54,7 @@ struct Timers {
   // After a switchover is cancelled while passing frames on, the next waits this long. It exceeds the time for which
   // the successor holds those frames, which the active has overtaken since.
   Duration switchover_retry_delay = 300ms;
-  // How long the previous active passes frames on after a switchover.
+  // How long a previous active that is shutting down passes frames on. Any other does so for the whole next epoch.
   Duration pass_on_duration = 1s;
   Duration store_poll_interval = 100ms;
   // An unanswered request is repeated after store_timeout, a failed one after store_retry_interval.

@@ -191,9 +191,7 @@ void Coordinator::begin_epoch() {
   replaced_active_ = applied_view_ ? std::optional(applied_view_->active) : std::nullopt;
   follower_role_.reset();
   end_active_role();
-  if (pass_on_ && pass_on_->successor != view.active) {
-    pass_on_.reset();
-  }
+  redirect_stale_neighbors();
   if (starts_empty(view.cause) && view.cause != EpochCause::bootstrap && applied_view_) {
     state_.add_notice(Notice::Severity::error, "event=all_calls_lost epoch={} cause={}", to_underlying(view.epoch),
                       to_string(view.cause));
@@ -214,9 +212,26 @@ void Coordinator::begin_epoch() {
   }
 }
 
+void Coordinator::redirect_stale_neighbors() {
+  const View& view = state_.get_view();
+  const Peer* previous_active = replaced_active_ ? state_.find_peer(*replaced_active_) : nullptr;
+  previous_active_mac_.reset();
+  if (previous_active != nullptr && view.cause != EpochCause::switchover) {
+    previous_active_mac_ = previous_active->get_media_mac();
+  }
+  if (pass_on_ && pass_on_->successor != view.active) {
+    pass_on_.reset();
+  }
+  const Peer* active = state_.find_peer(view.active);
+  if (replaced_active_ == state_.config.self && active != nullptr && view.cause == EpochCause::active_silent) {
+    pass_on_ = PassOn{view.active, active->get_media_mac(), state_.now};
+  }
+}
+
 void Coordinator::end_active_role() {
   if (active_role_ && active_role_->get_successor() && assignment_.switchover_phase == SwitchoverPhase::draining) {
-    pass_on_ = PassOn{*active_role_->get_successor(), state_.now + state_.config.timers.pass_on_duration};
+    pass_on_ = PassOn{*active_role_->get_successor(), assignment_.successor_mac,
+                      state_.now + state_.config.timers.pass_on_duration};
   }
   active_role_.reset();
 }
@@ -248,7 +263,8 @@ void Coordinator::make_decisions() {
     consider_epoch_repair();
   }
   consider_empty_start(state_);
-  if (pass_on_ && (state_.now >= pass_on_->deadline || (follower_role_ && follower_role_->is_successor()))) {
+  if (pass_on_ &&
+      ((state_.is_leaving && state_.now >= pass_on_->deadline) || (follower_role_ && follower_role_->is_successor()))) {
     pass_on_.reset();
   }
   const bool was_waiting = std::exchange(is_waiting_for_table_, is_waiting_for_table(state_));
@@ -289,6 +305,7 @@ Assignment Coordinator::make_assignment() const {
   }
   if (active_role_) {
     active_role_->fill_assignment(assignment);
+    assignment.previous_active_mac = previous_active_mac_;
   } else if (follower_role_ && state_.is_in_view()) {
     assignment.role = Role::standby;
     assignment.switchover_phase = follower_role_->is_successor() ? SwitchoverPhase::receiving : SwitchoverPhase::none;
@@ -296,7 +313,7 @@ Assignment Coordinator::make_assignment() const {
   if (pass_on_) {
     assignment.switchover_phase = SwitchoverPhase::passing_on;
     assignment.successor = pass_on_->successor.relay;
-    assignment.successor_mac = assignment_.successor_mac;
+    assignment.successor_mac = pass_on_->successor_mac;
   }
   return assignment;
 }

@@ -72,6 +72,7 @@ class Coordinator {
  private:
   struct PassOn {
     Member successor;
+    MacAddress successor_mac{};
     TimePoint deadline;
   };
 
@@ -83,6 +84,9 @@ class Coordinator {
   // Brings the role up to date with the tracker's view.
   void apply_view();
   void begin_epoch();
+  // For neighbors that miss the announcements: the new active adopts the previous one's MAC, and the previous one,
+  // which gets its MAC back as soon as it transmits, passes their frames on.
+  void redirect_stale_neighbors();
   void end_active_role();
   void consider_epoch_repair();
   void make_decisions();
@@ -103,6 +107,7 @@ class Coordinator {
   std::optional<PassOn> pass_on_;
   // The previous epoch's active, until it is heard again.
   std::optional<Member> replaced_active_;
+  std::optional<MacAddress> previous_active_mac_;
   // The last one passed to the control thread.
   Assignment assignment_;
   Epoch last_active_epoch_{};

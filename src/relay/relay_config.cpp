@@ -111,6 +111,7 @@ void read_media(const Table& table, RelayConfig& config) {
   }
   media.vlan_id = table.get_integer<std::uint16_t>("vlan", 0, {0, 4094});
   media.is_behind_guard = table.get_boolean("guard", false);
+  media.adopts_previous_mac = table.get_boolean("adopt_mac", media.is_behind_guard);
   media.batch_interval = table.get_duration("batch_interval_us", media.batch_interval, {0us, 5ms});
   media.emits_udp_checksums = config.port.type != port::PortType::segment;
   config.port.name = format_relay_name(config.failover.self.relay);

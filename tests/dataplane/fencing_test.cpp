@@ -191,10 +191,43 @@ TEST_F(FencingTest, PassesHeldAndNewFramesToTheSuccessor) {
   EXPECT_EQ(count_sent_media(), 0U);
 }
 
+TEST_F(FencingTest, PassesOnlyNewRemoteFramesOnAfterATakeover) {
+  activate_relay();
+  dataplane.set_lease(kEpoch, TimePoint::min());
+  receive_media(1);
+  inject_frame(make_remote_frame(leg, make_rtp(2)));
+  submit_command(SetRole{false, kNextEpoch, kPeer.mac});
+  receive_media(3);
+  Frame expected = make_remote_frame(leg, make_rtp(3));
+  packet::set_mac_addresses(expected.data(), kPeer.mac, kRelay.mac);
+  EXPECT_EQ(sent.to_peer, std::vector<Frame>{expected});
+}
+
+TEST(MacAdoption, ClaimsThePreviousMacBrieflyAndAcceptsOnlyRemoteFramesForIt) {
+  for (const bool is_enabled : {false, true}) {
+    DataplaneConfig config = make_config();
+    config.adopts_previous_mac = is_enabled;
+    RelayHarness relay(config, 1);
+    const SetLeg leg = make_leg(1);
+    relay.submit_command(leg);
+    relay.dataplane.set_lease(kEpoch, TimePoint::max());
+    relay.submit_command(SetRole{.is_active = true, .epoch = kEpoch, .previous_active_mac = kPeer.mac});
+    for (Frame frame : {make_remote_frame(leg, make_rtp(1)), make_engine_frame(leg, make_rtp(1))}) {
+      std::ranges::copy(kPeer.mac, frame.begin());
+      relay.receive_frame(frame);
+    }
+    relay.advance_time(2s);
+    EXPECT_EQ(relay.sent.mac_claims.size(), is_enabled ? 3U : 0U);
+    EXPECT_EQ(relay.sent.to_engine.size(), is_enabled ? 1U : 0U);
+    EXPECT_TRUE(relay.sent.to_remote.empty());
+    EXPECT_GT(std::ranges::count(relay.sent.claims, kBorder.mac, &SentArp::destination), 0);
+  }
+}
+
 TEST_F(FencingTest, DoesNotPassOnLateOrDuplicateEnginePackets) {
   activate_relay();
   receive_media(5);
-  submit_command(SetRole{false, kNextEpoch, kPeer.mac});
+  submit_command(SetRole{.epoch = kNextEpoch, .successor = kPeer.mac, .follows_switchover = true});
   for (const std::uint16_t index : {4, 5, 6}) receive_frame(make_engine_frame(leg, make_rtp(index)));
   ASSERT_EQ(sent.to_peer.size(), 1U);
   EXPECT_EQ(sent.to_peer[0].back(), 6);

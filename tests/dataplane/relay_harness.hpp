@@ -32,6 +32,8 @@ struct SentFrames {
   // ARP whose sender is a virtual IP.
   std::vector<SentArp> claims;
   std::vector<SentArp> own_arp;
+  // ARP whose Ethernet source is the peer's MAC.
+  std::vector<packet::ArpPacket> mac_claims;
 };
 
 class RelayHarness {
@@ -125,6 +127,8 @@ class RelayHarness {
   // Throws or aborts unless `frame` is well formed.
   void record_frame(const Frame& frame) {
     const auto ethernet = packet::parse_ethernet(frame).value();
+    if (ethernet.header.source == kPeer.mac)
+      return sent.mac_claims.push_back(packet::parse_arp(ethernet.payload).value());
     check_invariant(ethernet.header.source == kRelay.mac && ethernet.header.vlan_id == config.vlan_id,
                     "a transmitted frame has the relay's MAC and VLAN");
     if (ethernet.ether_type == packet::EtherType::arp) {

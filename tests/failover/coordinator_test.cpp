@@ -285,7 +285,7 @@ TEST_F(GroupTest, SwitchoverPreparesTheSuccessorFirstAndKeepsBothStandbys) {
   EXPECT_EQ(get_phase(0), SwitchoverPhase::passing_on);
   EXPECT_EQ(get_relay(0).assignment.successor_mac, (MacAddress{2, 0, 0, 0, 0, 2}));
   advance_time(1100ms);
-  EXPECT_EQ(get_phase(0), SwitchoverPhase::none);
+  EXPECT_EQ(get_phase(0), SwitchoverPhase::passing_on);
   EXPECT_TRUE(is_settled());
   EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
   EXPECT_EQ(get_coordinator(0).get_status().active_api_url, "http://relay-2.invalid");

@@ -27,7 +27,8 @@ void Environment::send_frame(HostIndex source, Frame frame) {
   if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) return;
   if (topology.is_relay(source) && !admit_relay_frame(source / topology.relay_count, frame)) return;
   const bool is_broadcast = frame[0] == 0xff;
-  const HostIndex unicast_host = frame[5];
+  learned_hosts_[frame[11]] = source;
+  const HostIndex unicast_host = learned_hosts_[frame[5]].value_or(frame[5]);
   const auto shared_frame = std::make_shared<Frame>(std::move(frame));
   for (HostIndex host = 0; host < frame_receivers.size(); ++host) {
     if (host == source || (!is_broadcast && host != unicast_host)) continue;

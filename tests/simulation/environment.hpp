@@ -48,6 +48,8 @@ class Environment {
   failover::StoreResult execute_store_request(std::size_t group, const failover::StoreRequest& request);
 
   guard::EpochFilter guard_;
+  // The switch's MAC table, indexed by the last byte of the MAC.
+  std::array<std::optional<HostIndex>, 256> learned_hosts_{};
 };
 
 }  // namespace pomona::simulation
