@@ -12,6 +12,8 @@ using failover::SwitchoverPhase;
 constexpr Duration kStandbyProbeInterval = 50ms;
 // Time for the last frames of an active that hands over to pass the guard before the successor announces its epoch.
 constexpr Duration kSwitchoverFlightTime = 3ms;
+// Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
+constexpr Duration kCommitNoticeDelay = 2ms;
 // Requests that are waiting, uncommitted or draining. More are refused.
 constexpr std::size_t kMaxPendingRequestCount = 65536;
 // Bounds the size of a log entry.
@@ -105,7 +107,7 @@ TimePoint Controller::poll(TimePoint now) {
   }
 
   append_transaction(now);
-  for (replication::OutgoingMessage& message : replica_.take_messages()) {
+  for (replication::OutgoingMessage& message : replica_.take_messages(now < last_append_time_ + kCommitNoticeDelay)) {
     effects_.send_to_peer(message.destination, std::move(message.payload));
   }
   while (!uncommitted_transactions_.empty() &&
@@ -114,6 +116,7 @@ TimePoint Controller::poll(TimePoint now) {
     uncommitted_transactions_.pop_front();
   }
   responses_.send_drained_responses(now);
+  engine_outbox_.send_due_messages(now);
 
   if (failover::Progress progress = replica_.get_progress(now); progress != progress_) {
     progress_ = progress;
@@ -301,6 +304,7 @@ void Controller::append_transaction(TimePoint now) {
   if (!executor_) return follow_transaction(std::exchange(transaction, {}));
   engine_links_.encode_session_changes();
   if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.engine_messages.empty()) return;
+  last_append_time_ = now;
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);
   uncommitted_transactions_.push_back(std::exchange(transaction, {}));
 }
@@ -308,8 +312,9 @@ void Controller::append_transaction(TimePoint now) {
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   // The data plane goes first: it must know a pin before the engine's first packet under it arrives.
   for (dataplane::Command& command : transaction.dataplane_commands) effects_.send_to_dataplane(std::move(command));
-  for (auto& [connection, message] : transaction.engine_messages)
-    effects_.send_to_engine(connection, std::move(message));
+  for (auto& [connection, message] : transaction.engine_messages) {
+    engine_outbox_.send_message(connection, std::move(message), transaction.changes_live_session, now);
+  }
   uncommitted_response_count_ -= transaction.responses.size();
   responses_.add_transaction(transaction);
   for (auto& [event, start_time] : transaction.events) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/call_service.hpp"
+#include "control/engine_outbox.hpp"
 #include "control/engine_supervisor.hpp"
 #include "replication/replica.hpp"
 
@@ -74,6 +75,7 @@ class Controller {
   ReplicatedTable state_{config_, responses_};
   replication::Replica replica_{config_.replication, state_};
   EngineLinks engine_links_{config_, state_, effects_};
+  EngineOutbox engine_outbox_{effects_};
   std::optional<TokenGenerator> tokens_;
   std::unique_ptr<Executor> executor_;
 
@@ -82,6 +84,7 @@ class Controller {
   dataplane::SetRole dataplane_role_;
   Epoch last_served_epoch_{};
   std::deque<Transaction> uncommitted_transactions_;
+  TimePoint last_append_time_;
   std::size_t uncommitted_response_count_ = 0;
   std::deque<WaitingRequest> waiting_requests_;
 

@@ -34,6 +34,8 @@ struct Transaction {
   // Turned into engine_messages before the entry is appended.
   std::vector<SessionChange> session_changes;
   std::vector<std::pair<ConnectionId, std::string>> engine_messages;
+  // A call in progress waits for engine_messages.
+  bool changes_live_session = false;
   std::vector<Endpoint> released_endpoints;
   std::vector<PendingResponse> responses;
   std::vector<PendingEvent> events;

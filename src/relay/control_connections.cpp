@@ -52,11 +52,10 @@ void ControlConnections::send_to_engine(control::ConnectionId connection, std::s
   engine_transport_.send_message(static_cast<net::ConnectionId>(connection), to_bytes(message));
 }
 
-void ControlConnections::flush_messages() {
+void ControlConnections::flush_peer_messages(TimePoint now) {
   peer_transport_.flush_messages();
-  engine_transport_.flush_messages();
   // For the engines, which are many, the controller repeats only what is unanswered.
-  peer_transport_.send_tail_probes(Clock::now());
+  peer_transport_.send_tail_probes(now);
 }
 
 net::TransportHandlers ControlConnections::make_peer_handlers() {

@@ -19,7 +19,8 @@ class ControlConnections {
   void set_peers(const std::vector<PeerConfig>& peers);
   void send_to_peer(RelayId peer, std::string_view message);
   void send_to_engine(control::ConnectionId connection, std::string_view message);
-  void flush_messages();
+  void flush_peer_messages(TimePoint now);
+  void flush_engine_messages() { engine_transport_.flush_messages(); }
 
  private:
   net::TransportHandlers make_peer_handlers();

@@ -65,11 +65,13 @@ TimePoint ControlLoop::run_iteration() {
   for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 
-  // In this order: workers and engines learn of a call before the client does.
-  dataplane_.flush_commands();
-  connections_.flush_messages();
+  // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
+  // commands without a wake-up when a packet arrives, and an engine holds a packet that is ahead of its session.
+  connections_.flush_peer_messages(now);
   publish_status(now);
   requests_.deliver_responses();
+  dataplane_.flush_commands();
+  connections_.flush_engine_messages();
   for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
   return has_more_requests ? now : next_poll_time;
 }

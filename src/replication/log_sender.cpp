@@ -69,7 +69,7 @@ Result<> LogSender::handle_confirmation(std::uint64_t sequence, LogIndex last_in
   return {};
 }
 
-std::vector<Message> LogSender::take_messages() {
+std::vector<Message> LogSender::take_messages(bool defers_commit_notice) {
   if (session_.phase != Phase::probing && session_.sent_index < state_.log.get_base_index()) {
     start_session();
   }
@@ -78,7 +78,7 @@ std::vector<Message> LogSender::take_messages() {
     messages.emplace_back().mutable_probe();
     messages.back().set_session(session_.id);
   }
-  while (has_unsent_data() && session_.in_flight_size < state_.config.window_size) {
+  while (has_unsent_data(defers_commit_notice) && session_.in_flight_size < state_.config.window_size) {
     Message& message = messages.emplace_back();
     const std::size_t size =
         kMessageOverhead +
@@ -94,11 +94,11 @@ std::vector<Message> LogSender::take_messages() {
   return messages;
 }
 
-bool LogSender::has_unsent_data() const {
+bool LogSender::has_unsent_data(bool defers_commit_notice) const {
   if (session_.phase != Phase::streaming) {
     return session_.phase == Phase::snapshot;
   }
-  return session_.sent_index < state_.log.get_last_index() || session_.sent_commit_index < state_.commit_index;
+  return session_.sent_index < state_.log.get_last_index() || (!defers_commit_notice && session_.sent_commit_index < state_.commit_index);
 }
 
 std::size_t LogSender::fill_snapshot_message(Message& message) {

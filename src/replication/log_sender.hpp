@@ -21,7 +21,7 @@ class LogSender {
   void start_session();
   Result<> handle_message(const Message& message);
   // The messages lack the fields that identify the group, epoch and incarnations.
-  std::vector<Message> take_messages();
+  std::vector<Message> take_messages(bool defers_commit_notice);
 
   bool is_required() const { return is_required_; }
   // The follower's log equals the active's up to this index.
@@ -56,7 +56,7 @@ class LogSender {
   // These two return the size that the message occupies in the window.
   std::size_t fill_snapshot_message(Message& message);
   std::size_t fill_append(Message::Append& append);
-  bool has_unsent_data() const;
+  bool has_unsent_data(bool defers_commit_notice) const;
   Duration compute_lag() const;
 
   ReplicaState& state_;

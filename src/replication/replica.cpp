@@ -132,10 +132,10 @@ void Replica::confirm_switchover() {
                              assignment_.switchover_phase == SwitchoverPhase::draining;
 }
 
-std::vector<OutgoingMessage> Replica::take_messages() {
+std::vector<OutgoingMessage> Replica::take_messages(bool defers_commit_notice) {
   std::vector<OutgoingMessage> messages;
   for (auto& [member, sender] : senders_) {
-    for (Message& message : sender.take_messages()) {
+    for (Message& message : sender.take_messages(defers_commit_notice)) {
       messages.push_back(encode_message(message, member));
     }
   }

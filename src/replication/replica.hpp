@@ -46,7 +46,8 @@ class Replica {
   void confirm_switchover();
 
   // Returns what the windows allow, with at most one snapshot chunk per follower, so that a call is short.
-  std::vector<OutgoingMessage> take_messages();
+  // With `defers_commit_notice`, a new commit index is sent only together with an entry.
+  std::vector<OutgoingMessage> take_messages(bool defers_commit_notice = false);
   failover::Progress get_progress(TimePoint now);
 
   LogIndex get_last_index() const;
