@@ -10,12 +10,15 @@ using failover::Role;
 using failover::SwitchoverPhase;
 
 constexpr Duration kStandbyProbeInterval = 50ms;
+// Of an active without calls. Engine timeouts count rounds, so they lengthen in proportion.
+constexpr Duration kIdleProbeInterval = 10ms;
 // Time for the last frames of an active that hands over to pass the guard before the successor announces its epoch.
 constexpr Duration kSwitchoverFlightTime = 3ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
-// Requests that are waiting, uncommitted or draining. More are refused.
+// Requests that are waiting, uncommitted or draining. More are refused, ordinary setups first.
 constexpr std::size_t kMaxPendingRequestCount = 65536;
+constexpr std::size_t kMaxPendingRequestCountForSetup = 32768;
 // Bounds the size of a log entry.
 constexpr std::size_t kMaxRequestsPerEntry = 128;
 constexpr std::size_t kMaxCommandsPerEntry = 4096;
@@ -56,7 +59,8 @@ void Controller::handle_assignment(const failover::Assignment& assignment, TimeP
 void Controller::handle_request(RequestId id, Request request, TimePoint now) {
   const std::size_t pending_count =
       waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count();
-  if (pending_count >= kMaxPendingRequestCount || (executor_ && replica_.is_backlogged())) {
+  const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
+  if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
     counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
     return effects_.send_response(id, {.outcome = Outcome::overloaded, .message = "too many requests are pending"});
   }
@@ -204,9 +208,15 @@ void Controller::update_dataplane_role(TimePoint now) {
   }
 }
 
+Duration Controller::get_round_interval() const {
+  if (assignment_.role != Role::active) return kStandbyProbeInterval;
+  const bool is_idle = state_.get_table().get_call_count() == 0 && waiting_requests_.empty();
+  return std::max(config_.engine_health.probe_interval, is_idle ? kIdleProbeInterval : Duration{});
+}
+
 void Controller::run_round(TimePoint now) {
-  const bool is_active = assignment_.role == Role::active;
-  next_round_time_ = now + (is_active ? config_.engine_health.probe_interval : kStandbyProbeInterval);
+  next_round_time_ = now + get_round_interval();
+  responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
   if (dataplane_role_.is_active) {
     if (!replica_.is_backlogged()) executor_->engines.finish_round(now);

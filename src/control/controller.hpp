@@ -53,6 +53,7 @@ class Controller {
   void step_down();
   void update_executor();
   void update_dataplane_role(TimePoint now);
+  Duration get_round_interval() const;
   void run_round(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);
 

@@ -56,6 +56,12 @@ struct SetEngineDraining {
 
 using Request = std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCalls, SetEngineDraining>;
 
+// Under overload these are refused first: no call in progress and no emergency call depends on them.
+inline bool is_ordinary_setup(const Request& request) {
+  const auto* setup = std::get_if<CreateCall>(&request);
+  return setup != nullptr && !setup->call.is_emergency();
+}
+
 enum class Outcome : std::uint8_t {
   ok,
   // The fingerprint was applied before. `calls` holds the call if it still exists.

@@ -17,7 +17,7 @@ void ResponseQueue::add_transaction(Transaction& transaction) {
     }
   }
   if (drain.endpoints.empty() && drain.responses.empty()) return;
-  drain.barrier = send_barrier();
+  drain.barrier = last_barrier_ + 1;
   draining_response_count_ += drain.responses.size();
   drains_.push_back(std::move(drain));
 }
@@ -25,6 +25,10 @@ void ResponseQueue::add_transaction(Transaction& transaction) {
 std::uint64_t ResponseQueue::send_barrier() {
   effects_.send_to_dataplane(dataplane::Barrier{++last_barrier_});
   return last_barrier_;
+}
+
+void ResponseQueue::send_due_barrier() {
+  if (!drains_.empty() && drains_.back().barrier > last_barrier_) send_barrier();
 }
 
 void ResponseQueue::handle_barrier(std::uint64_t sequence_number, TimePoint now) {

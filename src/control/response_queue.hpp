@@ -24,6 +24,8 @@ class ResponseQueue {
   void add_transaction(Transaction& transaction);
   // Returns the sequence number of a new data plane barrier.
   std::uint64_t send_barrier();
+  // Sends one barrier for all the transactions that need one, because each barrier wakes every worker.
+  void send_due_barrier();
   void handle_barrier(std::uint64_t sequence_number, TimePoint now);
   void handle_statistics(const dataplane::LegStatisticsReply& reply);
   void send_drained_responses(TimePoint now);

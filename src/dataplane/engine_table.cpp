@@ -72,12 +72,12 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
     renew_confirmation(sequence_number);
   }
   if (context_.channel.events.write_available() == 0) return context_.count_drop(DropReason::control_overflow);
-  context_.emit_event(ProbeReply{.engine = reply->echo.engine,
-                                 .incarnation = reply->engine_incarnation,
-                                 .sequence_number = sequence_number,
-                                 .epoch = reply->epoch,
-                                 .consumed_packet_count = reply->consumed_packet_count,
-                                 .has_crossed_guard = has_crossed_guard});
+  context_.queue_event(ProbeReply{.engine = reply->echo.engine,
+                                  .incarnation = reply->engine_incarnation,
+                                  .sequence_number = sequence_number,
+                                  .epoch = reply->epoch,
+                                  .consumed_packet_count = reply->consumed_packet_count,
+                                  .has_crossed_guard = has_crossed_guard});
 }
 
 // An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.

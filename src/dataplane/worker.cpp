@@ -93,7 +93,9 @@ void Worker::apply_command(const Barrier& command) {
   transmitter_.retransmit_held_frames();
   transmitter_.flush_frames();
   transmitter_.drop_held_frames();
-  context_.emit_event(BarrierReached{command.sequence_number});
+  context_.queue_event(BarrierReached{command.sequence_number});
+  // Only a switchover holds media until its barrier is reached.
+  context_.has_new_events |= context_.role.successor.has_value();
 }
 
 void Worker::apply_command(const QueryLegStatistics& command) {

@@ -48,8 +48,14 @@ struct WorkerContext {
   // Events that come in bulk leave part of the queue to barriers, statistics and probe replies.
   bool has_bulk_event_space() const { return channel.events.write_available() > WorkerChannel::kEventCapacity / 4; }
 
-  void emit_event(const Event& event) {
+  // For an event that can wait for the control thread's next probe round.
+  void queue_event(const Event& event) {
     check_invariant(channel.events.push(event), "the caller checked for space in the event queue");
+  }
+
+  // Also wakes the control thread.
+  void emit_event(const Event& event) {
+    queue_event(event);
     has_new_events = true;
   }
 };

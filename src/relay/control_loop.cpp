@@ -6,9 +6,8 @@
 namespace pomona::relay {
 namespace {
 
-constexpr std::size_t kRequestQueueCapacity = 65536;
 // Bounds how long requests can delay a confirmation, a probe round or a re-pin.
-constexpr std::size_t kMaxRequestsPerIteration = 128;
+constexpr std::size_t kMaxRequestsPerIteration = 256;
 
 // The status is published before responses and events leave, so that a client reads its own writes. Under sustained
 // load, that is limited to once per kStatusCost.
@@ -21,7 +20,7 @@ constexpr Duration kStatusBudget = 200 * kStatusCost;
 ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs)
     : dataplane_(dataplane),
       outputs_(std::move(outputs)),
-      requests_(kRequestQueueCapacity, [this] { wake(); }),
+      requests_(RequestLimits{}, [this] { wake(); }),
       controller_(config.control, *this),
       connections_(loop_, config, controller_) {}
 
@@ -33,7 +32,7 @@ void ControlLoop::run(const std::function<void()>& send_keepalives, const std::s
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {
-  requests_.submit_request(std::move(request), std::move(handler));
+  requests_.submit_request(std::move(request), std::move(handler), Clock::now());
 }
 
 void ControlLoop::post_assignment(failover::Assignment assignment) {
@@ -61,7 +60,7 @@ TimePoint ControlLoop::run_iteration() {
   const TimePoint now = Clock::now();
   progress_time_.store(now, std::memory_order_relaxed);
   handle_dataplane_events(now);
-  const bool has_more_requests = requests_.take_requests(kMaxRequestsPerIteration, request_batch_);
+  const bool has_more_requests = requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
   for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 

@@ -2,40 +2,56 @@
 
 namespace pomona::relay {
 
-void RequestQueue::submit_request(control::Request request, api::ResponseHandler handler) {
-  Requester requester{std::move(handler)};
-  if (std::holds_alternative<control::CreateCall>(request)) requester.setup_start_time = Clock::now();
+void RequestQueue::submit_request(control::Request request, api::ResponseHandler handler, TimePoint now) {
+  if (is_overloaded_for(request, now)) {
+    ++overflow_count_;
+    return handler({.outcome = control::Outcome::overloaded, .message = "the request queue is full"});
+  }
+  const bool is_setup = std::holds_alternative<control::CreateCall>(request);
+  const auto* teardown = std::get_if<control::DeleteCall>(&request);
+  const bool is_urgent = teardown == nullptr || !teardown->waits_for_drain;
 
   std::unique_lock lock(mutex_);
-  if (queue_.size() == capacity_) {
-    ++overflow_count_;
-    lock.unlock();
-    return requester.handler({.outcome = control::Outcome::overloaded, .message = "the request queue is full"});
-  }
-  const bool was_empty = queue_.empty();
-  queue_.emplace_back(std::move(request), std::move(requester));
+  ++queued_count_;
+  submitted_requests_.emplace_back(std::move(request), Requester{std::move(handler), now, is_setup});
+  const bool needs_wake = is_urgent && due_time_.load() != TimePoint::min();
+  due_time_ = is_urgent ? TimePoint::min() : std::min(due_time_.load(), now + kTeardownDelay);
   lock.unlock();
-  if (was_empty) wake_consumer_();
+  if (needs_wake) wake_consumer_();
 }
 
-bool RequestQueue::take_requests(std::size_t max_count, Batch& batch) {
+bool RequestQueue::is_overloaded_for(const control::Request& request, TimePoint now) const {
+  const std::size_t queued_count = queued_count_;
+  return queued_count >= limits_.capacity ||
+         (queued_count >= limits_.burst_size && control::is_ordinary_setup(request) &&
+          backlog_start_time_.load() < now - limits_.max_setup_delay);
+}
+
+bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& batch) {
   batch.clear();
-  const std::lock_guard lock(mutex_);
-  for (; batch.size() < max_count && !queue_.empty(); queue_.pop_front()) {
-    auto& [request, requester] = queue_.front();
+  if (backlog_.empty() && now >= due_time_.load()) {
+    const std::lock_guard lock(mutex_);
+    backlog_.swap(submitted_requests_);
+    due_time_ = TimePoint::max();
+  }
+  if (backlog_.empty()) return false;
+  for (; batch.size() < max_count && !backlog_.empty(); backlog_.pop_front()) {
+    auto& [request, requester] = backlog_.front();
     const control::RequestId id{++last_id_};
     batch.emplace_back(id, std::move(request));
     requesters_.emplace(id, std::move(requester));
   }
-  return !queue_.empty();
+  backlog_start_time_ = backlog_.empty() ? TimePoint::max() : backlog_.front().second.submission_time;
+  queued_count_ -= batch.size();
+  return !backlog_.empty() || now >= due_time_.load();
 }
 
 void RequestQueue::queue_response(control::RequestId id, control::Response response) {
   auto entry = requesters_.extract(id);
   check_invariant(!entry.empty(), "each request has one response");
   ++counters_.outcome_counts.at(to_underlying(response.outcome));
-  if (const auto start_time = entry.mapped().setup_start_time; start_time && response.outcome == control::Outcome::ok) {
-    const Duration duration = Clock::now() - *start_time;
+  if (entry.mapped().is_setup && response.outcome == control::Outcome::ok) {
+    const Duration duration = Clock::now() - entry.mapped().submission_time;
     ++counters_.setup_counts[std::ranges::lower_bound(kSetupDurationBounds, duration) - kSetupDurationBounds.begin()];
     counters_.total_setup_duration += duration;
   }
@@ -47,9 +63,8 @@ void RequestQueue::deliver_responses() {
   responses_.clear();
 }
 
-RequestCounters RequestQueue::get_counters() {
+RequestCounters RequestQueue::get_counters() const {
   RequestCounters counters = counters_;
-  const std::lock_guard lock(mutex_);
   counters.outcome_counts[to_underlying(control::Outcome::overloaded)] += overflow_count_;
   return counters;
 }

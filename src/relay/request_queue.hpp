@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -22,41 +23,62 @@ struct RequestCounters {
   Duration total_setup_duration{};
 };
 
+struct RequestLimits {
+  // With this many requests queued, all are refused. Concurrent producers can each exceed it by one.
+  std::size_t capacity = 65536;
+  // With `burst_size` queued, of which one is older than `max_setup_delay`, ordinary setups are refused.
+  std::size_t burst_size = 4096;
+  Duration max_setup_delay = 100ms;
+};
+
 class RequestQueue {
  public:
+  // A teardown that waits for the drain interval anyway also waits this long to share another request's log entry.
+  static constexpr Duration kTeardownDelay = 3ms;
+
   using Batch = std::vector<std::pair<control::RequestId, control::Request>>;
 
-  // `wake_consumer` is called when the queue stops being empty.
-  RequestQueue(std::size_t capacity, std::function<void()> wake_consumer)
-      : capacity_(capacity), wake_consumer_(std::move(wake_consumer)) {}
+  // `wake_consumer` is called for the first request that cannot wait. The consumer must also poll periodically.
+  RequestQueue(const RequestLimits& limits, std::function<void()> wake_consumer)
+      : limits_(limits), wake_consumer_(std::move(wake_consumer)) {}
 
-  // For any thread. If the queue is full, answers Outcome::overloaded without involving the control thread.
-  void submit_request(control::Request request, api::ResponseHandler handler);
+  // For any thread. Beyond the limits, answers Outcome::overloaded without involving the control thread.
+  void submit_request(control::Request request, api::ResponseHandler handler, TimePoint now);
 
   // The rest is for the control thread.
 
-  // Replaces `batch` with the oldest requests, at most `max_count`. Returns whether more are queued.
-  bool take_requests(std::size_t max_count, Batch& batch);
+  // Replaces `batch` with the oldest requests, at most `max_count`. Returns whether more are due.
+  bool take_requests(std::size_t max_count, TimePoint now, Batch& batch);
   void queue_response(control::RequestId id, control::Response response);
   bool has_responses() const { return !responses_.empty(); }
   // Calls the handlers of the queued responses.
   void deliver_responses();
-  RequestCounters get_counters();
+  RequestCounters get_counters() const;
 
  private:
   struct Requester {
     api::ResponseHandler handler;
-    // Set for a CreateCall.
-    std::optional<TimePoint> setup_start_time;
+    TimePoint submission_time;
+    bool is_setup = false;
   };
+  using Queue = std::deque<std::pair<control::Request, Requester>>;
 
-  const std::size_t capacity_;
+  bool is_overloaded_for(const control::Request& request, TimePoint now) const;
+
+  const RequestLimits limits_;
   const std::function<void()> wake_consumer_;
 
   std::mutex mutex_;
-  std::deque<std::pair<control::Request, Requester>> queue_;
-  std::uint64_t overflow_count_ = 0;
+  Queue submitted_requests_;
+  // When the consumer should take submitted_requests_. Written under mutex_.
+  std::atomic<TimePoint> due_time_ = TimePoint::max();
+  // Of submitted_requests_ and backlog_ together.
+  std::atomic<std::size_t> queued_count_ = 0;
+  std::atomic<TimePoint> backlog_start_time_ = TimePoint::max();
+  std::atomic<std::uint64_t> overflow_count_ = 0;
 
+  // Taken from submitted_requests_ all at once, so that producers rarely wait for mutex_.
+  Queue backlog_;
   std::uint64_t last_id_ = 0;
   absl::flat_hash_map<control::RequestId, Requester> requesters_;
   std::vector<std::pair<api::ResponseHandler, control::Response>> responses_;

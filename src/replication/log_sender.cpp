@@ -98,7 +98,8 @@ bool LogSender::has_unsent_data(bool defers_commit_notice) const {
   if (session_.phase != Phase::streaming) {
     return session_.phase == Phase::snapshot;
   }
-  return session_.sent_index < state_.log.get_last_index() || (!defers_commit_notice && session_.sent_commit_index < state_.commit_index);
+  return session_.sent_index < state_.log.get_last_index() ||
+         (!defers_commit_notice && session_.sent_commit_index < state_.commit_index);
 }
 
 std::size_t LogSender::fill_snapshot_message(Message& message) {
