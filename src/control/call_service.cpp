@@ -6,6 +6,8 @@ namespace pomona::control {
 namespace {
 
 constexpr std::uint32_t kMaxPageSize = 1000;
+// Short, so that calls are spread one by one at a low setup rate.
+constexpr GroupTime kAllowanceLifetime = 10ms;
 
 template <typename... Arguments>
 Response make_failure(Outcome outcome, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -280,18 +282,28 @@ void CallService::claim_endpoint(const rules::Rule& rule, const rules::Leg& leg,
 std::optional<rules::Pin> CallService::admit_call(const proto::Call& call, const rules::Rule* rule) {
   if (rule != nullptr) {
     if (!rule->pin.is_set() || call.cost() <= rule->cost) return rule->pin;
+    allowance_.cost = 0;
     const rules::Engine& engine = table_.get_engine(rule->pin.engine);
     if (engine.calls.load - rule->cost + call.cost() <= engine.record.quota()) return rule->pin;
   }
-  placement::CapacityPlan plan(table_.get_engines());
-  // Like an emergency call, a call in progress may use the reserve.
-  if (rule == nullptr && !call.is_emergency() &&
-      call.cost() > get_admissible_cost(table_, plan, config_.reserve_policy)) {
-    return std::nullopt;
+  if (call.cost() > allowance_.cost || allowance_.placement_version != table_.get_placement_version() ||
+      state_.get_time() >= allowance_.expiry_time) {
+    // Like an emergency call, a call in progress may use the reserve.
+    if (!renew_allowance(call.cost(), /*may_use_reserve=*/rule != nullptr || call.is_emergency())) return std::nullopt;
   }
-  const std::optional<EngineIndex> engine = plan.assign_cost(call.cost());
-  if (!engine) return std::nullopt;
-  return rules::Pin{*engine, tokens_.generate_pin_token()};
+  allowance_.cost -= call.cost();
+  return rules::Pin{allowance_.engine, tokens_.generate_pin_token()};
+}
+
+bool CallService::renew_allowance(std::uint32_t cost, bool may_use_reserve) {
+  placement::CapacityPlan plan(table_.get_engines());
+  const std::uint64_t admissible_count = get_admissible_cost(table_, plan, config_.reserve_policy) / std::max(cost, 1U);
+  if (admissible_count == 0 && !may_use_reserve) return false;
+  const auto allocation = plan.assign_calls(cost, std::max<std::uint64_t>(admissible_count, 1));
+  if (!allocation) return false;
+  allowance_ = {allocation->engine, allocation->call_count * cost, table_.get_placement_version(),
+                state_.get_time() + kAllowanceLifetime};
+  return true;
 }
 
 PendingResponse CallService::put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin,

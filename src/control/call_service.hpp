@@ -23,6 +23,14 @@ class CallService {
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
 
  private:
+  // Cost that the next calls may add to `engine` without a look at the other engines.
+  struct Allowance {
+    EngineIndex engine{};
+    std::uint32_t cost = 0;
+    std::uint64_t placement_version = 0;
+    GroupTime expiry_time = GroupTime::min();
+  };
+
   PendingResponse execute(const CreateCall& request);
   PendingResponse execute(const UpdateCall& request);
   PendingResponse execute(const DeleteCall& request);
@@ -38,6 +46,8 @@ class CallService {
   void claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const proto::Call& call, const rules::Rule* rule);
+  // Returns false if a call of `cost` cannot be admitted.
+  bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
   PendingResponse put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin, Fingerprint fingerprint);
   void erase_rule(const rules::Rule& rule);
   void add_tombstone(std::uint64_t key);
@@ -55,6 +65,7 @@ class CallService {
   Counters& counters_;
   KeyedHash id_hash_{"", "call tombstone"};
   bool has_standby_ = false;
+  Allowance allowance_;
   // Legs that were reported idle since idle_legs_start_time_.
   absl::flat_hash_set<std::pair<LegSlot, Ssrc>> idle_legs_;
   TimePoint idle_legs_start_time_;

@@ -48,7 +48,8 @@ void Controller::handle_assignment(const failover::Assignment& assignment, TimeP
   if (assignment.switchover_phase != previous.switchover_phase) {
     switchover_confirmation_time_ = TimePoint::max();
     switchover_barrier_.reset();
-    if (assignment.switchover_phase == SwitchoverPhase::draining) switchover_barrier_ = responses_.send_barrier();
+    if (assignment.switchover_phase == SwitchoverPhase::draining)
+      switchover_barrier_ = responses_.send_barrier(/*is_urgent=*/true);
     // The data plane of a standby always holds frames that reach it for the virtual IPs.
     if (assignment.switchover_phase == SwitchoverPhase::receiving) replica_.confirm_switchover();
   }
@@ -219,6 +220,8 @@ void Controller::run_round(TimePoint now) {
   responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
   if (dataplane_role_.is_active) {
+    // Otherwise a call that is moved in the entry that creates it never reaches the engine that its response names.
+    engine_links_.encode_session_changes();
     if (!replica_.is_backlogged()) executor_->engines.finish_round(now);
 
     const rules::RuleTable& table = state_.get_table();
@@ -322,9 +325,8 @@ void Controller::append_transaction(TimePoint now) {
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   // The data plane goes first: it must know a pin before the engine's first packet under it arrives.
   for (dataplane::Command& command : transaction.dataplane_commands) effects_.send_to_dataplane(std::move(command));
-  for (auto& [connection, message] : transaction.engine_messages) {
-    engine_outbox_.send_message(connection, std::move(message), transaction.changes_live_session, now);
-  }
+  for (PendingEngineMessage& message : transaction.engine_messages)
+    engine_outbox_.send_message(std::move(message), now);
   uncommitted_response_count_ -= transaction.responses.size();
   responses_.add_transaction(transaction);
   for (auto& [event, start_time] : transaction.events) {

@@ -76,6 +76,8 @@ struct SetGroupClock {
 // Answered by BarrierReached once no worker can transmit another packet under the state before this command.
 struct Barrier {
   std::uint64_t sequence_number = 0;
+  // The answer wakes the control thread, instead of waiting for its next poll.
+  bool is_urgent = true;
 };
 
 // Sends one health probe to every engine.
@@ -113,7 +115,7 @@ struct BarrierReached {
   std::uint64_t sequence_number = 0;
 };
 
-// An engine's authenticated answer to SendProbes.
+// An engine's authenticated answer to SendProbes. It does not wake the control thread.
 struct ProbeReply {
   EngineIndex engine{};
   Incarnation incarnation{};

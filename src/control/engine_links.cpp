@@ -114,7 +114,7 @@ void EngineLinks::encode_session_changes() {
         encode_session(**rule, state_.get_time(), *batch.add_sessions());
         size += (*rule)->description.size();
       }
-      transaction.engine_messages.emplace_back(connection->second, message.SerializeAsString());
+      transaction.engine_messages.push_back({connection->second, message.SerializeAsString(), changes.rules.empty()});
       batch.Clear();
     } while (rule != changes.rules.end());
   }
@@ -207,7 +207,7 @@ void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const 
   for (const std::uint64_t token : inventory.pin_tokens()) {
     if (unmatched_versions.contains(token)) message.mutable_session_batch()->add_deleted_pin_tokens(token);
   }
-  transaction.engine_messages.emplace_back(connection, message.SerializeAsString());
+  transaction.engine_messages.push_back({connection, message.SerializeAsString()});
 }
 
 Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer) {
@@ -251,7 +251,7 @@ void EngineLinks::report_quota(ConnectionId connection, Link& link) {
   proto::RelayMessage message = create_message();
   message.mutable_quota_commit()->set_sequence_number(link.offer.sequence_number());
   message.mutable_quota_commit()->set_quota(link.reported_quota);
-  state_.get_transaction().engine_messages.emplace_back(connection, message.SerializeAsString());
+  state_.get_transaction().engine_messages.push_back({connection, message.SerializeAsString()});
 }
 
 const rules::Engine* EngineLinks::find_engine(std::uint64_t incarnation) const {

@@ -5,29 +5,28 @@
 #include <deque>
 #include <vector>
 
-#include "control/effects.hpp"
+#include "control/transaction.hpp"
 
 namespace pomona::control {
 
-// Limits the rate of writes to each engine, because a write costs as much as several setups. The first message after a
-// pause leaves at once; those that follow it within kWriteInterval leave together, in order.
+// Lets the deletions of sessions wait for another message to the same engine, because a write costs as much as several
+// requests. The order of an engine's messages is kept.
 class EngineOutbox {
  public:
-  static constexpr Duration kWriteInterval = 10ms;
+  static constexpr Duration kMaxDelay = 25ms;
 
   explicit EngineOutbox(Effects& effects) : effects_(effects) {}
 
-  // An urgent message leaves at once, behind those that are waiting for the same engine.
-  void send_message(ConnectionId connection, std::string message, bool is_urgent, TimePoint now);
+  void send_message(PendingEngineMessage message, TimePoint now);
   void send_due_messages(TimePoint now);
 
  private:
-  void send_messages(ConnectionId connection, std::vector<std::string>& messages);
+  void send_waiting_messages(ConnectionId connection);
 
   Effects& effects_;
-  // Both have one entry for each connection that was written to within kWriteInterval.
   absl::flat_hash_map<ConnectionId, std::vector<std::string>> waiting_messages_;
-  std::deque<std::pair<TimePoint, ConnectionId>> write_times_;
+  // Includes the deadlines of messages that have left early.
+  std::deque<std::pair<TimePoint, ConnectionId>> deadlines_;
 };
 
 }  // namespace pomona::control

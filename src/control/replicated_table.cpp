@@ -86,7 +86,6 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
     });
   }
-  transaction_.changes_live_session |= previous_pin.is_set();
   if (previous_pin.is_set() && previous_pin != rule.pin) {
     transaction_.session_changes.push_back({previous_pin, rule.get_first_slot()});
   }

@@ -22,13 +22,13 @@ void ResponseQueue::add_transaction(Transaction& transaction) {
   drains_.push_back(std::move(drain));
 }
 
-std::uint64_t ResponseQueue::send_barrier() {
-  effects_.send_to_dataplane(dataplane::Barrier{++last_barrier_});
+std::uint64_t ResponseQueue::send_barrier(bool is_urgent) {
+  effects_.send_to_dataplane(dataplane::Barrier{++last_barrier_, is_urgent});
   return last_barrier_;
 }
 
 void ResponseQueue::send_due_barrier() {
-  if (!drains_.empty() && drains_.back().barrier > last_barrier_) send_barrier();
+  if (!drains_.empty() && drains_.back().barrier > last_barrier_) send_barrier(/*is_urgent=*/false);
 }
 
 void ResponseQueue::handle_barrier(std::uint64_t sequence_number, TimePoint now) {

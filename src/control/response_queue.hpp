@@ -23,7 +23,7 @@ class ResponseQueue {
   // Takes the responses and released endpoints of a transaction whose data plane commands have been sent.
   void add_transaction(Transaction& transaction);
   // Returns the sequence number of a new data plane barrier.
-  std::uint64_t send_barrier();
+  std::uint64_t send_barrier(bool is_urgent);
   // Sends one barrier for all the transactions that need one, because each barrier wakes every worker.
   void send_due_barrier();
   void handle_barrier(std::uint64_t sequence_number, TimePoint now);

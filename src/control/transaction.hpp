@@ -15,6 +15,13 @@ struct PendingResponse {
   bool includes_statistics = false;
 };
 
+struct PendingEngineMessage {
+  ConnectionId connection{};
+  std::string payload;
+  // It only deletes sessions, so no audio depends on it.
+  bool may_wait = false;
+};
+
 struct PendingEvent {
   Event event;
   // If set, event.duration runs from here to the commit.
@@ -33,9 +40,7 @@ struct Transaction {
   std::vector<dataplane::Command> dataplane_commands;
   // Turned into engine_messages before the entry is appended.
   std::vector<SessionChange> session_changes;
-  std::vector<std::pair<ConnectionId, std::string>> engine_messages;
-  // A call in progress waits for engine_messages.
-  bool changes_live_session = false;
+  std::vector<PendingEngineMessage> engine_messages;
   std::vector<Endpoint> released_endpoints;
   std::vector<PendingResponse> responses;
   std::vector<PendingEvent> events;

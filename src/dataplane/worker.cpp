@@ -94,8 +94,7 @@ void Worker::apply_command(const Barrier& command) {
   transmitter_.flush_frames();
   transmitter_.drop_held_frames();
   context_.queue_event(BarrierReached{command.sequence_number});
-  // Only a switchover holds media until its barrier is reached.
-  context_.has_new_events |= context_.role.successor.has_value();
+  context_.has_new_events |= command.is_urgent;
 }
 
 void Worker::apply_command(const QueryLegStatistics& command) {

@@ -35,14 +35,15 @@ CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
     } else {
       // The load exceeds the quota for a while after the engine has lowered it.
       const std::uint32_t free_cost = quota - std::min<std::uint64_t>(quota, engine.calls.load);
-      candidates_.push_back({engine.get_index(), free_cost, 1.0F / static_cast<float>(quota)});
+      candidates_.push_back({engine.get_index(), free_cost, quota, 1.0F / static_cast<float>(quota)});
       total_quota_ += engine.calls.load + free_cost;
       free_cost_ += free_cost;
     }
   }
 }
 
-std::optional<EngineIndex> CapacityPlan::assign_cost(std::uint32_t cost) {
+std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::uint64_t max_call_count) {
+  constexpr std::uint32_t kAllocationsPerQuota = 128;
   Candidate* best = nullptr;
   float best_free_fraction = -1;
   for (Candidate& candidate : candidates_) {
@@ -53,9 +54,11 @@ std::optional<EngineIndex> CapacityPlan::assign_cost(std::uint32_t cost) {
     }
   }
   if (best == nullptr) return std::nullopt;
-  best->free_cost -= cost;
-  free_cost_ -= cost;
-  return best->engine;
+  const std::uint32_t max_cost = std::min(best->free_cost, best->quota / kAllocationsPerQuota);
+  const std::uint32_t call_count = std::clamp<std::uint64_t>(max_cost / std::max(cost, 1U), 1, max_call_count);
+  best->free_cost -= call_count * cost;
+  free_cost_ -= std::uint64_t{call_count} * cost;
+  return Allocation{best->engine, call_count};
 }
 
 std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan) {
@@ -64,11 +67,18 @@ std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, Capacity
   for (const rules::Rule* rule : calls) {
     ranked_calls.emplace_back(static_cast<std::uint64_t>(rule->is_emergency) << 32 | rule->cost, rule);
   }
-  std::ranges::stable_sort(ranked_calls, std::greater<>(), [](const auto& entry) { return entry.first; });
+  const auto get_rank = [](const auto& entry) { return entry.first; };
+  std::ranges::stable_sort(ranked_calls, std::greater<>(), get_rank);
 
   std::vector<Move> moves;
   moves.reserve(calls.size());
-  for (const auto& [rank, rule] : ranked_calls) moves.push_back({rule, plan.assign_cost(rule->cost)});
+  for (auto call = ranked_calls.begin(); call != ranked_calls.end();) {
+    const auto rank_end = std::ranges::upper_bound(call, ranked_calls.end(), call->first, std::greater<>(), get_rank);
+    const std::optional<Allocation> allocation = plan.assign_calls(call->second->cost, rank_end - call);
+    for (const auto end = allocation ? call + allocation->call_count : rank_end; call != end; ++call) {
+      moves.push_back({call->second, allocation ? std::optional(allocation->engine) : std::nullopt});
+    }
+  }
   return moves;
 }
 

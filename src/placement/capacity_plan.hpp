@@ -20,13 +20,19 @@ enum class ReservePolicy : std::uint8_t {
 // for it: a single domain is treated as its engines, and a single engine has no reserve.
 std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy);
 
+struct Allocation {
+  EngineIndex engine{};
+  std::uint32_t call_count = 0;
+};
+
 // The free capacity of the engines that accept calls, from which one or many calls are assigned.
 class CapacityPlan {
  public:
   explicit CapacityPlan(std::span<const rules::Engine> engines);
 
-  // Takes `cost` from the least utilized engine that has room for it.
-  std::optional<EngineIndex> assign_cost(std::uint32_t cost);
+  // Assigns 1 to `max_call_count` calls of `cost` to the least utilized engine that has room for one. Several calls get
+  // at most 1/128 of its quota: enough to share the search and the message to the engine, too little to unbalance it.
+  std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count);
 
   // Includes load above a lowered quota, which the engine still carries.
   std::uint64_t get_total_quota() const { return total_quota_; }
@@ -39,6 +45,7 @@ class CapacityPlan {
   struct Candidate {
     EngineIndex engine;
     std::uint32_t free_cost;
+    std::uint32_t quota;
     float inverse_quota;
   };
 

@@ -120,6 +120,7 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
 }
 
 void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer) {
+  ++placement_version_;
   for (int index = 0; index < command.slots_size(); ++index) {
     Rule& rule = modify_rule(LegSlot{command.slots(index)});
     const Pin previous_pin = rule.pin;
@@ -164,6 +165,7 @@ void RuleTable::expire_tombstones(GroupTime now) {
 }
 
 void RuleTable::put_engine(const proto::EngineRecord& record, TableObserver& observer) {
+  ++placement_version_;
   while (engines_.size() <= record.index()) {
     const std::uint32_t index = engines_.size();
     engines_.emplace_back().record.set_index(index);

@@ -57,6 +57,8 @@ class RuleTable {
   bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
 
   std::size_t get_call_count() const { return call_count_; }
+  // Changes whenever an engine's record changes or calls are re-pinned. It is local to this replica.
+  std::uint64_t get_placement_version() const { return placement_version_; }
   const SlotAllocator& get_slots() const { return slots_; }
   const CallSet& get_unpinned_calls() const { return unpinned_calls_; }
   // Indexed by EngineIndex. Includes entries that are not present.
@@ -94,6 +96,7 @@ class RuleTable {
   TimedQueue<std::uint64_t> tombstone_queue_;
   std::vector<Engine> engines_;
   CallSet unpinned_calls_;
+  std::uint64_t placement_version_ = 0;
   std::vector<Snapshot*> snapshots_;
   // Reused by put_rule, so that parsing allocates less.
   proto::Call parsed_call_;

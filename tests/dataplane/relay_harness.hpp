@@ -91,7 +91,9 @@ class RelayHarness {
   }
 
   template <typename Body>
-  std::vector<Body> get_events() const {
+  std::vector<Body> get_events() {
+    // Probe replies do not wake the control thread.
+    if constexpr (std::is_same_v<Body, ProbeReply>) handle_events();
     std::vector<Body> bodies;
     for (const Event& event : events) {
       if (const Body* body = std::get_if<Body>(&event)) bodies.push_back(*body);

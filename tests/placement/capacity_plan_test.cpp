@@ -29,16 +29,26 @@ TEST(Reserve, CoversTheLargestDomainUnlessItIsTheOnlyOne) {
 TEST(CapacityPlan, FillsEnginesInProportionAndNeverPastTheirQuota) {
   CapacityPlan plan(create_engines({100, 50}));
   std::array<int, 2> loads{};
-  for (int count = 0; count < 75; ++count) ++loads.at(to_underlying(*plan.assign_cost(1)));
+  for (int count = 0; count < 75; ++count) ++loads.at(to_underlying(plan.assign_calls(1, 1)->engine));
   EXPECT_EQ(loads, (std::array{50, 25}));
-  while (const auto engine = plan.assign_cost(1)) ASSERT_LE(++loads.at(to_underlying(*engine)), 100);
+  while (const auto allocation = plan.assign_calls(1, 1)) ASSERT_LE(++loads.at(to_underlying(allocation->engine)), 100);
   EXPECT_EQ(loads, (std::array{100, 50}));
 }
 
 TEST(CapacityPlan, EngineLoadedAboveALoweredQuotaHasNoRoom) {
   auto engines = create_engines({10});
   engines[0].calls.load = 15;
-  EXPECT_EQ(CapacityPlan(engines).assign_cost(1), std::nullopt);
+  EXPECT_FALSE(CapacityPlan(engines).assign_calls(1, 1));
+}
+
+TEST(CapacityPlan, AllocationIsLimitedByTheRequestTheQuotaAndTheFreeCost) {
+  auto engines = create_engines({12800});
+  engines[0].calls.load = 12800 - 131;
+  CapacityPlan plan(engines);
+  EXPECT_EQ(plan.assign_calls(2, 5)->call_count, 5U);
+  EXPECT_EQ(plan.assign_calls(2, 1000)->call_count, 50U);
+  EXPECT_EQ(plan.assign_calls(2, 1000)->call_count, 10U);
+  EXPECT_EQ(plan.get_free_cost(), 1U);
 }
 
 TEST(PlanMoves, PlacesEmergencyCallsFirstThenTheMostCostly) {
