@@ -75,13 +75,13 @@ class SegmentTransport {
 
   void send_packets(Workload& workload, std::uint64_t end_count) {
     workload.write_packets(writer_, end_count);
-    socket_.send_datagrams({&writer_, 1});
+    socket_.send_datagram(writer_.get_datagram());
   }
 
   void send_frame(Bytes frame) {
     writer_.clear_frames();
     std::ranges::copy(frame, writer_.allocate_frame(frame.size()));
-    socket_.send_datagrams({&writer_, 1});
+    socket_.send_datagram(writer_.get_datagram());
   }
 
   void check_packets(Workload& workload) {

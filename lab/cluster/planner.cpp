@@ -31,12 +31,15 @@ struct ThreadBudget {
   double core_share;
 };
 
-constexpr ThreadBudget kRelayBudget{2'000'000, 0.125};
-constexpr ThreadBudget kSegmentBudget{1'000'000, 0.25};
-constexpr ThreadBudget kBorderBudget{750'000, 0.4};
+constexpr ThreadBudget kRelayBudget{2'000'000, 0.1875};
+constexpr ThreadBudget kSegmentBudget{1'000'000, 0.375};
+constexpr ThreadBudget kBorderBudget{1'500'000, 0.4};
 constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
 
-std::uint32_t round_up(double value) { return static_cast<std::uint32_t>(std::clamp(std::ceil(value), 1.0, 1e9)); }
+// The margin absorbs the rounding error of shares that sum to 1.
+std::uint32_t round_up(double value) {
+  return static_cast<std::uint32_t>(std::clamp(std::ceil(value - 1e-6), 1.0, 1e9));
+}
 
 class Planner {
  public:

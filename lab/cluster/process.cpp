@@ -23,12 +23,15 @@ constexpr std::size_t kLogTailLineCount = 25;
 std::atomic<bool> is_interrupted{false};
 
 // Runs between fork and exec in a process with threads, so it makes only async-signal-safe calls.
-[[noreturn]] void execute_child(const std::vector<char*>& arguments, int log_descriptor, pid_t parent_pid) {
+[[noreturn]] void execute_child(const std::vector<char*>& arguments, int log_descriptor, pid_t parent_pid,
+                                std::string_view nice_value) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_pid) ::_exit(kExecFailureCode);
   // Ctrl-C must reach only the orchestrator, which would otherwise report the nodes as crashed. A session is also a
   // scheduler autogroup, so each node competes for a core by itself, not with a share of one weight for the whole lab.
   ::setsid();
+  // A nice value has no effect between autogroups, so the new one gets the lab's. Without autogroups, this fails.
+  std::ignore = ::write(::open("/proc/self/autogroup", O_WRONLY), nice_value.data(), nice_value.size());
   ::dup2(log_descriptor, STDOUT_FILENO);
   ::dup2(log_descriptor, STDERR_FILENO);
   ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
@@ -50,8 +53,9 @@ ChildProcess::ChildProcess(const CommandLine& command_line, const std::filesyste
   const int log_descriptor =
       check_system_call(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), "open " + log_path.string());
   const pid_t parent_pid = ::getpid();
+  const std::string nice_value = std::to_string(::nice(0));
   pid_ = ::fork();
-  if (pid_ == 0) execute_child(arguments, log_descriptor, parent_pid);
+  if (pid_ == 0) execute_child(arguments, log_descriptor, parent_pid, nice_value);
   ::close(log_descriptor);
   check_system_call(pid_, "fork");
 }

@@ -8,7 +8,9 @@ namespace pomona::lab {
 namespace {
 
 // Bounds the time for which a sender that never pauses can keep the workers locked.
-constexpr int kMaxDrainBatchCount = 256;
+constexpr int kMaxDrainBatchCount = 2048;
+// Each round sends one partial datagram per output, for about 6 us each, so rounds with many outputs are less frequent.
+constexpr Duration kIntervalPerOutput = 40us;
 constexpr Duration kDropLogInterval = 1s;
 
 std::string format_drops(const SegmentCounters& counters) {
@@ -70,13 +72,16 @@ SegmentCounters Segment::get_counters() {
 
 void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
   const std::stop_callback wake_on_stop(stop, [&] { worker.wake(); });
+  pthread_setname_np(pthread_self(), "segment-media");
+  const Duration max_interval = 2 * config_.batch_interval;
   TimePoint previous_start_time;
   while (!stop.stop_requested()) {
     std::unique_lock lock(worker);
     const TimePoint start_time = Clock::now();
     worker.get_forwarder().advance_time(start_time);
-    const bool has_backlog = worker.forward_inputs(start_time + config_.batch_interval);
-    worker.flush_output();
+    const bool has_backlog = worker.forward_inputs(start_time + max_interval);
+    const Duration interval =
+        std::clamp<Duration>(kIntervalPerOutput * worker.flush_output(), config_.batch_interval, max_interval);
     const TimePoint deadline = worker.get_forwarder().get_deadline();
     lock.unlock();
 
@@ -85,8 +90,8 @@ void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
       resolve_backlogs();
     }
     // Datagrams accumulate during the sleep, and their senders do not pay for waking this thread.
-    const bool is_busy = start_time - std::exchange(previous_start_time, start_time) < 2 * config_.batch_interval;
-    if (is_busy) std::this_thread::sleep_until(start_time + config_.batch_interval);
+    const bool is_busy = start_time - std::exchange(previous_start_time, start_time) < 2 * interval;
+    if (is_busy) std::this_thread::sleep_until(start_time + interval);
     worker.wait_for_input(deadline);
   }
 }

@@ -27,7 +27,8 @@ struct SegmentConfig {
   std::size_t relay_thread_count = 1;
   // The relative traffic of each port, for spreading queues over threads. A port that is not listed counts as 1.
   std::map<MacAddress, double> port_loads;
-  // A busy thread starts one round of receiving and sending per interval. See journal/segment-transport.md.
+  // A busy thread starts one round of receiving and sending per interval, or per two if it sends to many queues. See
+  // journal/segment-transport.md.
   Duration batch_interval = 400us;
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
 };

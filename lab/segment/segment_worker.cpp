@@ -7,6 +7,10 @@ namespace {
 
 // The margin keeps an old frame from expiring in an output datagram, and recent frames with it.
 constexpr Duration kMaxInputDelay = kMaxTransitDelay - 5ms;
+// A worker that has not emptied its inputs for this long is overloaded rather than recovering from a stall. A long
+// queue would then only add delay, so the second limit applies. See journal/packet-rate.md.
+constexpr Duration kOverloadThreshold = 200ms;
+constexpr Duration kMaxInputDelayInOverload = 10ms;
 
 bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
   // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
@@ -50,6 +54,9 @@ bool SegmentWorker::forward_inputs(TimePoint deadline) {
       has_backlog |= !input.backlog.empty();
     }
   } while (has_more_input && !has_backlog && Clock::now() < deadline);
+  const TimePoint now = Clock::now();
+  saturation_start_time_ = has_more_input ? std::min(saturation_start_time_, now) : TimePoint::max();
+  is_overloaded_ = saturation_start_time_ < now - kOverloadThreshold;
   return has_backlog;
 }
 
@@ -61,7 +68,8 @@ bool SegmentWorker::forward_batch(Attachment& input) {
       ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
       continue;
     }
-    if (port::SocketClock::now() - datagram.arrival_time > kMaxInputDelay) {
+    if (port::SocketClock::now() - datagram.arrival_time >
+        (is_overloaded_ ? kMaxInputDelayInOverload : kMaxInputDelay)) {
       ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
       continue;
     }
@@ -69,7 +77,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
     forward_datagram(input, datagram.bytes.subspan(port::kDatagramHeaderSize));
   }
   arrival_time_.reset();
-  return datagrams.size() == port::kDatagramBatchSize;
+  return receiver_.is_batch_full();
 }
 
 void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
@@ -127,16 +135,18 @@ bool SegmentWorker::create_output(std::size_t index) {
   return true;
 }
 
-void SegmentWorker::flush_output() {
+std::size_t SegmentWorker::flush_output() {
+  const std::size_t datagram_count = unflushed_outputs_.size();
   for (Output* output : unflushed_outputs_) send_datagram(*output);
   unflushed_outputs_.clear();
+  return datagram_count;
 }
 
 void SegmentWorker::send_datagram(Output& output) {
   if (port::SocketClock::now() - output.oldest_arrival_time > kMaxTransitDelay) {
     ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
   } else {
-    output.socket->send_datagrams({&output.writer, 1});
+    output.socket->send_datagram(output.writer.get_datagram());
   }
   output.writer.clear_frames();
   output.oldest_arrival_time = port::SocketClock::time_point::max();

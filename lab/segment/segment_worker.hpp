@@ -29,7 +29,8 @@ class SegmentWorker final : private FrameSink {
   bool forward_batch(Attachment& input);
   // Forwards or drops every frame of the backlog. Only this function lets the guard learn an epoch.
   void forward_backlog(Attachment& input);
-  void flush_output();
+  // Returns the number of datagrams that were in progress.
+  std::size_t flush_output();
 
   Forwarder& get_forwarder() { return forwarder_; }
 
@@ -57,6 +58,9 @@ class SegmentWorker final : private FrameSink {
   std::vector<Output*> unflushed_outputs_;
   // Of the datagram being forwarded. Unset for frames whose configured delay has ended.
   std::optional<port::SocketClock::time_point> arrival_time_;
+  // Since when every round has left input unread.
+  TimePoint saturation_start_time_ = TimePoint::max();
+  bool is_overloaded_ = false;
   Forwarder forwarder_;
 };
 

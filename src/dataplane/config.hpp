@@ -46,7 +46,7 @@ struct DataplaneConfig {
 
   // A worker that has emptied its queue starts its next cycle no sooner than this after the previous one. It adds up
   // to this much latency, and spreads the fixed cost of a system call over more frames.
-  Duration batch_interval = 250us;
+  Duration batch_interval = 500us;
 
   // Memory for held frames, divided among the workers; less than 4 GiB. The default lasts 20 ms at 12 M packets/s.
   std::size_t hold_capacity_bytes = 64 << 20;

@@ -8,14 +8,23 @@
 namespace pomona::dataplane {
 namespace {
 
+// A standby's workers apply table updates when they next poll, unless this many accumulate.
+constexpr std::uint64_t kCommandsPerWake = 256;
+
+bool is_table_update(const Command& command) {
+  return std::holds_alternative<SetLeg>(command) || std::holds_alternative<ClearLeg>(command) ||
+         std::holds_alternative<SetMapping>(command) || std::holds_alternative<SetGroupClock>(command);
+}
+
 // The control thread's end of one worker's queues.
 class WorkerLink {
  public:
   WorkerLink(WorkerChannel& channel, port::Queue& queue) : channel_(channel), queue_(queue) {}
 
   void submit_command(const Command& command) {
+    if (const auto* role = std::get_if<SetRole>(&command)) is_active_ = role->is_active;
     if (backlog_.empty() && channel_.commands.push(command)) {
-      needs_wake_ = true;
+      needs_wake_ |= is_active_ || !is_table_update(command) || ++deferred_command_count_ % kCommandsPerWake == 0;
     } else {
       backlog_.push_back(command);
     }
@@ -36,6 +45,8 @@ class WorkerLink {
   port::Queue& queue_;
   // Commands for which the worker's queue had no space.
   std::deque<Command> backlog_;
+  std::uint64_t deferred_command_count_ = 0;
+  bool is_active_ = false;
   bool needs_wake_ = false;
 };
 

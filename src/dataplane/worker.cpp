@@ -7,8 +7,6 @@
 namespace pomona::dataplane {
 namespace {
 
-// Bounds the delay that a snapshot or a re-pin adds to a batch of frames.
-constexpr std::size_t kMaxCommandsPerPoll = 512;
 // Long enough to empty a full receive queue.
 constexpr Duration kMaxDiscardDuration = 100ms;
 constexpr Duration kTimerInterval = 1ms;
@@ -47,7 +45,8 @@ Duration Worker::poll_queues() {
   }
   transmitter_.flush_frames();
 
-  if (has_applied_commands || last_batch_size_ > 0 || (disposition != Disposition::hold && !backlog_.is_empty()))
+  if (has_applied_commands || last_batch_size_ > 0 || !unhandled_frames_.empty() ||
+      (disposition != Disposition::hold && !backlog_.is_empty()))
     return {};
   const bool is_waiting =
       is_forwarding ? legs_.has_queued_proposals() || transmitter_.has_held_frames() : context_.role.is_active;

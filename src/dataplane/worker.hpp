@@ -15,6 +15,9 @@ class Worker {
   Duration poll_queues();
 
  private:
+  // Bounds the delay that a snapshot or a re-pin adds to a batch of frames.
+  static constexpr std::size_t kMaxCommandsPerPoll = 512;
+
   // What happens to a frame for a virtual IP.
   enum class Disposition : std::uint8_t { forward, pass_to_successor, hold, discard };
 
@@ -77,6 +80,8 @@ class Worker {
   TimePoint next_timer_time_ = context_.now;
   // Until this time, or until the port's queue is empty, received frames date from a stall.
   TimePoint discard_deadline_ = TimePoint::min();
+  // The port's latest batch, until it is handled.
+  std::span<const MutableBytes> unhandled_frames_;
   std::size_t last_batch_size_ = 0;
   // For the frames of the current handle_frames() call.
   Disposition disposition_ = Disposition::hold;

@@ -4,6 +4,8 @@
 namespace pomona::dataplane {
 namespace {
 
+// A poll receives no further batch after this many frames.
+constexpr std::size_t kFramesPerPoll = 2048;
 // A poll replays this many frames more than the previous one received, so that the backlog shrinks.
 constexpr std::size_t kReplaySurplus = 2048;
 
@@ -105,13 +107,22 @@ void Worker::handle_frames(std::span<const MutableBytes> frames) {
 }
 
 void Worker::receive_frames(Disposition disposition) {
-  const auto frames = context_.shared.port.get_queue(context_.worker_index).receive_frames();
-  last_batch_size_ = frames.size();
-  WorkerContext::add_count(context_.channel.counters.received_frame_count, frames.size());
-  if (frames.empty()) discard_deadline_ = TimePoint::min();
-  disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
-  if (context_.now < discard_deadline_) disposition_ = Disposition::discard;
-  handle_frames(frames);
+  port::Queue& queue = context_.shared.port.get_queue(context_.worker_index);
+  const auto& commands = context_.channel.commands;
+  const bool has_command_backlog = commands.read_available() >= kMaxCommandsPerPoll;
+  for (last_batch_size_ = 0; last_batch_size_ < kFramesPerPoll;) {
+    if (unhandled_frames_.empty()) {
+      unhandled_frames_ = queue.receive_frames();
+      if (unhandled_frames_.empty()) discard_deadline_ = TimePoint::min();
+      // A call's first packet must not overtake its SetLeg, so the next poll applies the commands first.
+      if (unhandled_frames_.empty() || (commands.read_available() > 0 && !has_command_backlog)) return;
+    }
+    last_batch_size_ += unhandled_frames_.size();
+    WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());
+    disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
+    if (context_.now < discard_deadline_) disposition_ = Disposition::discard;
+    handle_frames(std::exchange(unhandled_frames_, {}));
+  }
 }
 
 void Worker::replay_backlog(Disposition disposition) {

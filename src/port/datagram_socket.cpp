@@ -36,9 +36,9 @@ SocketClock::time_point read_timestamp(const msghdr& message) {
 
 // A call that reports the ICMP error of an earlier datagram transfers nothing, so it is repeated once.
 template <typename Transfer>
-int transfer_messages(Transfer transfer) {
-  const int message_count = transfer();
-  return message_count < 0 && errno != EAGAIN ? transfer() : message_count;
+ssize_t transfer_datagram(Transfer transfer) {
+  const ssize_t size = transfer();
+  return size < 0 && errno != EAGAIN ? transfer() : size;
 }
 
 }  // namespace
@@ -72,20 +72,9 @@ void DatagramSocket::connect_to(Endpoint remote) {
   check_system_call(connect(get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), operation);
 }
 
-void DatagramSocket::send_datagrams(std::span<const DatagramWriter> datagrams) {
-  check_invariant(datagrams.size() <= kDatagramBatchSize, "a batch has at most kDatagramBatchSize datagrams");
-  std::array<iovec, kDatagramBatchSize> vectors;
-  std::array<mmsghdr, kDatagramBatchSize> messages;
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    const Bytes bytes = datagrams[index].get_datagram();
-    vectors[index] = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
-    messages[index] = {{.msg_iov = &vectors[index], .msg_iovlen = 1}};
-  }
-  for (std::size_t index = 0; index < datagrams.size();) {
-    const int sent_count =
-        transfer_messages([&] { return sendmmsg(get_descriptor(), &messages[index], datagrams.size() - index, 0); });
-    if (sent_count <= 0) ++transmit_drop_count_;
-    index += std::max(sent_count, 1);
+void DatagramSocket::send_datagram(Bytes datagram) {
+  if (transfer_datagram([&] { return send(get_descriptor(), datagram.data(), datagram.size(), 0); }) < 0) {
+    ++transmit_drop_count_;
   }
 }
 
@@ -107,26 +96,20 @@ PortCounters DatagramSocket::get_counters() const {
 }
 
 std::span<const ReceivedDatagram> DatagramReceiver::receive_datagrams(const DatagramSocket& socket) {
-  std::array<sockaddr_in, kDatagramBatchSize> sources;
-  alignas(cmsghdr) std::array<std::array<char, CMSG_SPACE(sizeof(timespec))>, kDatagramBatchSize> controls;
-  std::array<iovec, kDatagramBatchSize> vectors;
-  std::array<mmsghdr, kDatagramBatchSize> messages;
-  for (std::size_t index = 0; index < kDatagramBatchSize; ++index) {
-    vectors[index] = {&buffer_[index * kSlotSize], kSlotSize};
-    messages[index] = {{.msg_name = &sources[index],
-                        .msg_namelen = sizeof(sockaddr_in),
-                        .msg_iov = &vectors[index],
-                        .msg_iovlen = 1,
-                        .msg_control = controls[index].data(),
-                        .msg_controllen = controls[index].size()}};
-  }
-  const int received_count = transfer_messages(
-      [&] { return recvmmsg(socket.get_descriptor(), messages.data(), messages.size(), 0, nullptr); });
   datagrams_.clear();
-  for (int index = 0; index < received_count; ++index) {
-    datagrams_.push_back({to_endpoint(sources[index]),
-                          {&buffer_[index * kSlotSize], messages[index].msg_len},
-                          read_timestamp(messages[index].msg_hdr)});
+  for (batch_size_ = 0; !is_batch_full(); batch_size_ += datagrams_.back().bytes.size()) {
+    sockaddr_in source{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+    iovec vector{&buffer_[batch_size_], kMaxDatagramSize};
+    msghdr message{.msg_name = &source,
+                   .msg_namelen = sizeof(source),
+                   .msg_iov = &vector,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t size = transfer_datagram([&] { return recvmsg(socket.get_descriptor(), &message, 0); });
+    if (size < 0) break;
+    datagrams_.push_back({to_endpoint(source), MutableBytes(&buffer_[batch_size_], size), read_timestamp(message)});
   }
   return {datagrams_.data(), datagrams_.size()};
 }

@@ -1,4 +1,4 @@
-// A non-blocking UDP socket that moves several large datagrams per system call.
+// A non-blocking UDP socket for large datagrams.
 #pragma once
 
 #include <atomic>
@@ -8,8 +8,6 @@
 #include "port/segment_datagram.hpp"
 
 namespace pomona::port {
-
-inline constexpr std::size_t kDatagramBatchSize = 8;
 
 // Set-up functions throw std::system_error. All functions may be called from several threads at once.
 class DatagramSocket {
@@ -24,8 +22,8 @@ class DatagramSocket {
   // From now on the kernel delivers datagrams from `remote` only.
   void connect_to(Endpoint remote);
 
-  // Sends up to kDatagramBatchSize datagrams to the connected endpoint. Counts those that the kernel refuses.
-  void send_datagrams(std::span<const DatagramWriter> datagrams);
+  // Sends to the connected endpoint. Counts a datagram that the kernel refuses.
+  void send_datagram(Bytes datagram);
 
   int get_descriptor() const { return descriptor_.get(); }
   Endpoint get_local_endpoint() const;
@@ -47,17 +45,23 @@ struct ReceivedDatagram {
   SocketClock::time_point arrival_time;
 };
 
+// Receives batches that stay in the L2 cache while they are processed. See journal/packet-rate.md.
 class DatagramReceiver {
  public:
-  // Returns up to kDatagramBatchSize datagrams, valid until the next call.
+  // The datagrams are valid until the next call.
   std::span<const ReceivedDatagram> receive_datagrams(const DatagramSocket& socket);
+  // Returns whether the last call reached a batch limit, and so may have left datagrams in the socket.
+  bool is_batch_full() const { return batch_size_ >= kFullBatchSize || datagrams_.size() == kMaxDatagramCount; }
 
  private:
-  static constexpr std::size_t kSlotSize = 1 << 16;
+  static constexpr std::size_t kFullBatchSize = 32 << 10;
+  static constexpr std::size_t kMaxDatagramCount = 16;
 
   // Zeroed, so that a standby has taken the page faults before a takeover.
-  std::unique_ptr<std::uint8_t[]> buffer_ = std::make_unique<std::uint8_t[]>(kDatagramBatchSize * kSlotSize);
-  boost::container::static_vector<ReceivedDatagram, kDatagramBatchSize> datagrams_;
+  std::unique_ptr<std::uint8_t[]> buffer_ = std::make_unique<std::uint8_t[]>(kFullBatchSize + kMaxDatagramSize);
+  // In bytes.
+  std::size_t batch_size_ = 0;
+  boost::container::static_vector<ReceivedDatagram, kMaxDatagramCount> datagrams_;
 };
 
 }  // namespace pomona::port

@@ -1,5 +1,7 @@
 #include "port/segment_port.hpp"
 
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "port/datagram_socket.hpp"
@@ -10,14 +12,15 @@ namespace {
 
 // A segment that starts late or restarts learns of a silent queue within two intervals.
 constexpr Duration kKeepaliveInterval = 200ms;
-constexpr std::size_t kTransmitDatagramCount = 4;
 
 class SegmentQueue final : public Queue {
  public:
   SegmentQueue(const PortConfig& config, const DatagramHeader& header)
-      : identity_(header.queue), socket_(config.receive_buffer_size), keepalive_(header, kMinDatagramSize) {
+      : identity_(header.queue),
+        socket_(config.receive_buffer_size),
+        writer_(header, config.max_datagram_size),
+        keepalive_(header, kMinDatagramSize) {
     socket_.connect_to(config.segment);
-    while (writers_.size() < kTransmitDatagramCount) writers_.emplace_back(header, config.max_datagram_size);
   }
 
   std::span<const MutableBytes> receive_frames() override {
@@ -30,21 +33,17 @@ class SegmentQueue final : public Queue {
 
   std::uint8_t* allocate_frame(std::size_t size) override {
     check_frame_size(size);
-    if (std::uint8_t* frame = writers_[writer_index_].allocate_frame(size)) return frame;
-    return writer_index_ + 1 < writers_.size() ? writers_[++writer_index_].allocate_frame(size) : nullptr;
+    return writer_.allocate_frame(size);
   }
 
   void transmit_frames() override {
-    if (!writers_.front().has_frames()) return;
-    socket_.send_datagrams(std::span(writers_).first(writer_index_ + 1));
+    if (!writer_.has_frames()) return;
+    socket_.send_datagram(writer_.get_datagram());
     has_transmitted_.store(true, std::memory_order_relaxed);
     discard_frames();
   }
 
-  void discard_frames() override {
-    for (DatagramWriter& writer : writers_) writer.clear_frames();
-    writer_index_ = 0;
-  }
+  void discard_frames() override { writer_.clear_frames(); }
 
   void wait_for_frames(Duration timeout) override { waiter_.wait_until_readable(get_descriptor(), timeout); }
   void wake() override { waiter_.wake(); }
@@ -52,7 +51,7 @@ class SegmentQueue final : public Queue {
 
   // These two may be called from any thread.
   void send_keepalive_if_silent() {
-    if (!has_transmitted_.exchange(false, std::memory_order_relaxed)) socket_.send_datagrams({&keepalive_, 1});
+    if (!has_transmitted_.exchange(false, std::memory_order_relaxed)) socket_.send_datagram(keepalive_.get_datagram());
   }
 
   PortCounters get_counters() const {
@@ -76,11 +75,46 @@ class SegmentQueue final : public Queue {
   Waiter waiter_;
   DatagramReceiver receiver_;
   std::vector<MutableBytes> frames_;
-  std::vector<DatagramWriter> writers_;
-  std::size_t writer_index_ = 0;
+  DatagramWriter writer_;
   const DatagramWriter keepalive_;
   std::atomic<bool> has_transmitted_ = false;
   std::atomic<std::uint64_t> malformed_datagram_count_ = 0;
+};
+
+// One thread for all queues of a process, because an engine has a port on every group's segment.
+class KeepaliveSender {
+ public:
+  // The instance lasts while any caller holds it.
+  static std::shared_ptr<KeepaliveSender> get_instance() {
+    static std::mutex mutex;
+    static std::weak_ptr<KeepaliveSender> instance;
+    const std::scoped_lock lock(mutex);
+    std::shared_ptr<KeepaliveSender> sender = instance.lock();
+    if (!sender) instance = sender = std::make_shared<KeepaliveSender>();
+    return sender;
+  }
+
+  void add_queue(SegmentQueue& queue) {
+    queue.send_keepalive_if_silent();
+    const std::scoped_lock lock(mutex_);
+    queues_.insert(&queue);
+  }
+
+  void remove_queue(SegmentQueue& queue) {
+    const std::scoped_lock lock(mutex_);
+    queues_.erase(&queue);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<SegmentQueue*> queues_;
+  Waiter waiter_;
+  std::jthread thread_{[this](const std::stop_token& stop) {
+    while (waiter_.wait_unless_stopped(kKeepaliveInterval, stop)) {
+      const std::scoped_lock lock(mutex_);
+      for (SegmentQueue* queue : queues_) queue->send_keepalive_if_silent();
+    }
+  }};
 };
 
 class SegmentPort final : public MultiQueuePort<SegmentQueue> {
@@ -90,19 +124,15 @@ class SegmentPort final : public MultiQueuePort<SegmentQueue> {
     for (std::uint8_t index = 0; index < queue_count; ++index) {
       queues.emplace_back(config, DatagramHeader{{config.mac_address, index}, queue_count, config.name});
     }
-    send_keepalives();
-    keepalive_thread_ = std::jthread([this](const std::stop_token& stop) {
-      while (waiter_.wait_unless_stopped(kKeepaliveInterval, stop)) send_keepalives();
-    });
+    for (SegmentQueue& queue : queues) keepalive_sender_->add_queue(queue);
+  }
+
+  ~SegmentPort() override {
+    for (SegmentQueue& queue : queues) keepalive_sender_->remove_queue(queue);
   }
 
  private:
-  void send_keepalives() {
-    for (SegmentQueue& queue : queues) queue.send_keepalive_if_silent();
-  }
-
-  Waiter waiter_;
-  std::jthread keepalive_thread_;
+  std::shared_ptr<KeepaliveSender> keepalive_sender_ = KeepaliveSender::get_instance();
 };
 
 }  // namespace

@@ -66,7 +66,7 @@ class SegmentPortTest : public testing::Test {
     DatagramWriter writer({{port_mac}}, kMinDatagramSize);
     std::ranges::copy(frame, writer.allocate_frame(frame.size()));
     socket.connect_to(port_endpoint);
-    socket.send_datagrams({&writer, 1});
+    socket.send_datagram(writer.get_datagram());
   }
 
   DatagramSocket segment{1 << 20};

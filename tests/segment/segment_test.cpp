@@ -149,7 +149,7 @@ TEST(SegmentWorker, DropsFramesThatExceedTheTransitDelayBeforeOrAfterSwitching) 
   RecordStore records;
   SegmentWorker worker(shared_switch, attachments, port::kDefaultDatagramSize, 1, records);
   for (const Duration input_delay : {kMaxTransitDelay, Duration::zero()}) {
-    input.socket->send_datagrams({&writer, 1});
+    input.socket->send_datagram(writer.get_datagram());
     std::this_thread::sleep_for(input_delay + 1ms);
     worker.forward_batch(input);
     std::this_thread::sleep_for(kMaxTransitDelay - input_delay);
