@@ -383,7 +383,8 @@ components:
       additionalProperties: false
       required: [type, time, epoch, subject, cause, call_count, duration_ms]
       properties:
-        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_unpinned]}
+        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_unpinned,
+                      call_failed]}
         time: {type: string, format: date-time}
         epoch: {type: integer}
         subject: {type: string, description: The call identifier or engine name.}

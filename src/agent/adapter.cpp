@@ -20,9 +20,10 @@ std::string serialize_media_settings(const proto::Call& call) {
 }  // namespace
 
 Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
-                 std::function<void()> handle_restart)
+                 std::function<void()> handle_restart, FailureHandler handle_failure)
     : capacity_(capacity),
       prepared_call_count_(config.prepared_call_count),
+      handle_failure_(std::move(handle_failure)),
       prompts_(config.prompt_directory, disk_thread_),
       driver_(make_backend, config.local_address),
       health_check_(driver_, capacity, config.health_timeout, std::move(handle_restart)) {}
@@ -31,6 +32,7 @@ void Adapter::start_session(engine::SessionIndex index, const engine::SessionDes
   Session& session = sessions_[index];
   session.description = description;
   session.last_receive_time = now;
+  session.is_failure_reported = false;
   create_call(session, now);
 }
 
@@ -115,6 +117,10 @@ void Adapter::forward_to_relay(const Session& session, std::size_t party_index, 
 // An engine may delete a call that has been silent, such as one on hold, but only the relay decides when a call ends.
 void Adapter::repair_calls(TimePoint now) {
   for (auto& [index, session] : sessions_) {
+    if (session.call->get_status() == BackendCall::Status::failed &&
+        !std::exchange(session.is_failure_reported, true)) {
+      handle_failure_(session.description.address, session.call->get_error());
+    }
     if (session.call->is_defunct()) {
       create_call(session, now);
     } else if (std::exchange(session.needs_check, false) || now - session.last_receive_time > kRepairInterval) {

@@ -29,9 +29,12 @@ struct AdapterConfig {
 //   prompt  the leg is party 0; the agent sends the prompt as party 1
 class Adapter final : public engine::Application {
  public:
-  // `handle_restart` is called on the media thread when the engine has lost its calls.
+  using FailureHandler = std::function<void(const engine::SessionAddress&, const std::string& reason)>;
+
+  // Both handlers are called on the media thread: `handle_restart` when the engine has lost its calls, and
+  // `handle_failure` once for a session that it refuses.
   Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
-          std::function<void()> handle_restart);
+          std::function<void()> handle_restart, FailureHandler handle_failure);
 
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
@@ -54,6 +57,7 @@ class Adapter final : public engine::Application {
     std::unique_ptr<BackendCall> call;
     // The call came from the pool, and may have timed out in the engine just before.
     bool needs_check = false;
+    bool is_failure_reported = false;
     std::optional<PromptSource> prompt;
     TimePoint last_receive_time;
   };
@@ -67,6 +71,7 @@ class Adapter final : public engine::Application {
 
   std::size_t capacity_;
   std::size_t prepared_call_count_;
+  FailureHandler handle_failure_;
   audio::DiskThread disk_thread_;
   audio::PromptLibrary prompts_;
   std::mt19937 random_{std::random_device()()};

@@ -31,8 +31,12 @@ std::vector<std::unique_ptr<engine::Transport>> open_transports(Ipv4Address medi
 }  // namespace
 
 Agent::Agent(net::EventLoop& loop, const Config& config)
-    : adapter_(config.adapter, config.engine.capacity, std::bind_front(make_rtpengine_backend, config.rtpengine),
-               [this, &loop] { loop.post_task([this] { runtime_.renew_incarnation(); }); }),
+    : adapter_(
+          config.adapter, config.engine.capacity, std::bind_front(make_rtpengine_backend, config.rtpengine),
+          [this, &loop] { loop.post_task([this] { runtime_.renew_incarnation(); }); },
+          [this, &loop](const engine::SessionAddress& address, const std::string& reason) {
+            loop.post_task([=, this] { runtime_.report_session_failure(address, reason); });
+          }),
       runtime_(loop, config.engine, {config.secret}, open_transports(config.engine.media_address), adapter_) {
   reserve_descriptors(config.engine.capacity);
 }

@@ -92,7 +92,10 @@ void BackendCall::check_existence() {
 }
 
 void BackendCall::handle_result(Result<CallBinding> binding) {
-  if (!binding) spdlog::error("event=engine_call_failed call={:?} reason={:?}", name_, binding.error());
+  if (!binding) {
+    error_ = binding.error();
+    spdlog::error("event=engine_call_failed call={:?} reason={:?}", name_, error_);
+  }
   status_ = binding ? Status::ready : Status::failed;
   binding_ = std::move(binding).value_or(CallBinding{});
   for (const auto& [party_index, packet] : std::exchange(held_packets_, {})) send_packet(party_index, to_bytes(packet));

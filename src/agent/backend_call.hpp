@@ -47,6 +47,8 @@ class BackendCall {
   ~BackendCall();
 
   Status get_status() const { return status_; }
+  // Returns the cause of Status::failed.
+  const std::string& get_error() const { return error_; }
   bool is_defunct() const { return status_ == Status::failed || status_ == Status::lost; }
   void set_packet_handler(PacketHandler handle_packet) { handle_packet_ = std::move(handle_packet); }
   // Sends RTP or RTCP as the party. The newest few packets are held while the status is pending.
@@ -67,6 +69,7 @@ class BackendCall {
   std::string name_;
   PacketHandler handle_packet_;
   Status status_ = Status::pending;
+  std::string error_;
   std::array<std::optional<engine::SocketSet::Socket>, kPartyCount> sockets_;
   CallBinding binding_;
   std::deque<std::pair<std::size_t, std::string>> held_packets_;

@@ -58,6 +58,8 @@ std::string_view get_event_type_name(control::Event::Type type) {
       return "call_reaped";
     case call_detached:
       return "call_detached";
+    case call_failed:
+      return "call_failed";
     case call_unpinned:
       return "call_unpinned";
   }

@@ -316,7 +316,9 @@ void Controller::append_transaction(TimePoint now) {
   Transaction& transaction = state_.get_transaction();
   if (!executor_) return follow_transaction(std::exchange(transaction, {}));
   engine_links_.encode_session_changes();
-  if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.engine_messages.empty()) return;
+  if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.events.empty() &&
+      transaction.engine_messages.empty())
+    return;
   last_append_time_ = now;
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);
   uncommitted_transactions_.push_back(std::exchange(transaction, {}));
@@ -347,6 +349,7 @@ void Controller::report_event(Event event) {
   if (event.type == Event::Type::engine_down) ++counters_.engine_failure_count;
   if (event.type == Event::Type::repin) counters_.repinned_call_count += event.call_count;
   if (event.type == Event::Type::call_reaped) ++counters_.reaped_call_count;
+  if (event.type == Event::Type::call_failed) ++counters_.failed_call_count;
   if (event.type == Event::Type::call_detached) ++counters_.detached_leg_count;
   effects_.report_event(std::move(event));
 }

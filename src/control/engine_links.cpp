@@ -1,5 +1,7 @@
 #include "control/engine_links.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 namespace pomona::control {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr std::uint32_t kProtocolVersion = 1;
 constexpr std::size_t kMaxNameSize = 128;
+constexpr std::size_t kMaxFailureReasonSize = 200;
 constexpr Duration kDemandInterval = 50ms;
 // TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Demand is
 // repeated at this interval, which also makes the engine repeat a lost receipt.
@@ -58,6 +61,7 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   if (active_epoch_ != Epoch{message.epoch()}) return {};
 
   Link& link = entry->second;
+  if (message.has_session_failure()) report_session_failure(message.session_failure());
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
   if (message.has_demand_receipt() && std::exchange(link.unanswered_round_count, std::nullopt)) {
     link.demand_delay = kDemandInterval;
@@ -208,6 +212,16 @@ void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const 
     if (unmatched_versions.contains(token)) message.mutable_session_batch()->add_deleted_pin_tokens(token);
   }
   transaction.engine_messages.push_back({connection, message.SerializeAsString()});
+}
+
+void EngineLinks::report_session_failure(const proto::SessionFailure& failure) {
+  if (failure.first_leg_slot() >= config_.virtual_endpoints.get_slot_count()) return;
+  const rules::Rule* rule = state_.get_table().find_rule(LegSlot{failure.first_leg_slot()});
+  if (rule == nullptr || !rule->pin.is_set() || rule->pin.token != PinToken{failure.pin_token()}) return;
+  std::string cause = failure.reason().substr(0, kMaxFailureReasonSize);
+  std::ranges::replace_if(cause, std::not_fn(absl::ascii_isprint), '?');
+  state_.get_transaction().events.push_back(
+      {{.type = Event::Type::call_failed, .subject = rule->id, .cause = std::move(cause), .call_count = 1}});
 }
 
 Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer) {

@@ -51,6 +51,7 @@ class EngineLinks {
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
   void activate_link(ConnectionId connection, Link& link);
   void reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory);
+  void report_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;

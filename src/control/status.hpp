@@ -29,6 +29,7 @@ struct Counters {
   std::uint64_t deleted_call_count = 0;
   std::uint64_t refused_call_count = 0;
   std::uint64_t reaped_call_count = 0;
+  std::uint64_t failed_call_count = 0;
   std::uint64_t detached_leg_count = 0;
   std::uint64_t repinned_call_count = 0;
   std::uint64_t engine_failure_count = 0;
@@ -58,6 +59,7 @@ struct Event {
     call_reaped,
     call_detached,
     call_unpinned,
+    call_failed,
   };
 
   Type type{};

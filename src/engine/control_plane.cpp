@@ -77,6 +77,12 @@ void ControlPlane::renew_incarnation(TimePoint now, Effects& effects) {
   }
 }
 
+void ControlPlane::report_session_failure(const SessionAddress& address, const std::string& reason,
+                                          Effects& effects) const {
+  if (groups_.contains(address.group))
+    groups_.at(address.group).membership.report_session_failure(address, reason, effects);
+}
+
 std::uint64_t ControlPlane::get_held_quota() const {
   std::uint64_t sum = 0;
   for (const auto& [id, group] : groups_) sum += group.membership.get_held_quota();

@@ -27,6 +27,8 @@ class ControlPlane {
   void set_groups(GroupTable groups, TimePoint now, Effects& effects);
   // Drops all sessions and registers again as a new incarnation. For an engine that has lost its sessions' state.
   void renew_incarnation(TimePoint now, Effects& effects);
+  // Tells the active relay that the engine cannot serve the session.
+  void report_session_failure(const SessionAddress& address, const std::string& reason, Effects& effects) const;
 
   // Returns the number of groups to which the engine is connected or connecting.
   std::size_t get_group_count() const { return groups_.size(); }

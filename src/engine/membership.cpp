@@ -131,6 +131,15 @@ void Membership::handle_commit(const proto::QuotaCommit& commit) {
   if (commit.sequence_number() == last_sequence_number_) unconfirmed_quota_ = 0;
 }
 
+void Membership::report_session_failure(const SessionAddress& address, const std::string& reason,
+                                        Effects& effects) const {
+  if (!active_relay_ || !sessions_.contains(address.pin_token)) return;
+  proto::SessionFailure& failure = *add_message(*active_relay_, effects).mutable_session_failure();
+  failure.set_pin_token(to_underlying(address.pin_token));
+  failure.set_first_leg_slot(to_underlying(address.leg_slots[0]));
+  failure.set_reason(reason);
+}
+
 void Membership::send_offer(std::uint32_t quota, bool is_leaving, Effects& effects) {
   unconfirmed_quota_ = std::max(unconfirmed_quota_, quota);
   offer_.emplace();

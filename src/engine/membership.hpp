@@ -33,6 +33,8 @@ class Membership {
 
   // Requires has_active_relay().
   void send_offer(std::uint32_t quota, bool is_leaving, Effects& effects);
+  // Does nothing unless the session exists and there is an active relay.
+  void report_session_failure(const SessionAddress& address, const std::string& reason, Effects& effects) const;
 
   bool has_active_relay() const { return active_relay_.has_value(); }
   // Returns when the active last sent a message, or when the membership began.

@@ -46,6 +46,11 @@ void Runtime::renew_incarnation() {
   perform_effects();
 }
 
+void Runtime::report_session_failure(const SessionAddress& address, const std::string& reason) {
+  control_plane_.report_session_failure(address, reason, effects_);
+  perform_effects();
+}
+
 void Runtime::leave_pool(std::function<void()> handle_left) {
   handle_left_ = std::move(handle_left);
   set_groups({});

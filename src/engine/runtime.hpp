@@ -31,9 +31,10 @@ class Runtime {
   Runtime(net::EventLoop& loop, const Config& config, const RuntimeOptions& options,
           std::vector<std::unique_ptr<Transport>> transports, Application& application);
 
-  // These two are described in ControlPlane.
+  // These three are described in ControlPlane.
   void set_groups(GroupTable groups);
   void renew_incarnation();
+  void report_session_failure(const SessionAddress& address, const std::string& reason);
 
   // Asks all groups to move their calls, and calls `handle_left` once they have or Config::leave_timeout has passed.
   void leave_pool(std::function<void()> handle_left);

@@ -27,6 +27,7 @@ void log_event(const control::Event& event) {
     case call_reaped:
     case call_detached:
     case call_unpinned:
+    case call_failed:
       return spdlog::debug("{} call={:?}", fields, event.subject);
   }
 }

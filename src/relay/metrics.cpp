@@ -89,6 +89,7 @@ void add_call_metrics(MetricList& list, const control::Status& status) {
   const control::Counters& counters = status.counters;
   list.add_counter("pomona_created_calls_total", "Calls created", counters.created_call_count);
   list.add_counter("pomona_deleted_calls_total", "Calls deleted", counters.deleted_call_count);
+  list.add_counter("pomona_failed_calls_total", "Calls that their engine could not serve", counters.failed_call_count);
   list.add_counter("pomona_reaped_calls_total", "Calls removed after their idle timeout", counters.reaped_call_count);
   list.add_counter("pomona_detached_legs_total", "Legs whose endpoint a newer call took", counters.detached_leg_count);
   list.add_counter("pomona_repinned_calls_total", "Calls moved to another engine", counters.repinned_call_count);

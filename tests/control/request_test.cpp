@@ -187,6 +187,21 @@ TEST_F(RequestTest, OnlySilentCallsThatAreNotOnHoldAreReapedAndATakeoverRestarts
   EXPECT_EQ(execute_request(GetCall{silent.id()}).outcome, Outcome::not_found);
 }
 
+// rtpengine issue 303.
+TEST_F(RequestTest, CallsOutlastEveryTimerAfterATakeoverWithoutASecondGap) {
+  proto::Call held = border.describe_call(2);
+  held.mutable_legs(0)->set_direction(proto::INACTIVE);
+  execute_request(CreateCall{held});
+  start_call(border.describe_call(2));
+  // Longer than the idle timeout, so the standby has seen no packet for too long when it takes over.
+  scheduler.advance_time(65s);
+  replace_active();
+  environment.checker.set_expectations({.max_gap = 20ms, .forbids_loss = true});
+  scheduler.advance_time(75s);
+  environment.checker.check_running_gaps();
+  EXPECT_EQ(get_status().call_count, 2U);
+}
+
 class FewPortsTest : public ClusterTest {
  protected:
   FewPortsTest() : ClusterTest({.virtual_port_count = 128}) {}

@@ -1,2 +1,2 @@
-pomona_add_test(dataplane_test pomona_dataplane pomona_test_support)
+pomona_add_test(dataplane_test lab_segment pomona_dataplane pomona_test_support)
 pomona_add_fuzzer(frame_path_fuzzer pomona_dataplane pomona_test_support)

@@ -50,6 +50,7 @@ TEST_F(FrontEnd, AnswersForUnknownCallAsRtpengineDoes) {
   EXPECT_EQ(send_command("delete", {"a"}, "", {{"flags", json::array{"fatal"}}}).at("result"), "error");
 }
 
+// rtpengine issue 1634.
 TEST_F(FrontEnd, EqualCookiesDoNotJoinCalls) {
   std::vector<std::string> requests;
   std::vector<std::string> first_replies;
@@ -67,6 +68,7 @@ TEST_F(FrontEnd, EqualCookiesDoNotJoinCalls) {
   EXPECT_EQ(send_command("list", {}, "", {{"limit", 2}}).at("calls").as_array().size(), 2);
 }
 
+// rtpengine issue 660.
 TEST_F(FrontEnd, DialogAndRetransmissionsSurviveTakeover) {
   const std::string offer = encode_command("offer", {"a"}, make_sdp(4000));
   const std::string reply = send_datagram(offer);

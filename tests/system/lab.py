@@ -37,6 +37,22 @@ def get_process_state(pid: int) -> str:
         return "Z"
 
 
+def open_socket(namespace_path: str, family: int, socket_type: int) -> socket.socket:
+    def create_socket() -> socket.socket:
+        with open(namespace_path) as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        return socket.socket(family, socket_type)
+
+    # setns affects only the temporary thread.
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(create_socket).result()
+
+
+def parse_endpoint(text: str) -> tuple[str, int]:
+    address, port = text.split(":")
+    return address, int(port)
+
+
 class Cluster:
     """A lab that `pomona-lab up` has started."""
 
@@ -79,13 +95,6 @@ class Cluster:
 
     def open_client_socket(self, port: int = 0) -> socket.socket:
         """Returns a UDP socket of the client namespace."""
-        def create_socket() -> socket.socket:
-            with open(f"/run/netns/{self.client_namespace}") as namespace:
-                assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-            return socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-
-        # setns affects only the temporary thread.
-        with ThreadPoolExecutor(1) as pool:
-            udp_socket = pool.submit(create_socket).result()
+        udp_socket = open_socket(f"/run/netns/{self.client_namespace}", socket.AF_INET, socket.SOCK_DGRAM)
         udp_socket.bind((self.description["client_address"], port))
         return udp_socket

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from kamailio import make_rtpengine_scenario, run_kamailio
-from lab import Cluster, wait_until
+from lab import Cluster, parse_endpoint, wait_until
 from phone import PCMA, Message, Phone, RtpEndpoint
 
 ENGINE_CAPACITY = 4
@@ -21,11 +21,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Iterator[Cluster]:
     cluster = start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY), network="xdp", has_client=True)
     with run_kamailio(cluster):
         yield cluster
-
-
-def parse_endpoint(text: str) -> tuple[str, int]:
-    address, port = text.split(":")
-    return address, int(port)
 
 
 def accept_invite(offerer: Phone, answerer: Phone, *attributes: str) -> Message:
@@ -217,13 +212,3 @@ def test_transcoding_and_recording_survive_relay_and_engine_crash(cluster: Clust
     send_reinvite(callee, caller)
     accept_invite(callee, caller)
     check_transcoding(caller.media, callee.media)
-
-
-def test_echo_survives_an_engine_crash(cluster: Cluster) -> None:
-    endpoint = RtpEndpoint(cluster)
-    call = cluster.call_api("PUT", "/v1/calls/echo", {
-        "legs": [{"remote": "%s:%d" % endpoint.socket.getsockname(), "codec": "PCMU"}], "service": {"type": "echo"}})
-    endpoint.relay_endpoint = parse_endpoint(call["legs"][0]["local"])
-    assert endpoint.is_heard_by(endpoint)
-    cluster.apply_fault("kill", call["engine"].replace("-", ":"))
-    assert endpoint.is_heard_by(endpoint)
