@@ -25,12 +25,11 @@ void EventLoop::stop_thread() {
   completions_->close();
   context_.stop();
   if (thread_.joinable()) thread_.join();
-  handlers_.clear();
+  handlers_ = {};
 }
 
 ResponseHandler EventLoop::bind_handler(ResponseHandler handler) {
-  const std::uint64_t handler_id = next_handler_id_++;
-  handlers_[handler_id] = std::move(handler);
+  const std::uint64_t handler_id = handlers_.insert_value(std::move(handler));
   return [completions = completions_, handler_id](control::Response response) {
     completions->push({handler_id, std::move(response)});
   };
@@ -38,9 +37,7 @@ ResponseHandler EventLoop::bind_handler(ResponseHandler handler) {
 
 void EventLoop::run_handlers(std::vector<Completion>& completions) {
   for (Completion& completion : completions) {
-    auto node = handlers_.extract(completion.handler_id);
-    check_invariant(!node.empty(), "the backend calls each response handler once");
-    node.mapped()(std::move(completion.response));
+    handlers_.extract_value(completion.handler_id)(std::move(completion.response));
   }
 }
 

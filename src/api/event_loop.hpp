@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <boost/asio/io_context.hpp>
 #include <memory>
 #include <thread>
 
 #include "api/backend.hpp"
 #include "api/batch_queue.hpp"
+#include "common/slab.hpp"
 
 namespace pomona::api {
 
@@ -37,8 +36,7 @@ class EventLoop {
 
   boost::asio::io_context context_{1};
   std::shared_ptr<BatchQueue<Completion>> completions_;
-  absl::flat_hash_map<std::uint64_t, ResponseHandler> handlers_;
-  std::uint64_t next_handler_id_ = 0;
+  Slab<ResponseHandler> handlers_;
   std::thread thread_;
 };
 

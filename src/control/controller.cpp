@@ -216,7 +216,9 @@ Duration Controller::get_round_interval() const {
 }
 
 void Controller::run_round(TimePoint now) {
-  next_round_time_ = now + get_round_interval();
+  // Wake-up latency does not accumulate over the rounds of a timeout, but the rounds that a stall skipped are lost.
+  const Duration interval = get_round_interval();
+  next_round_time_ = std::max(next_round_time_, now - interval / 4) + interval;
   responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
   if (dataplane_role_.is_active) {

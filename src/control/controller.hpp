@@ -36,6 +36,7 @@ class Controller {
 
   void set_group_prefixes(std::vector<GroupPrefix> prefixes) { config_.group_prefixes = std::move(prefixes); }
   Status get_status() const;
+  const rules::RuleTable& get_table() const { return state_.get_table(); }
 
  private:
   struct WaitingRequest {

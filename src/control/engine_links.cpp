@@ -45,6 +45,26 @@ void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& sess
   session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
 }
 
+// Adds sessions to the serialized RelayMessage in `payload` until it is full, and returns their number. Concatenated
+// messages parse as one, so a single Session object serves them all.
+std::size_t append_sessions(std::span<const rules::Rule* const> rules, GroupTime now, std::string& payload) {
+  if (rules.empty()) return 0;
+  proto::RelayMessage message;
+  proto::Session& session = *message.mutable_session_batch()->add_sessions();
+  std::size_t index = 0;
+  for (; index < rules.size() && (index == 0 || payload.size() < kMaxSessionBatchSize); ++index) {
+    if (index + 2 * kPrefetchDistance < rules.size()) {
+      prefetch_bytes(rules[index + 2 * kPrefetchDistance], sizeof(rules::Rule));
+      const std::string& description = rules[index + kPrefetchDistance]->description;
+      prefetch_bytes(description.data(), description.size());
+    }
+    session.Clear();
+    encode_session(*rules[index], now, session);
+    message.AppendToString(&payload);
+  }
+  return index;
+}
+
 }  // namespace
 
 Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view payload) {
@@ -90,7 +110,12 @@ void EngineLinks::encode_session_changes() {
     std::vector<const rules::Rule*> rules;
   };
   std::map<EngineIndex, Changes> changes_by_engine;
-  for (const auto& [pin, slot] : transaction.session_changes) {
+  const std::span<const SessionChange> session_changes = transaction.session_changes;
+  for (std::size_t index = 0; const auto& [pin, slot] : session_changes) {
+    if (++index + 4 * kPrefetchDistance < session_changes.size()) {
+      table.prefetch_slot(session_changes[index + 4 * kPrefetchDistance].slot);
+      __builtin_prefetch(table.find_rule(session_changes[index + 2 * kPrefetchDistance].slot));
+    }
     const rules::Rule* rule = table.find_rule(slot);
     if (rule != nullptr && rule->pin == pin) {
       changes_by_engine[pin.engine].rules.push_back(rule);
@@ -107,20 +132,16 @@ void EngineLinks::encode_session_changes() {
       activate_link(connection->second, link);
       continue;
     }
-    google::protobuf::Arena arena;
-    auto& message = *google::protobuf::Arena::CreateMessage<proto::RelayMessage>(&arena);
-    message = create_message();
-    proto::SessionBatch& batch = *message.mutable_session_batch();
-    batch.mutable_deleted_pin_tokens()->Add(changes.deleted_pin_tokens.begin(), changes.deleted_pin_tokens.end());
-    auto rule = changes.rules.begin();
+    proto::RelayMessage message = create_message();
+    message.mutable_session_batch()->mutable_deleted_pin_tokens()->Add(changes.deleted_pin_tokens.begin(),
+                                                                       changes.deleted_pin_tokens.end());
+    std::span<const rules::Rule* const> rules = changes.rules;
     do {
-      for (std::size_t size = 0; rule != changes.rules.end() && size < kMaxSessionBatchSize; ++rule) {
-        encode_session(**rule, state_.get_time(), *batch.add_sessions());
-        size += (*rule)->description.size();
-      }
-      transaction.engine_messages.push_back({connection->second, message.SerializeAsString(), changes.rules.empty()});
-      batch.Clear();
-    } while (rule != changes.rules.end());
+      std::string payload = message.SerializeAsString();
+      rules = rules.subspan(append_sessions(rules, state_.get_time(), payload));
+      transaction.engine_messages.push_back({connection->second, std::move(payload), changes.rules.empty()});
+      message.clear_session_batch();
+    } while (!rules.empty());
   }
 }
 

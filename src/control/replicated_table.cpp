@@ -1,6 +1,7 @@
 #include "control/replicated_table.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "rules/snapshot.hpp"
 
@@ -27,14 +28,17 @@ ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
     : config_(config), responses_(responses), table_(create_table(config)) {}
 
 void ReplicatedTable::advance_time(GroupTime now) {
-  if (batch_.commands().empty()) time_ = now;
+  if (command_count_ == 0) time_ = now;
 }
 
 std::string ReplicatedTable::take_entry() {
-  if (batch_.commands().empty()) batch_.add_commands();
-  batch_.set_group_time_us(time_.count());
-  std::string entry = batch_.SerializeAsString();
   batch_.Clear();
+  if (std::exchange(command_count_, 0) == 0) batch_.add_commands();
+  batch_.set_group_time_us(time_.count());
+  batch_.AppendToString(&entry_);
+  // The log retains a copy without spare capacity.
+  std::string entry = entry_;
+  entry_.clear();
   return entry;
 }
 
@@ -57,6 +61,10 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
   auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
   if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
     return make_error("{} bytes are not a CommandBatch", chunk.size());
+  }
+  for (const proto::Command& command : batch.commands()) {
+    if (command.has_set_mapping()) table_->prefetch_rule(LegSlot{command.set_mapping().slot()});
+    if (command.has_erase_rule()) table_->prefetch_rule(LegSlot{command.erase_rule()});
   }
   for (const proto::Command& command : batch.commands()) {
     table_->apply_command(command, GroupTime(batch.group_time_us()), *this);

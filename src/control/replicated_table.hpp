@@ -23,12 +23,16 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   // Applies the command that `fill_command` fills in, and adds it to the next log entry.
   template <typename Function>
   void execute_command(Function fill_command) {
+    batch_.Clear();
     proto::Command& command = *batch_.add_commands();
     fill_command(command);
     table_->apply_command(command, time_, *this);
+    // Concatenated messages parse as one, whose repeated fields are concatenated.
+    batch_.AppendToString(&entry_);
+    ++command_count_;
   }
 
-  std::size_t get_command_count() const { return batch_.commands_size(); }
+  std::size_t get_command_count() const { return command_count_; }
   // Returns the log entry for the commands executed since the previous call. It is never empty.
   std::string take_entry();
 
@@ -49,7 +53,10 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   ResponseQueue& responses_;
   std::unique_ptr<rules::RuleTable> table_;
   GroupTime time_{};
+  // Holds one command at a time, so that it stays in the cache.
   proto::CommandBatch batch_;
+  std::string entry_;
+  std::size_t command_count_ = 0;
   Transaction transaction_;
 };
 

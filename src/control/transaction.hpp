@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "control/effects.hpp"
@@ -37,7 +38,8 @@ struct SessionChange {
 // The effects of one log entry, which are withheld until it is committed.
 struct Transaction {
   replication::LogIndex log_index = 0;
-  std::vector<dataplane::Command> dataplane_commands;
+  // A re-pin adds thousands, for which a vector would copy and fault in megabytes.
+  std::deque<dataplane::Command> dataplane_commands;
   // Turned into engine_messages before the entry is appended.
   std::vector<SessionChange> session_changes;
   std::vector<PendingEngineMessage> engine_messages;

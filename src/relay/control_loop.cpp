@@ -1,5 +1,6 @@
 #include "relay/control_loop.hpp"
 
+#include "control/prefetch.hpp"
 #include "relay/event_log.hpp"
 #include "relay/poll_loop.hpp"
 
@@ -61,6 +62,7 @@ TimePoint ControlLoop::run_iteration() {
   progress_time_.store(now, std::memory_order_relaxed);
   handle_dataplane_events(now);
   const bool has_more_requests = requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
+  control::prefetch_requests(controller_.get_table(), request_batch_);
   for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 
@@ -76,6 +78,7 @@ TimePoint ControlLoop::run_iteration() {
 }
 
 void ControlLoop::handle_dataplane_events(TimePoint now) {
+  control::prefetch_events(controller_.get_table(), dataplane_events_);
   for (dataplane::Event& event : dataplane_events_) {
     if (auto* datagram = std::get_if<dataplane::ControlDatagram>(&event)) {
       outputs_.deliver_datagram(std::move(*datagram));

@@ -37,9 +37,7 @@ bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& ba
   if (backlog_.empty()) return false;
   for (; batch.size() < max_count && !backlog_.empty(); backlog_.pop_front()) {
     auto& [request, requester] = backlog_.front();
-    const control::RequestId id{++last_id_};
-    batch.emplace_back(id, std::move(request));
-    requesters_.emplace(id, std::move(requester));
+    batch.emplace_back(control::RequestId{requesters_.insert_value(std::move(requester))}, std::move(request));
   }
   backlog_start_time_ = backlog_.empty() ? TimePoint::max() : backlog_.front().second.submission_time;
   queued_count_ -= batch.size();
@@ -47,15 +45,14 @@ bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& ba
 }
 
 void RequestQueue::queue_response(control::RequestId id, control::Response response) {
-  auto entry = requesters_.extract(id);
-  check_invariant(!entry.empty(), "each request has one response");
+  Requester requester = requesters_.extract_value(to_underlying(id));
   ++counters_.outcome_counts.at(to_underlying(response.outcome));
-  if (entry.mapped().is_setup && response.outcome == control::Outcome::ok) {
-    const Duration duration = Clock::now() - entry.mapped().submission_time;
+  if (requester.is_setup && response.outcome == control::Outcome::ok) {
+    const Duration duration = Clock::now() - requester.submission_time;
     ++counters_.setup_counts[std::ranges::lower_bound(kSetupDurationBounds, duration) - kSetupDurationBounds.begin()];
     counters_.total_setup_duration += duration;
   }
-  responses_.emplace_back(std::move(entry.mapped().handler), std::move(response));
+  responses_.emplace_back(std::move(requester.handler), std::move(response));
 }
 
 void RequestQueue::deliver_responses() {

@@ -1,13 +1,12 @@
 // Carries requests from the front ends' threads to the control thread, and their responses back.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
 #include <deque>
 #include <mutex>
 
 #include "api/backend.hpp"
+#include "common/slab.hpp"
 #include "control/effects.hpp"
 
 namespace pomona::relay {
@@ -79,8 +78,7 @@ class RequestQueue {
 
   // Taken from submitted_requests_ all at once, so that producers rarely wait for mutex_.
   Queue backlog_;
-  std::uint64_t last_id_ = 0;
-  absl::flat_hash_map<control::RequestId, Requester> requesters_;
+  Slab<Requester> requesters_;
   std::vector<std::pair<api::ResponseHandler, control::Response>> responses_;
   RequestCounters counters_;
 };

@@ -121,8 +121,11 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
 
 void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer) {
   ++placement_version_;
+  const auto get_slot = [&](int index) { return LegSlot{command.slots(std::min(index, command.slots_size() - 1))}; };
   for (int index = 0; index < command.slots_size(); ++index) {
-    Rule& rule = modify_rule(LegSlot{command.slots(index)});
+    prefetch_slot(get_slot(index + 2 * kPrefetchDistance));
+    prefetch_rule(get_slot(index + kPrefetchDistance));
+    Rule& rule = modify_rule(get_slot(index));
     const Pin previous_pin = rule.pin;
     get_call_set(previous_pin).remove_rule(rule);
     rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/prefetch.hpp"
 #include "rules/rule.hpp"
 #include "rules/sharded.hpp"
 #include "rules/slot_allocator.hpp"
@@ -55,6 +56,14 @@ class RuleTable {
   // of them share it.
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const;
   bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
+
+  // Each starts to load what the corresponding lookup reads.
+  void prefetch_id(std::string_view id) const { rules_by_id_.get_shard(id).prefetch(id); }
+  void prefetch_endpoint(Endpoint remote) const { endpoint_holders_.get_shard(remote).prefetch(remote); }
+  void prefetch_slot(LegSlot slot) const { __builtin_prefetch(&rules_by_slot_.at(to_underlying(slot))); }
+  void prefetch_rule(LegSlot slot) const {
+    if (const auto& rule = rules_by_slot_.at(to_underlying(slot))) prefetch_bytes(rule.get(), sizeof(Rule));
+  }
 
   std::size_t get_call_count() const { return call_count_; }
   // Changes whenever an engine's record changes or calls are re-pinned. It is local to this replica.
