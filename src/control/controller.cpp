@@ -278,8 +278,12 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     ++counters_.refused_call_count;
     executor_->calls.record_refusal(request.request);
   }
-  // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
   pending.request = request.id;
+  if (const auto* read = std::get_if<GetCall>(&request.request); read != nullptr && read->is_speculative) {
+    responses_.send_response(std::move(pending));
+    return true;
+  }
+  // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
   std::vector<PendingResponse>& responses = state_.get_transaction().responses;
   responses.push_back(std::move(pending));
   ++uncommitted_response_count_;

@@ -41,6 +41,8 @@ struct DeleteCall {
 struct GetCall {
   std::string id;
   bool includes_statistics = false;
+  // The response does not wait for a commit, so it may be stale or uncommitted. It is only for preparing a write.
+  bool is_speculative = false;
 };
 
 // A call that exists during a whole listing appears exactly once, also across a takeover.

@@ -22,6 +22,8 @@ class ResponseQueue {
 
   // Takes the responses and released endpoints of a transaction whose data plane commands have been sent.
   void add_transaction(Transaction& transaction);
+  // Waits for nothing but the statistics, if `pending` includes them.
+  void send_response(PendingResponse pending);
   // Returns the sequence number of a new data plane barrier.
   std::uint64_t send_barrier(bool is_urgent);
   // Sends one barrier for all the transactions that need one, because each barrier wakes every worker.
@@ -46,8 +48,6 @@ class ResponseQueue {
     std::vector<Endpoint> endpoints;
     std::vector<PendingResponse> responses;
   };
-
-  void send_response(PendingResponse pending);
 
   const Config& config_;
   Effects& effects_;

@@ -25,10 +25,26 @@ Result<> validate_endpoints(const proto::Media& media) {
 
 Transaction::Step Transaction::get_first_step() const {
   if (command_.type == Type::list) return control::ListCalls{.limit = command_.list_limit};
-  return control::GetCall{command_.call_id, command_.type == Type::query || command_.type == Type::delete_call};
+  return control::GetCall{command_.call_id, command_.type == Type::query || command_.type == Type::delete_call,
+                          is_speculating_};
 }
 
 Transaction::Step Transaction::handle_response(const control::Response& response) {
+  Step step = compute_next_step(response);
+  // A reply that no write precedes must rest on a committed read.
+  if (std::exchange(is_speculating_, false) && std::holds_alternative<Reply>(step) && !is_refusal(response.outcome)) {
+    return repeat_read();
+  }
+  return step;
+}
+
+Transaction::Step Transaction::repeat_read() {
+  phase_ = Phase::reading;
+  reply_.reset();
+  return get_first_step();
+}
+
+Transaction::Step Transaction::compute_next_step(const control::Response& response) {
   if (response.outcome == Outcome::not_active) return NoReply{};
   const bool is_new_call = phase_ == Phase::creating || (phase_ == Phase::reading && command_.is_initial_offer());
   if (is_new_call && is_refusal(response.outcome)) return make_refusal_reply(command_, response);
@@ -99,11 +115,7 @@ Transaction::Step Transaction::delete_call(Reply reply) {
 Transaction::Step Transaction::handle_write(const control::Response& response) {
   const Outcome outcome = response.outcome;
   const bool is_read_stale = outcome == Outcome::version_mismatch || outcome == Outcome::conflict;
-  if (is_read_stale && ++attempt_count_ < kMaxAttemptCount) {
-    phase_ = Phase::reading;
-    reply_.reset();
-    return get_first_step();
-  }
+  if (is_read_stale && ++attempt_count_ < kMaxAttemptCount) return repeat_read();
   if (phase_ == Phase::deleting && outcome == Outcome::not_found) return make_unknown_delete_reply(command_);
   if (phase_ == Phase::deleting && outcome == Outcome::duplicate) return make_reply("ok");
   if (outcome != Outcome::ok && outcome != Outcome::duplicate) return make_error_reply(response.message);

@@ -27,6 +27,8 @@ class Transaction {
   Step handle_response(const control::Response& response);
 
  private:
+  Step compute_next_step(const control::Response& response);
+  Step repeat_read();
   Step handle_read(const control::CallRecord* record);
   Step execute_delete(CallSession&& session, const control::CallRecord& record);
   Result<ForwardedMedia> apply_description(CallSession& session);
@@ -39,6 +41,8 @@ class Transaction {
   control::Fingerprint fingerprint_;
   WallTime now_;
   enum class Phase : std::uint8_t { reading, creating, updating, deleting } phase_ = Phase::reading;
+  // The first read does not wait for a commit, because the write that follows does.
+  bool is_speculating_ = command_.type != Command::Type::query && command_.type != Command::Type::list;
   int attempt_count_ = 0;
   // The reply to send once the write has committed. If absent, it is made from description_ and forwarded_.
   std::optional<Reply> reply_;

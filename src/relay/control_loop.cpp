@@ -7,6 +7,8 @@
 namespace pomona::relay {
 namespace {
 
+// An ng client retransmits a request whose reply is dropped.
+constexpr std::size_t kDatagramQueueCapacity = 8192;
 // Bounds how long requests can delay a confirmation, a probe round or a re-pin.
 constexpr std::size_t kMaxRequestsPerIteration = 256;
 
@@ -22,6 +24,10 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
     : dataplane_(dataplane),
       outputs_(std::move(outputs)),
       requests_(RequestLimits{}, [this] { wake(); }),
+      datagrams_(loop_.get_context(), kDatagramQueueCapacity,
+                 [this](const std::vector<dataplane::ControlDatagram>& batch) {
+                   for (const dataplane::ControlDatagram& datagram : batch) dataplane_.submit_command(datagram);
+                 }),
       controller_(config.control, *this),
       connections_(loop_, config, controller_) {}
 
@@ -43,9 +49,7 @@ void ControlLoop::post_assignment(failover::Assignment assignment) {
   });
 }
 
-void ControlLoop::post_datagram(dataplane::ControlDatagram datagram) {
-  loop_.post_task([this, datagram = std::move(datagram)] { dataplane_.submit_command(datagram); });
-}
+void ControlLoop::post_datagram(dataplane::ControlDatagram datagram) { datagrams_.push(std::move(datagram)); }
 
 void ControlLoop::post_config(const RelayConfig& config) {
   loop_.post_task([this, config] {

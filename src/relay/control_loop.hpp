@@ -4,6 +4,7 @@
 #include <atomic>
 #include <stop_token>
 
+#include "api/batch_queue.hpp"
 #include "dataplane/dataplane.hpp"
 #include "relay/control_connections.hpp"
 #include "relay/request_queue.hpp"
@@ -60,6 +61,7 @@ class ControlLoop final : private control::Effects {
   const Outputs outputs_;
   net::EventLoop loop_;
   RequestQueue requests_;
+  api::BatchQueue<dataplane::ControlDatagram> datagrams_;
   control::Controller controller_;
   ControlConnections connections_;
 
