@@ -25,6 +25,9 @@ constexpr std::size_t kMaxCommandsPerEntry = 4096;
 // Bounds the time that waiting requests take from one round.
 constexpr std::size_t kMaxRetriesPerRound = 512;
 
+// Returns whether applying or encoding `transaction` takes longer than a round trip to the standbys.
+bool is_large(const Transaction& transaction) { return transaction.dataplane_commands.size() >= 1024; }
+
 }  // namespace
 
 Controller::Controller(Config config, Effects& effects) : config_(std::move(config)), effects_(effects) {}
@@ -112,14 +115,14 @@ TimePoint Controller::poll(TimePoint now) {
   }
 
   append_transaction(now);
-  for (replication::OutgoingMessage& message : replica_.take_messages(now < last_append_time_ + kCommitNoticeDelay)) {
-    effects_.send_to_peer(message.destination, std::move(message.payload));
-  }
   while (!uncommitted_transactions_.empty() &&
          uncommitted_transactions_.front().log_index <= replica_.get_commit_index()) {
+    // The standbys then apply a re-pin while the engines start its sessions, not while its anchors wait for them.
+    if (is_large(uncommitted_transactions_.front())) commit_notice_time_ = now;
     release_transaction(uncommitted_transactions_.front(), now);
     uncommitted_transactions_.pop_front();
   }
+  send_peer_messages(now);
   responses_.send_drained_responses(now);
   engine_outbox_.send_due_messages(now);
 
@@ -321,13 +324,26 @@ Response Controller::make_redirect() const {
 void Controller::append_transaction(TimePoint now) {
   Transaction& transaction = state_.get_transaction();
   if (!executor_) return follow_transaction(std::exchange(transaction, {}));
-  engine_links_.encode_session_changes();
+  // The sessions of a re-pin are encoded while the standbys confirm it.
+  if (!is_large(transaction)) engine_links_.encode_session_changes();
   if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.events.empty() &&
-      transaction.engine_messages.empty())
+      transaction.engine_messages.empty() && !is_large(transaction)) {
     return;
-  last_append_time_ = now;
+  }
+  commit_notice_time_ = now + kCommitNoticeDelay;
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);
+  if (is_large(transaction)) {
+    send_peer_messages(now);
+    effects_.flush_peer_messages();
+    engine_links_.encode_session_changes();
+  }
   uncommitted_transactions_.push_back(std::exchange(transaction, {}));
+}
+
+void Controller::send_peer_messages(TimePoint now) {
+  for (replication::OutgoingMessage& message : replica_.take_messages(now < commit_notice_time_)) {
+    effects_.send_to_peer(message.destination, std::move(message.payload));
+  }
 }
 
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {

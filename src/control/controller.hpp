@@ -65,6 +65,7 @@ class Controller {
   Response make_redirect() const;
 
   void append_transaction(TimePoint now);
+  void send_peer_messages(TimePoint now);
   void release_transaction(Transaction& transaction, TimePoint now);
   // Releases the data plane commands of a transaction whose other effects are not this relay's to release.
   void follow_transaction(Transaction transaction);
@@ -86,7 +87,7 @@ class Controller {
   dataplane::SetRole dataplane_role_;
   Epoch last_served_epoch_{};
   std::deque<Transaction> uncommitted_transactions_;
-  TimePoint last_append_time_;
+  TimePoint commit_notice_time_;
   std::size_t uncommitted_response_count_ = 0;
   std::deque<WaitingRequest> waiting_requests_;
 

@@ -21,6 +21,8 @@ class Effects {
   // Both drop the message if the connection is down.
   virtual void send_to_peer(RelayId peer, std::string message) = 0;
   virtual void send_to_engine(ConnectionId connection, std::string message) = 0;
+  // An implementation that buffers messages until poll returns must write those to peers now.
+  virtual void flush_peer_messages() {}
 
   virtual void send_to_dataplane(dataplane::Command command) = 0;
   // Called exactly once for each request.

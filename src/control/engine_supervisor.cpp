@@ -32,8 +32,8 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
 void EngineSupervisor::finish_round(TimePoint now) {
   if (update_health(now) || now >= next_repin_time_) {
     next_repin_time_ = now + kRepinRetryInterval;
-    repin_stranded_calls(now);
     erase_unused_engines(now);
+    repin_stranded_calls(now);
   }
   drain_engines();
 }

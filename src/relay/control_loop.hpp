@@ -52,6 +52,7 @@ class ControlLoop final : private control::Effects {
 
   void send_to_peer(RelayId peer, std::string message) override;
   void send_to_engine(control::ConnectionId connection, std::string message) override;
+  void flush_peer_messages() override { connections_.flush_peer_messages(Clock::now()); }
   void send_to_dataplane(dataplane::Command command) override;
   void send_response(control::RequestId request, control::Response response) override;
   void report_progress(failover::Progress progress) override;
