@@ -68,7 +68,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
     if (rule->description == call.SerializeAsString()) return describe_result(Outcome::ok, rule);
     return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.id())};
   }
-  if (request.fingerprint == Fingerprint::none && table_.has_tombstone(id_hash_.compute_tag(to_bytes(call.id())))) {
+  if (request.fingerprint == Fingerprint::none && table_.has_tombstone(rules::compute_tombstone_key(call.id()))) {
     return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.id(),
                                      config_.tombstone_lifetime.count())};
   }
@@ -140,7 +140,7 @@ PendingResponse CallService::execute(const DeleteCall& request) {
   if (is_duplicate(request.fingerprint)) {
     result = describe_result(Outcome::duplicate, rule);
   } else {
-    add_tombstone(request.fingerprint == Fingerprint::none ? id_hash_.compute_tag(to_bytes(request.id))
+    add_tombstone(request.fingerprint == Fingerprint::none ? rules::compute_tombstone_key(request.id)
                                                            : to_underlying(request.fingerprint));
     result.response = rule == nullptr ? make_not_found(request.id) : Response{.calls = {describe_call(*rule)}};
     if (rule != nullptr) {
@@ -202,7 +202,7 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
   }
   state_.get_transaction().events.push_back(
       {{.type = Event::Type::call_reaped, .subject = rule->id, .cause = "idle_timeout", .call_count = 1}});
-  add_tombstone(id_hash_.compute_tag(to_bytes(rule->id)));
+  add_tombstone(rules::compute_tombstone_key(rule->id));
   erase_rule(*rule);
 }
 

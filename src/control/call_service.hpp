@@ -63,7 +63,6 @@ class CallService {
   const ResponseQueue& responses_;
   TokenGenerator& tokens_;
   Counters& counters_;
-  KeyedHash id_hash_{"", "call tombstone"};
   bool has_standby_ = false;
   Allowance allowance_;
   // Legs that were reported idle since idle_legs_start_time_.

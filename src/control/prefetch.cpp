@@ -5,41 +5,24 @@
 namespace pomona::control {
 namespace {
 
-// The parts of a call are separate allocations, last written by a front end's thread. Each is found through the
-// previous one.
-void prefetch_setup(const rules::RuleTable& table, const proto::Call& call, int depth) {
-  if (depth == 0) {
-    __builtin_prefetch(&call.id());
-    __builtin_prefetch(&call.service());
-    __builtin_prefetch(call.legs().data());
-  } else if (depth == 1) {
-    table.prefetch_id(call.id());
-    __builtin_prefetch(&call.service().engine_parameters());
-    for (const proto::Leg& leg : call.legs()) prefetch_bytes(&leg, sizeof(leg));
-  } else if (depth == 2) {
-    __builtin_prefetch(call.service().engine_parameters().data());
-    for (const proto::Leg& leg : call.legs()) {
-      __builtin_prefetch(&leg.remote());
-      __builtin_prefetch(&leg.codec());
-    }
-  } else {
-    for (const proto::Leg& leg : call.legs()) {
-      __builtin_prefetch(&leg.codec().name());
-      Endpoint remote = rules::decode_endpoint(leg.remote());
-      table.prefetch_endpoint(remote);
-      ++remote.port;
-      table.prefetch_endpoint(remote);
-    }
+void prefetch_setup(const rules::RuleTable& table, const proto::Call& call) {
+  table.prefetch_id(call.id());
+  for (const proto::Leg& leg : call.legs()) {
+    Endpoint remote = rules::decode_endpoint(leg.remote());
+    table.prefetch_endpoint(remote);
+    ++remote.port;
+    table.prefetch_endpoint(remote);
   }
 }
 
+// Each depth reads what the previous one has loaded.
 void prefetch_teardown(const rules::RuleTable& table, const std::string& id, int depth) {
-  if (depth == 0) table.prefetch_id(id);
-  if (depth % 2 == 0) return;
+  if (depth == 0) return table.prefetch_id(id);
+  if (depth == 1) return table.prefetch_rule(id);
   const rules::Rule* rule = table.find_rule(id);
   if (rule == nullptr) return;
-  if (depth == 1) return prefetch_bytes(rule, sizeof(*rule));
   prefetch_bytes(rule->description.data(), rule->description.size());
+  if (rule->pin.is_set()) __builtin_prefetch(&table.get_engine(rule->pin.engine).calls.rules[rule->call_set_index]);
   for (const rules::Leg& leg : rule->legs) {
     table.prefetch_slot(leg.slot);
     table.prefetch_endpoint(leg.remote);
@@ -50,9 +33,10 @@ void prefetch_teardown(const rules::RuleTable& table, const std::string& id, int
 }  // namespace
 
 void prefetch_requests(const rules::RuleTable& table, std::span<const std::pair<RequestId, Request>> requests) {
-  for (int depth = 0; depth < 4; ++depth) {
+  for (int depth = 0; depth < 3; ++depth) {
     for (const auto& [id, request] : requests) {
-      if (const auto* setup = std::get_if<CreateCall>(&request)) prefetch_setup(table, setup->call, depth);
+      const auto* setup = std::get_if<CreateCall>(&request);
+      if (setup != nullptr && depth == 0) prefetch_setup(table, setup->call);
       if (const auto* teardown = std::get_if<DeleteCall>(&request)) prefetch_teardown(table, teardown->id, depth);
     }
   }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <mutex>
 
 #include "api/backend.hpp"
@@ -27,7 +26,7 @@ struct RequestLimits {
   std::size_t capacity = 65536;
   // With `burst_size` queued, of which one is older than `max_setup_delay`, ordinary setups are refused.
   std::size_t burst_size = 4096;
-  Duration max_setup_delay = 100ms;
+  Duration max_setup_delay = 250ms;  // Half of SIP's retransmission interval.
 };
 
 class RequestQueue {
@@ -60,7 +59,20 @@ class RequestQueue {
     TimePoint submission_time;
     bool is_setup = false;
   };
-  using Queue = std::deque<std::pair<control::Request, Requester>>;
+
+  struct Submission {
+    control::Request request;
+    Requester requester;
+    // Of a setup's call in Queue::calls.
+    std::size_t call_offset = 0;
+    std::size_t call_size = 0;
+  };
+
+  // A call crosses threads serialized: parsing it again costs less than moving its dozen allocations between cores.
+  struct Queue {
+    std::vector<Submission> submissions;
+    std::string calls;
+  };
 
   bool is_overloaded_for(const control::Request& request, TimePoint now) const;
 
@@ -78,6 +90,7 @@ class RequestQueue {
 
   // Taken from submitted_requests_ all at once, so that producers rarely wait for mutex_.
   Queue backlog_;
+  std::size_t backlog_index_ = 0;
   Slab<Requester> requesters_;
   std::vector<std::pair<api::ResponseHandler, control::Response>> responses_;
   RequestCounters counters_;

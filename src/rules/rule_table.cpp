@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/keyed_hash.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::rules {
@@ -17,6 +18,11 @@ LegEndpoints list_released_endpoints(const LegEndpoints& previous, const Leg& le
 }
 
 }  // namespace
+
+std::uint64_t compute_tombstone_key(std::string_view id) {
+  static const KeyedHash kHash("", "call tombstone");
+  return kHash.compute_tag(to_bytes(id));
+}
 
 RuleTable::RuleTable(const TableConfig& config)
     : config_(config), rules_by_slot_(config.slot_count), slots_{.slot_count = config.slot_count} {}
@@ -61,10 +67,10 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
   }
 }
 
-const Rule* RuleTable::find_rule(std::string_view id) const {
-  const auto& shard = rules_by_id_.get_shard(id);
-  const auto entry = shard.find(id);
-  return entry == shard.end() ? nullptr : entry->second;
+void RuleTable::prefetch_id(std::string_view id) const {
+  rules_by_id_.prefetch_entry(id);
+  const std::uint64_t key = compute_tombstone_key(id);
+  tombstones_.get_shard(key).prefetch(key);
 }
 
 std::span<const LegSlot> RuleTable::find_endpoint_holders(Endpoint remote) const {
@@ -187,7 +193,7 @@ Rule& RuleTable::modify_rule(LegSlot slot) {
 }
 
 void RuleTable::add_to_indexes(Rule& rule) {
-  rules_by_id_.get_shard(rule.id).emplace(rule.id, &rule);
+  rules_by_id_.insert_rule(rule);
   get_call_set(rule.pin).add_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) {
@@ -197,7 +203,7 @@ void RuleTable::add_to_indexes(Rule& rule) {
 }
 
 void RuleTable::remove_from_indexes(const Rule& rule) {
-  rules_by_id_.get_shard(rule.id).erase(rule.id);
+  rules_by_id_.erase_rule(rule);
   get_call_set(rule.pin).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) remove_endpoint_holder(endpoint, leg.slot);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/prefetch.hpp"
+#include "rules/id_index.hpp"
 #include "rules/rule.hpp"
 #include "rules/sharded.hpp"
 #include "rules/slot_allocator.hpp"
@@ -22,6 +23,9 @@ struct TableConfig {
   std::chrono::seconds port_quarantine{};
   std::chrono::seconds tombstone_lifetime{};
 };
+
+// Returns the key of the tombstone that the deletion of call `id` leaves.
+std::uint64_t compute_tombstone_key(std::string_view id);
 
 // Learns what a command changed.
 class TableObserver {
@@ -51,14 +55,15 @@ class RuleTable {
 
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
-  const Rule* find_rule(std::string_view id) const;
+  const Rule* find_rule(std::string_view id) const { return rules_by_id_.find_rule(id); }
   // Returns the legs that send RTP or RTCP to `remote`, in the order of their last PutRule: more than one only if all
   // of them share it.
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const;
   bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
 
   // Each starts to load what the corresponding lookup reads.
-  void prefetch_id(std::string_view id) const { rules_by_id_.get_shard(id).prefetch(id); }
+  void prefetch_id(std::string_view id) const;
+  void prefetch_rule(std::string_view id) const { rules_by_id_.prefetch_rule(id); }
   void prefetch_endpoint(Endpoint remote) const { endpoint_holders_.get_shard(remote).prefetch(remote); }
   void prefetch_slot(LegSlot slot) const { __builtin_prefetch(&rules_by_slot_.at(to_underlying(slot))); }
   void prefetch_rule(LegSlot slot) const {
@@ -97,7 +102,7 @@ class RuleTable {
   TableConfig config_;
   // Both legs of a call point to the same rule.
   std::vector<std::shared_ptr<Rule>> rules_by_slot_;
-  Sharded<absl::flat_hash_map<std::string_view, const Rule*>> rules_by_id_;
+  IdIndex rules_by_id_;
   Sharded<absl::flat_hash_map<Endpoint, absl::InlinedVector<LegSlot, 1>>> endpoint_holders_;
   std::size_t call_count_ = 0;
   SlotAllocator slots_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/hash/hash.h>
-
 #include <array>
 
 namespace pomona::rules {
@@ -16,7 +14,7 @@ class Sharded {
   const Table& get_shard(const Key& key) const { return shards_[get_shard_index(key)]; }
 
  private:
-  static std::size_t get_shard_index(const Key& key) { return absl::HashOf(key) >> 56; }
+  static std::size_t get_shard_index(const Key& key) { return typename Table::hasher()(key) >> 56; }
 
   std::array<Table, 256> shards_;
 };
