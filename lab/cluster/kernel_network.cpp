@@ -44,6 +44,22 @@ void configure_agent_interface(const ClusterPlan& plan, const EnginePlan& engine
                       {"ip", "rule", "add", "from", address, "table", table}});
 }
 
+// On veth the sender pays for every copy of a broadcast. A reference engine needs only the ARP requests for its own
+// address, so it gets those by unicast, and no broadcasts.
+void suppress_engine_broadcasts(const ClusterPlan& plan) {
+  std::vector<std::string> bindings;
+  for (const EnginePlan& engine : plan.engines) {
+    bindings.push_back(fmt::format("{} : {}", to_string(engine.media_address), to_string(engine.mac_address)));
+    run_commands(plan,
+                 {{"bridge", "link", "set", "dev", get_bridge_port_name(engine.mac_address), "bcast_flood", "off"}});
+  }
+  run_commands(
+      plan,
+      {{"nft", fmt::format("add table bridge engines; add chain bridge engines requests {{ type filter hook prerouting "
+                           "priority 0; }}; add rule bridge engines requests ether daddr set arp daddr ip map {{ {} }}",
+                           fmt::join(bindings, ", "))}});
+}
+
 }  // namespace
 
 std::vector<MacAddress> list_bridge_hosts(const ClusterPlan& plan) {
@@ -73,7 +89,7 @@ void enter_bridge_namespace(const ClusterPlan& plan) {
   }
   if (!plan.settings.client_interface_name.empty())
     add_bridge_port(plan, plan.settings.client_interface_name, make_mac_address(kClientAddress), 1);
-  if (plan.scenario.cluster.engine_type != EngineType::rtpengine) return;
+  if (plan.scenario.cluster.engine_type != EngineType::rtpengine) return suppress_engine_broadcasts(plan);
   for (const EnginePlan& engine : plan.engines) configure_agent_interface(plan, engine);
 }
 

@@ -118,6 +118,14 @@ TEST_F(FrontEnd, RetriesAfterConcurrentHttpUpdate) {
   EXPECT_EQ(backend.get_call(call_id).cost(), 7);
 }
 
+TEST_F(FrontEnd, DoesNotReplyFromASpeculativeRead) {
+  backend.hold_responses();
+  send_datagram(encode_command("answer", {"a", "b"}, make_sdp(5000)));
+  backend.force_response(control::Response{control::Outcome::not_active});
+  backend.release_responses();
+  EXPECT_TRUE(replies.empty());
+}
+
 TEST_F(FrontEnd, BoundsCommandsInProgress) {
   backend.hold_responses();
   for (std::size_t index = 0; index < ng::kMaxPendingCount; ++index) {
