@@ -20,7 +20,7 @@ constexpr Duration kFinalResponseTimeout = 5s;
 Duration compute_ramp_duration(const ClusterPlan& plan) {
   std::vector<std::uint32_t> call_counts(plan.groups.size());
   for (const BorderPlan& border : plan.borders) call_counts.at(border.groups.at(0)) += border.initial_call_count;
-  return from_seconds(std::ranges::max(call_counts) / kInitialSetupsPerGroupPerS);
+  return from_seconds(std::ranges::max(call_counts) / (kInitialSetupsPerGroupPerS * plan.settings.scale));
 }
 
 Duration compute_batch_interval(const Traffic& traffic) {
