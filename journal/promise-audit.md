@@ -48,7 +48,7 @@ three also 3 and 4, and the last two all of them. None violated P1, P2, P5 or P6
 | 5 | 45 | 95 ms | 68 ms | None | |
 
 The waits are the kernel's run queue delay of one thread within about 0.4 s. Every violation coincides with such a wait
-on the media path. In the second run, only nine samples were above 40 ms, and seven of them fall in the seconds of the
+on the media path. In the second run, only ten samples were above 40 ms, and seven of them fall in the seconds of the
 three gaps. Separately, a real-time thread pinned to each vCPU woke up to 150 ms late, so the guest itself stalls. It was
 not running during the second run, so why threads waited on a mostly idle machine is not established. The limits were
 not changed, and the audit has not run on a quiet machine.
