@@ -12,6 +12,12 @@ namespace pomona::lab {
 // so only the relays can correct a stale one. Any thread may use it.
 class ArpCache {
  public:
+  // Unlike std::optional<MacAddress>, it is copied as one word.
+  struct alignas(8) Entry {
+    MacAddress mac_address;
+    std::uint16_t is_resolved;
+  };
+
   explicit ArpCache(const VirtualEndpointSpace& virtual_endpoints)
       : virtual_endpoints_(virtual_endpoints), entries_(virtual_endpoints.address_count) {}
 
@@ -20,27 +26,21 @@ class ArpCache {
     entries_[virtual_endpoints_.get_address_index(message.sender_address)] = Entry{message.sender_mac, 1};
   }
 
-  std::optional<MacAddress> find_mac_address(Ipv4Address address) const {
-    if (!virtual_endpoints_.contains(address)) return std::nullopt;
-    const Entry entry = entries_[virtual_endpoints_.get_address_index(address)].load(std::memory_order_relaxed);
-    return entry.is_resolved != 0 ? std::optional(entry.mac_address) : std::nullopt;
+  Entry get_entry(Ipv4Address address) const {
+    if (!virtual_endpoints_.contains(address)) return {};
+    return entries_[virtual_endpoints_.get_address_index(address)].load(std::memory_order_relaxed);
   }
 
   std::vector<Ipv4Address> list_unresolved_addresses() const {
     std::vector<Ipv4Address> addresses;
     for (Ipv4Address address = virtual_endpoints_.first_address; virtual_endpoints_.contains(address);
          address = address + 1) {
-      if (!find_mac_address(address)) addresses.push_back(address);
+      if (get_entry(address).is_resolved == 0) addresses.push_back(address);
     }
     return addresses;
   }
 
  private:
-  struct alignas(8) Entry {
-    MacAddress mac_address;
-    std::uint16_t is_resolved;
-  };
-
   VirtualEndpointSpace virtual_endpoints_;
   std::vector<std::atomic<Entry>> entries_;
 };

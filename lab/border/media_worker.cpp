@@ -116,15 +116,16 @@ void MediaWorker::send_arp(packet::ArpOperation operation, Ipv4Address sender, c
 }
 
 inline std::uint8_t* MediaWorker::allocate_packet(const LegRoute& route, bool is_rtcp, std::size_t size) {
-  const std::optional<MacAddress> destination = arp_cache_.find_mac_address(route.remote.address);
-  if (!destination) return nullptr;
-  packet::UdpFrameHeader header{.ethernet = {*destination, mac_address_},
-                                .source = route.local,
-                                .destination = route.remote,
-                                .dscp = packet::kDscpExpeditedForwarding};
+  const ArpCache::Entry next_hop = arp_cache_.get_entry(route.remote.address);
+  if (next_hop.is_resolved == 0) return nullptr;
+  packet::UdpFrameHeader header{
+      .source = route.local, .destination = route.remote, .dscp = packet::kDscpExpeditedForwarding};
   header.source.port += is_rtcp;
   header.destination.port += is_rtcp;
-  return packet::write_udp_frame_header(allocate_frame(header.get_size() + size), header, size);
+  std::uint8_t* const frame = allocate_frame(header.get_size() + size);
+  std::uint8_t* const payload = packet::write_udp_frame_header(frame, header, size);
+  packet::set_mac_addresses(frame, next_hop.mac_address, mac_address_);
+  return payload;
 }
 
 inline std::uint8_t* MediaWorker::allocate_frame(std::size_t size) {

@@ -1,11 +1,11 @@
 #include "lab/engine/reference_engine.hpp"
 
+#include "common/prefetch.hpp"
 #include "lab/node/lab_clock.hpp"
 
 namespace pomona::lab {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 8;
 // Bounds the time for which a backlog of due packets delays reception and probe replies.
 constexpr int kMaxSendBatchesPerTick = 32;
 
@@ -56,21 +56,19 @@ void ReferenceEngine::handle_packets(std::span<const engine::MediaPacket> packet
                                      engine::MediaOutput& output) {
   if (is_stalled_) return;
   const TimePoint lab_time = to_lab_time(now);
-  for (const engine::MediaPacket& packet : packets) __builtin_prefetch(&sessions_[packet.session]);
-  for (std::size_t position = 0; position < packets.size(); ++position) {
-    if (position + kPrefetchDistance < packets.size()) {
-      const auto& [index, tunnel] = packets[position + kPrefetchDistance];
-      const LoadSession& load = sessions_[index].load;
-      if (tunnel.header.leg_index < load.leg_count) traffic_.prefetch_leg(load, tunnel.header.leg_index);
-    }
-    const auto& [index, tunnel] = packets[position];
+  for (const engine::MediaPacket& packet : packets) prefetch_line(&sessions_[packet.session]);
+  const auto prefetch_leg = [this](const engine::MediaPacket& packet) {
+    EngineTraffic::prefetch_leg(sessions_[packet.session].load, packet.tunnel.header.leg_index);
+  };
+  process_with_prefetch(packets, prefetch_leg, [&](const engine::MediaPacket& packet) {
+    const auto& [index, tunnel] = packet;
     const Session& session = sessions_[index];
     if (tunnel.header.leg_index < session.load.leg_count) {
       traffic_.receive_packet(session.load, tunnel, lab_time);
     } else if (!session.is_load_call()) {
       audio_calls_.at(index).handle_packet(tunnel, now, output);
     }
-  }
+  });
   received_packet_count_ += packets.size();
 }
 

@@ -3,8 +3,6 @@
 namespace pomona::lab {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 12;
-
 // Sets the leg's remote endpoint, or checks it against that of earlier packets.
 bool check_source(LegRecord& leg, Endpoint source, TimePoint now, EvidenceRecorder& recorder) {
   if (leg.route.remote == source) [[likely]] {
@@ -80,7 +78,6 @@ inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::fu
   datagram.endpoint = &endpoints_[to_underlying(*slot)];
   datagram.source = {udp->source.address, static_cast<std::uint16_t>(udp->source.port - is_rtcp)};
   datagram.packet = {udp->payload, is_rtcp, ipv4->header.identification, now};
-  __builtin_prefetch(datagram.endpoint);
 }
 
 inline LegRecord* BorderTraffic::find_leg(const Datagram& datagram) const {
@@ -114,13 +111,15 @@ void BorderTraffic::receive_frames(std::span<const MutableBytes> frames, TimePoi
                                    const std::function<void(Bytes)>& handle_arp) {
   datagrams_.clear();
   for (const Bytes frame : frames) parse_frame(frame, now, handle_arp);
-  for (std::size_t index = 0; index < datagrams_.size() + kPrefetchDistance; ++index) {
-    if (const LegRecord* leg = index < datagrams_.size() ? datagrams_[index].endpoint->owner : nullptr) {
+  for (const Datagram& datagram : datagrams_) prefetch_line(datagram.endpoint);
+  const auto prefetch_leg = [](const Datagram& datagram) {
+    if (const LegRecord* leg = datagram.endpoint->owner) {
       LegTable::prefetch_checker(*leg);
-      __builtin_prefetch(&leg->route);
+      prefetch_line(&leg->route);
     }
-    if (index >= kPrefetchDistance) check_datagram(datagrams_[index - kPrefetchDistance]);
-  }
+  };
+  process_with_prefetch(std::span(datagrams_), prefetch_leg,
+                        [this](const Datagram& datagram) { check_datagram(datagram); });
 }
 
 // The switch has several threads, so a frame that passed the guard just before the announcement can arrive after

@@ -1,6 +1,5 @@
 #include "lab/traffic/engine_traffic.hpp"
 
-#include "lab/traffic/leg_table.hpp"
 #include "packet/ipv4.hpp"
 
 namespace pomona::lab {
@@ -40,10 +39,6 @@ void EngineTraffic::close_session(const LoadSession& session, TimePoint now) {
 void EngineTraffic::record_refused_session(const CallProfile& profile, TimePoint now) {
   legs_->get_recorder().record_anomaly(
       {Anomaly::refused_session, make_stream_id(profile.call, 0, Direction::to_engine), now});
-}
-
-void EngineTraffic::prefetch_leg(const LoadSession& session, std::uint8_t leg_index) const {
-  if (leg_index < session.leg_count) LegTable::prefetch_checker(*session.legs[leg_index]);
 }
 
 void EngineTraffic::receive_packet(const LoadSession& session, const packet::TunnelPacket& packet, TimePoint now) {

@@ -4,14 +4,10 @@
 #include <functional>
 #include <memory>
 
-#include "lab/traffic/call_profile.hpp"
-#include "lab/traffic/record_store.hpp"
+#include "lab/traffic/leg_table.hpp"
 #include "packet/tunnel.hpp"
 
 namespace pomona::lab {
-
-class LegTable;
-struct LegRecord;
 
 struct LoadSession {
   std::array<LegRecord*, kMaxLegCount> legs{};
@@ -35,7 +31,9 @@ class EngineTraffic {
   void record_refused_session(const CallProfile& profile, TimePoint now);
 
   // Optional. Call it several packets ahead of receive_packet.
-  void prefetch_leg(const LoadSession& session, std::uint8_t leg_index) const;
+  static void prefetch_leg(const LoadSession& session, std::uint8_t leg_index) {
+    if (leg_index < session.leg_count) LegTable::prefetch_checker(*session.legs[leg_index]);
+  }
   void receive_packet(const LoadSession& session, const packet::TunnelPacket& packet, TimePoint now);
   // For a packet whose pin token names no session. It is harmless if it only raced with its session's start or end.
   void receive_unmatched_packet(const packet::TunnelPacket& packet, TimePoint now);

@@ -4,7 +4,6 @@ namespace pomona::lab {
 namespace {
 
 constexpr std::size_t kMaxSendBatchSize = 1024;
-constexpr std::size_t kPrefetchDistance = 12;
 
 }  // namespace
 
@@ -34,7 +33,7 @@ void LegTable::release_leg(LegRecord& leg) {
 }
 
 bool LegTable::refill_due_legs(TimePoint now) {
-  due_index_ = 0;
+  due_index_ = prefetched_count_ = 0;
   if (started_legs_.empty()) {
     const TimePoint due_time = wheel_.pop_due_items(now, due_legs_);
     if (now - due_time >= StallRecord::kMinDuration) recorder_.record_stall({due_time, now});
@@ -45,16 +44,21 @@ bool LegTable::refill_due_legs(TimePoint now) {
   return !due_legs_.empty();
 }
 
+void LegTable::prefetch_senders() {
+  const std::size_t end_index = std::min(due_index_ + 2 * kPrefetchBurstSize, due_legs_.size());
+  for (const LegRecord* leg : std::span(due_legs_).first(end_index).subspan(prefetched_count_)) {
+    prefetch_line(&leg->route);
+    prefetch_line(&leg->sender);
+  }
+  prefetched_count_ = end_index;
+}
+
 TimePoint LegTable::send_due_packets(TimePoint now) {
   // An idle thread must still store its last sample.
   const TimePoint sample_end_time = recorder_.get_sample(now).start_time + SampleRecord::kInterval;
   for (std::size_t count = 0; count < kMaxSendBatchSize; ++count) {
     if (due_index_ == due_legs_.size() && !refill_due_legs(now)) return wheel_.find_next_due_time(sample_end_time);
-    if (due_index_ + kPrefetchDistance < due_legs_.size()) {
-      const LegRecord* later_leg = due_legs_[due_index_ + kPrefetchDistance];
-      __builtin_prefetch(&later_leg->route);
-      __builtin_prefetch(&later_leg->sender, 1);
-    }
+    if (due_index_ % kPrefetchBurstSize == 0) prefetch_senders();
     LegRecord& leg = *due_legs_[due_index_++];
     if (const TimePoint next_time = leg.sender.send_due_packets(now, leg.route, context_); next_time != kNever) {
       wheel_.schedule_item(&leg, next_time, now);

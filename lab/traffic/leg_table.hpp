@@ -1,6 +1,7 @@
 // The legs of one media thread, at a border or an engine. Each sends one stream and checks the reverse one.
 #pragma once
 
+#include "common/prefetch.hpp"
 #include "lab/traffic/stream_checker.hpp"
 #include "lab/traffic/stream_sender.hpp"
 #include "lab/traffic/timing_wheel.hpp"
@@ -33,7 +34,7 @@ class LegTable {
   static void end_leg(LegRecord& leg, TimePoint now);
   void release_leg(LegRecord& leg);
 
-  static void prefetch_checker(const LegRecord& leg) { __builtin_prefetch(&leg.checker, 1); }
+  static void prefetch_checker(const LegRecord& leg) { prefetch_line(&leg.checker); }
   void check_packet(LegRecord& leg, const ReceivedPacket& packet) {
     leg.checker.check_packet(packet, leg.sender.get_profile(), recorder_);
   }
@@ -46,6 +47,7 @@ class LegTable {
  private:
   // Returns false if no leg is due.
   bool refill_due_legs(TimePoint now);
+  void prefetch_senders();
 
   EvidenceRecorder recorder_;
   SenderContext context_;
@@ -55,6 +57,7 @@ class LegTable {
   std::vector<LegRecord*> started_legs_;
   std::vector<LegRecord*> due_legs_;
   std::size_t due_index_ = 0;
+  std::size_t prefetched_count_ = 0;
 };
 
 }  // namespace pomona::lab

@@ -74,8 +74,9 @@ inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, cons
                            elapsed * format_.ticks_per_ms / 1ms, step, header.ssrc, header.sequence_number});
 }
 
-inline void StreamChecker::check_audio(const packet::RtpPacket& rtp, const ReceivedPacket& packet,
-                                       const CallProfile& profile, EvidenceRecorder& recorder) {
+[[gnu::always_inline]] inline void StreamChecker::check_audio(const packet::RtpPacket& rtp,
+                                                              const ReceivedPacket& packet, const CallProfile& profile,
+                                                              EvidenceRecorder& recorder) {
   const TimePoint now = packet.arrival_time;
   const PayloadTag tag = read_payload_tag(rtp.payload, now);
   if (tag.stream != stream_) [[unlikely]] {
@@ -88,14 +89,15 @@ inline void StreamChecker::check_audio(const packet::RtpPacket& rtp, const Recei
   }
   ++recorder.get_sample(now).latency_counts[get_latency_bucket(now - tag.send_time)];
   check_header(rtp.header, now, recorder);
-  const Reception reception{now, tag.send_time, tag.packet_index, tag.sender, packet.epoch};
-  if (is_at_border() && last_.has_arrived()) check_timestamp(rtp.header, reception, recorder);
+  // A named Reception would be written by field and copied as a vector, which stalls store forwarding.
+  const auto make_reception = [&] { return Reception{now, tag.send_time, tag.packet_index, tag.sender, packet.epoch}; };
+  if (is_at_border() && last_.has_arrived()) check_timestamp(rtp.header, make_reception(), recorder);
   const bool is_continuous = last_.has_arrived() &&
                              tag.packet_index == static_cast<std::uint16_t>(last_.packet_index + 1) &&
                              tag.sender == last_.sender && packet.epoch == last_.epoch &&
                              now - last_.arrival_time < std::chrono::microseconds(interval_us_) + GapRecord::kMinDelay;
-  if (is_continuous || check_discontinuity(reception, profile, recorder)) [[likely]] {
-    last_ = reception;
+  if (is_continuous || check_discontinuity(make_reception(), profile, recorder)) [[likely]] {
+    last_ = make_reception();
     timestamp_ = rtp.header.timestamp;
   }
 }

@@ -1,5 +1,7 @@
 #include "dataplane/media_forwarder.hpp"
 
+#include "common/prefetch.hpp"
+
 namespace pomona::dataplane {
 namespace {
 
@@ -111,28 +113,23 @@ constexpr Duration kWarmUpDuration = 80ms;
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
   const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
-  // The direction is unpredictable, so the frames are partitioned by it without a branch.
-  std::array<const MediaFrame*, kMaxGroupSize> remote_frames;
-  std::array<const MediaFrame*, kMaxGroupSize> engine_frames;
-  std::size_t remote_count = 0;
-  std::size_t engine_count = 0;
-  for (MediaFrame& frame : frames) {
+  const auto find_and_prefetch_leg = [&](MediaFrame& frame) {
     frame.leg = table_.find_leg(frame.slot);
-    if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
-      context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
-      continue;
-    }
-    const std::size_t is_from_engine = frame.is_from_engine();
-    __builtin_prefetch(reinterpret_cast<const std::uint8_t*>(frame.leg) + is_from_engine * kCacheLineSize);
+    if (frame.leg == nullptr) return;
+    prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
     if (is_warming_up) [[unlikely]] {
       prefetch_leg(*frame.leg);
     }
-    remote_frames[remote_count] = engine_frames[engine_count] = &frame;
-    remote_count += 1 - is_from_engine;
-    engine_count += is_from_engine;
-  }
-  for (const MediaFrame* frame : std::span(remote_frames).first(remote_count)) forward_from_remote(*frame, *frame->leg);
-  for (const MediaFrame* frame : std::span(engine_frames).first(engine_count)) forward_from_engine(*frame, *frame->leg);
+  };
+  process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {
+    if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
+      context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
+    } else if (frame.is_from_engine()) {
+      forward_from_engine(frame, *frame.leg);
+    } else {
+      forward_from_remote(frame, *frame.leg);
+    }
+  });
 }
 
 bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {

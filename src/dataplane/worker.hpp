@@ -46,6 +46,7 @@ class Worker {
   void receive_frames(Disposition disposition);
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
+  void handle_group(std::span<const MutableBytes> frames);
   bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
   bool dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame);
   bool is_from_stale_neighbor(Bytes frame) const;

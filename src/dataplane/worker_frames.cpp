@@ -13,6 +13,13 @@ bool is_tunnel_port(std::uint16_t port) {
   return port >= kFirstTunnelPort && port < kFirstTunnelPort + 2 * kSteeringBucketCount;
 }
 
+// Validates nothing, but gives one result for all frames of a stream.
+bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
+  if (frame.size() <= ipv4_offset) return false;
+  const std::size_t port_offset = ipv4_offset + packet::get_ipv4_header_size(&frame[ipv4_offset]) + 2;
+  return frame.size() >= port_offset + 2 && is_tunnel_port(packet::load_big_endian<std::uint16_t>(&frame[port_offset]));
+}
+
 }  // namespace
 
 // Returns whether to handle a frame now. Otherwise it has been dropped, held or passed on.
@@ -95,15 +102,33 @@ bool is_tunnel_port(std::uint16_t port) {
 }
 
 void Worker::handle_frames(std::span<const MutableBytes> frames) {
-  std::size_t media_count = 0;
-  for (const MutableBytes frame : frames) {
-    if (!dispatch_frame(frame, media_frames_[media_count])) continue;
-    table_.prefetch_index(media_frames_[media_count].slot);
-    if (++media_count < kMaxGroupSize) continue;
-    forwarder_.forward_frames(media_frames_);
-    media_count = 0;
+  while (!frames.empty()) {
+    const std::size_t group_size = std::min(frames.size(), kMaxGroupSize);
+    handle_group(frames.first(group_size));
+    frames = frames.subspan(group_size);
   }
-  forwarder_.forward_frames(std::span(media_frames_).first(media_count));
+}
+
+void Worker::handle_group(std::span<const MutableBytes> frames) {
+  // The direction is unpredictable, so the frames are partitioned by it without a branch.
+  std::array<const MutableBytes*, kMaxGroupSize> ordered_frames;
+  std::array<const MutableBytes*, kMaxGroupSize> tunnel_frames;
+  std::size_t other_count = 0;
+  std::size_t tunnel_count = 0;
+  const std::size_t ipv4_offset = packet::EthernetHeader{.vlan_id = context_.config.vlan_id}.get_size();
+  for (const MutableBytes& frame : frames) {
+    const std::size_t is_tunneled = has_tunnel_port(frame, ipv4_offset);
+    ordered_frames[other_count] = tunnel_frames[tunnel_count] = &frame;
+    other_count += 1 - is_tunneled;
+    tunnel_count += is_tunneled;
+  }
+  std::copy_n(tunnel_frames.begin(), tunnel_count, ordered_frames.begin() + other_count);
+
+  MediaFrame* media_end = media_frames_.data();
+  for (const MutableBytes* frame : std::span(ordered_frames).first(frames.size())) {
+    if (dispatch_frame(*frame, *media_end)) table_.prefetch_index(media_end++->slot);
+  }
+  forwarder_.forward_frames({media_frames_.data(), media_end});
 }
 
 void Worker::receive_frames(Disposition disposition) {

@@ -16,8 +16,13 @@ std::span<const Datagram> FrameTransport::receive_datagrams() {
     if (const auto udp = packet::parse_udp_frame(frame)) [[likely]] {
       const packet::UdpFrameHeader& header = udp->header;
       if (header.destination.address != address_) continue;
-      received_.push_back(
-          {udp->payload, {header.source.address, header.ethernet.source, header.ethernet.vlan_id}, header.source.port});
+      // Filled in place: copying a temporary would stall store forwarding.
+      Datagram& datagram = received_.emplace_back();
+      datagram.payload = {udp->payload.data(), udp->payload.size()};
+      datagram.source.address = header.source.address;
+      packet::copy_mac_address(datagram.source.mac_address.data(), &frame[sizeof(MacAddress)]);
+      datagram.source.vlan_id = header.ethernet.vlan_id;
+      datagram.source_port = header.source.port;
     } else {
       answer_arp_request(frame);
     }

@@ -39,8 +39,9 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   return !datagrams.empty();
 }
 
-// A session gets one packet per ptime, so its table entry is rarely in the cache.
-void MediaPlane::prefetch_sessions(std::span<const Datagram> datagrams) {
+// A session gets one packet per ptime, so its table entry is rarely in the cache. GCC deletes calls to a function whose
+// only effect is a prefetch, unless it inlines them first.
+[[gnu::flatten]] void MediaPlane::prefetch_sessions(std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
     const auto tunnel = packet::parse_tunnel(datagram.payload);
     if (!tunnel) continue;

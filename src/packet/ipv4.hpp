@@ -50,20 +50,30 @@ inline std::size_t get_ipv4_header_size(const std::uint8_t* header) { return (he
           .more_fragments = (fragment_field & 0x2000) != 0};
 }
 
+// Verifies the checksum of a header without options. Its words are not all 0, so their one's complement sum is 0xffff
+// exactly if that divides their plain sum, in either byte order.
+[[gnu::always_inline]] inline bool has_valid_checksum(const std::uint8_t* header) {
+  const auto load_word = [&](std::size_t index) {
+    return std::uint64_t{boost::endian::load_little_u32(header + 4 * index)};
+  };
+  return (load_word(0) + load_word(1) + load_word(2) + load_word(3) + load_word(4)) % 0xffff == 0;
+}
+
 // Verifies the lengths and the header checksum.
 [[gnu::always_inline]] inline Parsed<Ipv4Packet> parse_ipv4(Bytes bytes) {
   if (bytes.size() < kIpv4HeaderSize) return tl::unexpected(ParseError::truncated_ipv4);
-  const std::size_t header_size = get_ipv4_header_size(bytes.data());
   const std::size_t total_size = load_big_endian<std::uint16_t>(&bytes[2]);
-  if (bytes[0] >> 4 != 4 || header_size < kIpv4HeaderSize || total_size < header_size) {
-    return tl::unexpected(ParseError::invalid_ipv4_header);
+  std::size_t header_size = kIpv4HeaderSize;
+  if (bytes[0] != 0x45 || total_size < header_size || total_size > bytes.size() || !has_valid_checksum(bytes.data()))
+      [[unlikely]] {
+    header_size = get_ipv4_header_size(bytes.data());
+    if (bytes[0] >> 4 != 4 || header_size < kIpv4HeaderSize || total_size < header_size) {
+      return tl::unexpected(ParseError::invalid_ipv4_header);
+    }
+    if (total_size > bytes.size()) return tl::unexpected(ParseError::truncated_ipv4);
+    if (sum_words(bytes.first(header_size)) != 0xffff) return tl::unexpected(ParseError::invalid_ipv4_checksum);
   }
-  if (total_size > bytes.size()) return tl::unexpected(ParseError::truncated_ipv4);
-  // The constant size lets the compiler unroll the common case.
-  const std::uint16_t sum =
-      header_size == kIpv4HeaderSize ? sum_words(bytes.first(kIpv4HeaderSize)) : sum_words(bytes.first(header_size));
-  if (sum != 0xffff) return tl::unexpected(ParseError::invalid_ipv4_checksum);
-  return Ipv4Packet{read_ipv4_header(bytes.data()), bytes.subspan(header_size, total_size - header_size)};
+  return Ipv4Packet{read_ipv4_header(bytes.data()), bytes.subspan(header_size).first(total_size - header_size)};
 }
 
 // Writes kIpv4HeaderSize bytes, with the checksum, a TTL of 64 and, unless the packet is a fragment, DF. Returns the
@@ -78,10 +88,8 @@ inline std::size_t get_ipv4_header_size(const std::uint8_t* header) { return (he
   const std::uint32_t protocol_word = 64U << 24 | to_underlying(header.protocol) << 16;
   const std::uint16_t checksum = ~fold_sum(std::uint64_t{length_word} + fragment_word + protocol_word +
                                            to_underlying(header.source) + to_underlying(header.destination));
-  store_big_endian(output, length_word);
-  store_big_endian(output + 4, fragment_word);
-  store_big_endian(output + 8, protocol_word | checksum);
-  store_big_endian(output + 12, header.source);
+  store_big_endian(output, std::uint64_t{length_word} << 32 | fragment_word);
+  store_big_endian(output + 8, std::uint64_t{protocol_word | checksum} << 32 | to_underlying(header.source));
   store_big_endian(output + 16, header.destination);
   return output + kIpv4HeaderSize;
 }
