@@ -164,6 +164,10 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
     } else {
       ++inbound_count_;
       inbound_handshakes_.erase(connection.get_id());
+      // The connection may be from a peer that has just started, so the retry delay ends.
+      for (const auto& [id, waiting_dialer] : dialers_) {
+        if (!connections_.contains(waiting_dialer.connection)) waiting_dialer.retry_timer->schedule_at(Clock::now());
+      }
     }
     handlers_.handle_open(connection.get_id(), connection.get_dialer());
   }

@@ -51,8 +51,8 @@ class MessageTransport {
   // Accepts connections on `local`. Returns the bound endpoint, which differs from `local` if its port is 0.
   Result<Endpoint> listen(Endpoint local);
 
-  // Keeps one connection to `remote` open, dialing again 100 ms after each failure. An attempt lasts at most 400 ms
-  // without a TCP answer, so a healed partition does not wait for TCP's back-off.
+  // Keeps one connection to `remote` open, dialing again 100 ms after each failure or when a peer connects. An attempt
+  // lasts at most 400 ms without a TCP answer, so a healed partition does not wait for TCP's back-off.
   void add_dialer(DialerId dialer, Endpoint remote);
   void remove_dialer(DialerId dialer);
 
