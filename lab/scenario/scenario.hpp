@@ -25,6 +25,9 @@ struct ClusterSize {
   std::vector<std::uint32_t> engine_capacity = std::vector<std::uint32_t>(20, 7000);
   // Of consecutive indexes.
   std::uint32_t engines_per_failure_domain = 1;
+  // An engine and a segment exchange one datagram per this interval in each direction. 0 by default, because it adds
+  // latency; set it where the machines' network limits datagrams per second. See journal/fleet.md.
+  std::uint32_t engine_batch_ms = 0;
   std::uint32_t border_controllers = 4;
   EngineType engine_type = EngineType::reference;
   // Per relay, per segment, and for all borders together. 0: sized to the load and the machine.

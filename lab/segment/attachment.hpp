@@ -21,6 +21,8 @@ struct Attachment {
   // Bound to the segment's endpoint and connected to `remote`, so each queue has its own receive buffer.
   std::unique_ptr<port::DatagramSocket> socket;
   Endpoint remote;
+  // Between two datagrams that one worker sends to the queue, unless the first is full.
+  Duration min_send_interval{};
   // Datagrams that precede everything in `socket`. Between a worker's rounds it is empty, or its first frame
   // names an epoch that the guard has not learned.
   std::deque<DeferredDatagram> backlog;

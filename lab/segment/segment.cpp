@@ -80,9 +80,9 @@ void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
     const TimePoint start_time = Clock::now();
     worker.get_forwarder().advance_time(start_time);
     const bool has_backlog = worker.forward_inputs(start_time + max_interval);
-    const Duration interval =
-        std::clamp<Duration>(kIntervalPerOutput * worker.flush_output(), config_.batch_interval, max_interval);
-    const TimePoint deadline = worker.get_forwarder().get_deadline();
+    const Duration interval = std::clamp<Duration>(kIntervalPerOutput * worker.flush_due_output(start_time),
+                                                   config_.batch_interval, max_interval);
+    const TimePoint deadline = worker.get_deadline();
     lock.unlock();
 
     if (has_backlog) {
@@ -220,6 +220,10 @@ std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::Dat
   attachment->socket = std::make_unique<port::DatagramSocket>(port::kDefaultReceiveBufferSize);
   attachment->socket->enable_port_reuse();
   attachment->socket->enable_timestamps();
+  if (const auto entry = config_.min_send_intervals.find(header.queue.mac_address);
+      entry != config_.min_send_intervals.end()) {
+    attachment->min_send_interval = entry->second;
+  }
 
   const bool is_relay = switch_.get_topology()->ports[port].is_relay;
   if (is_relay) {

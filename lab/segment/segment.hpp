@@ -30,6 +30,8 @@ struct SegmentConfig {
   // A busy thread starts one round of receiving and sending per interval, or per two if it sends to many queues. See
   // journal/segment-transport.md.
   Duration batch_interval = 400us;
+  // Frames for a listed port wait until this long after the previous datagram.
+  std::map<MacAddress, Duration> min_send_intervals;
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
 };
 

@@ -32,6 +32,7 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
   std::map<MacAddress, double> engine_weights;
   for (const EnginePlan& engine : plan.engines) {
     if (std::ranges::count(engine.groups, index) != 0) engine_weights[engine.mac_address] = engine.capacity;
+    config.min_send_intervals[engine.mac_address] = plan.scenario.cluster.engine_batch_ms * 1ms;
   }
   add_port_loads(engine_weights, config);
   std::map<MacAddress, double> border_weights;

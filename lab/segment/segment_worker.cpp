@@ -131,22 +131,35 @@ bool SegmentWorker::create_output(std::size_t index) {
   if (index >= attachments_.size() || !attachments_[index]) return false;
   const Attachment& attachment = *attachments_[index];
   outputs_.resize(attachments_.size());
-  outputs_[index] = std::make_unique<Output>(Output{attachment.socket.get(), {attachment.header, max_datagram_size_}});
+  outputs_[index] = std::make_unique<Output>(Output{&attachment, {attachment.header, max_datagram_size_}});
   return true;
 }
 
-std::size_t SegmentWorker::flush_output() {
-  const std::size_t datagram_count = unflushed_outputs_.size();
+void SegmentWorker::flush_output() {
   for (Output* output : unflushed_outputs_) send_datagram(*output);
   unflushed_outputs_.clear();
-  return datagram_count;
+}
+
+std::size_t SegmentWorker::flush_due_output(TimePoint now) {
+  return std::erase_if(unflushed_outputs_, [&](Output* output) {
+    if (output->next_send_time > now) return false;
+    output->next_send_time = now + output->attachment->min_send_interval;
+    send_datagram(*output);
+    return true;
+  });
+}
+
+TimePoint SegmentWorker::get_deadline() {
+  TimePoint deadline = forwarder_.get_deadline();
+  for (const Output* output : unflushed_outputs_) deadline = std::min(deadline, output->next_send_time);
+  return deadline;
 }
 
 void SegmentWorker::send_datagram(Output& output) {
   if (port::SocketClock::now() - output.oldest_arrival_time > kMaxTransitDelay) {
     ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
   } else {
-    output.socket->send_datagram(output.writer.get_datagram());
+    output.attachment->socket->send_datagram(output.writer.get_datagram());
   }
   output.writer.clear_frames();
   output.oldest_arrival_time = port::SocketClock::time_point::max();

@@ -29,16 +29,20 @@ class SegmentWorker final : private FrameSink {
   bool forward_batch(Attachment& input);
   // Forwards or drops every frame of the backlog. Only this function lets the guard learn an epoch.
   void forward_backlog(Attachment& input);
-  // Returns the number of datagrams that were in progress.
-  std::size_t flush_output();
+  void flush_output();
+  // Like flush_output, but observes each queue's min_send_interval. Returns the number of datagrams sent.
+  std::size_t flush_due_output(TimePoint now);
+  // Returns when a delayed frame or a waiting datagram is next due.
+  TimePoint get_deadline();
 
   Forwarder& get_forwarder() { return forwarder_; }
 
  private:
   struct Output {
-    port::DatagramSocket* socket;
+    const Attachment* attachment;
     port::DatagramWriter writer;
     port::SocketClock::time_point oldest_arrival_time = port::SocketClock::time_point::max();
+    TimePoint next_send_time;
   };
 
   void deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) override;
