@@ -31,12 +31,14 @@ without a commit, so its successor cannot know whether it sent none or all of th
 settle that, and would silence healthy calls while a standby and etcd are down.
 
 The checker's own mistake: it gave a re-INVITE's new port to the call at the ng offer. The documented time is the answer.
+Later the new active began to send three announcements from its predecessor's MAC, and the check of one sender per epoch
+reported 37 such frames. For ARP it now reads the sender field, from which a cache learns, not the Ethernet source.
 
 ## Runs at 120,000 background calls
 
 On the batched segment and a 32-vCPU guest that other work shared. A run has about 5,000 calls of the audit's client,
 30,000 requests, 650,000 received packets and 35 incidents. All runs are listed. The first has fixes 1 and 2, the next
-three also 3 and 4, and the last two all of them. None violated P1, P2, P5 or P6, or refused a call without reason.
+three also 3 and 4, and the last three all of them. None violated P1, P2, P5 or P6, or refused a call without reason.
 
 | Seed | Load average | Relay kill | Engine kill | Violations | Longest wait for a CPU at that time |
 |---|---|---|---|---|---|
@@ -46,6 +48,7 @@ three also 3 and 4, and the last two all of them. None violated P1, P2, P5 or P6
 | 3 | 42 | 45 ms | 112 ms | None | |
 | 4 | 33 | 58 ms | 65 ms | Gaps up to 138 ms in `rolling_restart`, without loss | New active's control thread and worker, 113 and 100 ms |
 | 5 | 45 | 95 ms | 68 ms | None | |
+| 6 | 48 | 49 ms | 58 ms | Gaps up to 122 and 272 ms on calls that no fault affected | Segment, 110 and 196 ms |
 
 The waits are the kernel's run queue delay of one thread within about 0.4 s. Every violation coincides with such a wait
 on the media path. In the second run, only ten samples were above 40 ms, and seven of them fall in the seconds of the
@@ -57,7 +60,7 @@ A wrong assumption in the first run: `nice -n -15` had no effect. `pomona-lab up
 autogroups a nice value counts only within one. The audit now passes its value on. The relay also lowered its workers
 from -15 to -10, and no longer does.
 
-The slowest recovery is from a one-way cut of the active's media link: 204 to 237 ms, of which 170 ms are timeouts.
+The slowest recovery is from a one-way cut of the active's media link: 197 to 237 ms, of which 170 ms are timeouts.
 
 ## Restoring etcd among random faults
 

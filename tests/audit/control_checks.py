@@ -71,7 +71,9 @@ def check_epochs(history: History, verdict: Verdict) -> None:
         if (epoch := parse_epoch(frame)) is None:
             continue
         verdict.judge_item("P5 no older epoch", epoch >= highest_epoch, time, "epoch {} after {}", epoch, highest_epoch)
-        verdict.judge_item("P5 one sender per epoch", senders.setdefault(epoch, frame[6:12]) == frame[6:12], time,
+        # A cache learns ARP's sender field. The Ethernet source may be the previous active's MAC, which is adopted.
+        sender = frame[22:28] if frame[12:14] == b"\x08\x06" else frame[6:12]
+        verdict.judge_item("P5 one sender per epoch", senders.setdefault(epoch, sender) == sender, time,
                            "epoch {} has a second source MAC address", epoch)
         if epoch > highest_epoch:
             verdict.judge_item("P5 forged epoch is ignored", epoch < FORGED_EPOCH, time, "epoch {}", epoch)
