@@ -140,10 +140,11 @@ void add_media_metrics(MetricList& list, const dataplane::Counters& counters, co
     list.add_counter("pomona_dropped_packets_total", "Packets dropped", count, {{"reason", std::string(reason)}});
   };
   for (std::size_t index = 0; index < dataplane::kDropReasonCount; ++index) {
-    add_dropped(to_string(static_cast<dataplane::DropReason>(index)), counters.drop_counts[index]);
+    const auto reason = static_cast<dataplane::DropReason>(index);
+    const std::uint64_t port_count = reason == dataplane::DropReason::transmit_overflow ? port.transmit_drop_count : 0;
+    add_dropped(to_string(reason), counters.drop_counts[index] + port_count);
   }
   add_dropped("receive_overflow", port.receive_drop_count);
-  add_dropped("transmit_overflow", port.transmit_drop_count);
 }
 
 void add_process_metrics(MetricList& list) {

@@ -20,6 +20,8 @@ std::string format_sample() {
   sources.requests.setup_counts.front() = 2;
   sources.requests.setup_counts.back() = 1;
   sources.dataplane.received_frame_count = 123'456'789'012'345;
+  sources.dataplane.drop_counts[to_underlying(dataplane::DropReason::transmit_overflow)] = 4;
+  sources.port.transmit_drop_count = 5;
   return format_metrics(sources);
 }
 
@@ -37,6 +39,16 @@ TEST(Metrics, FormatsLabelsLargeCountersAndHistogram) {
   EXPECT_THAT(text, HasSubstr(R"(pomona_received_frames_total{group="3"} 123456789012345)"));
   EXPECT_THAT(text, HasSubstr(R"(pomona_setup_duration_seconds_bucket{group="3",le="1"} 2)"));
   EXPECT_THAT(text, HasSubstr(R"(pomona_setup_duration_seconds_bucket{group="3",le="+Inf"} 3)"));
+}
+
+// Prometheus keeps only one sample of a repeated series, and promtool does not report the repetition.
+TEST(Metrics, ListEachSeriesOnce) {
+  std::istringstream text(format_sample());
+  std::set<std::string> series;
+  for (std::string line; std::getline(text, line);) {
+    EXPECT_TRUE(line.starts_with('#') || series.insert(line.substr(0, line.rfind(' '))).second) << line;
+  }
+  EXPECT_THAT(text.str(), HasSubstr(R"(reason="transmit_overflow"} 9)"));
 }
 
 TEST(Metrics, PassPromtool) {
