@@ -36,11 +36,6 @@ void EngineTraffic::close_session(const LoadSession& session, TimePoint now) {
   }
 }
 
-void EngineTraffic::record_refused_session(const CallProfile& profile, TimePoint now) {
-  legs_->get_recorder().record_anomaly(
-      {Anomaly::refused_session, make_stream_id(profile.call, 0, Direction::to_engine), now});
-}
-
 void EngineTraffic::receive_packet(const LoadSession& session, const packet::TunnelPacket& packet, TimePoint now) {
   const packet::TunnelHeader& header = packet.header;
   // The tag of a packet for a leg that the session lacks cannot match the first leg.

@@ -28,7 +28,6 @@ class EngineTraffic {
                            std::span<const LegSlot> slots, TimePoint now);
   void close_session(const LoadSession& session, TimePoint now);
   // Records that the relay sent a session which the engine refused for lack of capacity.
-  void record_refused_session(const CallProfile& profile, TimePoint now);
 
   // Optional. Call it several packets ahead of receive_packet.
   static void prefetch_leg(const LoadSession& session, std::uint8_t leg_index) {

@@ -41,9 +41,9 @@ struct GapRecord {
 // `late_packet` and `unmatched_packet` are not violations by themselves.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Anomaly, std::uint8_t, wrong_stream, wrong_source, unused_endpoint, unsent_digit,
                               repeated_digit, corrupted_packet, stale_epoch, ssrc_change, sequence_step, timestamp_step,
-                              signaling_message, late_packet, unmatched_packet, refused_session)
+                              signaling_message, late_packet, unmatched_packet)
 
-inline constexpr std::size_t kAnomalyCount = to_underlying(Anomaly::refused_session) + 1;
+inline constexpr std::size_t kAnomalyCount = to_underlying(Anomaly::unmatched_packet) + 1;
 
 struct AnomalyRecord {
   static constexpr RecordType kType = RecordType::anomaly;

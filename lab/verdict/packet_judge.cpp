@@ -28,8 +28,6 @@ ViolationCounter select_counter(const AnomalyEvidence& record) {
       return &Violations::timestamp_violations;
     case Anomaly::signaling_message:
       return &Violations::signaling_messages;
-    case Anomaly::refused_session:
-      return &Violations::capacity_overruns;
     case Anomaly::corrupted_packet:
       break;
   }

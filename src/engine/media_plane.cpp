@@ -94,6 +94,7 @@ bool MediaPlane::accept_media(Group& group, const packet::TunnelPacket& tunnel, 
   }
   // The canary that precedes each probe lets the relay judge an engine that has no calls.
   if (tunnel.header.pin_token == PinToken::none) return true;
+  application_.handle_unmatched_packet(tunnel, now);
   if (!group.hold_buffer.hold_packet(tunnel, now)) ++drops_.unknown_session;
   return false;
 }

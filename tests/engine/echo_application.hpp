@@ -9,6 +9,7 @@ namespace pomona::test {
 // Returns every packet unchanged, and checks the contract of engine::Application.
 struct EchoApplication final : engine::Application {
   std::map<engine::SessionIndex, engine::SessionDescription> sessions;
+  std::vector<PinToken> unmatched_pin_tokens;
   bool is_stalled = false;
 
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint) override {
@@ -26,6 +27,9 @@ struct EchoApplication final : engine::Application {
       check_invariant(tunnel.header.leg_index < session.call.legs_size(), "leg_index is less than the leg count");
       output.send_packet(session.address.make_header(tunnel.header.leg_index, tunnel.header.type), tunnel.payload);
     }
+  }
+  void handle_unmatched_packet(const packet::TunnelPacket& tunnel, TimePoint) override {
+    unmatched_pin_tokens.push_back(tunnel.header.pin_token);
   }
   void handle_tick(TimePoint, engine::MediaOutput&) override {}
   bool is_healthy(TimePoint) const override { return !is_stalled; }

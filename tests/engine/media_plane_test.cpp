@@ -153,6 +153,11 @@ TEST_F(MediaPlaneTest, DeliversEarlyPacketsInOrderUpToTheLimit) {
   for (std::size_t index = 0; index < frames.size(); ++index) EXPECT_EQ(frames[index].back(), index);
 }
 
+TEST_F(MediaPlaneTest, ReportsPacketsWithoutASessionExceptCanaries) {
+  for (const int pin_token : {0, 1, 2}) send_datagram(make_media(pin_token));
+  EXPECT_EQ(application.unmatched_pin_tokens, std::vector{PinToken{2}});
+}
+
 TEST_F(MediaPlaneTest, DropsEarlyPacketsThatExpireOrBecomeStale) {
   send_datagram(make_media(2, 2));
   now += HoldBuffer::kHoldTime;
