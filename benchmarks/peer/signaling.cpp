@@ -29,7 +29,7 @@ object make_negotiation(std::string_view name, const agent::CallRequest& call, s
 }
 
 Endpoint get_media_endpoint(const object& reply) {
-  return sdp::to_endpoint(get_value(agent::parse_reply_media(reply)).endpoint());
+  return to_endpoint(get_value(agent::parse_reply_media(reply)).endpoint());
 }
 
 }  // namespace

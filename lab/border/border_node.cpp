@@ -22,13 +22,8 @@ class BorderNode final : public Node {
     for (std::size_t index = 0; index < port_->get_queue_count(); ++index) {
       workers_.emplace_back(border, port_->get_queue(index), arp_cache_, store_, draw_seed());
     }
-    signaling_thread_ = std::jthread([this] {
-      pthread_setname_np(pthread_self(), "border-calls");
-      loop_.run();
-    });
+    signaling_thread_ = loop_.start_thread("border-calls");
   }
-
-  ~BorderNode() override { loop_.stop(); }
 
   Progress get_progress() override {
     const auto result = std::make_shared<std::promise<Progress>>();

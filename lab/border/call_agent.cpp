@@ -156,7 +156,7 @@ void CallAgent::send_request(const CallPointer& call, RequestClass request_class
 
 void CallAgent::schedule_duplicate(const CallPointer& call, const std::string& text) {
   const double delay_ms = std::uniform_real_distribution<>()(generator_) * traffic_.duplicate_request_delay_ms;
-  duplicates_.emplace(Clock::now() + from_seconds(delay_ms / 1000), std::pair(call, text));
+  duplicates_.emplace(Clock::now() + from_milliseconds(delay_ms), std::pair(call, text));
   duplicate_timer_.schedule_at(duplicates_.begin()->first);
 }
 

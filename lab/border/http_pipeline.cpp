@@ -9,6 +9,8 @@
 #include <boost/beast/http/string_body.hpp>
 #include <optional>
 
+#include "net/asio_address.hpp"
+
 namespace pomona::lab {
 
 namespace asio = boost::asio;
@@ -20,8 +22,7 @@ class HttpPipeline::Connection : public std::enable_shared_from_this<Connection>
   explicit Connection(HttpPipeline& owner) : owner_(&owner), socket_(owner.loop_.get_context()) {}
 
   void start_connecting() {
-    const Endpoint server = owner_->server_;
-    socket_.async_connect({asio::ip::address_v4(to_underlying(server.address)), server.port},
+    socket_.async_connect(net::to_asio_endpoint<asio::ip::tcp>(owner_->server_),
                           [self = shared_from_this()](error_code error) {
                             if (!self->check_result(error)) return;
                             self->socket_.set_option(asio::ip::tcp::no_delay(true));

@@ -44,7 +44,8 @@ void MediaWorker::run_loop(const std::stop_token& stop) {
       const TimePoint now = get_lab_time();
       if (now >= arp_request_time) {
         for (const Ipv4Address address : arp_cache_.list_unresolved_addresses()) {
-          send_arp(packet::ArpOperation::request, local_endpoints_.first_address, packet::kBroadcastMac, address);
+          send_arp({packet::ArpOperation::request, mac_address_, local_endpoints_.first_address, packet::kBroadcastMac,
+                    address});
         }
         arp_request_time = now + kArpRequestInterval;
       }
@@ -104,15 +105,13 @@ void MediaWorker::handle_arp(Bytes payload) {
   const packet::ArpMessage& message = arp->message;
   arp_cache_.learn_sender(message);
   if (message.operation == packet::ArpOperation::request && local_endpoints_.contains(message.target_address)) {
-    send_arp(packet::ArpOperation::reply, message.target_address, message.sender_mac, message.sender_address);
+    send_arp(packet::make_arp_reply(message, mac_address_));
   }
 }
 
-void MediaWorker::send_arp(packet::ArpOperation operation, Ipv4Address sender, const MacAddress& target_mac,
-                           Ipv4Address target) {
-  const packet::EthernetHeader ethernet{target_mac, mac_address_};
-  packet::write_arp_frame(allocate_frame(packet::get_arp_frame_size(ethernet)), ethernet,
-                          {{operation, mac_address_, sender, target_mac, target}});
+void MediaWorker::send_arp(const packet::ArpMessage& message) {
+  const packet::EthernetHeader ethernet{message.target_mac, mac_address_};
+  packet::write_arp_frame(allocate_frame(packet::get_arp_frame_size(ethernet)), ethernet, {message});
 }
 
 inline std::uint8_t* MediaWorker::allocate_packet(const LegRoute& route, bool is_rtcp, std::size_t size) {
@@ -129,12 +128,10 @@ inline std::uint8_t* MediaWorker::allocate_packet(const LegRoute& route, bool is
 }
 
 inline std::uint8_t* MediaWorker::allocate_frame(std::size_t size) {
-  if (std::uint8_t* frame = queue_.allocate_frame(size)) return frame;
-  queue_.transmit_frames();
+  if (std::uint8_t* frame = port::allocate_frame_or_transmit(queue_, size)) return frame;
   // A real interface may still have no free buffer. The frame is then lost.
   thread_local std::array<std::uint8_t, port::kMaxFrameSize> lost_frame;
-  std::uint8_t* frame = queue_.allocate_frame(size);
-  return frame != nullptr ? frame : lost_frame.data();
+  return lost_frame.data();
 }
 
 }  // namespace pomona::lab

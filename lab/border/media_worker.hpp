@@ -26,7 +26,7 @@ class MediaWorker {
   bool receive_frames();
   void apply_commands(TimePoint now);
   void handle_arp(Bytes payload);
-  void send_arp(packet::ArpOperation operation, Ipv4Address sender, const MacAddress& target_mac, Ipv4Address target);
+  void send_arp(const packet::ArpMessage& message);
   std::uint8_t* allocate_packet(const LegRoute& route, bool is_rtcp, std::size_t size);
   std::uint8_t* allocate_frame(std::size_t size);
 

@@ -15,6 +15,8 @@
 #include "lab/segment/forwarder.hpp"
 #include "port/port.hpp"
 
+#include "lab/segment/segment_node.hpp"
+
 namespace pomona::lab {
 namespace {
 
@@ -47,14 +49,12 @@ port::Descriptor open_detour(const std::string& name, const std::filesystem::pat
   return open_packet_socket(peer_name, ETH_P_ALL);
 }
 
-SwitchConfig make_switch_config(const GroupPlan& group) {
+SwitchConfig make_detour_config(const GroupPlan& group) {
   // A new epoch may be announced while a frame is delayed behind `pomona guard`, so the detour has a guard too. Hosts
   // never move, and only diverted frames would refresh their MAC entries.
-  SwitchConfig config{
-      .guarded_groups = {{group.id, {group.virtual_endpoints.first_address, group.virtual_endpoints.address_count}}},
-      .mac_ageing_time = std::chrono::years(1),
-      .floods_unknown_unicast = false};
-  for (const RelayPlan& relay : group.relays) config.relay_ports.push_back(relay.mac_address);
+  SwitchConfig config = make_switch_config(group);
+  config.mac_ageing_time = std::chrono::years(1);
+  config.floods_unknown_unicast = false;
   return config;
 }
 
@@ -114,7 +114,7 @@ class BridgeNode final : public Node, FrameSink {
   std::string detour_name_;
   std::filesystem::path log_path_;
   RecordStore records_{plan_.get_record_path(node_)};
-  Switch switch_{make_switch_config(plan_.groups[node_.index])};
+  Switch switch_{make_detour_config(plan_.groups[node_.index])};
   std::map<MacAddress, PortIndex> ports_;
   // By PortIndex.
   std::vector<int> interface_indexes_;

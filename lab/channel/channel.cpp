@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
-#include <random>
+
+#include "common/random.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -37,17 +38,13 @@ CommandServer::CommandServer(Endpoint endpoint, const std::string& secret)
                  {.handle_open = [](auto, auto) {},
                   .handle_message = std::bind_front(&CommandServer::enqueue_request, this),
                   .handle_close = [](auto, auto) {}}) {
-  if (const auto result = transport_.listen(endpoint); !result) throw std::runtime_error(result.error());
-  thread_ = std::thread([this] { loop_.run(); });
+  get_value_or_throw(transport_.listen(endpoint));
+  thread_ = loop_.start_thread("lab-channel");
 }
 
 CommandServer::~CommandServer() {
-  // Posted, so that the last response leaves first.
-  loop_.post_task([this] {
-    transport_.flush_messages();
-    loop_.stop();
-  });
-  thread_.join();
+  // The last response must leave before the thread stops.
+  loop_.post_task([this] { transport_.flush_messages(); });
 }
 
 void CommandServer::enqueue_request(net::ConnectionId connection, Bytes message) {
@@ -91,7 +88,7 @@ std::shared_ptr<const std::string> CommandServer::execute_request(std::string_vi
 }
 
 CommandClient::CommandClient(net::EventLoop& loop, const std::string& secret)
-    : next_request_id_(std::uint64_t{std::random_device()()} << 32),
+    : next_request_id_(generate_random_integer()),
       transport_(loop, make_options(secret),
                  {.handle_open = [this](auto connection, auto dialer) { handle_open(connection, *dialer); },
                   .handle_message = [this](auto connection,

@@ -65,7 +65,7 @@ class CommandServer {
   std::deque<std::shared_ptr<const std::string>> recent_responses_;
   net::EventLoop loop_;
   net::MessageTransport transport_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 class CommandClient {

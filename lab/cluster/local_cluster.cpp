@@ -1,19 +1,19 @@
 #include "lab/cluster/local_cluster.hpp"
 
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <cmath>
 #include <fstream>
-#include <random>
 
 #include "common/keyed_hash.hpp"
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/scenario/reader.hpp"
 #include "net/asio_address.hpp"
+
+#include "common/random.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -22,8 +22,7 @@ constexpr Ipv4Address kFirstLoopbackAddress{0x7F4D0001};  // 127.77.0.1
 constexpr std::uint32_t kLoopbackAddressCount = 65534;
 
 std::string generate_secret() {
-  std::random_device device;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+  return fmt::format("{:016x}{:016x}", generate_random_integer(), generate_random_integer());
 }
 
 LabSettings make_settings(const LabOptions& options, const Scenario& scenario, Ipv4Address local_address,
@@ -55,14 +54,6 @@ void check_privileges(const LabOptions& options) {
   if (!options.client_namespace.empty()) throw_error(ExitCode::bad_input, "--client-namespace needs root");
 }
 
-// The proxy and the relays hold a connection per engine and relay, which exceeds the usual soft limit of 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "read the descriptor limit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "raise the descriptor limit");
-}
-
 void remove_scratch_directory(const std::string& directory) {
   // After a crash of the orchestrator, dying nodes may still be creating files.
   for (int attempt = 0; attempt < 20; ++attempt) {
@@ -81,7 +72,7 @@ class LocalCluster::AddressLock {
   explicit AddressLock(const LabOptions& options) {
     boost::system::error_code error;
     for (int attempt = 0; attempt < 100; ++attempt) {
-      address_ = options.hosts.empty() ? kFirstLoopbackAddress + std::random_device()() % kLoopbackAddressCount
+      address_ = options.hosts.empty() ? kFirstLoopbackAddress + generate_random_integer() % kLoopbackAddressCount
                                        : options.hosts[options.host_index];
       socket_.bind(net::to_asio_endpoint<boost::asio::ip::udp>({address_, kAddressLockPort}), error);
       if (!error) return;
@@ -129,7 +120,8 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   std::filesystem::create_directories(plan_.get_record_directory());
   write_state_directory(plan_, options.scenario_text);
 
-  raise_descriptor_limit();
+  // The proxy and the relays hold a connection per engine and relay, which exceeds the usual soft limit of 1,024.
+  port::raise_descriptor_limit();
   proxy_.emplace();
   if (options.network == NetworkType::xdp) {
     expose_endpoints();

@@ -1,7 +1,8 @@
 #include "lab/engine/audio_call.hpp"
 
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
+
+#include "sdp/proto_conversion.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -18,9 +19,7 @@ const proto::Codec* find_payload_type(const proto::Leg& leg, std::uint8_t payloa
 }
 
 const proto::Codec* find_same_encoding(const proto::Leg& leg, const proto::Codec& other) {
-  return find_codec(leg, [&](const proto::Codec& codec) {
-    return absl::EqualsIgnoreCase(codec.name(), other.name()) && codec.clock_rate() == other.clock_rate();
-  });
+  return find_codec(leg, [&](const proto::Codec& codec) { return sdp::has_same_encoding(codec, other); });
 }
 
 }  // namespace

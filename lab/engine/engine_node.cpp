@@ -52,10 +52,8 @@ class EngineNode final : public Node {
                 records_),
         ports_(open_node_ports(plan, node)),
         runtime_(loop_, make_config(plan, node), options, make_transports(ports_, node.media_address), engine_) {
-    if (!options.runs_loop_on_media_thread) control_thread_ = std::jthread([this] { loop_.run(); });
+    if (!options.runs_loop_on_media_thread) control_thread_ = loop_.start_thread("engine-control");
   }
-
-  ~EngineNode() override { loop_.stop(); }
 
   Progress get_progress() override {
     return {.call_count = engine_.get_session_count(),

@@ -218,7 +218,7 @@ struct FaultProxy::State {
 
 FaultProxy::FaultProxy() : state_(std::make_unique<State>()) {}
 
-FaultProxy::~FaultProxy() { state_->context.loop.stop(); }
+FaultProxy::~FaultProxy() = default;
 
 void FaultProxy::add_link(const ProxyLink& link) {
   if (link.is_udp) {
@@ -229,12 +229,10 @@ void FaultProxy::add_link(const ProxyLink& link) {
 }
 
 void FaultProxy::start_thread() {
-  state_->thread = std::jthread([&loop = state_->context.loop] {
-    // A real network does not wait for a core. Without the privilege for this, a busy machine delays heartbeats.
-    const sched_param parameters{.sched_priority = 1};
-    ::sched_setscheduler(0, SCHED_FIFO, &parameters);
-    loop.run();
-  });
+  state_->thread = state_->context.loop.start_thread("fault-proxy");
+  // A real network does not wait for a core. Without the privilege for this, a busy machine delays heartbeats.
+  const sched_param parameters{.sched_priority = 1};
+  ::pthread_setschedparam(state_->thread.native_handle(), SCHED_FIFO, &parameters);
 }
 
 void FaultProxy::set_rules(std::vector<ProxyRule> rules) {

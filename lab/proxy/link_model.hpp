@@ -29,8 +29,8 @@ class LinkModel {
       outcome.is_cut |= rule.impairment.loss >= 1;
       if (draw_event(rule.impairment.loss)) outcome.copy_count = 0;
       if (draw_event(rule.impairment.duplicate) && outcome.copy_count > 0) ++outcome.copy_count;
-      if (draw_event(rule.impairment.reorder)) outcome.reorder_delay += from_seconds(rule.reorder_delay_ms / 1000);
-      outcome.delay += from_seconds(rule.impairment.delay_ms / 1000);
+      if (draw_event(rule.impairment.reorder)) outcome.reorder_delay += from_milliseconds(rule.reorder_delay_ms);
+      outcome.delay += from_milliseconds(rule.impairment.delay_ms);
     }
     return outcome;
   }

@@ -60,9 +60,7 @@ ClusterSize read_cluster(const Table& table) {
 
 Result<std::string> parse_codec(std::string_view text) {
   if (const sdp::CodecInfo* codec = sdp::find_codec(text)) return std::string(codec->name);
-  std::vector<std::string_view> names(sdp::kCodecs.size());
-  std::ranges::transform(sdp::kCodecs, names.begin(), &sdp::CodecInfo::name);
-  return make_error("expected one of {}, got {:?}", fmt::join(names, ", "), text);
+  return make_error("expected one of {}, got {:?}", fmt::join(sdp::kCodecNames, ", "), text);
 }
 
 TrafficMix read_mix(const Table& table) {

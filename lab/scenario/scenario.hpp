@@ -157,10 +157,4 @@ void scale_scenario(Scenario& scenario, double factor);
 std::string to_string(FaultAction action);
 std::string to_string(const FaultTarget& target);
 
-constexpr Duration from_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-
-constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace pomona::lab

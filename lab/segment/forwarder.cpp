@@ -5,8 +5,6 @@
 namespace pomona::lab {
 namespace {
 
-Duration from_milliseconds(double milliseconds) { return std::chrono::duration_cast<Duration>(milliseconds * 1ms); }
-
 bool is_arp(Bytes frame) {
   const auto ethernet = packet::parse_ethernet(frame);
   return ethernet && ethernet->ether_type == packet::EtherType::arp;

@@ -16,8 +16,7 @@ std::vector<std::unique_ptr<port::Port>> open_node_ports(const ClusterPlan& plan
                                  .segment = plan.groups.at(group).segment.endpoint,
                                  .mac_address = node.mac_address,
                                  .interface_name = node.interface_name});
-    if (!port) throw std::runtime_error(port.error());
-    ports.push_back(std::move(*port));
+    ports.push_back(get_value_or_throw(std::move(port)));
     if (is_xdp) break;
   }
   return ports;

@@ -16,10 +16,9 @@ void add_port_loads(const std::map<MacAddress, double>& weights, SegmentConfig& 
 
 SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) {
   const GroupPlan& group = plan.groups.at(index);
-  const VirtualEndpointSpace& space = group.virtual_endpoints;
   SegmentConfig config{
       .endpoint = group.segment.endpoint,
-      .switch_config = {.guarded_groups = {{group.id, {space.first_address, space.address_count}}}},
+      .switch_config = make_switch_config(group),
       .epoch_file = plan.state_directory / (group.segment.name + "-guard.toml"),
       .attachment_file = plan.state_directory / (group.segment.name + "-attachments.txt"),
       .record_file = plan.get_record_path(group.segment),
@@ -27,7 +26,6 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
       .thread_count = group.segment.thread_count,
       // The active relay sends half of all frames.
       .relay_thread_count = std::min((group.segment.thread_count + 1) / 2, group.relays.at(0).thread_count)};
-  for (const RelayPlan& relay : group.relays) config.switch_config.relay_ports.push_back(relay.mac_address);
 
   std::map<MacAddress, double> engine_weights;
   for (const EnginePlan& engine : plan.engines) {
@@ -54,6 +52,12 @@ class SegmentNode final : public Node {
 };
 
 }  // namespace
+
+SwitchConfig make_switch_config(const GroupPlan& group) {
+  SwitchConfig config{.guarded_groups = {{group.id, group.virtual_endpoints.get_addresses()}}};
+  for (const RelayPlan& relay : group.relays) config.relay_ports.push_back(relay.mac_address);
+  return config;
+}
 
 std::unique_ptr<Node> make_segment_node(const ClusterPlan& plan, std::uint32_t index) {
   return std::make_unique<SegmentNode>(plan, index);

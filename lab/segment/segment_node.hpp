@@ -4,7 +4,12 @@
 
 #include "lab/node/node.hpp"
 
+#include "lab/segment/switch.hpp"
+
 namespace pomona::lab {
+
+// Guards the group's virtual IPs on the ports of its relays.
+SwitchConfig make_switch_config(const GroupPlan& group);
 
 // Starts the segment of the group `index`.
 std::unique_ptr<Node> make_segment_node(const ClusterPlan& plan, std::uint32_t index);

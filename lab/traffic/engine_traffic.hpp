@@ -27,7 +27,6 @@ class EngineTraffic {
   LoadSession open_session(const CallProfile& profile, GroupId group, PinToken pin_token,
                            std::span<const LegSlot> slots, TimePoint now);
   void close_session(const LoadSession& session, TimePoint now);
-  // Records that the relay sent a session which the engine refused for lack of capacity.
 
   // Optional. Call it several packets ahead of receive_packet.
   static void prefetch_leg(const LoadSession& session, std::uint8_t leg_index) {

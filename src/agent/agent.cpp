@@ -1,25 +1,19 @@
 #include "agent/agent.hpp"
 
-#include <sys/resource.h>
-
 #include "engine/socket_transport.hpp"
 
 namespace pomona::agent {
 namespace {
 
 // For the tunnel ports, the relay connections and the event loops.
-constexpr rlim_t kFixedDescriptorCount = 256;
+constexpr std::size_t kFixedDescriptorCount = 256;
 
 void reserve_descriptors(std::uint32_t capacity) {
-  const rlim_t required_count = kPartyCount * capacity + kFixedDescriptorCount;
-  rlimit limit{};
-  port::check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "read RLIMIT_NOFILE");
-  if (limit.rlim_max <= required_count) {
+  const std::size_t required_count = kPartyCount * capacity + kFixedDescriptorCount;
+  if (const std::size_t limit = port::raise_descriptor_limit(); limit <= required_count) {
     throw std::runtime_error(fmt::format("capacity {} needs more than {} file descriptors, but RLIMIT_NOFILE is {}",
-                                         capacity, required_count, limit.rlim_max));
+                                         capacity, required_count, limit));
   }
-  limit.rlim_cur = limit.rlim_max;
-  port::check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
 }
 
 std::vector<std::unique_ptr<engine::Transport>> open_transports(Ipv4Address media_address) {

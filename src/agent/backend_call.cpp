@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "packet/rtcp.hpp"
 #include "packet/rtp.hpp"
+
+#include "common/random.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -27,13 +27,9 @@ void translate_payload_type(MutableBytes packet, const PartyBinding& binding, st
 
 BackendDriver::BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address)
     : local_address_(local_address),
-      next_call_number_(std::uint64_t{std::random_device()()} << 32),
+      next_call_number_(generate_random_integer()),
       backend_(make_backend(backend_loop_)),
-      backend_thread_([this] { backend_loop_.run(); }) {}
-
-BackendDriver::~BackendDriver() {
-  backend_loop_.post_task([this] { backend_loop_.stop(); });
-}
+      backend_thread_(backend_loop_.start_thread("backend")) {}
 
 void BackendDriver::dispatch_events() {
   result_loop_.run_ready_handlers(Duration::zero());

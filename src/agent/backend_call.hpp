@@ -14,7 +14,6 @@ class BackendDriver {
  public:
   // `local_address` is the agent's address toward the engine.
   BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address);
-  ~BackendDriver();
 
   // Delivers the backend's results and the engine's packets to the calls.
   void dispatch_events();

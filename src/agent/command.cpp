@@ -18,12 +18,11 @@ void reload_groups(const std::filesystem::path& config_path, engine::Runtime& ru
 }
 
 void run_agent(const std::string& config_path) {
-  const Result<Config> config = config::read_file(config_path, read_config);
-  if (!config) throw std::runtime_error(config.error());
-  const net::LoggingScope logging(config->log_level);
+  const Config config = get_value_or_throw(config::read_file(config_path, read_config));
+  const net::LoggingScope logging(config.log_level);
   net::EventLoop loop;
   boost::asio::signal_set signals(loop.get_context(), SIGHUP, SIGINT, SIGTERM);
-  Agent agent(loop, *config);
+  Agent agent(loop, config);
 
   bool is_leaving = false;
   const std::function<void(boost::system::error_code, int)> handle_signal = [&](auto error, int signal_number) {
@@ -35,7 +34,7 @@ void run_agent(const std::string& config_path) {
     agent.get_runtime().leave_pool([&] { loop.stop(); });
   };
   signals.async_wait(handle_signal);
-  spdlog::info("event=started engine={:?} capacity={}", config->engine.name, config->engine.capacity);
+  spdlog::info("event=started engine={:?} capacity={}", config.engine.name, config.engine.capacity);
   sd_notify(0, "READY=1");
   loop.run();
 }

@@ -2,15 +2,14 @@
 
 #include <set>
 
+#include "common/engine_protocol.hpp"
+
 namespace pomona::agent {
 namespace {
 
-// The relay's limit.
-constexpr std::size_t kMaxNameSize = 128;
-
 Result<std::string> parse_name(std::string_view text) {
-  if (text.empty() || text.size() > kMaxNameSize)
-    return make_error("expected 1 to {} bytes, got {:?}", kMaxNameSize, text);
+  if (text.empty() || text.size() > kMaxEngineNameSize)
+    return make_error("expected 1 to {} bytes, got {:?}", kMaxEngineNameSize, text);
   return std::string(text);
 }
 

@@ -1,9 +1,9 @@
 #include "agent/ng_client.hpp"
 
-#include <random>
-
 #include "net/asio_address.hpp"
 #include "ng/message.hpp"
+
+#include "common/random.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -26,7 +26,7 @@ Result<boost::json::object> check_reply(boost::json::object reply) {
 NgClient::NgClient(net::EventLoop& loop, Endpoint server, std::size_t window_size)
     : socket_(loop.get_context()),
       window_size_(window_size),
-      next_cookie_(std::uint64_t{std::random_device()()} << 32),
+      next_cookie_(generate_random_integer()),
       receive_buffer_(kMaxDatagramSize),
       timer_(loop, [this] { retransmit_requests(); }) {
   socket_.connect(net::to_asio_endpoint<udp>(server));

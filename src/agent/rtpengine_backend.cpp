@@ -2,8 +2,8 @@
 
 #include "agent/ng_client.hpp"
 #include "agent/rtpengine_commands.hpp"
+#include "common/text.hpp"
 #include "sdp/proto_conversion.hpp"
-#include "sdp/text.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -41,7 +41,7 @@ class RtpengineBackend final : public Backend {
     Call& call = calls_.at(name);
     if (call.is_awaiting_reply) return;
     send_command(call, make_command("query", call.request), Priority::low, [handle_lost](const Reply& reply) {
-      if (!reply && sdp::equals_ignoring_case(reply.error(), "Unknown call-id")) handle_lost();
+      if (!reply && equals_ignoring_case(reply.error(), "Unknown call-id")) handle_lost();
     });
   }
 
@@ -77,7 +77,7 @@ class RtpengineBackend final : public Backend {
     send_command(call, answer->command, Priority::high, [&call, binding = answer->binding](const Reply& reply) {
       const Result<proto::Media> media = reply.and_then(parse_reply_media);
       if (!media) return call.handle_result(make_error("answer: {}", media.error()));
-      call.handle_result(CallBinding{PartyBinding{sdp::to_endpoint(media->endpoint())}, binding});
+      call.handle_result(CallBinding{PartyBinding{to_endpoint(media->endpoint())}, binding});
     });
   }
 

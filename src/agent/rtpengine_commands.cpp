@@ -1,8 +1,8 @@
 #include "agent/rtpengine_commands.hpp"
 
+#include "common/text.hpp"
 #include "sdp/description.hpp"
 #include "sdp/proto_conversion.hpp"
-#include "sdp/text.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -25,8 +25,7 @@ Codecs list_codecs(const proto::Leg& leg) {
 
 const proto::Codec* find_same_encoding(const auto& codecs, const proto::Codec& other) {
   for (const proto::Codec& codec : codecs) {
-    if (sdp::equals_ignoring_case(codec.name(), other.name()) && codec.clock_rate() == other.clock_rate())
-      return &codec;
+    if (sdp::has_same_encoding(codec, other)) return &codec;
   }
   return nullptr;
 }
@@ -90,7 +89,7 @@ object make_offer(const CallRequest& request) {
 // The answer keeps the payload types of rtpengine's offer, which chooses its own for the codecs that it adds.
 Result<Answer> make_answer(const CallRequest& request, const proto::Media& offered) {
   const Party& answerer = request.parties[1];
-  PartyBinding binding{sdp::to_endpoint(offered.endpoint())};
+  PartyBinding binding{to_endpoint(offered.endpoint())};
   Codecs accepted;
   for (const proto::Codec& codec : list_codecs(answerer.media)) {
     const proto::Codec* match = find_same_encoding(offered.codecs(), codec);

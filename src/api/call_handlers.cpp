@@ -9,8 +9,6 @@
 namespace pomona::api {
 namespace {
 
-constexpr std::uint32_t kMaxPageSize = 1000;
-
 template <boost::json::object (*format_record)(const control::CallRecord&)>
 HttpResponse format_call_response(const control::Response& result) {
   const control::CallRecord& record = result.calls.at(0);
@@ -66,9 +64,9 @@ Result<control::ListCalls> parse_page_parameters(const boost::urls::url_view& ur
     if (parameter.key == "cursor" && !absl::SimpleAtoi(parameter.value, &request.cursor)) {
       return make_error("cursor: {:?} is not the next_cursor of a page", parameter.value);
     }
-    if (parameter.key == "limit" &&
-        (!absl::SimpleAtoi(parameter.value, &request.limit) || request.limit == 0 || request.limit > kMaxPageSize)) {
-      return make_error("limit: {:?} is not an integer from 1 to {}", parameter.value, kMaxPageSize);
+    if (parameter.key == "limit" && (!absl::SimpleAtoi(parameter.value, &request.limit) || request.limit == 0 ||
+                                     request.limit > control::kMaxPageSize)) {
+      return make_error("limit: {:?} is not an integer from 1 to {}", parameter.value, control::kMaxPageSize);
     }
   }
   return request;

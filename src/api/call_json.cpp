@@ -98,9 +98,7 @@ class Field {
 
   const sdp::CodecInfo& read_codec() const {
     if (const sdp::CodecInfo* codec = sdp::find_codec(get_text())) return *codec;
-    std::array<std::string_view, sdp::kCodecs.size()> names;
-    std::ranges::transform(sdp::kCodecs, names.begin(), &sdp::CodecInfo::name);
-    return sdp::kCodecs[read_choice(names)];
+    return sdp::kCodecs[read_choice(sdp::kCodecNames)];
   }
 
   Endpoint read_remote() const {
@@ -142,14 +140,14 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   if (const auto field = object.find_member("remote", is_new)) {
     const Endpoint remote = field->read_remote();
     // The previous RTCP endpoint is released together with the previous RTP endpoint.
-    if (remote != sdp::to_endpoint(leg.remote())) leg.clear_remote_rtcp();
-    sdp::set_endpoint(*leg.mutable_remote(), remote);
+    if (remote != to_endpoint(leg.remote())) leg.clear_remote_rtcp();
+    set_endpoint(*leg.mutable_remote(), remote);
   }
   if (const auto field = object.find_member("remote_rtcp")) {
     if (field->is_null()) {
       leg.clear_remote_rtcp();
     } else {
-      sdp::set_endpoint(*leg.mutable_remote_rtcp(), field->read_remote());
+      set_endpoint(*leg.mutable_remote_rtcp(), field->read_remote());
     }
   }
   if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = sdp::to_proto(field->read_codec());
@@ -201,7 +199,7 @@ void read_call(const Field& object, proto::Call& call) {
 }
 
 json::value format_endpoint(const proto::Endpoint& endpoint) {
-  return endpoint.port() == 0 ? json::value() : json::value(to_string(sdp::to_endpoint(endpoint)));
+  return endpoint.port() == 0 ? json::value() : json::value(to_string(to_endpoint(endpoint)));
 }
 
 void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, json::object& object) {

@@ -66,10 +66,10 @@ Result<> validate_call(const proto::Call& call) {
     if (auto result = validate_leg(call.legs(index), index); !result) return result;
   }
   if (call.legs_size() == 2 && call.legs(0).has_remote() &&
-      sdp::to_endpoint(call.legs(0).remote()) == sdp::to_endpoint(call.legs(1).remote()) &&
+      to_endpoint(call.legs(0).remote()) == to_endpoint(call.legs(1).remote()) &&
       !(call.legs(0).shares_endpoint() && call.legs(1).shares_endpoint())) {
     return make_error("legs[1].remote: {:?} is also the remote of legs[0], and the legs do not set shares_endpoint",
-                      to_string(sdp::to_endpoint(call.legs(1).remote())));
+                      to_string(to_endpoint(call.legs(1).remote())));
   }
   return {};
 }

@@ -3,6 +3,8 @@
 #include "api/status_json.hpp"
 #include "api/status_page.hpp"
 
+#include "control/group_prefix.hpp"
+
 namespace pomona::api {
 namespace {
 
@@ -16,16 +18,13 @@ std::optional<std::string> find_query_parameter(const Exchange& exchange, std::s
 
 // Returns the group with the longest prefix that contains `address`, or no group.
 std::vector<GroupDescription> select_owner(const std::vector<GroupDescription>& groups, Ipv4Address address) {
-  std::vector<GroupDescription> owner;
-  int longest_length = -1;
+  std::vector<control::GroupPrefix> prefixes;
   for (const GroupDescription& group : groups) {
-    for (const Ipv4Prefix& prefix : group.prefixes) {
-      if (!prefix.contains(address) || prefix.length <= longest_length) continue;
-      longest_length = prefix.length;
-      owner = {group};
-    }
+    for (const Ipv4Prefix& prefix : group.prefixes) prefixes.push_back({prefix, group.id});
   }
-  return owner;
+  const std::optional<GroupId> owner = control::find_owner_group(prefixes, address);
+  if (!owner) return {};
+  return {*std::ranges::find(groups, *owner, &GroupDescription::id)};
 }
 
 }  // namespace

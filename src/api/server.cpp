@@ -9,6 +9,8 @@
 #include "api/connection.hpp"
 #include "api/status_json.hpp"
 
+#include "net/asio_address.hpp"
+
 namespace pomona::api {
 namespace {
 
@@ -116,7 +118,7 @@ std::deque<ServerThread> make_threads(Backend& backend, const FailoverHistory& f
 
 asio::ip::tcp::acceptor open_acceptor(asio::io_context& context, Endpoint endpoint) {
   try {
-    return {context, {asio::ip::address_v4(to_underlying(endpoint.address)), endpoint.port}};
+    return {context, net::to_asio_endpoint<asio::ip::tcp>(endpoint)};
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(
         fmt::format("the API cannot listen on {}: {}", to_string(endpoint), error.code().message()));

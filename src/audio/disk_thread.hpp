@@ -7,15 +7,10 @@
 
 namespace pomona::audio {
 
-// Runs file operations in order, so that the media thread never waits for a disk.
+// Runs file operations in order, so that the media thread never waits for a disk. Destruction finishes them.
 class DiskThread {
  public:
   static constexpr std::size_t kMaxQueuedTaskCount = 32768;
-
-  // Finishes the queued tasks.
-  ~DiskThread() {
-    loop_.post_task([this] { loop_.stop(); });
-  }
 
   // Returns false, and drops `task`, if the queue is full.
   bool post_task(std::function<void()> task) {
@@ -31,7 +26,7 @@ class DiskThread {
  private:
   net::EventLoop loop_;
   std::atomic<std::size_t> queued_task_count_ = 0;
-  std::jthread thread_{[this] { loop_.run(); }};
+  std::jthread thread_ = loop_.start_thread("disk");
 };
 
 }  // namespace pomona::audio

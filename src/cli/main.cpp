@@ -28,7 +28,7 @@ void check_config(const std::string& path, std::string type) {
     if (type == "agent") return config::visit_text(text, path, agent::read_config);
     return relay::parse_relay_config(text, path).map([](const relay::RelayConfig&) {});
   });
-  if (!result) throw std::runtime_error(result.error());
+  get_value_or_throw(result);
   fmt::print("{}: valid {} configuration\n", path, type);
 }
 

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
+#include <algorithm>
+
 namespace pomona {
 namespace {
 
@@ -12,6 +14,10 @@ std::pair<std::string, std::string> split_once(std::string_view text, char separ
 }
 
 }  // namespace
+
+bool contains_address(std::span<const Ipv4Prefix> prefixes, Ipv4Address address) {
+  return std::ranges::any_of(prefixes, [address](const Ipv4Prefix& prefix) { return prefix.contains(address); });
+}
 
 Result<Ipv4Address> parse_ipv4_address(std::string_view text) {
   in_addr address{};

@@ -10,6 +10,8 @@
 #include "common/identifiers.hpp"
 #include "common/result.hpp"
 
+#include <span>
+
 namespace pomona {
 
 enum class Ipv4Address : std::uint32_t {};
@@ -37,6 +39,18 @@ struct Ipv4Prefix {
   }
   bool operator==(const Ipv4Prefix&) const = default;
 };
+
+// Consecutive addresses.
+struct AddressRange {
+  Ipv4Address first_address{};
+  std::uint32_t address_count = 1;
+
+  bool contains(Ipv4Address address) const {
+    return to_underlying(address) - to_underlying(first_address) < address_count;
+  }
+};
+
+bool contains_address(std::span<const Ipv4Prefix> prefixes, Ipv4Address address);
 
 constexpr Ipv4Address operator+(Ipv4Address address, std::uint32_t offset) {
   return Ipv4Address{to_underlying(address) + offset};

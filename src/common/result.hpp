@@ -8,6 +8,8 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include <stdexcept>
+
 namespace pomona {
 
 // A value, or a message that names the field and value at fault.
@@ -17,6 +19,13 @@ using Result = tl::expected<Value, std::string>;
 template <typename... Arguments>
 tl::unexpected<std::string> make_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return tl::make_unexpected(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Throws the error of `result` as a std::runtime_error, after "CONTEXT: " unless `context` is empty.
+template <typename Value>
+Value get_value_or_throw(Result<Value> result, std::string_view context = {}) {
+  if (!result) throw std::runtime_error(fmt::format("{}{}{}", context, context.empty() ? "" : ": ", result.error()));
+  if constexpr (!std::is_void_v<Value>) return std::move(*result);
 }
 
 // Aborts, in release builds too, unless `condition` holds.

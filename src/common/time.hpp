@@ -22,6 +22,10 @@ struct GroupClock {
   bool operator==(const GroupClock&) const = default;
 };
 
+constexpr Duration from_seconds(double seconds) { return std::chrono::round<Duration>(seconds * 1s); }
+constexpr Duration from_milliseconds(double milliseconds) { return from_seconds(milliseconds / 1000); }
+
+constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 constexpr double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }

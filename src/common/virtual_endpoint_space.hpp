@@ -18,6 +18,9 @@ constexpr std::uint32_t get_steering_bucket(LegSlot slot) { return to_underlying
 
 // Tunnel packets use one UDP port per steering bucket, so that both directions of a leg reach the same worker.
 inline constexpr std::uint16_t kFirstTunnelPort = 4096;
+inline constexpr std::uint16_t kTunnelPortEnd = kFirstTunnelPort + 2 * kSteeringBucketCount;
+
+constexpr bool is_tunnel_port(std::uint16_t port) { return port >= kFirstTunnelPort && port < kTunnelPortEnd; }
 
 constexpr std::uint16_t get_tunnel_port(LegSlot slot) { return kFirstTunnelPort + 2 * get_steering_bucket(slot); }
 
@@ -31,7 +34,8 @@ struct VirtualEndpointSpace {
 
   std::uint32_t get_slot_count() const { return address_count * (port_count / 2); }
 
-  bool contains(Ipv4Address address) const { return get_address_index(address) < address_count; }
+  AddressRange get_addresses() const { return {first_address, address_count}; }
+  bool contains(Ipv4Address address) const { return get_addresses().contains(address); }
 
   // Returns the RTP endpoint of `slot`. The RTCP port is the next one.
   Endpoint get_endpoint(LegSlot slot) const {

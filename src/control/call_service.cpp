@@ -5,7 +5,6 @@
 namespace pomona::control {
 namespace {
 
-constexpr std::uint32_t kMaxPageSize = 1000;
 // Short, so that calls are spread one by one at a low setup rate.
 constexpr GroupTime kAllowanceLifetime = 10ms;
 
@@ -122,7 +121,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   bool releases_endpoint = false;
   for (int index = 0; index < call.legs_size(); ++index) {
     const rules::Leg& leg = rule->legs[index];
-    const bool keeps_remote = rules::decode_endpoint(call.legs(index).remote()) == leg.remote;
+    const bool keeps_remote = to_endpoint(call.legs(index).remote()) == leg.remote;
     if (keeps_remote && rules::decode_rtcp_endpoint(call.legs(index)) == leg.remote_rtcp) continue;
     state.mutable_legs(index)->set_is_detached(leg.is_detached && keeps_remote);
     state.mutable_legs(index)->set_is_rtcp_detached(false);
@@ -211,10 +210,9 @@ std::optional<Response> CallService::check_endpoints(const proto::Call& call, co
   const bool is_ordered = call.has_request_order() && (rule == nullptr || rule->request_order != call.request_order());
   for (int index = 0; index < call.legs_size(); ++index) {
     const proto::Leg& leg = call.legs(index);
-    const Endpoint remote = rules::decode_endpoint(leg.remote());
+    const Endpoint remote = to_endpoint(leg.remote());
     if (!remote.is_specified()) continue;
-    for (const Endpoint endpoint :
-         {remote, leg.has_remote_rtcp() ? rules::decode_endpoint(leg.remote_rtcp()) : remote}) {
+    for (const Endpoint endpoint : {remote, leg.has_remote_rtcp() ? to_endpoint(leg.remote_rtcp()) : remote}) {
       if (config_.virtual_endpoints.contains(endpoint.address)) {
         return make_failure(Outcome::invalid, "legs[{}].remote: {} is a virtual endpoint", index, to_string(endpoint));
       }
@@ -226,7 +224,7 @@ std::optional<Response> CallService::check_endpoints(const proto::Call& call, co
       response.owner_group = owner;
       return response;
     }
-    if (index > 0 && remote == rules::decode_endpoint(call.legs(0).remote()) &&
+    if (index > 0 && remote == to_endpoint(call.legs(0).remote()) &&
         !(leg.shares_endpoint() && call.legs(0).shares_endpoint())) {
       return make_failure(Outcome::invalid, "legs[{}].remote: {} is also the first leg's", index, to_string(remote));
     }
@@ -245,7 +243,7 @@ std::optional<Response> CallService::check_endpoints(const proto::Call& call, co
 
 const rules::Rule* CallService::find_newer_holder(const proto::Call& call, const proto::Leg& leg,
                                                   Endpoint endpoint) const {
-  if (rules::is_default_rtcp_endpoint(endpoint, rules::decode_endpoint(leg.remote()))) return nullptr;
+  if (rules::is_default_rtcp_endpoint(endpoint, to_endpoint(leg.remote()))) return nullptr;
   for (const LegSlot slot : table_.find_endpoint_holders(endpoint)) {
     const rules::Rule& holder = *table_.find_rule(slot);
     const rules::Leg& other = holder.get_leg(slot);

@@ -8,15 +8,9 @@
 #include "placement/health_monitor.hpp"
 #include "replication/config.hpp"
 
+#include "control/group_prefix.hpp"
+
 namespace pomona::control {
-
-// SBC media addresses of one group. The longest matching prefix decides.
-struct GroupPrefix {
-  Ipv4Prefix prefix;
-  GroupId group{};
-};
-
-std::optional<GroupId> find_owner_group(std::span<const GroupPrefix> prefixes, Ipv4Address address);
 
 struct Config {
   // Names this relay and its group.

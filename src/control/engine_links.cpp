@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "common/engine_protocol.hpp"
+
 namespace pomona::control {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 1;
-constexpr std::size_t kMaxNameSize = 128;
 constexpr std::size_t kMaxFailureReasonSize = 200;
 constexpr Duration kDemandInterval = 50ms;
 // TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Demand is
@@ -19,17 +19,17 @@ constexpr std::size_t kActivationRoundCount = 12;
 constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
 
 Result<> validate_registration(const proto::Register& registration, GroupId group) {
-  if (registration.protocol_version() != kProtocolVersion) {
-    return make_error("protocol_version is {}, expected {}", registration.protocol_version(), kProtocolVersion);
+  if (registration.protocol_version() != kEngineProtocolVersion) {
+    return make_error("protocol_version is {}, expected {}", registration.protocol_version(), kEngineProtocolVersion);
   }
   if (registration.group_id() != to_underlying(group)) {
     return make_error("group_id is {}, but this relay is in group {}", registration.group_id(), to_underlying(group));
   }
-  if (registration.name().empty() || registration.name().size() > kMaxNameSize) {
-    return make_error("name has {} bytes, expected 1 to {}", registration.name().size(), kMaxNameSize);
+  if (registration.name().empty() || registration.name().size() > kMaxEngineNameSize) {
+    return make_error("name has {} bytes, expected 1 to {}", registration.name().size(), kMaxEngineNameSize);
   }
-  if (registration.failure_domain().size() > kMaxNameSize) {
-    return make_error("failure_domain has more than {} bytes", kMaxNameSize);
+  if (registration.failure_domain().size() > kMaxEngineNameSize) {
+    return make_error("failure_domain has more than {} bytes", kMaxEngineNameSize);
   }
   if (registration.incarnation() == 0) return make_error("incarnation is 0");
   if (registration.run_id() == 0) return make_error("run_id is 0");

@@ -8,7 +8,7 @@ namespace {
 void prefetch_setup(const rules::RuleTable& table, const proto::Call& call) {
   table.prefetch_id(call.id());
   for (const proto::Leg& leg : call.legs()) {
-    Endpoint remote = rules::decode_endpoint(leg.remote());
+    Endpoint remote = to_endpoint(leg.remote());
     table.prefetch_endpoint(remote);
     ++remote.port;
     table.prefetch_endpoint(remote);

@@ -45,6 +45,9 @@ struct GetCall {
   bool is_speculative = false;
 };
 
+// The largest ListCalls::limit.
+inline constexpr std::uint32_t kMaxPageSize = 1000;
+
 // A call that exists during a whole listing appears exactly once, also across a takeover.
 struct ListCalls {
   std::uint32_t cursor = 0;

@@ -18,12 +18,6 @@ constexpr int kMaxRedirectCount = 4;
 constexpr Duration kHealthCheckTimeout = 2s;
 constexpr unsigned kTemporaryRedirect = 307;
 
-template <typename Value>
-Value get_value_or_throw(Result<Value> result, std::string_view context) {
-  if (!result) throw std::runtime_error(fmt::format("{}: {}", context, result.error()));
-  return std::move(*result);
-}
-
 std::string load_token(const ClientOptions& options) {
   std::string token = options.token;
   if (!options.token_file.empty() && !std::getline(std::ifstream(options.token_file), token)) {

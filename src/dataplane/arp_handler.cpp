@@ -45,8 +45,7 @@ void ArpHandler::handle_rival(const packet::ArpPacket& packet) {
 
 // The reply goes to the frame's source, so that a request cannot direct it at a third host.
 void ArpHandler::answer_request(const packet::ArpMessage& request, const MacAddress& source) {
-  const packet::ArpMessage reply{packet::ArpOperation::reply, context_.mac, request.target_address, request.sender_mac,
-                                 request.sender_address};
+  const packet::ArpMessage reply = packet::make_arp_reply(request, context_.mac);
   if (request.target_address == context_.config.media_address) {
     transmitter_.send_arp(Fencing::exempt, source, {reply});
   } else if (context_.role.is_active && context_.config.endpoint_space.contains(request.target_address)) {

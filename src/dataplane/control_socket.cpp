@@ -63,8 +63,7 @@ void ControlSocket::send_datagrams(bool may_transmit) {
 }
 
 bool ControlSocket::admit_source(Ipv4Address source) {
-  const bool is_allowed = std::ranges::any_of(context_.config.control_sources,
-                                              [&](const Ipv4Prefix& prefix) { return prefix.contains(source); });
+  const bool is_allowed = contains_address(context_.config.control_sources, source);
   if (!is_allowed) context_.count_drop(DropReason::control_source_denied);
   return is_allowed;
 }

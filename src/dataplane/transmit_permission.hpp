@@ -5,6 +5,8 @@
 #include "common/identifiers.hpp"
 #include "common/time.hpp"
 
+#include "common/atomic_maximum.hpp"
+
 namespace pomona::dataplane {
 
 // A deadline that applies to one epoch. One thread at a time sets it; any thread reads it.
@@ -37,11 +39,7 @@ struct TransmitPermission {
   // Highest epoch of any authenticated announcement or probe reply.
   std::atomic<Epoch> highest_seen_epoch{};
 
-  void record_epoch(Epoch epoch) {
-    Epoch highest = highest_seen_epoch;
-    while (epoch > highest && !highest_seen_epoch.compare_exchange_weak(highest, epoch)) {
-    }
-  }
+  void record_epoch(Epoch epoch) { store_maximum(highest_seen_epoch, epoch); }
 
   bool is_superseded(Epoch epoch) const { return highest_seen_epoch > epoch; }
 

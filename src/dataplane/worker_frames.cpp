@@ -9,10 +9,6 @@ constexpr std::size_t kFramesPerPoll = 2048;
 // A poll replays this many frames more than the previous one received, so that the backlog shrinks.
 constexpr std::size_t kReplaySurplus = 2048;
 
-bool is_tunnel_port(std::uint16_t port) {
-  return port >= kFirstTunnelPort && port < kFirstTunnelPort + 2 * kSteeringBucketCount;
-}
-
 // Validates nothing, but gives one result for all frames of a stream.
 bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
   if (frame.size() <= ipv4_offset) return false;

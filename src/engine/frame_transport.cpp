@@ -40,9 +40,7 @@ void FrameTransport::answer_arp_request(Bytes frame) {
 
   const packet::EthernetHeader header{request.sender_mac, mac_address_, ethernet->header.vlan_id};
   if (std::uint8_t* output = allocate_frame(packet::get_arp_frame_size(header))) {
-    packet::write_arp_frame(
-        output, header,
-        {{packet::ArpOperation::reply, mac_address_, address_, request.sender_mac, request.sender_address}});
+    packet::write_arp_frame(output, header, {packet::make_arp_reply(request, mac_address_)});
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/engine_protocol.hpp"
+
 namespace pomona::engine {
 namespace {
 
@@ -31,7 +33,7 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
 Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation,
                        TimePoint now, Effects& effects)
     : group_(group), last_contact_time_(now) {
-  registration_.set_protocol_version(kProtocolVersion);
+  registration_.set_protocol_version(kEngineProtocolVersion);
   registration_.set_group_id(to_underlying(group));
   registration_.set_name(config.name);
   registration_.set_run_id(run_id);

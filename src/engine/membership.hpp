@@ -10,8 +10,6 @@
 
 namespace pomona::engine {
 
-inline constexpr std::uint32_t kProtocolVersion = 1;
-
 // The control protocol with one group: registration, epoch fencing, sessions and the quota ledger.
 //
 // Each membership registers as a new incarnation. Ending one is therefore always safe: whatever quota the group's log

@@ -2,25 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/random.hpp"
+
+#include "common/engine_protocol.hpp"
+
 namespace pomona::engine {
 namespace {
 
 // Only a media thread that has hung falls this far behind.
 constexpr std::size_t kMaxQueuedCommandCount = 1 << 20;
 
-std::uint64_t generate_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
-
 }  // namespace
 
 Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOptions& options,
                  std::vector<std::unique_ptr<Transport>> transports, Application& application)
-    : control_plane_(config, generate_seed()),
+    : control_plane_(config, generate_random_integer()),
       media_plane_(config.media_address, options.secret, application),
       media_loop_(media_plane_, std::move(transports), options.tick_interval),
-      connections_(loop, {.secret = options.secret, .purpose = std::string(kTransportPurpose)},
+      connections_(loop, {.secret = options.secret, .purpose = kEngineTransportPurpose},
                    {.handle_open = [this](auto connection, auto dialer) { handle_open(connection, *dialer); },
                     .handle_message = std::bind_front(&Runtime::handle_message, this),
                     .handle_close = std::bind_front(&Runtime::handle_close, this)}),

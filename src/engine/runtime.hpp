@@ -11,9 +11,6 @@
 
 namespace pomona::engine {
 
-// The `purpose` of the control connections.
-inline constexpr std::string_view kTransportPurpose = "engine";
-
 struct RuntimeOptions {
   std::string secret;
   // The longest that a packet waits for the media thread.

@@ -4,23 +4,23 @@
 #include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 
 #include "guard/kernel_guard.hpp"
 #include "net/logging.hpp"
 
+#include "common/signal_waiter.hpp"
+
 namespace pomona::guard {
 namespace {
 
-// Runs until one of `stop_signals`, which are blocked, arrives.
-void run_guard(const GuardConfig& config, const sigset_t& stop_signals) {
+// Runs until one of `stop_signals` arrives.
+void run_guard(const GuardConfig& config, const SignalWaiter& stop_signals) {
   KernelGuard guard(config);
   spdlog::info("event=guard_started interfaces={} groups={}", config.interfaces.size(), config.groups.size());
   sd_notify(0, "READY=1");
 
   std::map<GroupId, std::uint64_t> logged_drop_counts;
-  const timespec check_interval{.tv_sec = 1};
-  while (sigtimedwait(&stop_signals, nullptr, &check_interval) < 0) {
+  while (stop_signals.wait_for_signal(1s) == 0) {
     guard.restore_filters();
     for (const GuardedGroup& group : config.groups) {
       const GroupState state = guard.get_group_state(group.id);
@@ -33,17 +33,12 @@ void run_guard(const GuardConfig& config, const sigset_t& stop_signals) {
 }
 
 void run_command(const std::string& config_path, bool removes_filters) {
-  const auto config = config::read_file(config_path, read_guard_config);
-  if (!config) throw std::runtime_error(config.error());
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const GuardConfig config = get_value_or_throw(config::read_file(config_path, read_guard_config));
+  const SignalWaiter stop_signals({SIGINT, SIGTERM});
   const net::LoggingScope logging;
   // libbpf prints expected results, such as an absent filter, as errors. Real failures become exceptions.
   libbpf_set_print(nullptr);
-  removes_filters ? remove_filters(*config) : run_guard(*config, stop_signals);
+  removes_filters ? remove_filters(config) : run_guard(config, stop_signals);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include "packet/arp.hpp"
 
+#include "common/atomic_maximum.hpp"
+
 namespace pomona::guard {
 
 EpochFilter::EpochFilter(const std::vector<GuardedGroup>& groups, const EpochTable& epochs) : groups_(groups.size()) {
@@ -38,10 +40,7 @@ Verdict EpochFilter::classify_arp(Bytes bytes) const {
 
 void EpochFilter::raise_epoch(GroupId id, Epoch epoch) {
   for (Group& group : groups_) {
-    if (group.id != id) continue;
-    Epoch known_epoch = group.epoch;
-    while (known_epoch < epoch && !group.epoch.compare_exchange_weak(known_epoch, epoch)) {
-    }
+    if (group.id == id) store_maximum(group.epoch, epoch);
   }
 }
 

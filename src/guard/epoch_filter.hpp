@@ -16,7 +16,7 @@ namespace pomona::guard {
 
 struct GuardedGroup {
   GroupId id{};
-  port::AddressRange virtual_addresses;
+  AddressRange virtual_addresses;
 };
 
 using EpochTable = std::map<GroupId, Epoch>;

@@ -16,7 +16,7 @@ Result<std::string> parse_interface_name(std::string_view text) {
 
 GuardedGroup read_group(const config::Table& table, const std::vector<GuardedGroup>& earlier_groups) {
   const GroupId id{table.get_integer<std::uint16_t>("id", config::kRequired)};
-  const port::AddressRange addresses{
+  const AddressRange addresses{
       table.get_parsed("first_address", config::kRequired, parse_ipv4_address),
       table.get_integer<std::uint32_t>("address_count", VirtualEndpointSpace{}.address_count, {1, kMaxAddressCount})};
   for (const auto& [other_id, other_addresses] : earlier_groups) {

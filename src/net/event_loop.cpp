@@ -20,6 +20,14 @@ EventLoop::~EventLoop() = default;
 
 void EventLoop::run() { state_->context.run(); }
 
+std::jthread EventLoop::start_thread(const char* name) {
+  return std::jthread([this, name](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), name);
+    const std::stop_callback stop_loop(stop_token, [this] { post_task([this] { stop(); }); });
+    run();
+  });
+}
+
 void EventLoop::run_ready_handlers(Duration timeout) {
   // Bounded, so that a busy socket cannot starve the caller's own work.
   constexpr int kMaxHandlerCount = 64;

@@ -9,6 +9,8 @@
 
 #include "common/time.hpp"
 
+#include <thread>
+
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
 }
@@ -22,6 +24,9 @@ class EventLoop {
 
   // Runs handlers until stop().
   void run();
+  // Calls run() on a new thread called `name`. Destroying the result lets the tasks posted so far finish, then stops
+  // the loop.
+  [[nodiscard]] std::jthread start_thread(const char* name);
   // Waits up to `timeout` for a handler, then runs the handlers that are ready. For a thread with its own main loop.
   void run_ready_handlers(Duration timeout);
 

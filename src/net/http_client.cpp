@@ -151,10 +151,7 @@ class HttpClient::State {
  public:
   State(EventLoop& loop, const Url& server, const HttpClientOptions& options)
       : loop_(loop), server_(server), options_(options) {
-    if (!server.uses_tls) return;
-    Result<asio::ssl::context> context = create_tls_context(options.tls);
-    if (!context) throw std::runtime_error(context.error());
-    tls_context_.emplace(std::move(*context));
+    if (server.uses_tls) tls_context_.emplace(get_value_or_throw(create_tls_context(options.tls)));
   }
 
   ~State() {

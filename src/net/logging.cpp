@@ -3,6 +3,8 @@
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include <csignal>
+
 namespace pomona::net {
 namespace {
 
@@ -23,6 +25,8 @@ Result<spdlog::level::level_enum> parse_log_level(std::string_view text) {
 }
 
 LoggingScope::LoggingScope(spdlog::level::level_enum level) {
+  // The reader of standard error may go away.
+  std::signal(SIGPIPE, SIG_IGN);
   spdlog::init_thread_pool(kMaxQueuedLineCount, 1);
   install_logger(
       std::make_shared<spdlog::async_logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>(),

@@ -2,7 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "sdp/text.hpp"
+#include "common/text.hpp"
 
 namespace pomona::ng {
 namespace {
@@ -40,7 +40,7 @@ class Decoder {
   std::optional<Integer> read_number(char terminator) {
     const std::size_t length = input_.find(terminator);
     if (length == std::string_view::npos) return std::nullopt;
-    const auto number = sdp::parse_integer<Integer>(input_.substr(0, length));
+    const auto number = parse_integer<Integer>(input_.substr(0, length));
     if (number) input_.remove_prefix(length + 1);
     return number;
   }
@@ -84,7 +84,7 @@ void encode_integer(const fmt::format_int& digits, std::string& output) {
 Result<json::value> decode_bencode(std::string_view text, const json::storage_ptr& storage) {
   Decoder decoder(text);
   json::value value(storage);
-  if (decoder.read_value(value, 0) && sdp::trim_whitespace(decoder.get_unread_input()).empty()) return value;
+  if (decoder.read_value(value, 0) && trim_whitespace(decoder.get_unread_input()).empty()) return value;
   const std::string_view rest = decoder.get_unread_input();
   return make_error("invalid bencode, or more than {} levels, at offset {}: {:?}", kMaxNestingDepth,
                     text.size() - rest.size(), rest.substr(0, 20));

@@ -20,7 +20,7 @@ bool is_answered(const proto::Branch& branch) { return !branch.legs().empty(); }
 const proto::Codec* find_transcoded_codec(const proto::Branch& branch, int leg_index) {
   if (!is_answered(branch)) return nullptr;
   const proto::Codec& codec = branch.legs(leg_index).codec();
-  return sdp::equals_ignoring_case(codec.name(), branch.legs(1 - leg_index).codec().name()) ? nullptr : &codec;
+  return equals_ignoring_case(codec.name(), branch.legs(1 - leg_index).codec().name()) ? nullptr : &codec;
 }
 
 void disconnect_leg(proto::Leg& leg) {

@@ -3,14 +3,14 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/call_validation.hpp"
-#include "sdp/text.hpp"
+#include "common/text.hpp"
+
+#include "control/requests.hpp"
 
 namespace pomona::ng {
 namespace {
 
 namespace json = boost::json;
-
-constexpr std::uint32_t kMaxListLimit = 1000;
 
 template <typename Value>
 using NameTable = std::initializer_list<std::pair<std::string_view, Value>>;
@@ -105,7 +105,7 @@ void read_flags(const std::string& prefix, const json::value& value, Command& co
 // Kamailio sends the numbers of a script as strings.
 Result<std::uint32_t> read_positive_integer(std::string_view key, const json::value& value, std::uint32_t maximum) {
   const std::string text = value.is_string() ? std::string(value.get_string()) : json::serialize(value);
-  const auto number = sdp::parse_integer<std::uint32_t>(text);
+  const auto number = parse_integer<std::uint32_t>(text);
   if (number >= 1U && number <= maximum) return *number;
   return make_error("{}: {:?} is not an integer from 1 to {}", key, text.substr(0, 40), maximum);
 }
@@ -123,7 +123,7 @@ Result<> read_member(const std::string& key, const json::value& value, Command& 
   }
   if (key == "limit"sv) {
     return read_positive_integer(key, value, UINT32_MAX).map([&](std::uint32_t limit) {
-      command.list_limit = std::min(limit, kMaxListLimit);
+      command.list_limit = std::min(limit, control::kMaxPageSize);
     });
   }
   if (key != "command"sv && key != "received-from"sv) read_flags(key == "flags"sv ? "" : key + '-', value, command);

@@ -21,9 +21,7 @@ FrontEnd::FrontEnd(const ServiceConfig& config, api::CallBackend& backend, Datag
       backend_(backend),
       send_datagram_(std::move(send_datagram)) {}
 
-bool FrontEnd::is_allowed_source(Ipv4Address source) const {
-  return std::ranges::any_of(allowed_sources_, [source](const Ipv4Prefix& prefix) { return prefix.contains(source); });
-}
+bool FrontEnd::is_allowed_source(Ipv4Address source) const { return contains_address(allowed_sources_, source); }
 
 void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, WallTime now) {
   const std::optional<Message> message = split_message(datagram.payload);

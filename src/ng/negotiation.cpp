@@ -17,7 +17,7 @@ const proto::Codec* find_codec_if(const Codecs& codecs, const auto& predicate) {
 const proto::Codec* find_equivalent(const Codecs& codecs, const proto::Codec& codec) {
   const proto::Codec* result = nullptr;
   for (const proto::Codec& other : codecs) {
-    if (other.clock_rate() != codec.clock_rate() || !sdp::equals_ignoring_case(other.name(), codec.name())) continue;
+    if (!sdp::has_same_encoding(other, codec)) continue;
     if (result == nullptr || other.payload_type() == codec.payload_type()) result = &other;
   }
   return result;
@@ -32,8 +32,8 @@ const proto::Codec* find_telephone_event(const Codecs& codecs, std::uint32_t clo
 }
 
 bool matches_option(const proto::Codec& codec, std::string_view option) {
-  if (!sdp::equals_ignoring_case(sdp::take_field(option, '/'), codec.name())) return false;
-  return option.empty() || sdp::parse_integer<std::uint32_t>(sdp::take_field(option, '/')) == codec.clock_rate();
+  if (!equals_ignoring_case(take_field(option, '/'), codec.name())) return false;
+  return option.empty() || parse_integer<std::uint32_t>(take_field(option, '/')) == codec.clock_rate();
 }
 
 // Returns options.size() if no option names `codec`.

@@ -20,7 +20,7 @@ void set_totals(json::value& target, const dataplane::LegStatistics& statistics)
 }
 
 void set_media(json::value& target, const proto::Leg& leg, const control::LegRecord& record) {
-  const Endpoint remote = sdp::to_endpoint(leg.remote());
+  const Endpoint remote = to_endpoint(leg.remote());
   target = {
       {"index", 1}, {"type", "audio"}, {"protocol", "RTP/AVP"}, {"codec", leg.codec().name()}, {"streams", nullptr}};
   json::value& stream = target.at("streams").emplace_array().emplace_back(nullptr);

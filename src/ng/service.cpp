@@ -1,8 +1,8 @@
 #include "ng/service.hpp"
 
 #include "api/event_loop.hpp"
+#include "common/text.hpp"
 #include "ng/front_end.hpp"
-#include "sdp/text.hpp"
 
 namespace pomona::ng {
 
@@ -17,7 +17,7 @@ std::string_view find_shard_key(std::string_view payload) {
   const std::size_t position = payload.find(kKey);
   if (position == std::string_view::npos) return {};
   payload.remove_prefix(position + kKey.size());
-  const std::size_t length = sdp::parse_integer<std::size_t>(sdp::take_field(payload, ':')).value_or(0);
+  const std::size_t length = parse_integer<std::size_t>(take_field(payload, ':')).value_or(0);
   return payload.substr(0, length);
 }
 

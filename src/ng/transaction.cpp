@@ -16,7 +16,7 @@ constexpr int kMaxAttemptCount = 3;
 Result<> validate_endpoints(const proto::Media& media) {
   for (const proto::Endpoint* endpoint : {&media.endpoint(), &media.rtcp_endpoint()}) {
     if (endpoint->address() == 0) continue;
-    if (auto result = api::validate_remote(sdp::to_endpoint(*endpoint)); !result) return result;
+    if (auto result = api::validate_remote(to_endpoint(*endpoint)); !result) return result;
   }
   return {};
 }
@@ -127,7 +127,7 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
 }
 
 Reply Transaction::make_description_reply(const control::CallRecord& record) {
-  sdp::set_endpoint(*forwarded_.media.mutable_endpoint(), record.legs[forwarded_.leg_index].local);
+  set_endpoint(*forwarded_.media.mutable_endpoint(), record.legs[forwarded_.leg_index].local);
   return make_reply("ok", "sdp", sdp::rewrite_description(description_, forwarded_.media, command_.replaces_origin));
 }
 

@@ -26,6 +26,11 @@ struct ArpMessage {
   bool operator==(const ArpMessage&) const = default;
 };
 
+// Returns the answer to `request` of the host that has its target address and `mac_address`.
+constexpr ArpMessage make_arp_reply(const ArpMessage& request, const MacAddress& mac_address) {
+  return {ArpOperation::reply, mac_address, request.target_address, request.sender_mac, request.sender_address};
+}
+
 struct ArpEpoch {
   GroupId group{};
   Epoch epoch{};

@@ -7,11 +7,21 @@
 
 #include <array>
 
+#include <sys/resource.h>
+
 namespace pomona::port {
 
 int check_system_call(int result, std::string_view operation) {
   if (result < 0) throw fmt::system_error(errno, "cannot {}", operation);
   return result;
+}
+
+std::size_t raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "read RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
+  return limit.rlim_max;
 }
 
 Descriptor create_epoll() {

@@ -28,6 +28,9 @@ class Descriptor {
   int value_;
 };
 
+// Raises the soft RLIMIT_NOFILE to the hard one, and returns it.
+std::size_t raise_descriptor_limit();
+
 Descriptor create_epoll();
 // Watches `descriptor` for input; its events carry `context`.
 void add_to_epoll(const Descriptor& epoll, int descriptor, void* context = nullptr);

@@ -11,16 +11,6 @@ namespace pomona::port {
 
 enum class PortType : std::uint8_t { segment, xdp };
 
-// Consecutive addresses.
-struct AddressRange {
-  Ipv4Address first_address{};
-  std::uint32_t address_count = 1;
-
-  bool contains(Ipv4Address address) const {
-    return to_underlying(address) - to_underlying(first_address) < address_count;
-  }
-};
-
 // Fits an MTU of 60,000 without fragmentation.
 inline constexpr std::size_t kDefaultDatagramSize = 59'900;
 // 20 ms of 214-byte frames at 7 M frames/s.

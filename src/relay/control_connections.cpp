@@ -1,16 +1,13 @@
 #include "relay/control_connections.hpp"
 
+#include "common/engine_protocol.hpp"
+
 namespace pomona::relay {
 namespace {
 
 constexpr std::size_t kMaxPeerConnectionCount = 64;
 // The largest log entry, with room for its envelope.
 constexpr std::size_t kMaxPeerMessageSize = replication::kMaxPayloadSize + (1 << 20);
-
-void start_listening(net::MessageTransport& transport, std::string_view key, Endpoint endpoint) {
-  const Result<Endpoint> result = transport.listen(endpoint);
-  if (!result) throw std::runtime_error(fmt::format("{}: {}", key, result.error()));
-}
 
 }  // namespace
 
@@ -24,10 +21,11 @@ ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& 
                        .max_connection_count = kMaxPeerConnectionCount,
                        .flushes_automatically = false},
                       make_peer_handlers()),
-      engine_transport_(loop, {.secret = config.control.secret, .purpose = "engine", .flushes_automatically = false},
-                        make_engine_handlers()) {
-  start_listening(peer_transport_, "listen.replication", config.replication_listen);
-  start_listening(engine_transport_, "listen.engines", config.engine_listen);
+      engine_transport_(
+          loop, {.secret = config.control.secret, .purpose = kEngineTransportPurpose, .flushes_automatically = false},
+          make_engine_handlers()) {
+  get_value_or_throw(peer_transport_.listen(config.replication_listen), "listen.replication");
+  get_value_or_throw(engine_transport_.listen(config.engine_listen), "listen.engines");
   set_peers(config.peers);
 }
 

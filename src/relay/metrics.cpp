@@ -21,8 +21,6 @@ constexpr std::array kOutcomeNames{"ok",          "duplicate",        "not_found
                                    "no_capacity", "no_ports",         "overloaded"};
 static_assert(kOutcomeNames.size() == RequestCounters{}.outcome_counts.size());
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 class MetricList {
  public:
   explicit MetricList(GroupId group) : group_label_{"group", std::to_string(to_underlying(group))} {}

@@ -32,12 +32,6 @@ std::jthread start_thread(std::string name, Priority priority, std::function<voi
   });
 }
 
-std::unique_ptr<port::Port> open_media_port(const port::PortConfig& config) {
-  Result<std::unique_ptr<port::Port>> port = port::open_port(config);
-  if (!port) throw std::runtime_error(port.error());
-  return std::move(*port);
-}
-
 api::Role get_api_role(const failover::Status& status) {
   if (status.role == failover::Role::active) return api::Role::active;
   if (status.role == failover::Role::standby) return api::Role::standby;
@@ -48,7 +42,7 @@ api::Role get_api_role(const failover::Status& status) {
 
 Relay::Relay(RelayConfig config)
     : config_(std::move(config)),
-      port_(open_media_port(config_.port)),
+      port_(get_value_or_throw(port::open_port(config_.port))),
       dataplane_(config_.dataplane, *port_, Clock::now, [this] { control_.wake(); }),
       control_(config_, dataplane_,
                {.report_progress = std::bind_front(&HeartbeatLoop::post_progress, &heartbeat_),

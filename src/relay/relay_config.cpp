@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include <random>
+#include "common/random.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -12,7 +12,6 @@ using config::Table;
 
 constexpr std::size_t kMinTokenSize = 16;
 constexpr std::uint16_t kPortAlignment = 2 * kSteeringBucketCount;
-constexpr std::uint16_t kTunnelPortEnd = kFirstTunnelPort + kPortAlignment;
 constexpr std::uint32_t kPortEnd = 65536;
 
 Result<net::Url> parse_origin(std::string_view text) {
@@ -25,11 +24,9 @@ Result<std::string> parse_api_url(std::string_view text) { return parse_origin(t
 
 // Parses "ADDRESS/LENGTH" and keeps the host bits.
 Result<Ipv4Prefix> parse_interface_address(std::string_view text) {
-  const std::size_t slash_index = std::min(text.find('/'), text.size());
-  const auto address = parse_ipv4_address(text.substr(0, slash_index));
-  const auto prefix = parse_ipv4_prefix(fmt::format("0.0.0.0{}", text.substr(slash_index)));
-  if (!address || !prefix || slash_index == text.size()) return make_error("expected ADDRESS/LENGTH, got {:?}", text);
-  return Ipv4Prefix{*address, prefix->length};
+  const Result<Ipv4Prefix> prefix = parse_ipv4_prefix(text);
+  if (prefix && text.find('/') != std::string_view::npos) return *prefix;
+  return make_error("expected ADDRESS/LENGTH, got {:?}", text);
 }
 
 // Reads certificate_file and key_file, and checks that they and `ca_file` can be loaded.
@@ -46,8 +43,7 @@ void read_identity(const Table& root, RelayConfig& config) {
   const GroupId group{root.get_integer<std::uint16_t>("group", 0)};
   config.failover.group = config.control.replication.group = config.dataplane.group = group;
   config.failover.self.relay = RelayId{root.get_integer<std::uint8_t>("id", kRequired)};
-  std::random_device device;
-  config.dataplane.incarnation = Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(device)};
+  config.dataplane.incarnation = Incarnation{generate_random_integer(1)};
   config.failover.self.incarnation = config.dataplane.incarnation;
   config.control.replication.self = config.failover.self;
   config.control.secret = config::read_cluster_secret(root);
@@ -117,7 +113,7 @@ void read_media(const Table& table, RelayConfig& config) {
   config.port.name = format_relay_name(config.failover.self.relay);
   config.port.needs_vlan_tags = media.vlan_id != 0;
   config.port.queue_count = table.get_integer<std::size_t>("workers", 1, {1, kSteeringBucketCount});
-  config.port.local_addresses = {{address}, {media.endpoint_space.first_address, media.endpoint_space.address_count}};
+  config.port.local_addresses = {{address}, media.endpoint_space.get_addresses()};
 }
 
 std::string read_token(const Table& table, std::string_view key) {
@@ -207,8 +203,7 @@ void read_groups(const Table& root, RelayConfig& config) {
 
 void read_ng(const Table& table, dataplane::DataplaneConfig& media) {
   const auto port = table.get_integer<std::uint16_t>("port", 2223, {1, 65535});
-  if ((port >= kFirstTunnelPort && port < kTunnelPortEnd) ||
-      media.endpoint_space.find_slot({media.endpoint_space.first_address, port})) {
+  if (is_tunnel_port(port) || media.endpoint_space.find_slot({media.endpoint_space.first_address, port})) {
     table.report_error("port", fmt::format("{} is a tunnel port or a virtual endpoint's port", port));
   }
   media.control_sources = table.get_parsed_list("allowed_sources", parse_ipv4_prefix);

@@ -14,16 +14,16 @@ void decode_leg(const proto::LegState& state, const proto::Leg& description, Leg
   leg.ptime_ms = description.ptime_ms();
   leg.clock_rate = description.codec().clock_rate();
   leg.direction = description.direction();
-  leg.remote = decode_endpoint(description.remote());
+  leg.remote = to_endpoint(description.remote());
   leg.remote_rtcp = decode_rtcp_endpoint(description);
 }
 
 }  // namespace
 
 Endpoint decode_rtcp_endpoint(const proto::Leg& leg) {
-  Endpoint endpoint = decode_endpoint(leg.remote());
+  Endpoint endpoint = to_endpoint(leg.remote());
   if (leg.rtcp_mux()) return endpoint;
-  if (leg.has_remote_rtcp()) return decode_endpoint(leg.remote_rtcp());
+  if (leg.has_remote_rtcp()) return to_endpoint(leg.remote_rtcp());
   ++endpoint.port;
   return endpoint;
 }

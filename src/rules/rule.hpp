@@ -13,6 +13,8 @@
 #include "proto/call.pb.h"
 #include "proto/rules.pb.h"
 
+#include "common/endpoint_proto.hpp"
+
 namespace pomona::rules {
 
 struct Pin {
@@ -90,10 +92,6 @@ struct Engine {
   bool is_emptying() const { return record.is_draining() || record.is_leaving(); }
   bool accepts_calls() const { return record.is_up() && !is_emptying(); }
 };
-
-inline Endpoint decode_endpoint(const proto::Endpoint& endpoint) {
-  return {Ipv4Address{endpoint.address()}, static_cast<std::uint16_t>(endpoint.port())};
-}
 
 Endpoint decode_rtcp_endpoint(const proto::Leg& leg);
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "sdp/text.hpp"
+#include "common/text.hpp"
 
 namespace pomona::sdp {
 
@@ -40,6 +40,12 @@ inline constexpr std::array<CodecInfo, 6> kCodecs = {{
     {"AMR-WB", 96, 16000, 0, 62},
     {"opus", 111, 48000, 2, 80},
 }};
+
+inline constexpr auto kCodecNames = [] {
+  std::array<std::string_view, kCodecs.size()> names;
+  std::ranges::transform(kCodecs, names.begin(), &CodecInfo::name);
+  return names;
+}();
 
 // Ignores case. Returns nullptr for an unknown `name`.
 inline const CodecInfo* find_codec(std::string_view name) {

@@ -33,9 +33,7 @@ tl::unexpected<std::string> reject_line(const Line& line, std::string_view expec
 
 // Skips lines that are not TYPE=VALUE, such as blank ones.
 std::vector<Line> split_lines(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  text = text.substr(0, text.find('\0'));
+  text = skip_byte_order_mark(text.substr(0, text.find('\0')));
   const char terminator = text.find('\n') == std::string_view::npos ? '\r' : '\n';
   std::vector<Line> lines;
   lines.reserve(32);

@@ -1,19 +1,10 @@
 #pragma once
 
-#include "common/address.hpp"
+#include "common/endpoint_proto.hpp"
 #include "proto/call.pb.h"
 #include "sdp/codecs.hpp"
 
 namespace pomona::sdp {
-
-inline Endpoint to_endpoint(const proto::Endpoint& endpoint) {
-  return {Ipv4Address{endpoint.address()}, static_cast<std::uint16_t>(endpoint.port())};
-}
-
-inline void set_endpoint(proto::Endpoint& target, Endpoint endpoint) {
-  target.set_address(to_underlying(endpoint.address));
-  target.set_port(endpoint.port);
-}
 
 inline proto::Codec to_proto(const sdp::CodecInfo& info) {
   proto::Codec codec;
@@ -22,6 +13,10 @@ inline proto::Codec to_proto(const sdp::CodecInfo& info) {
   codec.set_clock_rate(info.clock_rate);
   codec.set_channel_count(info.channel_count);
   return codec;
+}
+
+inline bool has_same_encoding(const proto::Codec& left, const proto::Codec& right) {
+  return left.clock_rate() == right.clock_rate() && equals_ignoring_case(left.name(), right.name());
 }
 
 // std::erase_if for a repeated field.

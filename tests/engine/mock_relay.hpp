@@ -6,6 +6,8 @@
 #include "tests/engine/relay_messages.hpp"
 #include "tests/support/loopback.hpp"
 
+#include "common/engine_protocol.hpp"
+
 namespace pomona::test {
 
 // The active relay of group 0 under epoch 1, on loopback sockets, for one engine. It confirms every quota offer.
@@ -19,7 +21,7 @@ class MockRelay {
 
   explicit MockRelay(net::EventLoop& loop)
       : socket_(sockets_, {endpoint_.address, kFirstTunnelPort}, std::bind_front(&MockRelay::handle_datagram, this)),
-        connections_(loop, {kEngineSecret, std::string(engine::kTransportPurpose)},
+        connections_(loop, {kEngineSecret, kEngineTransportPurpose},
                      {[](auto, auto) {}, std::bind_front(&MockRelay::handle_message, this), [](auto, auto) {}}),
         timer_(loop, [this] { probe_engine(); }) {
     connections_.listen(endpoint_).value();

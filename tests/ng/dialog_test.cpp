@@ -27,7 +27,7 @@ class Dialog : public testing::Test, protected Proxy {
     const Result<sdp::Description> description = sdp::parse_description(text);
     EXPECT_TRUE(description) << text;
     const auto legs = backend.find_record(call_id).value().legs;
-    return std::ranges::find(legs, sdp::to_endpoint(description.value().audio.endpoint()), &control::LegRecord::local) -
+    return std::ranges::find(legs, to_endpoint(description.value().audio.endpoint()), &control::LegRecord::local) -
            legs.begin();
   }
 };
@@ -140,7 +140,7 @@ TEST_F(Dialog, HoldsAndResumes) {
     EXPECT_EQ(find_leg(forwarded), 1);
     EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "0\na=recvonly")), HasSubstr("a=recvonly"));
     EXPECT_EQ(get_leg(0).direction(), proto::SENDONLY);
-    EXPECT_EQ(to_string(sdp::to_endpoint(get_leg(0).remote())), "198.18.0.10:4000");
+    EXPECT_EQ(to_string(to_endpoint(get_leg(0).remote())), "198.18.0.10:4000");
     establish_call();
     EXPECT_EQ(get_leg(0).direction(), proto::SENDRECV);
   }

@@ -21,8 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     check_invariant(reply.at("result") == "ok" || proxy.get_remote_ports() == previous_ports,
                     "an error changes no leg");
     if (!reply.contains("sdp")) continue;
-    const Endpoint local =
-        sdp::to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
+    const Endpoint local = to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
     if (command != "answer" || variant < 2) continue;
     const int offerer_index = proxy.backend.find_record(proxy.call_id)->legs[0].local == local ? 0 : 1;
     check_invariant(proxy.get_remote_ports()[1 - offerer_index] == port,

@@ -8,7 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!description) return 0;
   proto::Media audio = description->audio;
   audio.clear_rtcp_endpoint();
-  if (!sdp::is_disabled(audio)) sdp::set_endpoint(*audio.mutable_endpoint(), *parse_endpoint("198.18.1.1:20000"));
+  if (!sdp::is_disabled(audio)) set_endpoint(*audio.mutable_endpoint(), *parse_endpoint("198.18.1.1:20000"));
   const std::string text = sdp::rewrite_description(*description, audio, true);
   if (text.size() > sdp::kMaxDescriptionSize) return 0;
   const Result<sdp::Description> rewritten = sdp::parse_description(text);

@@ -42,7 +42,7 @@ proto::Call Border::describe_call(std::size_t leg_count) {
 void Border::start_call(const proto::Call& call, const ResponseHandler& handle_response) {
   const auto number = static_cast<CallNumber>(std::stoul(call.id()));
   std::vector<Endpoint> remotes;
-  for (const proto::Leg& leg : call.legs()) remotes.push_back(rules::decode_endpoint(leg.remote()));
+  for (const proto::Leg& leg : call.legs()) remotes.push_back(to_endpoint(leg.remote()));
   send_request(control::CreateCall{call}, [this, number, remotes, handle_response](const Response& response) {
     handle_response(response);
     // Another copy of a refused setup may still succeed.

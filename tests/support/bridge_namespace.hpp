@@ -48,8 +48,7 @@ class BridgeNamespace {
                                  .queue_count = queue_count,
                                  .local_addresses = {{address}},
                                  .interface_name = name});
-    if (!port) throw std::runtime_error(port.error());
-    return std::move(*port);
+    return get_value_or_throw(std::move(port));
   }
 
  private:

@@ -8,7 +8,7 @@
 #include <optional>
 #include <string_view>
 
-namespace pomona::sdp {
+namespace pomona {
 
 inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
   return std::ranges::equal(
@@ -18,6 +18,11 @@ inline bool equals_ignoring_case(std::string_view left, std::string_view right) 
 inline std::string_view trim_whitespace(std::string_view text) {
   const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
   return {trimmed.data(), trimmed.size()};
+}
+
+inline std::string_view skip_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
 // Removes the text up to and including the first `separator`, and returns it without surrounding whitespace.
@@ -43,4 +48,4 @@ std::optional<Integer> parse_integer(std::string_view text) {
   return error == std::errc() && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
 }
 
-}  // namespace pomona::sdp
+}  // namespace pomona

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "common/address.hpp"
+
+namespace pomona::control {
+
+// SBC media addresses of one group.
+struct GroupPrefix {
+  Ipv4Prefix prefix;
+  GroupId group{};
+};
+
+// Returns the group of the longest prefix that contains `address`.
+inline std::optional<GroupId> find_owner_group(std::span<const GroupPrefix> prefixes, Ipv4Address address) {
+  const GroupPrefix* best = nullptr;
+  for (const GroupPrefix& entry : prefixes) {
+    if (entry.prefix.contains(address) && (best == nullptr || entry.prefix.length > best->prefix.length)) best = &entry;
+  }
+  if (best == nullptr) return std::nullopt;
+  return best->group;
+}
+
+}  // namespace pomona::control
