@@ -1,4 +1,3 @@
-find_package(Boost 1.81 REQUIRED COMPONENTS url GLOBAL)
 pomona_add_library(pomona_api pomona_common pomona_call_proto Boost::json Boost::url OpenSSL::SSL)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page_style.css status_page.html status_page.js)
