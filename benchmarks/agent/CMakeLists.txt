@@ -1,1 +1,1 @@
-pomona_add_program(agent_benchmark pomona_agent benchmark::benchmark_main)
+pomona_add_program(agent_benchmark lab_process pomona_agent benchmark::benchmark_main)

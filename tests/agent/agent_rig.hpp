@@ -2,8 +2,8 @@
 
 #include "agent/agent.hpp"
 #include "agent/ng_client.hpp"
+#include "lab/process/child_process.hpp"
 #include "tests/engine/mock_relay.hpp"
-#include "tests/support/child_process.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pomona::test {
@@ -61,7 +61,7 @@ struct AgentRig {
 
   TemporaryDirectory directory;
   Endpoint ng_endpoint = allocate_loopback_endpoint();
-  std::optional<ChildProcess> rtpengine;
+  std::optional<lab::ChildProcess> rtpengine;
   net::EventLoop loop;
   MockRelay relay{loop};
   engine::Config engine_config = relay.make_engine_config();

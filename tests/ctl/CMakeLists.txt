@@ -1,1 +1,1 @@
-pomona_add_test(ctl_test pomona_ctl pomona_api pomona_control)
+pomona_add_test(ctl_test lab_process pomona_ctl pomona_api pomona_control)

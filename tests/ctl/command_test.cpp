@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "api/call_json.hpp"
+#include "lab/process/child_process.hpp"
 #include "tests/api/server_fixture.hpp"
-#include "tests/support/child_process.hpp"
 #include "tests/support/loopback.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -114,7 +114,7 @@ TEST_F(Ctl, FollowsRedirectToActive) {
 TEST_F(Ctl, VerifiesTlsAndRefusesDowngrade) {
   config.tls_certificate_file = directory.get_path() / "certificate.pem";
   config.tls_key_file = directory.get_path() / "key.pem";
-  ChildProcess openssl(
+  lab::ChildProcess openssl(
       {"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test", "-addext",
        "subjectAltName=IP:127.0.0.1", "-out", config.tls_certificate_file, "-keyout", config.tls_key_file},
       directory.get_path() / "openssl.log");

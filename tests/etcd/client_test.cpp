@@ -5,6 +5,8 @@
 #include "etcd/gateway_codec.hpp"
 #include "tests/support/etcd_cluster.hpp"
 
+#include <algorithm>
+
 namespace pomona::etcd {
 namespace {
 
@@ -98,10 +100,10 @@ TEST(EtcdClient, VerifiesServerAndPresentsClientCertificate) {
   const test::TemporaryDirectory directory;
   const std::string certificate = directory.get_path() / "certificate.pem";
   const std::string key = directory.get_path() / "key.pem";
-  test::ChildProcess openssl({"openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/O=test", "-addext",
-                              "subjectAltName=IP:" + to_string(test::allocate_loopback_endpoint().address), "-out",
-                              certificate, "-keyout", key},
-                             directory.get_path() / "openssl.log");
+  lab::ChildProcess openssl({"openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/O=test", "-addext",
+                             "subjectAltName=IP:" + to_string(test::allocate_loopback_endpoint().address), "-out",
+                             certificate, "-keyout", key},
+                            directory.get_path() / "openssl.log");
   ASSERT_EQ(openssl.wait_for_exit(), 0);
   const test::EtcdCluster cluster(
       1, {"--cert-file=" + certificate, "--key-file=" + key, "--trusted-ca-file=" + certificate, "--client-cert-auth"});

@@ -1,4 +1,4 @@
-pomona_add_test(relay_test pomona_relay lab_segment)
+pomona_add_test(relay_test lab_process pomona_relay lab_segment)
 target_compile_definitions(relay_test PRIVATE POMONA_PROGRAM="$<TARGET_FILE:pomona>")
 add_dependencies(relay_test pomona)
 pomona_add_fuzzer(relay_config_fuzzer pomona_relay)

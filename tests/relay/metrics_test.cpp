@@ -5,7 +5,7 @@
 #include <regex>
 
 #include "config/reader.hpp"
-#include "tests/support/child_process.hpp"
+#include "lab/process/child_process.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pomona::relay {
@@ -54,7 +54,7 @@ TEST(Metrics, ListEachSeriesOnce) {
 TEST(Metrics, PassPromtool) {
   const test::TemporaryDirectory directory;
   const auto log_path = directory.get_path() / "promtool.log";
-  test::ChildProcess promtool(
+  lab::ChildProcess promtool(
       {"sh", "-c", "promtool check metrics < \"$0\"", directory.write_file("metrics", format_sample())}, log_path);
   EXPECT_EQ(promtool.wait_for_exit(), 0) << read_file(log_path.c_str());
 }

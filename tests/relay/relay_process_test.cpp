@@ -33,7 +33,7 @@ struct RelayProcess {
   std::string replication = to_string(test::allocate_loopback_endpoint());
   std::string engines = to_string(test::allocate_loopback_endpoint());
   std::string api = to_string(test::allocate_loopback_endpoint());
-  std::optional<test::ChildProcess> process;
+  std::optional<lab::ChildProcess> process;
 };
 
 class RelayProcessTest : public testing::Test {

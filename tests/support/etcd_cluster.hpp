@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tests/support/child_process.hpp"
+#include "lab/process/child_process.hpp"
 #include "tests/support/loopback.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -30,17 +30,17 @@ class EtcdCluster {
                                          "--heartbeat-interval=20",
                                          "--election-timeout=200"};
       arguments.insert(arguments.end(), tls_arguments.begin(), tls_arguments.end());
-      members_.push_back(std::make_unique<ChildProcess>(arguments, directory_.get_path() / "etcd.log"));
+      members_.push_back(std::make_unique<lab::ChildProcess>(arguments, directory_.get_path() / "etcd.log"));
     }
   }
 
   const std::vector<std::string>& get_client_urls() const { return client_urls_; }
-  ChildProcess& get_member(std::size_t index) { return *members_.at(index); }
+  lab::ChildProcess& get_member(std::size_t index) { return *members_.at(index); }
 
  private:
   TemporaryDirectory directory_;
   std::vector<std::string> client_urls_;
-  std::vector<std::unique_ptr<ChildProcess>> members_;
+  std::vector<std::unique_ptr<lab::ChildProcess>> members_;
 };
 
 }  // namespace pomona::test

@@ -1,0 +1,1 @@
+pomona_add_library(lab_process pomona_port)
