@@ -1,6 +1,8 @@
 // The operations under /v1/calls.
 #include <absl/strings/numbers.h>
 
+#include <boost/json/serialize.hpp>
+
 #include "api/call_json.hpp"
 #include "api/call_record.hpp"
 #include "api/pending_response.hpp"
@@ -17,12 +19,25 @@ HttpResponse format_call_response(const control::Response& result) {
   return response;
 }
 
-HttpResponse format_page(const control::Response& result) {
-  boost::json::object body;
-  body["calls"] = format_array(result.calls, format_call);
-  body["next_cursor"] = result.next_cursor ? boost::json::value(*result.next_cursor) : boost::json::value();
-  return make_json_response(body);
-}
+// A task that formats a page in slices, so that setups on the same thread do not wait for all of it.
+struct PageFormatter {
+  static constexpr std::size_t kSliceSize = 16;
+
+  PendingResponse pending;
+  control::Response page;
+  std::size_t index = 0;
+  std::string body = R"({"calls":[)";
+
+  void operator()() {
+    for (const std::size_t end = std::min(index + kSliceSize, page.calls.size()); index < end; ++index) {
+      body.append(index > 0 ? "," : "").append(boost::json::serialize(format_call(page.calls[index])));
+    }
+    boost::asio::io_context& context = pending.get_context().loop.get_context();
+    if (index < page.calls.size()) return boost::asio::post(context, std::move(*this));
+    body += fmt::format("],\"next_cursor\":{}}}\n", page.next_cursor ? std::to_string(*page.next_cursor) : "null");
+    pending.send_response({.status = http::status::ok, .body = std::move(body)});
+  }
+};
 
 struct Patch {
   std::string body;
@@ -107,7 +122,11 @@ void delete_call(Exchange& exchange) {
 void list_calls(Exchange& exchange) {
   const Result<control::ListCalls> request = parse_page_parameters(exchange.url);
   if (!request) return exchange.send_response(make_invalid_response(request.error()));
-  forward_request(exchange, *request, format_page);
+  auto handler = [pending = PendingResponse(exchange)](control::Response page) mutable {
+    if (page.outcome != control::Outcome::ok) return pending.send_failure(page);
+    PageFormatter{std::move(pending), std::move(page)}();
+  };
+  exchange.context.backend.submit_request(*request, exchange.context.loop.bind_handler(std::move(handler)));
 }
 
 }  // namespace pomona::api

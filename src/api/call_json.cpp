@@ -203,6 +203,7 @@ json::value format_endpoint(const proto::Endpoint& endpoint) {
 }
 
 void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, json::object& object) {
+  object.reserve(16);
   object["remote"] = format_endpoint(leg.remote());
   object["remote_rtcp"] = format_endpoint(leg.remote_rtcp());
   object["codec"] = leg.codec().name();
@@ -258,6 +259,7 @@ json::object format_call_summary(const control::CallRecord& record) {
 json::object format_call(const control::CallRecord& record) {
   const proto::Call call = parse_description(record);
   json::object object = format_call_summary(record);
+  object.reserve(16);
   for (int index = 0; index < call.legs_size(); ++index) {
     add_leg_fields(call.legs(index), record.legs[index], object["legs"].get_array()[index].get_object());
   }
