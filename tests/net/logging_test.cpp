@@ -1,6 +1,7 @@
 #include "net/logging.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 namespace pomona::net {
@@ -18,13 +19,14 @@ TEST(Logging, WritesOneLogfmtLinePerCall) {
                                     "\n"));
 }
 
-[[noreturn]] void log_to_blocked_pipe() {
+void log_to_blocked_pipe() {
   alarm(60);
   std::array<int, 2> descriptors{};
   check_invariant(pipe(descriptors.data()) == 0 && dup2(descriptors[1], STDERR_FILENO) >= 0, "pipe succeeds");
   const LoggingScope scope;
   for (int index = 0; index < 50'000; ++index) spdlog::info("event=sample index={}", index);
-  _exit(get_dropped_log_line_count() > 40'000 ? 0 : 1);
+  // Under TSan, _exit flushes stderr and would wait for the blocked sink.
+  syscall(SYS_exit_group, get_dropped_log_line_count() > 40'000 ? 0 : 1);
 }
 
 TEST(LoggingDeathTest, BlockedSinkDropsLinesInsteadOfBlocking) {
