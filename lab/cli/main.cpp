@@ -227,6 +227,7 @@ ExitCode run_program(int argument_count, char** argument_values) {
   CLI::App program("Runs a Pomona cluster under load and faults, and checks its promises", "pomona-lab");
   program.footer(
       "Exit codes: 0 all promises held, 1 violation or crash, 2 bad input, 3 the machine could not generate the load");
+  program.set_version_flag("--version", "pomona-lab " POMONA_VERSION);
   program.require_subcommand(0, 1);
   add_run_commands(program, arguments);
   add_interactive_commands(program, arguments);

@@ -107,17 +107,18 @@ function createTiles() {
   const lossPercent = (100 * media.loss_fraction).toLocaleString("en", { maximumSignificantDigits: 2 });
   const tiles = [
     ["Peak calls", formatNumber(report.peak_calls), `${formatNumber(setups.refused)} setups refused`],
-    ["Setups/s", formatNumber(setups.acknowledged_per_s), `p99 latency ${formatMilliseconds(setups.latency_ms.p99)}`],
-    ["Packets/s", formatNumber(media.forwarded_packets_per_s),
-      `${lossPercent}% lost outside faults, p99.9 latency ${formatMilliseconds(media.latency_ms.p999)}`],
-    ["Worst gap", formatMilliseconds(worstGap), `${formatMilliseconds(media.worst_unaffected_gap_ms)} outside faults`],
-    ["Active relay", `${formatNumber(relay.cpu_cores, 2)} cores`,
-      `${formatNumber(relay.rss_mib)} MiB, ${formatNumber(report.time_without_standby_ms)} ms without a standby`],
-    ["Unplanned", formatNumber(report.unplanned_takeovers + report.unplanned_repins),
-      `${report.unplanned_takeovers} takeovers, ${report.unplanned_repins} re-pins`],
+    ["Setups/s", formatNumber(setups.acknowledged_per_s),
+      `p50 ${formatMilliseconds(setups.latency_ms.p50)}`, `p99 ${formatMilliseconds(setups.latency_ms.p99)}`],
+    ["Packets/s", formatCompact(media.forwarded_packets_per_s),
+      `p99.9 ${formatMilliseconds(media.latency_ms.p999)}`, `${lossPercent}% lost outside faults`],
+    ["Worst gap, ms", formatNumber(worstGap, 1), `${formatNumber(media.worst_unaffected_gap_ms, 1)} outside faults`],
+    ["Relay cores", formatNumber(relay.cpu_cores, 2), `${formatNumber(relay.rss_mib)} MiB`,
+      `${formatNumber(report.time_without_standby_ms)} ms without a standby`],
+    ["False failovers", formatNumber(report.unplanned_takeovers + report.unplanned_repins),
+      `${report.unplanned_takeovers} takeovers`, `${report.unplanned_repins} re-pins`],
   ];
-  return createElement("div", { class: "tiles" }, tiles.map(([heading, value, detail]) =>
-    createSection(heading, createElement("strong", {}, value), createElement("span", { class: "muted" }, detail))));
+  return createElement("div", { class: "tiles" }, tiles.map(([heading, value, ...details]) => createSection(heading,
+    createElement("strong", {}, value), details.map((detail) => createElement("div", { class: "muted" }, detail)))));
 }
 
 function createPromiseSection() {

@@ -50,6 +50,10 @@ Config read_config(const config::Table& root) {
   secret = config::read_cluster_secret(root);
   log_level = root.get_parsed("log_level", log_level, net::parse_log_level);
   adapter.prompt_directory = root.get_path("prompt_directory");
+  if (std::error_code error;
+      !adapter.prompt_directory.empty() && !std::filesystem::is_directory(adapter.prompt_directory, error)) {
+    root.report_error("prompt_directory", fmt::format("{:?} is not a directory", adapter.prompt_directory.string()));
+  }
   adapter.local_address = root.get_parsed("local_address", adapter.local_address, parse_host_address);
   adapter.prepared_call_count =
       root.get_integer<std::uint32_t>("prepared_calls", adapter.prepared_call_count, {0, 2000});

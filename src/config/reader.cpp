@@ -204,13 +204,11 @@ std::filesystem::path Table::get_path(std::string_view key) const {
 std::string Table::get_file_content(std::string_view key, std::optional<std::string_view> default_value) const {
   if (default_value && !contains(key)) return std::string(*default_value);
   const std::filesystem::path path = get_path(key);
-  Result<std::string> content = load_file(path);
+  const Result<std::string> content = load_trimmed_file(path);
   if (!content) {
     report_error(key, path.empty() ? describe_mismatch("a file name", find_node(table_, key)) : content.error());
     return {};
   }
-  if (content->starts_with(kByteOrderMark)) content->erase(0, kByteOrderMark.size());
-  absl::StripAsciiWhitespace(&*content);
   return *content;
 }
 
@@ -272,6 +270,14 @@ Result<std::string> load_file(const std::filesystem::path& path) {
   if (content.size() > kMaxFileSize) return make_error("{}: larger than {} bytes", path.string(), kMaxFileSize);
   if (!stream.eof()) return make_error("cannot read {}: {}", path.string(), std::strerror(errno));
   return content;
+}
+
+Result<std::string> load_trimmed_file(const std::filesystem::path& path) {
+  return load_file(path).map([](std::string content) {
+    if (content.starts_with(kByteOrderMark)) content.erase(0, kByteOrderMark.size());
+    absl::StripAsciiWhitespace(&content);
+    return content;
+  });
 }
 
 std::string read_cluster_secret(const Table& table) {

@@ -146,6 +146,9 @@ Result<> visit_text(std::string_view text, const std::filesystem::path& source_p
 // Returns the bytes of a file of at most kMaxFileSize bytes.
 Result<std::string> load_file(const std::filesystem::path& path);
 
+// The same without a byte order mark and surrounding whitespace, for a file that holds one value.
+Result<std::string> load_trimmed_file(const std::filesystem::path& path);
+
 // Returns `reader(root_table)`, unless the text has a mistake.
 template <typename Reader, typename Value = std::invoke_result_t<Reader, const Table&>>
 Result<Value> read_text(std::string_view text, const std::filesystem::path& source_path, Reader reader) {

@@ -3,11 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
-#include <fstream>
 #include <optional>
+
+#include "config/reader.hpp"
 
 namespace pomona::ctl {
 namespace {
@@ -15,16 +17,17 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kMaxRedirectCount = 4;
-constexpr Duration kHealthCheckTimeout = 2s;
+constexpr Duration kProbeTimeout = 2s;
 constexpr unsigned kTemporaryRedirect = 307;
 
 std::string load_token(const ClientOptions& options) {
-  std::string token = options.token;
-  if (!options.token_file.empty() && !std::getline(std::ifstream(options.token_file), token)) {
-    throw std::runtime_error(fmt::format("--token-file: cannot read a line from {:?}", options.token_file));
-  }
+  std::string token = options.token_file.empty()
+                          ? options.token
+                          : get_value_or_throw(config::load_trimmed_file(options.token_file), "--token-file");
   absl::StripAsciiWhitespace(&token);
   if (token.empty()) throw std::runtime_error("no API token: pass --token-file or set POMONA_TOKEN");
+  if (!std::ranges::all_of(token, absl::ascii_isgraph))
+    throw std::runtime_error("the API token must be one word of ASCII characters");
   return token;
 }
 
@@ -40,27 +43,29 @@ json::value decode_response(const net::HttpResponse& response, const net::Url& s
 }
 
 // Probes first instead of retrying the request on the next relay, because a switchover must not run twice.
-net::Url select_relay(const std::string& urls, const net::HttpClientOptions& http_options) {
+net::Url select_relay(const std::string& urls, const std::string& token, const net::HttpClientOptions& http_options) {
   std::vector<net::Url> relays;
   for (const auto url : absl::StrSplit(urls, ',')) {
     relays.push_back(get_value_or_throw(net::parse_url(std::string(absl::StripAsciiWhitespace(url))), "--url"));
   }
   if (relays.size() == 1) return relays.front();
-  std::optional<net::Url> unhealthy_relay;
+  std::optional<net::Url> inactive_relay;
   std::string errors;
   for (const net::Url& relay : relays) {
-    const auto response = net::BlockingHttpClient(relay, http_options)
-                              .send_request({.target = "/healthz", .timeout = kHealthCheckTimeout});
+    const auto response =
+        net::BlockingHttpClient(relay, http_options)
+            .send_request(
+                {.target = "/v1/status", .headers = {{"Authorization", "Bearer " + token}}, .timeout = kProbeTimeout});
     if (!response) {
       errors += fmt::format("\n  {}: {}", relay.get_origin(), response.error());
-    } else if (response->status / 100 == 2) {
+    } else if (decode_response(*response, relay).at("serving").as_bool()) {
       return relay;
-    } else if (!unhealthy_relay) {
-      unhealthy_relay = relay;
+    } else if (!inactive_relay) {
+      inactive_relay = relay;
     }
   }
-  if (!unhealthy_relay) throw std::runtime_error("no relay of --url answers:" + errors);
-  return *unhealthy_relay;
+  if (!inactive_relay) throw std::runtime_error("no relay of --url answers:" + errors);
+  return *inactive_relay;
 }
 
 }  // namespace
@@ -69,7 +74,7 @@ ApiClient::ApiClient(const ClientOptions& options)
     : http_options_{.tls = {.ca_file = options.ca_file}},
       timeout_(std::chrono::seconds(options.timeout_s)),
       token_(load_token(options)),
-      server_(select_relay(options.urls, http_options_)) {}
+      server_(select_relay(options.urls, token_, http_options_)) {}
 
 json::value ApiClient::send_request(std::string method, const std::string& target) {
   net::HttpRequest request{.method = std::move(method),

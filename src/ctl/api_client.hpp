@@ -20,7 +20,7 @@ struct ClientOptions {
 // Its functions throw std::runtime_error.
 class ApiClient {
  public:
-  // Of several URLs, selects the first healthy relay, or else the first that answers.
+  // Of several URLs, selects the active relay, or else the first that answers.
   explicit ApiClient(const ClientOptions& options);
 
   // Returns the JSON of a 2xx response (null if it has no body). Follows redirects to the active relay, which then

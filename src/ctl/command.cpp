@@ -50,7 +50,10 @@ Output show_status(const Options& options) { return fetch_resource(options, "/v1
 Output list_engines(const Options& options) { return fetch_resource(options, "/v1/engines", format_engines); }
 
 Output list_groups(const Options& options) {
-  return fetch_resource(options, "/v1/groups" + make_query("address", options.subject), format_groups);
+  Output output = fetch_resource(options, "/v1/groups" + make_query("address", options.subject), format_groups);
+  if (output.document.at("groups").as_array().empty())
+    throw std::runtime_error(fmt::format("no group owns the address {}", options.subject));
+  return output;
 }
 
 Output show_call(const Options& options) {

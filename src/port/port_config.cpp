@@ -27,6 +27,8 @@ Result<MacAddress> parse_mac_address(std::string_view text) {
 
 PortConfig read_port_config(const config::Table& table) {
   PortConfig port;
+  // Also the value after a mistake in `type`, so that the other keys are not reported as unknown or missing.
+  if (table.contains("interface")) port.type = PortType::xdp;
   port.type = table.get_choice<PortType>("type", port.type, {{"segment", PortType::segment}, {"xdp", PortType::xdp}});
   port.receive_buffer_size =
       table.get_integer<std::size_t>("receive_buffer_mib", port.receive_buffer_size >> 20, {1, 512}) << 20;

@@ -24,12 +24,13 @@ TEST(AgentConfig, ReadsTheExample) {
 TEST(AgentConfig, NamesEveryMistake) {
   const Result<agent::Config> config = read_text(R"(media_address = "0.0.0.0"
 capacity = 0
+prompt_directory = "absent"
 secret_file = "cluster.secret"
 groups = [{id = 1, relays = "127.0.0.1:1"}, {id = 1}]
 rtpengine.port = 2223)");
   ASSERT_FALSE(config);
-  for (const char* text :
-       {"name:", "media_address:", "capacity:", "group 1 is listed twice", "relays:", "rtpengine.port:"}) {
+  for (const char* text : {"name:", "media_address:", "capacity:", "prompt_directory:", "group 1 is listed twice",
+                           "relays:", "rtpengine.port:"}) {
     EXPECT_THAT(config.error(), testing::HasSubstr(text));
   }
 }

@@ -35,7 +35,7 @@ class Ctl : public ServerFixture {
   }
 
   TemporaryDirectory directory;
-  std::filesystem::path token_file = directory.write_file("token", "full-token\r\n");
+  std::filesystem::path token_file = directory.write_file("token", "\uFEFFfull-token\r\n");
   std::string url = fmt::format("http://127.0.0.1:{}", server->get_port());
 };
 
@@ -75,6 +75,7 @@ TEST_F(Ctl, SwitchesOverAndFindsGroup) {
   EXPECT_THAT(run_command("switchover --to relay-0"), HasSubstr("already active"));
   EXPECT_THAT(run_command("switchover --to relay-2"), HasSubstr(R"("relay-2" is now active)"));
   EXPECT_EQ(backend.get_status().active, "relay-2");
+  EXPECT_EQ(run_command("groups 192.0.2.1"), "error: no group owns the address 192.0.2.1");
   EXPECT_THAT(run_command("groups 198.19.0.1"), HasSubstr("\n1      198.19.0.0/16  http://group-1.invalid:8400\n"));
 }
 

@@ -43,6 +43,10 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_FALSE(config.dataplane.is_behind_guard);
 }
 
+TEST_F(RelayConfigTest, MisspelledPortTypeIsTheOnlyError) {
+  EXPECT_THAT(parse_example("\"xdp\"", "'af_xdp'").error(), testing::MatchesRegex("[^\n]*port.type: [^\n]*af_xdp\""));
+}
+
 TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 0", "peers[1].id: 0 is the id of this relay or of another peer"},

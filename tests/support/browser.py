@@ -14,7 +14,7 @@ def render_page(url: str, output_directory: Path) -> str:
         pytest.skip("the package chromium is not installed")
     command = ["chromium", "--headless", f"--user-data-dir={output_directory}/profile", "--no-proxy-server",
                "--no-first-run", "--disable-background-networking", "--disable-component-update",
-               "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=2500",
+               "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*", "--virtual-time-budget=2500",
                "--window-size=1280,2200", f"--screenshot={output_directory}/screenshot.png", "--dump-dom", url]
     if os.geteuid() == 0:
         command.append("--no-sandbox")

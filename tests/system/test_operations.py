@@ -109,6 +109,7 @@ def test_ctl_moves_and_deletes_a_call(cluster: Cluster) -> None:
 
     successor = query_ctl(cluster, "wait --standbys 2 --engines 4")["standbys"][1]
     assert f'"{successor}" is now active' in run_ctl(cluster, f"switchover --to {successor}")
+    assert query_ctl(cluster, "status")["name"] == successor
     assert query_ctl(cluster, "groups " + cluster.description["client_address"])["groups"][0]["group"] == 0
     run_ctl(cluster, f"calls delete {call_id}")
     assert call_id in run_ctl(cluster, f"calls show {call_id}", expected_exit_code=1)
