@@ -43,3 +43,18 @@ lost none.
 - Frames submitted while the interface is down stay in the ring and would leave when it comes up, perhaps after their
   call has ended. They cannot be withdrawn, so the port overwrites them with zeros.
 - Zero-copy mode has not been run: no available interface supports it.
+
+## Scenario files on veth
+
+`--scale` multiplies calls, setup rates and capacities, and leaves faults and deadlines alone. Five of the seven files
+passed at the first attempt, at 40,000 to 60,000 forwarded packets/s.
+
+`fleet.toml` at scale 0.05 did not: 25% loss, 7 unplanned takeovers, and 3 packets that reached a reused SBC port. The
+p99.9 latency was 403 ms, four times the drain interval that P2 assumes. The media was only 49,000 packets/s. Two other
+loads do not shrink with the scale, and on veth the sending worker pays for both: probes (two frames per engine every
+3 ms, for up to 160 engines) and broadcasts (each announcement copied to 200 bridge ports). The lab now probes every 20 ms
+in such a cluster, and turns broadcasts off on the engines' ports. With both changes, and at scale 0.02, loss was 0.1% and
+nothing was misdelivered; they were not measured separately.
+
+That run also refused 768 initial calls. They arrived within half a second, because the rate of the initial setups was
+not scaled. It is now.

@@ -51,6 +51,34 @@ The agent now sends the prompt as the call's second party, with the reference en
 145 to 181 ms. The backend interface shrank to creating, deleting and checking a bridge. The cost is that prompts are
 limited to 8 kHz.
 
+## Prepared calls
+
+Creating calls on demand costs a survivor about 0.24 ms each, so 1,000 calls use most of the 300 ms. The alternative that
+was built is a pool of idle rtpengine calls in the agent. Both parties of every call are the agent's own sockets, so a
+prepared call depends only on the codecs, and the relay need not know of it. A shadow session per call on a second engine
+was not built: it would double the calls in the pool of engines, where this adds only the failover reserve.
+
+| Until the last call has audio, ms (busy machine) | On demand | Prepared |
+|---|---|---|
+| 300 bridged | 56 / 65 / 83 | 13 / 11 / 13 |
+| 1,000 bridged | 242 / 238 / 242 | 31 / 44 / 39 |
+| 300 transcoded | 101 / 81 / 87 | 11 / 13 / 12 |
+| 300 prompts | 81 / 77 / 88 | 17 / 12 / 15 |
+
+These are best cases: every call had the codecs of the pool. The pool copies the agent's current sessions, so an idle
+engine has none. It takes no admission capacity. An rtpengine call takes 41 KiB (measured with media, in the peer
+comparison), and rtpengine times idle calls out, so the agent queries each once per second.
+
+It is off by default. With eight engines and 1,000 SIPp calls, a survivor gets 18 calls, about 4 ms of a 42 ms gap, and
+operators would lose the call identifiers in rtpengine's logs.
+
+## Refused calls
+
+A call that rtpengine refused was silent, and only the agent's log said so. The agent now sends `SessionFailure`, and the
+relay emits `call_failed`. Re-pinning was rejected: the capacity check already excludes a lack of ports, and a missing
+codec is missing on every engine, so the call would circle the pool. The first version lost the event, because the
+controller did not commit a transaction that held only events; the test with a real relay showed it.
+
 ## Smaller decisions
 
 - **One socket per party.** A shared socket would allow batched reads, but would tell calls apart by rtpengine's source

@@ -36,6 +36,20 @@ not be deleted; a hold in a transcoded call offered the other side no codec that
 was answered with an error, which could loop. Offers are now stored per side. My first fix cleared the other side's
 offer on every answer, so a retransmitted 200 OK cancelled a re-INVITE in progress; a test caught that too.
 
+## Kamailio
+
+Twelve flow tests through Kamailio 5.6.3 and rtpengine passed with no change to the front end.
+
+I looked for a way to resolve the ambiguous `delete` without `via-branch`. `received-from` would differ for a rejection
+that is handled in a reply route, but a CANCEL and a failure route carry the offerer's address, as its BYE does. Guessing
+"BYE" would end live calls, so the rule stays. The example configuration sends `via-branch` and no `delete` for a
+rejected re-INVITE, and a test sends a BYE during a re-INVITE.
+
+The first run with 1,000 SIPp calls failed on a machine at load 45: 33 gaps of 100 to 180 ms, two seconds after the last
+fault, while SIPp itself reported overload; and two streams that started after the first fault, because SIPp lagged 1.5 s
+behind the signaling. The script now waits for SIPp's audio threads, and sets calls up at 125 instead of 250 per second.
+I did not find where those packets were lost. With the same limits, three runs on an idle machine passed.
+
 ## Speed
 
 The target is 23,000 offer + answer + delete cycles per second. I guessed that one thread would nearly do it.
