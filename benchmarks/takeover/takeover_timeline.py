@@ -53,6 +53,8 @@ def format_percentiles(values_ns: Iterable[int]) -> str:
 
 
 def format_direction(gaps: list[Gap]) -> str:
+    if not gaps:
+        return "no records"
     outage_ns = min(gap.send_ns for gap in gaps) - max(gap.previous_send_ns for gap in gaps)
     repeated_loss_count = sum((gap.packet_index - gap.previous_index) % 65536 > 2 for gap in gaps)
     before = format_percentiles(gap.previous_arrival_ns - gap.previous_send_ns for gap in gaps)
@@ -86,6 +88,7 @@ def main() -> None:
         report = json.loads((directory / "report.json").read_text())
         print("worst gaps, ms:", *(f"{fault['worst_gap_ms']:.1f}" for fault in report["faults"]))
         print("lost packets:", *(fault["lost_packets"] for fault in report["faults"]))
+        print("violations:", {name: count for name, count in report["violations"].items() if count})
         print("passed:", report["passed"], "unplanned takeovers:", report["unplanned_takeovers"])
 
 

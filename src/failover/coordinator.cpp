@@ -189,6 +189,12 @@ void Coordinator::begin_epoch() {
   const View& view = state_.get_view();
   const TimePoint heard_at = (follower_role_ ? follower_role_->get_heard_time() : std::nullopt).value_or(state_.now);
   replaced_active_ = applied_view_ ? std::optional(applied_view_->active) : std::nullopt;
+  // The other relays learn the length of this silence from this relay's next message.
+  if (const RunningClock::Stall stall = state_.running_clock.get_last_stall();
+      replaced_active_ == state_.config.self &&
+      state_.get_running_time() < stall.end_time + state_.config.timers.max_takeover_timeout) {
+    state_.silence_history.record_silence(stall.duration, state_.get_running_time());
+  }
   follower_role_.reset();
   end_active_role();
   redirect_stale_neighbors();

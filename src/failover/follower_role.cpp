@@ -67,7 +67,7 @@ bool FollowerRole::detect_failure() {
       static_cast<std::uint64_t>(to_timestamp(active_timestamp_)) - to_timestamp(heartbeat_timestamp_);
   const RunningTime running_at = heard_at_ + Duration(std::min<std::uint64_t>(lead_ns, (now - heard_at_).count()));
   // A stall of this thread may have stopped the active too, which then needs time to resume.
-  const RunningTime observed_since = std::max(running_at, state_.running_clock.get_stall_end_time());
+  const RunningTime observed_since = std::max(running_at, state_.running_clock.get_last_stall().end_time);
   return state_.check_timeout(heard_at_, timers.partial_silence_timeout) ||
          state_.check_timeout(running_at, timers.max_takeover_timeout) ||
          state_.check_timeout(observed_since, state_.silence_history.get_timeout(timers, now));

@@ -97,8 +97,8 @@ bool can_restore_store(const SimulatedGroup& group) {
   return true;
 }
 
-void run_schedule(std::uint64_t seed, bool restores_store = false) {
-  SimulatedGroup group(seed);
+void run_schedule(std::uint64_t seed, bool restores_store = false, const Timers& timers = {}) {
+  SimulatedGroup group(seed, timers);
   std::vector<std::optional<std::string>> backups{std::nullopt};
   group.advance_time(group.draw_duration(100ms));
   for (int fault_index = 0; fault_index < 80; ++fault_index) {
@@ -127,17 +127,19 @@ void run_schedule(std::uint64_t seed, bool restores_store = false) {
   }
 }
 
-void run_schedules(bool restores_store) {
+void run_schedules(bool restores_store, const Timers& timers = {}) {
   const std::uint64_t first_seed = get_environment_number("POMONA_FIRST_SEED", 1);
   const std::uint64_t seed_count = get_environment_number("POMONA_SEED_COUNT", 100);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    run_schedule(seed, restores_store);
+    run_schedule(seed, restores_store, timers);
   }
 }
 
 TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) { run_schedules(false); }
 
 TEST(RandomFaults, LoseNoAcknowledgedEntryWhenTheStoreIsRestored) { run_schedules(true); }
+
+TEST(RandomFaults, LoseNoAcknowledgedEntryWithGuardedTimers) { run_schedules(false, make_guarded_timers()); }
 
 TEST(RandomFaults, StandbyThatFlappedRejoinsSoonAfterTheLastFault) { run_schedule(4284); }
 
