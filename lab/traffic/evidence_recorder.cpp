@@ -42,6 +42,9 @@ void EvidenceRecorder::record_stall(const StallRecord& record) {
 
 void EvidenceRecorder::start_sample(TimePoint now) {
   if (sample_.sent_packet_count != 0 || sample_.received_packet_count != 0) writer_.append_record(sample_);
+  // A takeover adds one record per stream within 20 ms. Page faults then would lengthen the gap that is being measured.
+  const std::size_t stream_count = sample_.received_packet_count / (SampleRecord::kInterval / 20ms);
+  writer_.reserve_gap_chunk(stream_count * sizeof(GapRecord));
   sample_ = {.start_time = now - now.time_since_epoch() % SampleRecord::kInterval};
 }
 

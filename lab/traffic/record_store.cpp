@@ -37,6 +37,18 @@ RecordChunkHeader* RecordStore::allocate_chunk(RecordType type) {
   return new (chunk) RecordChunkHeader{.type = type};
 }
 
+void RecordWriter::reserve_gap_chunk(std::size_t size) {
+  if (!is_keeping_records() || spare_chunks_.size() * kRecordChunkSize >= size) return;
+  spare_chunks_.push_back(store_.allocate_chunk(RecordType::gap));
+}
+
+RecordChunkHeader* RecordWriter::take_chunk(RecordType type) {
+  if (type != RecordType::gap || spare_chunks_.empty()) return store_.allocate_chunk(type);
+  RecordChunkHeader* const chunk = spare_chunks_.front();
+  spare_chunks_.pop_front();
+  return chunk;
+}
+
 std::string RecordStore::copy_content() const {
   std::string content;
   for (const void* chunk : chunks_) content.append(static_cast<const char*>(chunk), kRecordChunkSize);

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <deque>
 #include <filesystem>
 #include <mutex>
 #include <string>
@@ -68,7 +69,7 @@ class RecordWriter {
   Record* allocate_record(const Record& record) {
     RecordChunkHeader*& chunk = chunks_[static_cast<std::size_t>(Record::kType)];
     if (chunk == nullptr || sizeof(*chunk) + (chunk->record_count + 1) * sizeof(Record) > kRecordChunkSize) {
-      chunk = store_.allocate_chunk(Record::kType);
+      chunk = take_chunk(Record::kType);
     }
     auto* copy = new (reinterpret_cast<Record*>(chunk + 1) + chunk->record_count) Record(record);
     // The process may be stopped at any instruction, so the count must not precede the content.
@@ -77,8 +78,14 @@ class RecordWriter {
     return copy;
   }
 
+  // Allocates one chunk for gap records in advance, unless the spare ones already hold `size` bytes.
+  void reserve_gap_chunk(std::size_t size);
+
  private:
+  RecordChunkHeader* take_chunk(RecordType type);
+
   RecordStore& store_;
+  std::deque<RecordChunkHeader*> spare_chunks_;
   std::array<RecordChunkHeader*, static_cast<std::size_t>(RecordType::count)> chunks_{};
 };
 
