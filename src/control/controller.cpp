@@ -51,10 +51,11 @@ void Controller::handle_assignment(const failover::Assignment& assignment, TimeP
   if (assignment.switchover_phase != previous.switchover_phase) {
     switchover_confirmation_time_ = TimePoint::max();
     switchover_barrier_.reset();
-    if (assignment.switchover_phase == SwitchoverPhase::draining)
+    const bool is_successor = assignment.switchover_phase == SwitchoverPhase::receiving;
+    if (is_successor) effects_.send_to_dataplane(dataplane::PrefaultFramePool{});
+    if (is_successor || assignment.switchover_phase == SwitchoverPhase::draining) {
       switchover_barrier_ = responses_.send_barrier(/*is_urgent=*/true);
-    // The data plane of a standby always holds frames that reach it for the virtual IPs.
-    if (assignment.switchover_phase == SwitchoverPhase::receiving) replica_.confirm_switchover();
+    }
   }
   state_.advance_time(assignment_.clock.to_group_time(now));
   retry_waiting_requests(now);

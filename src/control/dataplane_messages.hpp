@@ -69,6 +69,9 @@ struct SetRole {
   bool operator==(const SetRole&) const = default;
 };
 
+// Makes the memory resident that holds frames during a switchover. Later commands wait until that is done.
+struct PrefaultFramePool {};
+
 struct SetGroupClock {
   GroupClock clock;
 };
@@ -98,8 +101,8 @@ struct ControlDatagram {
   std::string payload;
 };
 
-using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, SetRole, SetGroupClock, Barrier,
-                             SendProbes, QueryLegStatistics, ControlDatagram>;
+using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, SetRole, PrefaultFramePool,
+                             SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
 // is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.

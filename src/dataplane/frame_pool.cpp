@@ -65,6 +65,15 @@ void FramePool::remove_frames(FrameList& list, std::size_t frame_count) {
   }
 }
 
+bool FramePool::continue_prefault() {
+  constexpr std::size_t kMaxStepSize = 2 << 20;
+  const std::size_t step_size = std::min(prefault_size_ - prefault_offset_, kMaxStepSize);
+  if (step_size == 0) return false;
+  region_.prefault_range(prefault_offset_, step_size);
+  prefault_offset_ += step_size;
+  return true;
+}
+
 std::optional<std::uint32_t> FramePool::allocate_cell(std::size_t frame_size) {
   const std::size_t line_count = get_line_count(frame_size);
   if (FrameList& free_cells = free_cells_[line_count]; !free_cells.is_empty()) {

@@ -40,6 +40,14 @@ class FramePool {
   std::span<const MutableBytes> peek_frames(const FrameList& list, std::span<MutableBytes> frames) const;
   void remove_frames(FrameList& list, std::size_t frame_count);
 
+  // In a virtual machine, the first touch of memory can be slower than the rate at which frames arrive.
+  void start_prefault(std::size_t size) {
+    prefault_offset_ = 0;
+    prefault_size_ = std::min(size, region_.get_size());
+  }
+  // Returns false if there was nothing left to do.
+  bool continue_prefault();
+
   std::size_t get_frame_count() const { return frame_count_; }
 
  private:
@@ -61,6 +69,8 @@ class FramePool {
   MemoryRegion region_;
   std::size_t allocated_size_ = 0;
   std::size_t frame_count_ = 0;
+  std::size_t prefault_offset_ = 0;
+  std::size_t prefault_size_ = 0;
   // Indexed by get_line_count(). Last in, first out, so that memory use follows the number of frames held at once.
   std::array<FrameList, port::kMaxFrameSize / kCacheLineSize + 3> free_cells_{};
 };

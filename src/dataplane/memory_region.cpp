@@ -22,6 +22,10 @@ MemoryRegion::MemoryRegion(std::size_t size) : size_(size) {
   if (size > kSmallPagePrefixSize) madvise(data_ + kSmallPagePrefixSize, size - kSmallPagePrefixSize, MADV_HUGEPAGE);
 }
 
+void MemoryRegion::prefault_range(std::size_t byte_offset, std::size_t size) {
+  madvise(data_ + byte_offset, size, MADV_POPULATE_WRITE);
+}
+
 MemoryRegion::~MemoryRegion() { munmap(data_, size_); }
 
 }  // namespace pomona::dataplane

@@ -18,6 +18,9 @@ class MemoryRegion {
     return reinterpret_cast<Element*>(data_ + byte_offset);
   }
 
+  // Makes the pages of a range resident, without changing their content. `byte_offset` is a multiple of the page size.
+  void prefault_range(std::size_t byte_offset, std::size_t size);
+
   std::size_t get_size() const { return size_; }
 
  private:

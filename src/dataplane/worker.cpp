@@ -59,10 +59,17 @@ bool Worker::apply_commands() {
   std::size_t index = 0;
   // A command emits at most one event.
   for (; index < command_count && channel.events.write_available() > 0; ++index) {
+    if (pool_.continue_prefault()) return true;
     channel.commands.consume_one(
         [&](Command& command) { std::visit([&](auto& body) { apply_command(body); }, command); });
   }
   return index > 0;
+}
+
+void Worker::apply_command(const PrefaultFramePool& /*command*/) {
+  // One packet of 20 ms of G.711 in each direction.
+  constexpr std::size_t kBytesPerLeg = 512;
+  pool_.start_prefault(table_.get_entries().size() * kBytesPerLeg);
 }
 
 void Worker::apply_command(const ClearAll& /*command*/) {

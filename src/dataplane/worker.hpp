@@ -29,6 +29,7 @@ class Worker {
   void apply_command(const SetGroupClock& command) { group_clock_ = command.clock; }
   void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }
   void apply_command(ControlDatagram& command) { control_socket_.queue_datagram(std::move(command)); }
+  void apply_command(const PrefaultFramePool& command);
   void apply_command(const ClearAll& command);
   void apply_command(const SetRole& command);
   void apply_command(const Barrier& command);
