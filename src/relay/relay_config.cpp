@@ -22,6 +22,13 @@ Result<net::Url> parse_origin(std::string_view text) {
 
 Result<std::string> parse_api_url(std::string_view text) { return parse_origin(text).map(&net::Url::get_origin); }
 
+Ipv4Prefix clear_host_bits(Ipv4Prefix prefix) {
+  const auto mask = static_cast<std::uint32_t>(~std::uint64_t{0} << (32 - prefix.length));
+  return {Ipv4Address{to_underlying(prefix.address) & mask}, prefix.length};
+}
+
+Result<Ipv4Prefix> parse_network(std::string_view text) { return parse_ipv4_prefix(text).map(clear_host_bits); }
+
 // Parses "ADDRESS/LENGTH" and keeps the host bits.
 Result<Ipv4Prefix> parse_interface_address(std::string_view text) {
   const Result<Ipv4Prefix> prefix = parse_ipv4_prefix(text);
@@ -95,8 +102,7 @@ void read_media(const Table& table, RelayConfig& config) {
   const auto [address, length] = table.get_parsed("address", kRequired, parse_interface_address);
   check_not_virtual(table, "address", address, config);
   media.media_address = address;
-  const auto mask = static_cast<std::uint32_t>(~std::uint64_t{0} << (32 - length));
-  media.on_link_prefix = {Ipv4Address{to_underlying(address) & mask}, length};
+  media.on_link_prefix = clear_host_bits({address, length});
   if (table.contains("gateway")) {
     media.gateway = table.get_parsed("gateway", kRequired, parse_ipv4_address);
     check_not_virtual(table, "gateway", *media.gateway, config);
@@ -182,7 +188,7 @@ void read_groups(const Table& root, RelayConfig& config) {
   std::vector<control::GroupPrefix>& prefixes = config.control.group_prefixes;
   for (const Table& table : root.get_tables("groups")) {
     const api::GroupDescription group{GroupId{table.get_integer<std::uint16_t>("id", kRequired)},
-                                      table.get_parsed_list("sbc_prefixes", parse_ipv4_prefix),
+                                      table.get_parsed_list("sbc_prefixes", parse_network),
                                       table.get_parsed_list("api_urls", parse_api_url)};
     if (std::ranges::count(config.api.groups, group.id, &api::GroupDescription::id) != 0) {
       table.report_error("id", fmt::format("group {} is listed twice", to_underlying(group.id)));

@@ -53,6 +53,7 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
       {"198.51.100.12", "198.51.100.11", "peers[1].media_address: 198.51.100.11 belongs to another relay"},
       {"198.51.100.10/24", "198.51.100.70/24", "media.address: 198.51.100.70 is one of the virtual IPs"},
       {"198.51.100.10/24", "198.51.100.10", "media.address: expected ADDRESS/LENGTH"},
+      {"128/26\"", "128/26\", '198.51.100.130/26'", "sbc_prefixes: 198.51.100.128/26 is listed twice"},
       {"# workers = 1", "gateway = '192.0.2.1'", "media.gateway: 192.0.2.1 is outside 198.51.100.0/24"},
       {"# first_port = 16384", "first_port = 10000", "first_port: expected a multiple of 128, got 10000"},
       {"# port_count = 49152", "port_count = 49280", "port_count: expected an integer from 128 to 49152"},
