@@ -38,7 +38,7 @@ struct ServerConfig {
   Duration transfer_timeout = 10s;
   // Limit on the time between requests, once a connection has presented a valid token.
   Duration idle_timeout = 10min;
-  // The relays of this group, including this one.
+  // The relays of this group, this one first.
   std::vector<RelayDescription> relays;
   // All known groups, including this one.
   std::vector<GroupDescription> groups;

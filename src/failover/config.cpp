@@ -61,9 +61,6 @@ Result<> validate_config(const Config& config) {
       return make_error("peers: relay {} is in the group twice", to_underlying(peer));
     }
   }
-  if (config.api_url.size() > kMaxApiUrlSize) {
-    return make_error("api_url has {} bytes, the limit is {}", config.api_url.size(), kMaxApiUrlSize);
-  }
   return validate_timers(config.timers);
 }
 

@@ -9,7 +9,6 @@
 
 namespace pomona::failover {
 
-inline constexpr std::size_t kMaxApiUrlSize = 256;
 inline constexpr Duration kMaxGrantDuration = 60s;
 
 // The relays of a group may use different values: the active names the lease duration in each heartbeat.
@@ -82,9 +81,8 @@ struct Config {
   // The other relays of the group.
   std::vector<RelayId> peers;
   std::string cluster_secret;
-  // Heartbeats carry these two to the peers, for Assignment::successor_mac and Status::active_api_url.
+  // Heartbeats carry it to the peers, for Assignment::successor_mac.
   MacAddress media_mac{};
-  std::string api_url;
   Timers timers;
 };
 

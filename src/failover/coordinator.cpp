@@ -344,7 +344,6 @@ proto::Heartbeat Coordinator::make_heartbeat(Peer& peer) const {
   heartbeat.set_view(state_.tracker.get_text().value_or(""));
   heartbeat.set_health(static_cast<proto::Heartbeat::Health>(state_.health));
   heartbeat.set_is_leaving(state_.is_leaving);
-  heartbeat.set_api_url(config.api_url);
   peer.address_heartbeat(heartbeat, state_.now);
   if (active_role_) {
     active_role_->fill_heartbeat(peer, clock_tracker_.get_clock(), heartbeat);
@@ -368,7 +367,6 @@ TimePoint Coordinator::get_lease_deadline() const {
 Status Coordinator::get_status() const {
   Status status{.role = assignment_.role,
                 .view = applied_view_,
-                .active_api_url = active_role_ ? state_.config.api_url : "",
                 .health = state_.health,
                 .has_lease = state_.now < get_lease_deadline(),
                 .is_store_reachable = state_.tracker.is_store_reachable(state_.now),
@@ -380,11 +378,7 @@ Status Coordinator::get_status() const {
     status.peers.push_back({.member = peer.get_member(),
                             .is_reachable = state_.is_reachable(peer.get_member()),
                             .health = peer.get_health(),
-                            .round_trip = peer.get_round_trip(),
-                            .api_url = peer.get_api_url()});
-    if (applied_view_ && applied_view_->active == peer.get_member()) {
-      status.active_api_url = peer.get_api_url();
-    }
+                            .round_trip = peer.get_round_trip()});
   }
   return status;
 }

@@ -47,7 +47,6 @@ class Peer {
   Duration get_round_trip() const { return round_trip_; }
   Health get_health() const { return static_cast<Health>(newest_heartbeat_.health()); }
   bool is_leaving() const { return newest_heartbeat_.is_leaving(); }
-  const std::string& get_api_url() const { return newest_heartbeat_.api_url(); }
   MacAddress get_media_mac() const;
 
  private:

@@ -26,7 +26,6 @@ struct PeerStatus {
   bool is_reachable = false;
   Health health = Health::healthy;
   Duration round_trip{};
-  std::string api_url;
 };
 
 // Totals since this process started.
@@ -40,8 +39,6 @@ struct Counters {
 struct Status {
   Role role = Role::joining;
   std::optional<View> view;
-  // Empty if unknown.
-  std::string active_api_url;
   Health health = Health::healthy;
   bool has_lease = false;
   bool is_store_reachable = false;

@@ -58,7 +58,7 @@ Relay::Relay(RelayConfig config)
   start_threads();
   spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,
                to_underlying(config_.failover.group), to_underlying(config_.failover.self.relay),
-               to_underlying(config_.failover.self.incarnation), config_.failover.api_url);
+               to_underlying(config_.failover.self.incarnation), config_.api.relays.front().api_url);
 }
 
 void Relay::start_threads() {

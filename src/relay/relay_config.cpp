@@ -148,9 +148,9 @@ void read_api(const Table& table, RelayConfig& config) {
 
   const std::string listen_url = (tls.key_file.empty() ? "http://" : "https://") + to_string(api.listen);
   const bool is_wildcard = api.listen.address == Ipv4Address{};
-  config.failover.api_url = table.get_parsed("url", is_wildcard ? kRequired : std::optional(listen_url), parse_api_url);
+  const std::string url = table.get_parsed("url", is_wildcard ? kRequired : std::optional(listen_url), parse_api_url);
   const RelayId id = config.failover.self.relay;
-  api.relays.push_back({id, format_relay_name(id), config.failover.api_url});
+  api.relays.push_back({id, format_relay_name(id), url});
   for (const char* key : {"listen", "url", "certificate_file", "key_file", "threads", "max_connections"}) {
     config.fixed_values[fmt::format("api.{}", key)] = table.format_value(key);
   }

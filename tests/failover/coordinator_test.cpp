@@ -288,7 +288,6 @@ TEST_F(GroupTest, SwitchoverPreparesTheSuccessorFirstAndKeepsBothStandbys) {
   EXPECT_EQ(get_phase(0), SwitchoverPhase::passing_on);
   EXPECT_TRUE(is_settled());
   EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
-  EXPECT_EQ(get_coordinator(0).get_status().active_api_url, "http://relay-2.invalid");
 }
 
 TEST_F(GroupTest, SwitchoverIsCancelledWhileTheStoreIsDown) {

@@ -19,7 +19,6 @@ void SimulatedGroup::start_relay(int index) {
   Config config{.self = {static_cast<RelayId>(index), Incarnation{random_() | 1}},
                 .cluster_secret = "secret",
                 .media_mac = {2, 0, 0, 0, 0, static_cast<std::uint8_t>(index)},
-                .api_url = fmt::format("http://relay-{}.invalid", index),
                 .timers = timers_};
   for (int offset = 1; offset < kRelayCount; ++offset) {
     config.peers.push_back(static_cast<RelayId>((index + offset) % kRelayCount));

@@ -37,7 +37,7 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_EQ(config.control.virtual_endpoints, VirtualEndpointSpace{*parse_ipv4_address("198.51.100.64")});
   EXPECT_EQ(config.etcd.key, "/pomona/groups/0/view");
   EXPECT_EQ(config.api.token, "token-0123456789abcdef");
-  EXPECT_EQ(config.failover.api_url, "http://192.0.2.10:8400");
+  EXPECT_EQ(config.api.relays.front().api_url, "http://192.0.2.10:8400");
   EXPECT_TRUE(config.dataplane.emits_udp_checksums);
   EXPECT_TRUE(config.dataplane.control_ports.empty());
   EXPECT_FALSE(config.dataplane.is_behind_guard);
