@@ -30,7 +30,7 @@ void commit_entries(benchmark::State& state) {
     for (const int source : {0, 1, 2, 0, 1, 2}) {
       for (const OutgoingMessage& message : replicas[source].take_messages()) {
         const Result<> result = replicas[to_underlying(message.destination)].handle_message(message.payload, {});
-        check_invariant(result.has_value(), "a message is refused");
+        check_invariant(result.has_value(), "every message is accepted");
         ++message_count;
       }
     }
@@ -42,7 +42,8 @@ void commit_entries(benchmark::State& state) {
     }
     exchange_messages();
     for (const int follower : {1, 2}) {
-      check_invariant(std::ranges::count(machines[follower].values, payload) == batch_size, "a standby lacks an entry");
+      check_invariant(std::ranges::count(machines[follower].values, payload) == batch_size,
+                      "each standby has every entry");
       machines[follower].values.clear();
     }
   }

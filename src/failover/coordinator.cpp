@@ -16,7 +16,7 @@ bool is_same_epoch(const View& left, const View& right) {
 
 Coordinator::Coordinator(Config config, TimePoint now)
     : state_(std::move(config), now), codec_(state_.config.cluster_secret) {
-  check_invariant(validate_config(state_.config).has_value(), "the coordinator's config fails validate_config");
+  check_invariant(validate_config(state_.config).has_value(), "config passes validate_config");
 }
 
 Result<> Coordinator::handle_datagram(Bytes datagram, TimePoint now) {

@@ -57,7 +57,7 @@ void ViewTracker::handle_result(const StoreResult& result, TimePoint now) {
 
 void ViewTracker::propose_view(View view) {
   check_invariant(!proposal_ || view.cause == EpochCause::operator_recovery,
-                  "a view is proposed while the outcome of the previous proposal is unknown");
+                  "only an operator's recovery replaces a pending proposal");
   view.sequence = view_ ? view_->sequence + 1 : 1;
   proposal_ = std::move(view);
   retry_at_ = TimePoint::min();

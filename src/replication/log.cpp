@@ -30,7 +30,7 @@ void Log::discard_prefix(LogIndex max_index, std::size_t max_size) {
 }
 
 EntryId Log::get_term_end(LogIndex index) const {
-  check_invariant(index >= base_index_ && index <= get_last_index(), "index is outside the retained log");
+  check_invariant(index >= base_index_ && index <= get_last_index(), "index is in the retained log");
   return *std::ranges::lower_bound(term_ends_, index, {}, &EntryId::index);
 }
 

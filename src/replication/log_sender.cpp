@@ -108,7 +108,7 @@ std::size_t LogSender::fill_snapshot_message(Message& message) {
     barrier_index_ = session_.start_index = session_.sent_index = state_.log.get_last_index();
     encode_entry_id(state_.log.get_term_ends().back(), *message.mutable_snapshot_begin());
   } else if (std::optional<std::string> chunk = session_.snapshot->read_chunk()) {
-    check_invariant(chunk->size() <= kMaxPayloadSize, "a snapshot chunk is larger than kMaxPayloadSize");
+    check_invariant(chunk->size() <= kMaxPayloadSize, "a snapshot chunk has at most kMaxPayloadSize bytes");
     message.set_snapshot_chunk(std::move(*chunk));
   } else {
     message.mutable_snapshot_end();

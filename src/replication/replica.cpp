@@ -41,7 +41,7 @@ void Replica::begin_active_epoch() {
   if (assignment_.starts_empty) {
     state_.reset_to({});
   }
-  check_invariant(!state_.is_restoring, "a relay with an incomplete snapshot was made active");
+  check_invariant(!state_.is_restoring, "a new active has no incomplete snapshot");
   // A relay is listed only after its snapshot has been committed, even if it has not been told so.
   state_.commit_index = std::max(state_.commit_index, state_.log.get_base_index());
   state_.apply_entries(state_.log.get_last_index());
@@ -113,7 +113,7 @@ bool Replica::can_append() const { return is_active() && !is_switchover_confirme
 
 LogIndex Replica::append_entry(std::string payload, TimePoint now) {
   check_invariant(can_append(), "append_entry requires can_append");
-  check_invariant(!payload.empty() && payload.size() <= kMaxPayloadSize, "payload is empty or exceeds kMaxPayloadSize");
+  check_invariant(!payload.empty() && payload.size() <= kMaxPayloadSize, "payload has 1 to kMaxPayloadSize bytes");
   state_.clock.advance_to(now);
   const LogIndex index = append_to_log(std::move(payload));
   advance_commit();

@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = coordinator.handle_datagram({data, size}, now);
   for (const absl::string_view part : absl::StrSplit(std::string(to_string_view({data, size})), '|')) {
     for (const Datagram& datagram : coordinator.poll_effects(now).datagrams) {
-      check_invariant(codec.decode_heartbeat(to_bytes(datagram.payload)).has_value(), "an invalid heartbeat is sent");
+      check_invariant(codec.decode_heartbeat(to_bytes(datagram.payload)).has_value(), "every heartbeat sent is valid");
     }
     proto::Heartbeat heartbeat;
     heartbeat.set_sender_relay(to_underlying(peer.relay));

@@ -174,7 +174,7 @@ void SimulatedGroup::poll_coordinator(Relay& relay) {
         fmt::format("{:.3f} ms, relay {}: {}\n", to_milliseconds(now_.time_since_epoch()), relay.index, notice.text);
   }
   const TimePoint deadline = effects.next_deadline - relay.clock_offset;
-  check_invariant(deadline > now_, "next_deadline is not in the future");
+  check_invariant(deadline > now_, "next_deadline is in the future");
   if (std::exchange(relay.poll_deadline, deadline) != deadline) {
     schedule_task(deadline - now_, [this, index = relay.index] {
       if (is_running(index) && get_relay(index).poll_deadline == now_) {

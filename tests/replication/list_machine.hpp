@@ -17,7 +17,7 @@ class ListMachine : public StateMachine {
   static constexpr std::size_t kValuesPerChunk = 200;
 
   void apply_entry(std::string_view payload) override {
-    check_invariant(!is_restoring, "an entry is applied to an incomplete snapshot");
+    check_invariant(!is_restoring, "entries follow a complete snapshot");
     values.emplace_back(payload);
   }
 

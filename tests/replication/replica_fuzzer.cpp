@@ -28,7 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       }
       replica.take_messages();
       replica.get_progress({});
-      check_invariant(replica.get_commit_index() <= replica.get_last_index(), "the commit index exceeds the log");
+      check_invariant(replica.get_commit_index() <= replica.get_last_index(), "the commit index is within the log");
     }
   }
   return 0;
