@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "api/event_loop.hpp"
+#include "api/front_end_loop.hpp"
 #include "api/server.hpp"
 #include "tests/api/pipelining_client.hpp"
 #include "tests/api/server_config.hpp"
@@ -34,7 +34,7 @@ class ThreadedBackend final : public TableBackend {
     for (auto& [request, handler] : submissions) TableBackend::submit_request(std::move(request), std::move(handler));
   }
 
-  api::EventLoop loop_;
+  api::FrontEndLoop loop_;
   api::BatchQueue<Submission> submissions_{loop_.get_context(), SIZE_MAX,
                                            std::bind_front(&ThreadedBackend::execute_submissions, this)};
 };

@@ -41,7 +41,7 @@ port::Descriptor open_packet_socket(const std::string& interface_name, std::uint
 }
 
 // Returns a socket that receives what is sent to the interface `name`.
-port::Descriptor open_detour(const std::string& name, const std::filesystem::path& log_path) {
+port::Descriptor open_redirect_socket(const std::string& name, const std::filesystem::path& log_path) {
   const std::string peer_name = name + "-end";
   if (::if_nametoindex(name.c_str()) == 0)
     run_command({"ip", "link", "add", name, "up", "type", "veth", "peer", "name", peer_name}, log_path);
@@ -49,23 +49,23 @@ port::Descriptor open_detour(const std::string& name, const std::filesystem::pat
   return open_packet_socket(peer_name, ETH_P_ALL);
 }
 
-SwitchConfig make_detour_config(const GroupPlan& group) {
-  // A new epoch may be announced while a frame is delayed behind `pomona guard`, so the detour has a guard too. Hosts
-  // never move, and only diverted frames would refresh their MAC entries.
+SwitchConfig make_redirect_config(const GroupPlan& group) {
+  // A new epoch may be announced while a frame is delayed behind `pomona guard`, so the redirected path has a guard
+  // too. Hosts never move, and only diverted frames would refresh their MAC entries.
   SwitchConfig config = make_switch_config(group);
   config.mac_ageing_time = std::chrono::years(1);
   config.floods_unknown_unicast = false;
   return config;
 }
 
-// Impaired frames make a detour through a veth pair to the segment's own Forwarder, so that both networks impair and
+// Impaired frames are redirected through a veth pair to the segment's own Forwarder, so that both networks impair and
 // record alike, with or without netem in the kernel.
 class BridgeNode final : public Node, FrameSink {
  public:
   BridgeNode(const ClusterPlan& plan, std::uint32_t group)
       : plan_(plan),
         node_(plan.groups.at(group).segment),
-        detour_name_(fmt::format("detour{}", group)),
+        redirect_interface_(fmt::format("redirect{}", group)),
         log_path_(get_log_path(plan.state_directory, node_.name)) {
     for (const MacAddress& address : list_bridge_hosts(plan)) {
       ports_[address] = switch_.attach_port(address).value();
@@ -78,7 +78,7 @@ class BridgeNode final : public Node, FrameSink {
   void set_link_rules(const std::vector<LinkRule>& rules) override {
     switch_.set_link_rules(rules);
     const std::filesystem::path path = plan_.state_directory / (node_.name + ".nft");
-    write_private_file(path, format_ruleset(plan_, node_.index, rules, detour_name_));
+    write_private_file(path, format_ruleset(plan_, node_.index, rules, redirect_interface_));
     run_command({"nft", "--file", path}, log_path_);
   }
 
@@ -111,14 +111,14 @@ class BridgeNode final : public Node, FrameSink {
 
   const ClusterPlan& plan_;
   const SegmentPlan& node_;
-  std::string detour_name_;
+  std::string redirect_interface_;
   std::filesystem::path log_path_;
   RecordStore records_{plan_.get_record_path(node_)};
-  Switch switch_{make_detour_config(plan_.groups[node_.index])};
+  Switch switch_{make_redirect_config(plan_.groups[node_.index])};
   std::map<MacAddress, PortIndex> ports_;
   // By PortIndex.
   std::vector<int> interface_indexes_;
-  port::Descriptor socket_ = open_detour(detour_name_, log_path_);
+  port::Descriptor socket_ = open_redirect_socket(redirect_interface_, log_path_);
   port::Descriptor arp_socket_ = open_packet_socket(std::string(kBridgeName), ETH_P_ARP);
   std::jthread thread_;
 };

@@ -19,7 +19,7 @@ std::string format_table_replacement(std::string_view family, std::uint32_t grou
 }  // namespace
 
 std::string format_ruleset(const ClusterPlan& plan, std::uint32_t group, const std::vector<LinkRule>& rules,
-                           std::string_view detour_name) {
+                           std::string_view redirect_interface) {
   std::vector<std::string> ports;
   std::vector<std::string> relay_ports;
   for (const MacAddress& address : list_bridge_hosts(plan)) ports.push_back(get_bridge_port_name(address));
@@ -37,7 +37,7 @@ std::string format_ruleset(const ClusterPlan& plan, std::uint32_t group, const s
     } else {
       statement += fmt::format("ether daddr != ff:ff:ff:ff:ff:ff meta mark set {}", mark);
       egress_chain = fmt::format("type filter hook egress devices = {{ {} }} priority 0;\nmeta mark {} fwd to {:?}\n",
-                                 fmt::join(ports, ", "), mark, detour_name);
+                                 fmt::join(ports, ", "), mark, redirect_interface);
     }
     // All groups share the bridge. A link belongs to this group if one of its relays is at either end.
     for (const std::string_view key : {"iifname", "oifname"})

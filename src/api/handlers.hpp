@@ -3,8 +3,8 @@
 
 #include <boost/url/url_view.hpp>
 
-#include "api/event_loop.hpp"
 #include "api/failover_history.hpp"
+#include "api/front_end_loop.hpp"
 #include "api/http_message.hpp"
 #include "api/server_config.hpp"
 
@@ -13,7 +13,7 @@ namespace pomona::api {
 struct HandlerContext {
   const ServerConfig& config;
   Backend& backend;
-  EventLoop& loop;
+  FrontEndLoop& loop;
   const FailoverHistory& failovers;
 };
 

@@ -23,7 +23,7 @@ PendingResponse::PendingResponse(Exchange& exchange)
       send_response_(std::move(exchange.send_response)) {}
 
 ResponseHandler PendingResponse::make_handler(SuccessFormatter format_success) && {
-  EventLoop& loop = context_->loop;
+  FrontEndLoop& loop = context_->loop;
   return loop.bind_handler([pending = std::move(*this), format_success](const control::Response& response) {
     if (response.outcome != control::Outcome::ok) return pending.send_failure(response);
     pending.send_response(format_success(response));

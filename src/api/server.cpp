@@ -54,7 +54,7 @@ class ServerThread {
     schedule_timeout_check();
   }
 
-  EventLoop& get_loop() { return loop_; }
+  FrontEndLoop& get_loop() { return loop_; }
   asio::io_context& get_context() { return loop_.get_context(); }
 
   // Each thread has an equal share of the connection limit. Beyond it, closes the oldest connection that has shown no
@@ -102,7 +102,7 @@ class ServerThread {
 
   Settings settings_;
   const std::uint32_t thread_count_ = settings_.config.thread_count;
-  EventLoop loop_;
+  FrontEndLoop loop_;
   Router router_;
   asio::steady_timer timer_{loop_.get_context()};
   // In the order accepted.
@@ -187,7 +187,7 @@ class Server::Implementation {
   FailoverHistory failovers_;
   std::deque<ServerThread> threads_;
   // Accepts connections and formats events. Destroyed before threads_, whose socket its pending accept owns.
-  EventLoop loop_;
+  FrontEndLoop loop_;
   asio::ip::tcp::acceptor acceptor_;
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   asio::steady_timer accept_timer_{loop_.get_context()};

@@ -33,7 +33,7 @@ void EngineSupervisor::finish_round(TimePoint now) {
   if (update_health(now) || now >= next_repin_time_) {
     next_repin_time_ = now + kRepinRetryInterval;
     erase_unused_engines(now);
-    repin_stranded_calls(now);
+    repin_displaced_calls(now);
   }
   drain_engines();
 }
@@ -56,7 +56,7 @@ bool EngineSupervisor::update_health(TimePoint now) {
   return !changes.empty();
 }
 
-void EngineSupervisor::repin_stranded_calls(TimePoint now) {
+void EngineSupervisor::repin_displaced_calls(TimePoint now) {
   const rules::RuleTable& table = state_.get_table();
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> calls;

@@ -19,7 +19,7 @@ class EngineSupervisor {
  private:
   // Returns whether any engine changed.
   bool update_health(TimePoint now);
-  void repin_stranded_calls(TimePoint now);
+  void repin_displaced_calls(TimePoint now);
   void drain_engines();
   void erase_unused_engines(TimePoint now);
   // Returns the number of calls that got an engine.

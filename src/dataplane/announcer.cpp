@@ -6,7 +6,7 @@ namespace {
 // The interval doubles from the first value to the last, which also keeps this relay's MAC in the switches' tables.
 constexpr Duration kFirstBroadcastInterval = 4ms;
 constexpr Duration kLastBroadcastInterval = 1s;
-// Limits the broadcasts that a rival's frames can cause.
+// Limits the broadcasts that conflicting ARP frames can cause.
 constexpr Duration kDefenseInterval = 20ms;
 // Covers three broadcasts. More would make the MAC flap between two ports if its owner is running.
 constexpr Duration kMacClaimDuration = 25ms;

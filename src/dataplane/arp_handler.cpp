@@ -11,7 +11,7 @@ void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
   }
   const packet::ArpMessage& message = packet->message;
   if (message.sender_mac == context_.mac) return;
-  if (context_.config.endpoint_space.contains(message.sender_address)) return handle_rival(*packet);
+  if (context_.config.endpoint_space.contains(message.sender_address)) return handle_address_conflict(*packet);
 
   if (const NeighborBinding binding{message.sender_address, message.sender_mac}; neighbors_.admit_binding(binding)) {
     for (WorkerChannel& channel : context_.shared.channels) channel.bindings.push(binding);
@@ -30,17 +30,18 @@ void ArpHandler::publish_results() {
       context_.shared.port.get_queue(index).wake();
     }
   }
-  if (rival_epoch_ > std::max(reported_epoch_, context_.role.epoch) && context_.channel.events.write_available() > 0) {
-    reported_epoch_ = rival_epoch_;
-    context_.emit_event(HigherEpochSeen{rival_epoch_});
+  if (conflicting_epoch_ > std::max(reported_epoch_, context_.role.epoch) &&
+      context_.channel.events.write_available() > 0) {
+    reported_epoch_ = conflicting_epoch_;
+    context_.emit_event(HigherEpochSeen{conflicting_epoch_});
   }
 }
 
-void ArpHandler::handle_rival(const packet::ArpPacket& packet) {
+void ArpHandler::handle_address_conflict(const packet::ArpPacket& packet) {
   const Epoch epoch = announcer_.verify_epoch(packet).value_or(Epoch{});
   if (epoch <= context_.role.epoch) return announcer_.defend_addresses();
   context_.shared.permission.record_epoch(epoch);
-  rival_epoch_ = std::max(rival_epoch_, epoch);
+  conflicting_epoch_ = std::max(conflicting_epoch_, epoch);
 }
 
 // The reply goes to the frame's source, so that a request cannot direct it at a third host.

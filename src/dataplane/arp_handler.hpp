@@ -1,4 +1,4 @@
-// Handles received ARP: learns neighbors, answers requests and notices rivals for the virtual IPs.
+// Handles received ARP: learns neighbors, answers requests and detects conflicts over the virtual IPs.
 #pragma once
 
 #include "dataplane/announcer.hpp"
@@ -22,7 +22,7 @@ class ArpHandler {
   void publish_results();
 
  private:
-  void handle_rival(const packet::ArpPacket& packet);
+  void handle_address_conflict(const packet::ArpPacket& packet);
   void answer_request(const packet::ArpMessage& request, const MacAddress& source);
 
   WorkerContext& context_;
@@ -31,7 +31,7 @@ class ArpHandler {
   Announcer& announcer_;
   LinkMonitor& link_monitor_;
   bool has_new_bindings_ = false;
-  Epoch rival_epoch_{};
+  Epoch conflicting_epoch_{};
   Epoch reported_epoch_{};
 };
 

@@ -167,7 +167,7 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
                         [&](std::uint8_t* output) { std::memcpy(output, buffer.data(), size); });
 }
 
-// Ends the unicast announcements of the leg's virtual IP to its next hop, unless the frame took a detour.
+// Ends the unicast announcements of the leg's virtual IP to its next hop, unless another relay passed the frame on.
 void MediaForwarder::confirm_next_hop(const MediaFrame& frame, Leg& leg) {
   const packet::EthernetHeader ethernet = packet::parse_ethernet(frame.frame)->header;
   if (ethernet.destination != context_.mac || link_monitor_.is_peer_mac(ethernet.source)) return;

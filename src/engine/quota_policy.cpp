@@ -57,12 +57,12 @@ std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, 
     if (group.engine_count <= std::min(kMinEngineCount, candidate.engine_count + 1)) return 0.0;
     return GroupDemand{group.required_quota, group.total_quota - group.own_quota}.get_headroom();
   };
-  const auto loosest = std::ranges::max_element(served, {}, get_remaining_headroom);
-  if (loosest == served.end() ||
-      rank_candidate(candidate, served) >= kRetireHeadroomRatio * get_remaining_headroom(*loosest)) {
+  const auto best = std::ranges::max_element(served, {}, get_remaining_headroom);
+  if (best == served.end() ||
+      rank_candidate(candidate, served) >= kRetireHeadroomRatio * get_remaining_headroom(*best)) {
     return std::nullopt;
   }
-  return loosest - served.begin();
+  return best - served.begin();
 }
 
 }  // namespace pomona::engine

@@ -1,6 +1,6 @@
 #include "ng/service.hpp"
 
-#include "api/event_loop.hpp"
+#include "api/front_end_loop.hpp"
 #include "common/text.hpp"
 #include "ng/front_end.hpp"
 
@@ -53,7 +53,7 @@ class Service::Shard : private api::CallBackend {
   }
 
   api::CallBackend& backend_;
-  api::EventLoop loop_;
+  api::FrontEndLoop loop_;
   FrontEnd front_end_;
   api::BatchQueue<dataplane::ControlDatagram> datagrams_{loop_.get_context(), kMaxPendingCount,
                                                          std::bind_front(&Shard::process_datagrams, this)};

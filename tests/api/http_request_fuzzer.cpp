@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace pomona;
   static const api::ServerConfig config = test::make_server_config();
   static test::TableBackend backend;
-  static api::EventLoop loop;
+  static api::FrontEndLoop loop;
   static const api::FailoverHistory failovers;
   static const api::Router router({config, backend, loop, failovers});
   backend.advance_time(1s);

@@ -57,7 +57,7 @@ class RecordEditor:
         self.record.frames.append(
             Frame(time, frame[:6] + (source_mac or frame[6:12]) + frame[12:18] + identification + frame[20:]))
 
-    def append_rival_announcement(self) -> None:
+    def append_conflicting_announcement(self) -> None:
         time, frame = next(frame for frame in reversed(self.record.frames) if frame.content[42:46] == b"POM1")
         self.record.frames.append(Frame(time, frame[:22] + bytes(6) + frame[28:]))
 
@@ -107,7 +107,7 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P4 digit is heard once", RecordEditor.repeat_digit),
     ("P5 no older epoch", lambda editor: editor.append_frame(-1)),
     ("P5 one sender per epoch", lambda editor: editor.append_frame(0, bytes(6))),
-    ("P5 one sender per epoch", RecordEditor.append_rival_announcement),
+    ("P5 one sender per epoch", RecordEditor.append_conflicting_announcement),
     ("P5 forged epoch is ignored", lambda editor: editor.append_frame(FORGED_EPOCH)),
     ("P6 acknowledged load", lambda editor: setattr(editor.call.call, "cost", 10**6)),
     ("P6 reported load", lambda editor: editor.record.list_events(Status)[0].body["engines"][0].update(load=10**6)),

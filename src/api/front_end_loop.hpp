@@ -11,10 +11,10 @@
 namespace pomona::api {
 
 // One thread of a front end. It receives the backend's responses in batches.
-class EventLoop {
+class FrontEndLoop {
  public:
-  EventLoop();
-  ~EventLoop();
+  FrontEndLoop();
+  ~FrontEndLoop();
 
   void start_thread(const char* name);
   // Joins the thread and destroys the handlers that still wait for a response.
