@@ -1,51 +1,10 @@
-#include <gmock/gmock.h>
-
-#include "tests/failover/simulated_group.hpp"
+// Takeovers, evictions and switchovers.
+#include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
 namespace {
 
 using testing::HasSubstr;
-
-// Starts with relay 0 active in epoch 1, two standbys, and more entries than the log retains.
-class GroupTest : public testing::Test, public SimulatedGroup {
- protected:
-  GroupTest() : SimulatedGroup(1) {}
-
-  void SetUp() override {
-    ASSERT_LT(wait_until_settled(), 30ms);
-    advance_time(500ms);
-    initial_view = get_stored_view();
-    ASSERT_EQ(initial_view.epoch, Epoch{1});
-    ASSERT_EQ(get_active_index(), 0);
-  }
-
-  void TearDown() override {
-    EXPECT_EQ(violation, "");
-    EXPECT_FALSE(HasFailure()) << trace;
-  }
-
-  Duration wait_until_settled() {
-    return wait_until([&] { return is_settled(); });
-  }
-  Duration wait_until_takeover() {
-    return wait_until([&] { return is_serving(1) || is_serving(2); });
-  }
-  // Runs for 5 s if relay 0 serves throughout.
-  bool is_service_interrupted() {
-    return wait_until([&] { return !is_serving(0); }) != Duration::max();
-  }
-  Coordinator& get_coordinator(int index) { return get_relay(index).coordinator; }
-  GroupTime get_group_time(int index) { return get_relay(index).assignment.clock.to_group_time(get_local_time(index)); }
-
-  void make_active_sole_member() {
-    kill_relay(1);
-    kill_relay(2);
-    ASSERT_LT(wait_until_settled(), 35ms);
-  }
-
-  View initial_view;
-};
 
 TEST_F(GroupTest, TakeoverKeepsTheOtherStandbyAndTheGroupClock) {
   const GroupTime group_time = get_group_time(0);
@@ -317,109 +276,6 @@ TEST_F(GroupTest, RollingRestartAlwaysLeavesAStandby) {
     EXPECT_LT(wait_until_settled(), 50ms);
     advance_time(10ms);
   }
-}
-
-TEST_F(GroupTest, GroupStartsEmptyOnlyOnceEveryMemberHasRestarted) {
-  start_relay(0);
-  start_relay(1);
-  kill_relay(2);
-  advance_time(3s);
-  EXPECT_EQ(get_stored_view(), initial_view);
-  EXPECT_TRUE(get_coordinator(0).get_status().is_waiting_for_table);
-  start_relay(2);
-  EXPECT_LT(wait_until_settled(), 50ms);
-  EXPECT_THAT(trace, HasSubstr("event=all_calls_lost epoch=2 cause=table_lost"));
-}
-
-TEST_F(GroupTest, ReplayedHeartbeatDoesNotDeclareAPausedSoleActiveEnded) {
-  // The datagram is from an earlier incarnation of relay 0, and echoes the current incarnation of relay 1.
-  const std::string old_datagram = links[0][1].last_datagram;
-  kill_relay(2);
-  start_relay(0);
-  advance_time(200ms);
-  ASSERT_TRUE(get_coordinator(1).start_switchover(RelayId{0}, get_local_time(1)));
-  advance_time(100ms);
-  links[1][0].is_cut = true;
-  advance_time(100ms);
-  const View view = get_stored_view();
-  ASSERT_EQ(view.get_members(), std::vector{get_relay(0).member});
-  pause_relay(0, 3s);
-  advance_time(10ms);
-  EXPECT_TRUE(get_coordinator(1).handle_datagram(to_bytes(old_datagram), get_local_time(1)));
-  advance_time(2s);
-  EXPECT_EQ(get_coordinator(1).get_status().peers.at(0).member, view.active);
-  EXPECT_EQ(get_stored_view(), view);
-}
-
-TEST_F(GroupTest, OperatorRecoversAGroupWhoseSoleActiveIsDead) {
-  make_active_sole_member();
-  kill_relay(0);
-  start_relay(1);
-  advance_time(100ms);
-  EXPECT_THAT(get_coordinator(1).recover_group(get_local_time(1)).error(), HasSubstr("bootstrap_delay"));
-  advance_time(1s);
-  ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
-  EXPECT_LT(wait_until_takeover(), 10ms);
-  EXPECT_TRUE(get_relay(1).assignment.starts_empty);
-  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
-}
-
-TEST_F(GroupTest, LiveGroupRepairsARestoredOrEmptiedStore) {
-  const std::optional<std::string> backup = store.value;
-  kill_relay(0);
-  ASSERT_LT(wait_until_settled(), 50ms);
-  for (const std::optional<std::string>& value : {backup, std::optional<std::string>()}) {
-    store.value = value;
-    start_relay(0);
-    EXPECT_LT(wait_until_settled(), 150ms);
-    EXPECT_EQ(get_stored_view().epoch, Epoch{2});
-  }
-  EXPECT_GT(acknowledged.size(), 500U);
-}
-
-TEST_F(GroupTest, StandbyTakesOverFromAnEmptiedStore) {
-  store.value.reset();
-  kill_relay(0);
-  EXPECT_LT(wait_until_takeover(), 400ms);
-  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
-}
-
-TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
-  for (int index = 0; index < kRelayCount; ++index) {
-    get_coordinator(index).handle_epoch_hint(Epoch{7}, get_local_time(index));
-  }
-  EXPECT_EQ(get_coordinator(0).get_status().has_lease, false);
-  advance_time(400ms);
-  EXPECT_TRUE(is_settled());
-  EXPECT_EQ(get_stored_view().epoch, Epoch{8});
-  EXPECT_GT(acknowledged.size(), 500U);
-}
-
-TEST_F(GroupTest, StaleRelaysWaitForTheOperatorIfTheStoreHasLostALaterEpoch) {
-  const std::optional<std::string> backup = store.value;
-  set_isolated(0, true);
-  set_isolated(1, true);
-  advance_time(100ms);
-  kill_relay(2);
-  advance_time(10ms);
-  store.value = backup;
-  for (const int index : {0, 1}) {
-    get_coordinator(index).handle_epoch_hint(Epoch{2}, get_local_time(index));
-  }
-  links[0][1].is_cut = links[1][0].is_cut = false;
-  store.is_reachable = {true, true, true};
-  EXPECT_EQ(wait_until([&] { return has_lease(0) || has_lease(1); }), Duration::max());
-  EXPECT_TRUE(get_coordinator(0).get_status().is_waiting_for_table);
-  ASSERT_TRUE(get_coordinator(0).recover_group(get_local_time(0)));
-  EXPECT_LT(wait_until_settled(), 50ms);
-  EXPECT_EQ(get_stored_view().epoch, Epoch{3});
-}
-
-TEST_F(GroupTest, UndecodableStoredValueIsReportedAndLeftAlone) {
-  store.value = R"({"version": 2})";
-  EXPECT_FALSE(is_service_interrupted());
-  EXPECT_EQ(store.value, R"({"version": 2})");
-  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("version is 2"));
 }
 
 TEST_F(GroupTest, AlteredOrMisdirectedHeartbeatIsRefused) {
