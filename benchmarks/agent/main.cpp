@@ -42,7 +42,7 @@ void time_repin(benchmark::State& state, const proto::Call& call) {
       };
       check_invariant(run_until(rig.loop, has_audio), "every call sends audio");
     }
-    state.SetIterationTime(to_milliseconds(Clock::now() - start_time) / 1000);
+    state.SetIterationTime(to_seconds(Clock::now() - start_time));
     state.counters["longest_probe_silence_ms"] = to_milliseconds(longest_silence);
   }
 }
@@ -55,7 +55,7 @@ void time_detection(benchmark::State& state) {
     const TimePoint start_time = Clock::now();
     rig.rtpengine->send_signal(SIGSTOP);
     check_invariant(rig.wait_until_unhealthy(), "the agent stops reporting progress");
-    state.SetIterationTime(to_milliseconds(rig.relay.last_progress_time - start_time) / 1000);
+    state.SetIterationTime(to_seconds(rig.relay.last_progress_time - start_time));
   }
 }
 

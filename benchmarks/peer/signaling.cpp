@@ -11,12 +11,6 @@ constexpr std::uint32_t kFirstPort = 2000;
 // Below the kernel's ephemeral range.
 constexpr std::uint32_t kPortsPerThread = 30'000 / kThreadCount;
 
-template <typename Value>
-Value get_value(Result<Value> result) {
-  if (!result) throw std::runtime_error("ng: " + result.error());
-  return std::move(*result);
-}
-
 object make_negotiation(std::string_view name, const agent::CallRequest& call, std::size_t party_index) {
   const Endpoint endpoint = call.parties[party_index].endpoint;
   object command = agent::make_command(name, call);
@@ -29,7 +23,7 @@ object make_negotiation(std::string_view name, const agent::CallRequest& call, s
 }
 
 Endpoint get_media_endpoint(const object& reply) {
-  return to_endpoint(get_value(agent::parse_reply_media(reply)).endpoint());
+  return to_endpoint(get_value_or_throw(agent::parse_reply_media(reply), "ng").endpoint());
 }
 
 }  // namespace
@@ -69,9 +63,10 @@ void Signaling::run_until(const std::function<bool()>& condition) {
 }
 
 void Signaling::send_command(const object& command, std::function<void(const object&)> handle_reply) {
-  client_.send_command(
-      command, agent::NgClient::Priority::normal,
-      [handle_reply = std::move(handle_reply)](Result<object> reply) { handle_reply(get_value(std::move(reply))); });
+  client_.send_command(command, agent::NgClient::Priority::normal,
+                       [handle_reply = std::move(handle_reply)](Result<object> reply) {
+                         handle_reply(get_value_or_throw(std::move(reply), "ng"));
+                       });
 }
 
 std::uint64_t count_setups(const ClientConfig& config) {

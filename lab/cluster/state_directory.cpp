@@ -20,6 +20,15 @@ namespace {
 constexpr std::string_view kScenarioFileName = "lab-scenario.toml";
 constexpr std::string_view kSettingsFileName = "lab-settings.json";
 
+port::Descriptor open_lock_file(const std::filesystem::path& state_directory) {
+  // open() reports a failure to create the directory.
+  std::error_code ignored;
+  std::filesystem::create_directories(state_directory, ignored);
+  port::Descriptor file(::open((state_directory / "lab.lock").c_str(), O_RDWR | O_CREAT, 0600));
+  if (file.get() >= 0) return file;
+  throw_error(ExitCode::bad_input, "--state-dir: cannot use {:?}: {}", state_directory.string(), std::strerror(errno));
+}
+
 }  // namespace
 
 void write_private_file(const std::filesystem::path& path, std::string_view content) {
@@ -55,18 +64,9 @@ ClusterPlan load_plan(const std::filesystem::path& state_directory) {
   return require_valid(make_plan(std::move(scenario), decode_json<LabSettings>(*settings_text), state_directory));
 }
 
-StateDirectoryLock::StateDirectoryLock(const std::filesystem::path& state_directory) {
-  // open() reports a failure to create the directory.
-  std::error_code ignored;
-  std::filesystem::create_directories(state_directory, ignored);
-  descriptor_ = ::open((state_directory / "lab.lock").c_str(), O_RDWR | O_CREAT, 0600);
-  if (descriptor_ < 0)
-    throw_error(ExitCode::bad_input, "--state-dir: cannot use {:?}: {}", state_directory.string(),
-                std::strerror(errno));
-}
+StateDirectoryLock::StateDirectoryLock(const std::filesystem::path& state_directory)
+    : descriptor_(open_lock_file(state_directory)) {}
 
-StateDirectoryLock::~StateDirectoryLock() { ::close(descriptor_); }
-
-bool StateDirectoryLock::try_lock() const { return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
+bool StateDirectoryLock::try_lock() const { return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0; }
 
 }  // namespace pomona::lab

@@ -3,6 +3,8 @@
 
 #include "lab/node/plan.hpp"
 
+#include "port/descriptor.hpp"
+
 namespace pomona::lab {
 
 // Replaces `path` atomically with a file that only its owner can read.
@@ -23,14 +25,11 @@ class StateDirectoryLock {
  public:
   // Creates `state_directory` if necessary.
   explicit StateDirectoryLock(const std::filesystem::path& state_directory);
-  ~StateDirectoryLock();
-  StateDirectoryLock(const StateDirectoryLock&) = delete;
-  StateDirectoryLock& operator=(const StateDirectoryLock&) = delete;
 
   bool try_lock() const;
 
  private:
-  int descriptor_;
+  port::Descriptor descriptor_;
 };
 
 }  // namespace pomona::lab

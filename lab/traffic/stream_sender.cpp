@@ -154,7 +154,7 @@ void StreamSender::send_report(TimePoint media_time, bool has_goodbye, const Leg
     return std::exchange(output, output + kPrefixSize + content_size) + kPrefixSize;
   };
   std::uint8_t* sender_info = append_packet(packet::RtcpType::sender_report, 0, packet::kRtcpSenderInfoSize);
-  const double seconds = std::chrono::duration<double>(media_time.time_since_epoch()).count();
+  const double seconds = to_seconds(media_time.time_since_epoch());
   packet::store_big_endian(sender_info, static_cast<std::uint64_t>(seconds * 0x1p32));
   packet::store_big_endian(sender_info + 8, get_timestamp(media_time));
   std::ranges::copy(kItems, append_packet(packet::RtcpType::source_description, 1, kItems.size()));

@@ -6,8 +6,6 @@ namespace pomona::relay {
 namespace {
 
 constexpr std::size_t kMaxPeerConnectionCount = 64;
-// The largest log entry, with room for its envelope.
-constexpr std::size_t kMaxPeerMessageSize = replication::kMaxPayloadSize + (1 << 20);
 
 }  // namespace
 
@@ -16,8 +14,8 @@ ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& 
       peer_transport_(loop,
                       {.secret = config.control.secret,
                        .purpose = "replication",
-                       .max_message_size = kMaxPeerMessageSize,
-                       .max_queued_size = 2 * kMaxPeerMessageSize,
+                       .max_message_size = replication::kMaxMessageSize,
+                       .max_queued_size = 2 * replication::kMaxMessageSize,
                        .max_connection_count = kMaxPeerConnectionCount,
                        .flushes_automatically = false},
                       make_peer_handlers()),

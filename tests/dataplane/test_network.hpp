@@ -11,6 +11,8 @@
 #include "packet/tunnel.hpp"
 #include "packet/udp.hpp"
 
+#include "tests/support/packet_builders.hpp"
+
 namespace pomona::dataplane {
 
 using Frame = std::vector<std::uint8_t>;
@@ -56,9 +58,8 @@ inline SetLeg make_leg(std::uint32_t slot) {
 
 // Returns packet `index` of a PCMU stream with a ptime of 20 ms.
 inline Frame make_rtp(std::uint16_t index, Ssrc ssrc = Ssrc{9}) {
-  Frame bytes(packet::kRtpHeaderSize + kAudioSize, static_cast<std::uint8_t>(index));
-  packet::write_rtp_header(bytes.data(), {.sequence_number = index, .timestamp = index * 160U, .ssrc = ssrc});
-  return bytes;
+  return test::make_rtp({.sequence_number = index, .timestamp = index * 160U, .ssrc = ssrc},
+                        Frame(kAudioSize, static_cast<std::uint8_t>(index)));
 }
 
 inline Frame make_udp_frame(const Host& sender, std::uint16_t source_port, Endpoint destination, Bytes payload) {
@@ -70,17 +71,13 @@ inline Frame make_remote_frame(const SetLeg& leg, Bytes media) {
 }
 
 inline Frame make_engine_frame(const SetLeg& leg, Bytes media, const Host& engine = kEngine) {
-  Frame payload(packet::kTunnelHeaderSize + media.size());
   const packet::TunnelHeader header{packet::TunnelType::rtp, leg.leg_index, kGroup, kEpoch, leg.slot, leg.pin_token};
-  std::ranges::copy(media, packet::write_tunnel_header(payload.data(), header));
+  const Frame payload = test::make_tunnel_packet(header, media);
   return make_udp_frame(engine, kFirstTunnelPort, {kFirstVirtualAddress, get_tunnel_port(leg.slot)}, payload);
 }
 
 inline Frame make_arp_frame(const packet::ArpPacket& packet) {
-  const packet::EthernetHeader ethernet{packet::kBroadcastMac, packet.message.sender_mac};
-  Frame frame(packet::get_arp_frame_size(ethernet));
-  packet::write_arp_frame(frame.data(), ethernet, packet);
-  return frame;
+  return test::build_arp_frame({packet::kBroadcastMac, packet.message.sender_mac}, packet);
 }
 
 inline Frame make_arp_reply(const Host& host) {

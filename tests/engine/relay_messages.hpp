@@ -6,6 +6,8 @@
 #include "packet/rtp.hpp"
 #include "sdp/proto_conversion.hpp"
 
+#include "tests/support/packet_builders.hpp"
+
 namespace pomona::test {
 
 using Buffer = std::vector<std::uint8_t>;
@@ -73,18 +75,6 @@ inline proto::RelayMessage make_commit(const proto::QuotaOffer& offer, std::uint
   message.mutable_quota_commit()->set_sequence_number(offer.sequence_number());
   message.mutable_quota_commit()->set_quota(std::max(offer.quota(), load));
   return message;
-}
-
-inline Buffer make_rtp(const packet::RtpHeader& header, Bytes payload) {
-  Buffer bytes(packet::kRtpHeaderSize + payload.size());
-  std::ranges::copy(payload, packet::write_rtp_header(bytes.data(), header));
-  return bytes;
-}
-
-inline Buffer make_tunnel_packet(const packet::TunnelHeader& header, Bytes payload) {
-  Buffer bytes(packet::kTunnelHeaderSize + payload.size());
-  std::ranges::copy(payload, packet::write_tunnel_header(bytes.data(), header));
-  return bytes;
 }
 
 inline Buffer make_probe(const packet::Probe& probe, Ipv4Address source, std::string_view secret = kEngineSecret) {

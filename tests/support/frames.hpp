@@ -7,6 +7,8 @@
 #include "packet/udp.hpp"
 #include "port/port.hpp"
 
+#include "tests/support/packet_builders.hpp"
+
 namespace pomona::test {
 
 using Frame = std::vector<std::uint8_t>;
@@ -29,12 +31,6 @@ inline Frame build_relay_frame(const packet::EthernetHeader& ethernet, std::uint
   return packet::build_udp_frame(
       {ethernet, {kVirtualAddress, 20000}, {kHostAddress, 4000}, packet::to_identification(Epoch{epoch})},
       to_bytes("audio"));
-}
-
-inline Frame build_arp_frame(const packet::EthernetHeader& ethernet, const packet::ArpPacket& arp) {
-  Frame frame(packet::get_arp_frame_size(ethernet));
-  packet::write_arp_frame(frame.data(), ethernet, arp);
-  return frame;
 }
 
 inline Frame build_announcement(const packet::EthernetHeader& ethernet, std::uint32_t epoch, GroupId group = kGroup) {
