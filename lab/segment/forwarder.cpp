@@ -48,11 +48,6 @@ inline void Forwarder::switch_frame(PortIndex ingress, Bytes frame) {
 
   const auto entry = topology_->mac_table.find(load_mac_key(&frame[0]));
   if (entry == topology_->mac_table.end() || entry->second.expiry <= now_) return flood_frame(ingress, frame);
-  // Mirrors what hosts send to a relay to all relays, as a static multicast entry would.
-  if (topology_->ports[entry->second.port].is_relay && !topology_->ports[ingress].is_relay) {
-    for (const PortIndex egress : topology_->relay_ports) send_on_link({ingress, egress}, frame);
-    return;
-  }
   if (entry->second.port != ingress) send_on_link({ingress, entry->second.port}, frame);
 }
 

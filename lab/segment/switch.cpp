@@ -15,8 +15,6 @@ std::optional<PortIndex> Switch::attach_port(const MacAddress& mac_address, std:
   if (index == kMaxSwitchPortCount) return std::nullopt;
   if (index == ports.size()) ports.emplace_back();
   ports[index] = {mac_address, queue_count, std::ranges::count(config_.relay_ports, mac_address) != 0};
-  std::erase(topology.relay_ports, index);
-  if (ports[index].is_relay) topology.relay_ports.push_back(index);
   publish_topology(std::move(topology));
   return index;
 }

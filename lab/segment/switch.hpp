@@ -50,7 +50,6 @@ struct Topology {
 
   std::uint64_t version = 0;
   std::vector<Port> ports;
-  std::vector<PortIndex> relay_ports;
   absl::flat_hash_map<std::uint64_t, MacEntry> mac_table;
   std::vector<LinkRule> link_rules;
 };

@@ -198,7 +198,6 @@ void Controller::update_dataplane_role(TimePoint now) {
   role.follows_switchover = assignment_.cause == failover::EpochCause::switchover ||
                             assignment_.cause == failover::EpochCause::active_unhealthy;
   role.previous_active_mac = assignment_.previous_active_mac;
-  role.previous_active_heard_at = assignment_.previous_active_heard_at;
   if (role == dataplane_role_) return;
   dataplane_role_ = role;
   effects_.send_to_dataplane(role);

@@ -65,7 +65,6 @@ struct SetRole {
   bool follows_switchover = false;
   // Set on an active that replaced a failed one.
   std::optional<MacAddress> previous_active_mac;
-  TimePoint previous_active_heard_at;
 
   bool operator==(const SetRole&) const = default;
 };

@@ -86,15 +86,6 @@ void Worker::apply_command(const SetRole& command) {
   }
   context_.role = command;
   if (command.is_active) active_epoch_ = command.epoch;
-  if (command.is_active && command.previous_active_mac) {
-    // The previous active may have forwarded until its next heartbeat or keepalive was due.
-    constexpr Duration kReplayMargin = 4ms;
-    const TimePoint now =
-        std::exchange(context_.now, command.previous_active_heard_at + kReplayMargin + kMirrorTimeout);
-    pool_.expire_frames(mirrored_frames_, DropReason::not_active);
-    context_.now = now;
-    pool_.prepend_frames(mirrored_frames_, backlog_);
-  }
   pool_.prepend_frames(returned_frames_, backlog_);
   if (!is_replaced()) return;
   // The successor has already forwarded later packets than those that are waiting here.
@@ -141,7 +132,6 @@ void Worker::run_timers(bool is_forwarding) {
     announcer_.send_due_announcements();
     legs_.sweep_legs();
   }
-  pool_.expire_frames(mirrored_frames_, DropReason::not_active);
   pool_.expire_frames(returned_frames_, DropReason::not_active);
   neighbors_.refresh_neighbors();
   link_monitor_.check_link();

@@ -64,9 +64,6 @@ class Worker {
   FrameList backlog_;
   // Frames that came from the successor. They join the backlog at the next SetRole.
   FrameList returned_frames_;
-  // Copies of the frames that the active was sent in the last kMirrorTimeout.
-  static constexpr Duration kMirrorTimeout = 18ms;
-  FrameList mirrored_frames_;
   Transmitter transmitter_{context_, pool_};
   NeighborTable neighbors_{context_, pool_, transmitter_};
   LinkMonitor link_monitor_{context_, neighbors_};

@@ -162,8 +162,11 @@ void Worker::replay_backlog(Disposition disposition) {
   }
 }
 
+// Engine frames to the adopted MAC do not count, because its owner may have forwarded later ones.
 bool Worker::is_from_stale_neighbor(Bytes frame) const {
-  return packet::load_mac_address(frame.data()) == context_.get_adopted_mac();
+  if (packet::load_mac_address(frame.data()) != context_.get_adopted_mac()) return false;
+  const auto udp = packet::parse_udp_frame(frame);
+  return !udp || !is_tunnel_port(udp->header.destination.port);
 }
 
 // Handles a frame that is not IPv4 for this relay's MAC and VLAN.
@@ -171,10 +174,6 @@ void Worker::dispatch_other_frame(Bytes frame) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet) return context_.count_drop(DropReason::malformed_frame);
   const packet::EthernetHeader& header = ethernet->header;
-  if (ethernet->ether_type == packet::EtherType::ipv4 && !context_.role.is_active &&
-      link_monitor_.is_peer_mac(header.destination)) {
-    return pool_.hold_frame(mirrored_frames_, frame, kMirrorTimeout);
-  }
   if (ethernet->ether_type != packet::EtherType::arp || !context_.is_first_worker() ||
       header.vlan_id != context_.config.vlan_id ||
       (header.destination != context_.mac && header.destination != packet::kBroadcastMac)) {
@@ -195,7 +194,6 @@ bool Worker::is_overtaken(const MediaFrame& frame) const {
   // A held frame is checked when it is released.
   if (disposition_ == Disposition::hold) return false;
   if (is_replaced()) return true;
-  if (is_from_stale_neighbor(frame.frame)) return false;
   const auto [header, media] = *packet::parse_tunnel(frame.media);
   if (header.epoch < active_epoch_) {
     // Unless the previous active passed it on, it was sent to this relay before another relay's time as the active.
