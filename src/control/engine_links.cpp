@@ -252,6 +252,7 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
   }
   const rules::Engine* engine = find_engine(registration.incarnation());
   proto::EngineRecord record = engine != nullptr ? engine->record : proto::EngineRecord{};
+  if (engine == nullptr && offer.quota() == 0) withdraw_previous_quota(registration.name());
   if (engine == nullptr && offer.quota() > 0) {
     const rules::Engine* free_entry = find_engine(0);
     record.set_index(free_entry != nullptr ? free_entry->record.index() : state_.get_table().get_engines().size());
@@ -272,6 +273,19 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
   link.offer = offer;
   report_quota(connection, link);
   return {};
+}
+
+void EngineLinks::withdraw_previous_quota(std::string_view name) {
+  for (const rules::Engine& engine : state_.get_table().get_engines()) {
+    if (engine.record.name() != name || engine.record.is_up() || engine.record.quota() == 0 ||
+        connections_by_incarnation_.contains(engine.record.incarnation())) {
+      continue;
+    }
+    state_.execute_command([&](proto::Command& command) {
+      *command.mutable_put_engine() = engine.record;
+      command.mutable_put_engine()->set_quota(0);
+    });
+  }
 }
 
 std::uint64_t EngineLinks::get_quota_in_use(const Link& link) const {

@@ -53,6 +53,9 @@ class EngineLinks {
   void reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory);
   void report_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
+  // A restarted engine may serve other groups, and visits this one too briefly for is_replaced. Without quota, its
+  // previous record is erased instead of staying down.
+  void withdraw_previous_quota(std::string_view name);
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;
   void report_quota(ConnectionId connection, Link& link);

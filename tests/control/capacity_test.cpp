@@ -104,5 +104,31 @@ TEST_F(SharedPoolTest, RequestToTheWrongGroupNamesTheRightOne) {
   EXPECT_EQ(response.owner_group, GroupId{1});
 }
 
+class LargePoolTest : public CapacityTest {
+ protected:
+  static constexpr std::size_t kGroupCount = 6;
+
+  LargePoolTest()
+      : CapacityTest({.group_count = kGroupCount, .relay_count = 2, .engine_capacities = std::vector(8, 40U)}) {}
+
+  std::vector<control::EngineStatus> list_memberships() {
+    std::vector<control::EngineStatus> memberships;
+    for (std::size_t group = 0; group < kGroupCount; ++group) {
+      std::ranges::copy(cluster.get_relay(cluster.get_active_host(group)).get_status().engines,
+                        std::back_inserter(memberships));
+    }
+    return memberships;
+  }
+};
+
+TEST_F(LargePoolTest, RestartedEngineServesAtMostThreeGroupsAndIsDownInNone) {
+  scheduler.advance_time(2s);
+  for (const std::size_t index : {0, 1, 2}) faults.restart_host(environment.topology.get_engine_host(index), 500ms);
+  scheduler.advance_time(12s);
+  const std::vector<control::EngineStatus> memberships = list_memberships();
+  EXPECT_TRUE(std::ranges::all_of(memberships, &control::EngineStatus::is_up));
+  EXPECT_THAT(std::ranges::count(memberships, "engine-0", &control::EngineStatus::name), testing::AnyOf(2, 3));
+}
+
 }  // namespace
 }  // namespace pomona::simulation

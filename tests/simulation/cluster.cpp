@@ -94,7 +94,12 @@ bool Cluster::is_group_settled(std::size_t group) const {
   const StoredView& stored = environment.stored_views[group];
   if (count_table_holders(group) < environment.topology.relay_count || stored.value != stored.history.back())
     return false;
-  const control::Status status = get_relay(get_active_host(group)).get_status();
+  control::Status status = get_relay(get_active_host(group)).get_status();
+  // An engine that chooses other groups after a restart is listed as down until its next visit.
+  if (environment.topology.group_count > environment.topology.max_served_group_count) {
+    std::erase_if(status.engines,
+                  [](const auto& engine) { return !engine.is_up && !engine.is_connected && engine.load == 0; });
+  }
   const auto is_usable = [](const control::EngineStatus& engine) { return engine.is_up && engine.is_connected; };
   // A shared engine need not give quota to each group, but only a full pool may leave a group with none.
   std::size_t required_count = engines_.size();

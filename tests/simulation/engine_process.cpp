@@ -10,7 +10,8 @@ constexpr double kSourceChangeProbability = 0.01;
 engine::Config make_engine_config(const Topology& topology, std::size_t engine_index) {
   engine::Config config{.name = fmt::format("engine-{}", engine_index),
                         .media_address = get_host_address(topology.get_engine_host(engine_index)),
-                        .capacity = topology.engine_capacities[engine_index]};
+                        .capacity = topology.engine_capacities[engine_index],
+                        .max_served_group_count = topology.max_served_group_count};
   for (HostIndex host = 0; topology.is_relay(host); ++host) {
     config.groups[static_cast<GroupId>(host / topology.relay_count)].push_back(
         {get_host_address(host), static_cast<std::uint16_t>(host)});

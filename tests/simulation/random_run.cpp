@@ -19,6 +19,11 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short) {
                     .worker_count = scheduler.draw_event(0.25) ? 2U : 1U,
                     .has_guard = scheduler.draw_event(0.7)};
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
+  if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
+    topology.group_count = 4;
+    topology.max_served_group_count = 2 + scheduler.draw_index(2);
+    topology.engine_capacities.resize(6);
+  }
   for (std::uint32_t& capacity : topology.engine_capacities) {
     capacity = topology.group_count * (2 + scheduler.draw_index(6)) * (is_capacity_short ? 1 : 200);
   }

@@ -19,6 +19,8 @@ struct Topology {
   std::vector<std::uint32_t> engine_capacities{100, 100};
   bool has_guard = true;
   std::uint32_t virtual_port_count = 1024;
+  // With more groups than this, each engine chooses which to serve.
+  std::uint32_t max_served_group_count = 3;
 
   HostIndex get_relay_host(std::size_t group, std::size_t relay) const { return group * relay_count + relay; }
   HostIndex get_engine_host(std::size_t engine) const { return group_count * relay_count + engine; }
