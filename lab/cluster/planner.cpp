@@ -31,8 +31,8 @@ struct ThreadBudget {
   double core_share;
 };
 
-constexpr ThreadBudget kRelayBudget{2'000'000, 0.1875};
-constexpr ThreadBudget kSegmentBudget{1'000'000, 0.375};
+constexpr ThreadBudget kRelayBudget{1'500'000, 0.1875};
+constexpr ThreadBudget kSegmentBudget{750'000, 0.375};
 constexpr ThreadBudget kBorderBudget{1'500'000, 0.4};
 constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
 
