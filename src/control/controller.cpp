@@ -86,7 +86,10 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (!executor_) return;
 
   state_.advance_time(assignment_.clock.to_group_time(now));
-  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event)) commit_mapping(*proposal);
+  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event)) {
+    executor_->deferred_proposals.push_back(*proposal);
+    if (proposal->is_urgent) commit_deferred_mappings(now);
+  }
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event)) executor_->calls.handle_idle_leg(*report, now);
   if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && dataplane_role_.is_active &&
                                                                       reply->sequence_number >= first_active_probe_ &&
@@ -109,6 +112,7 @@ Result<> Controller::handle_engine_message(ConnectionId connection, std::string_
 TimePoint Controller::poll(TimePoint now) {
   state_.advance_time(assignment_.clock.to_group_time(now));
   update_dataplane_role(now);
+  if (now >= next_round_time_ || !state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
   if (now >= next_round_time_) run_round(now);
   if (now >= switchover_confirmation_time_) {
     switchover_confirmation_time_ = TimePoint::max();
@@ -258,6 +262,15 @@ void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
   state_.execute_command([&](proto::Command& command) {
     rules::encode_mapping(proposal.slot, proposal.mapping, *command.mutable_set_mapping());
   });
+}
+
+void Controller::commit_deferred_mappings(TimePoint now) {
+  if (!executor_) return;
+  for (const dataplane::MappingProposal& proposal : executor_->deferred_proposals) {
+    commit_mapping(proposal);
+    if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
+  }
+  executor_->deferred_proposals.clear();
 }
 
 bool Controller::try_request(const WaitingRequest& request, TimePoint now) {

@@ -49,6 +49,7 @@ class Controller {
   struct Executor {
     CallService calls;
     EngineSupervisor engines;
+    std::vector<dataplane::MappingProposal> deferred_proposals;
   };
 
   void step_down();
@@ -57,6 +58,7 @@ class Controller {
   Duration get_round_interval() const;
   void run_round(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);
+  void commit_deferred_mappings(TimePoint now);
 
   // Answers or executes the request, unless it should wait; returns false then.
   bool try_request(const WaitingRequest& request, TimePoint now);

@@ -112,6 +112,8 @@ struct MappingProposal {
   Ssrc ssrc{};
   PinToken pin_token{};
   EncodedMapping mapping;
+  // Audio in progress waits for it. Otherwise it waits for the next request or probe round, and wakes no thread.
+  bool is_urgent = true;
 };
 
 struct BarrierReached {

@@ -51,6 +51,9 @@ std::size_t append_sessions(std::span<const rules::Rule* const> rules, GroupTime
   if (rules.empty()) return 0;
   proto::RelayMessage message;
   proto::Session& session = *message.mutable_session_batch()->add_sessions();
+  constexpr std::size_t kSessionOverhead = 48;
+  payload.reserve(payload.size() +
+                  std::min(rules.size() * (rules[0]->description.size() + kSessionOverhead), kMaxSessionBatchSize));
   std::size_t index = 0;
   for (; index < rules.size() && (index == 0 || payload.size() < kMaxSessionBatchSize); ++index) {
     if (index + 2 * kPrefetchDistance < rules.size()) {
@@ -113,10 +116,11 @@ void EngineLinks::encode_session_changes() {
   const std::span<const SessionChange> session_changes = transaction.session_changes;
   for (std::size_t index = 0; const auto& [pin, slot] : session_changes) {
     if (++index + 4 * kPrefetchDistance < session_changes.size()) {
-      table.prefetch_slot(session_changes[index + 4 * kPrefetchDistance].slot);
-      __builtin_prefetch(table.find_rule(session_changes[index + 2 * kPrefetchDistance].slot));
+      if (const auto next = session_changes[index + 4 * kPrefetchDistance].slot) table.prefetch_slot(*next);
+      if (const auto next = session_changes[index + 2 * kPrefetchDistance].slot)
+        __builtin_prefetch(table.find_rule(*next));
     }
-    const rules::Rule* rule = table.find_rule(slot);
+    const rules::Rule* rule = slot ? table.find_rule(*slot) : nullptr;
     if (rule != nullptr && rule->pin == pin) {
       changes_by_engine[pin.engine].rules.push_back(rule);
     } else {

@@ -29,10 +29,10 @@ struct PendingEvent {
   std::optional<TimePoint> start_time;
 };
 
-// The engine's session under `pin` may differ from the rule in `slot`.
+// The engine's session under `pin` may differ from the rule in `slot`. Without a slot, the pin has ended.
 struct SessionChange {
   rules::Pin pin;
-  LegSlot slot{};
+  std::optional<LegSlot> slot;
 };
 
 // The effects of one log entry, which are withheld until it is committed.

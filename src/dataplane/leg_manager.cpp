@@ -120,8 +120,10 @@ void LegManager::send_proposals() {
     Counters& counters = context_.channel.counters;
     WorkerContext::add_count(leg->stream.is_blocked() ? counters.anchor_proposal_count
                                                       : counters.checkpoint_proposal_count);
-    context_.emit_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->outbound.pin_token,
-                                        continuity::encode_mapping(*mapping)});
+    const bool is_urgent = leg->stream.is_blocked() && leg->stream.has_mapping();
+    context_.has_new_events |= is_urgent;
+    context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->outbound.pin_token,
+                                         continuity::encode_mapping(*mapping), is_urgent});
   }
 }
 

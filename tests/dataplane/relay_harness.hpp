@@ -82,6 +82,7 @@ class RelayHarness {
         is_busy = true;
       }
       is_busy |= port.has_pending_frames();
+      if (!is_busy) is_busy = poll_deferred_events();
     }
   }
 
@@ -91,9 +92,7 @@ class RelayHarness {
   }
 
   template <typename Body>
-  std::vector<Body> get_events() {
-    // Probe replies do not wake the control thread.
-    if constexpr (std::is_same_v<Body, ProbeReply>) handle_events();
+  std::vector<Body> get_events() const {
     std::vector<Body> bodies;
     for (const Event& event : events) {
       if (const Body* body = std::get_if<Body>(&event)) bodies.push_back(*body);
@@ -117,6 +116,17 @@ class RelayHarness {
   SentFrames sent;
 
  private:
+  // Stands for the control thread's periodic poll. Returns whether it found events, none of which may be urgent.
+  bool poll_deferred_events() {
+    const std::size_t previous_count = events.size();
+    handle_events();
+    for (const Event& event : std::span(events).subspan(previous_count)) {
+      const auto* proposal = std::get_if<MappingProposal>(&event);
+      EXPECT_TRUE(proposal != nullptr ? !proposal->is_urgent : std::holds_alternative<ProbeReply>(event));
+    }
+    return events.size() > previous_count;
+  }
+
   void handle_events() {
     std::size_t index = events.size();
     for (dataplane.poll_events(events); commits_at_once && index < events.size(); ++index) {

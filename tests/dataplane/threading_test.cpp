@@ -71,7 +71,13 @@ TEST_F(ThreadingTest, LosesNoCommandOrEvent) {
   }
   for (std::uint32_t slot = 0; slot < kLegCount; ++slot)
     port.inject_frame(make_engine_frame(make_leg(slot), make_rtp(1)));
-  ASSERT_TRUE(wait_for_events(events.size() + kLegCount));
+  // A leg's first anchor wakes no thread.
+  events.clear();
+  for (const TimePoint deadline = Clock::now() + 60s; events.size() < kLegCount && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(3ms);
+    dataplane.poll_events(events);
+  }
+  EXPECT_EQ(events.size(), kLegCount);
   EXPECT_EQ(dataplane.get_counters().anchor_proposal_count, kLegCount);
 }
 
