@@ -224,7 +224,9 @@ void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const 
     unmatched_versions[inventory.pin_tokens(index)] = index < inventory.versions_size() ? inventory.versions(index) : 0;
   }
   if (const rules::Engine* engine = find_engine(link.registration.incarnation())) {
-    for (const rules::Rule* rule : engine->calls.rules) {
+    const std::span<rules::Rule* const> rules = engine->calls.rules;
+    for (std::size_t next_index = std::size_t{4} * kPrefetchDistance; const rules::Rule* rule : rules) {
+      if (next_index < rules.size()) __builtin_prefetch(rules[next_index++]);
       const auto session = unmatched_versions.extract(to_underlying(rule->pin.token));
       if (!session || session.mapped() != rule->version) {
         transaction.session_changes.push_back({rule->pin, rule->get_first_slot()});
