@@ -105,47 +105,7 @@ void EngineLinks::deactivate_links() {
   for (auto& [connection, link] : links_) link = {.registration = link.registration};
 }
 
-void EngineLinks::encode_backup_changes() {
-  const rules::RuleTable& table = state_.get_table();
-  const auto engines = table.get_engines();
-  std::map<EngineIndex, proto::SessionBatch> batches;
-  std::erase_if(state_.get_transaction().session_changes, [&](const SessionChange& change) {
-    const rules::Rule* rule = table.find_rule(*change.slot);
-    if (rule != nullptr && rule->pin != change.pin) return false;
-    const Backup backup = std::exchange(backups_[to_underlying(*change.slot)], {});
-    if (backup.key != 0 && rule != nullptr && backup.engine == rule->pin.engine && backup.version == rule->version) {
-      proto::Session& session = *batches[backup.engine].add_sessions();
-      session.set_preparation_key(backup.key);
-      session.set_pin_token(to_underlying(rule->pin.token));
-      session.set_version(rule->version);
-      session.set_elapsed_us(std::max(state_.get_time() - rule->service_start_time, GroupTime{}).count());
-      return true;
-    }
-    if (backup.key != 0) batches[backup.engine].add_deleted_pin_tokens(backup.key);
-    for (std::size_t count = 0; rule != nullptr && count < engines.size(); ++count) {
-      const rules::Engine& engine = engines[++backup_cursor_ % engines.size()];
-      if (!engine.accepts_calls() || engine.get_index() == rule->pin.engine) continue;
-      proto::Session& session = *batches[engine.get_index()].add_sessions();
-      encode_session(*rule, state_.get_time(), session);
-      session.set_preparation_key(session.pin_token());
-      backups_[to_underlying(*change.slot)] = {engine.get_index(), rule->version, session.pin_token()};
-      break;
-    }
-    return false;
-  });
-  for (auto& [engine, batch] : batches) {
-    const auto connection = connections_by_incarnation_.find(table.get_engine(engine).record.incarnation());
-    if (connection == connections_by_incarnation_.end()) continue;
-    const bool may_wait =
-        std::ranges::none_of(batch.sessions(), [](const auto& entry) { return entry.call().empty(); });
-    proto::RelayMessage message = create_message();
-    *message.mutable_session_batch() = std::move(batch);
-    state_.get_transaction().engine_messages.push_back({connection->second, message.SerializeAsString(), may_wait});
-  }
-}
-
 void EngineLinks::encode_session_changes() {
-  encode_backup_changes();
   Transaction& transaction = state_.get_transaction();
   const rules::RuleTable& table = state_.get_table();
   struct Changes {

@@ -34,19 +34,7 @@ class EngineLinks {
   // incarnation has yet to inherit.
   bool is_replaced(const proto::EngineRecord& record) const;
 
-  // A second engine that holds a call's session without running it.
-  struct Backup {
-    EngineIndex engine{};
-    std::uint32_t version = 0;
-    // 0 if there is none.
-    std::uint64_t key = 0;
-  };
-  const Backup& get_backup(LegSlot first_slot) const { return backups_[to_underlying(first_slot)]; }
-
  private:
-  // Prepares, starts and deletes backups, and removes the session changes that a backup has served.
-  void encode_backup_changes();
-
   struct Link {
     proto::Register registration;
     bool is_activated = false;
@@ -78,8 +66,6 @@ class EngineLinks {
   const Config& config_;
   ReplicatedTable& state_;
   Effects& effects_;
-  std::vector<Backup> backups_ = std::vector<Backup>(config_.virtual_endpoints.get_slot_count());
-  std::size_t backup_cursor_ = 0;
   std::optional<Epoch> active_epoch_;
   std::map<ConnectionId, Link> links_;
   absl::flat_hash_map<std::uint64_t, ConnectionId> connections_by_incarnation_;

@@ -71,14 +71,7 @@ void EngineSupervisor::repin_displaced_calls(TimePoint now) {
     failure_time = std::min(failure_time, health_.get_last_progress_time(engine));
   }
 
-  std::vector<placement::Move> moves;
-  std::erase_if(calls, [&](const rules::Rule* rule) {
-    const EngineLinks::Backup& backup = links_.get_backup(rule->get_first_slot());
-    if (backup.key == 0 || !plan.assign_to_engine(backup.engine, rule->cost)) return false;
-    moves.push_back({rule, backup.engine});
-    return true;
-  });
-  std::ranges::copy(placement::plan_moves(calls, plan), std::back_inserter(moves));
+  std::vector<placement::Move> moves = placement::plan_moves(calls, plan);
   std::erase_if(moves, [&](const placement::Move& move) {
     const rules::Pin pin = move.rule->pin;
     return !move.engine &&

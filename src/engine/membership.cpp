@@ -111,23 +111,13 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
 
 void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects) {
   for (const std::uint64_t pin_token : batch.deleted_pin_tokens()) {
-    prepared_sessions_.erase(pin_token);
     const auto node = sessions_.extract(PinToken{pin_token});
     if (node.empty()) continue;
     load_ -= node.mapped().cost;
     effects.media_commands.push_back({group_, DeleteSession{node.key()}});
   }
   for (const proto::Session& session : batch.sessions()) {
-    auto prepared = prepared_sessions_.extract(session.preparation_key());
-    if (prepared) {
-      prepared.mapped()->address.pin_token = PinToken{session.pin_token()};
-      prepared.mapped()->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
-    }
-    auto description = prepared ? std::move(prepared.mapped()) : parse_session(group_, session, now);
-    if (description && !prepared && session.preparation_key() != 0) {
-      prepared_sessions_[session.preparation_key()] = std::move(*description);
-      continue;
-    }
+    auto description = parse_session(group_, session, now);
     if (!description) {
       spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
       continue;

@@ -65,7 +65,6 @@ class Membership {
   std::string last_rejection_reason_;
 
   absl::flat_hash_map<PinToken, Session> sessions_;
-  absl::flat_hash_map<std::uint64_t, std::unique_ptr<SessionDescription>> prepared_sessions_;
   std::uint32_t load_ = 0;
 
   std::optional<proto::QuotaOffer> offer_;

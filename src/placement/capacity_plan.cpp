@@ -61,14 +61,6 @@ std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::ui
   return Allocation{best->engine, call_count};
 }
 
-bool CapacityPlan::assign_to_engine(EngineIndex engine, std::uint32_t cost) {
-  const auto candidate = std::ranges::find(candidates_, engine, &Candidate::engine);
-  if (candidate == candidates_.end() || candidate->free_cost < cost) return false;
-  candidate->free_cost -= cost;
-  free_cost_ -= cost;
-  return true;
-}
-
 std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan) {
   std::vector<std::pair<std::uint64_t, const rules::Rule*>> ranked_calls;
   ranked_calls.reserve(calls.size());

@@ -34,9 +34,6 @@ class CapacityPlan {
   // at most 1/128 of its quota: enough to share the search and the message to the engine, too little to unbalance it.
   std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count);
 
-  // Returns false if `engine` has no room for `cost`.
-  bool assign_to_engine(EngineIndex engine, std::uint32_t cost);
-
   // Includes load above a lowered quota, which the engine still carries.
   std::uint64_t get_total_quota() const { return total_quota_; }
   std::uint64_t get_free_cost() const { return free_cost_; }
