@@ -5,6 +5,7 @@ import argparse
 import csv
 import math
 import os
+import signal
 import sys
 import tempfile
 import time
@@ -121,6 +122,8 @@ def main() -> int:
     parser.add_argument("--calls", type=int, default=1000, help="default: 1000, which needs about 16 cores")
     parser.add_argument("--state-dir", type=Path, help="a new directory that keeps the logs and the capture")
     arguments = parser.parse_args()
+    # Unwinding the stack removes the processes and namespaces.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if not 1 <= arguments.calls <= MAX_CALL_COUNT:
         parser.error(f"--calls: expected 1 to {MAX_CALL_COUNT}, got {arguments.calls}")
     if arguments.state_dir and arguments.state_dir.exists():
