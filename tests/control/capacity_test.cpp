@@ -28,6 +28,27 @@ TEST_F(CapacityTest, ReserveAbsorbsTheLargestEngine) {
   EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
 }
 
+// Quotas large enough for consecutive calls to share one allocation.
+class LargeCapacityTest : public CapacityTest {
+ protected:
+  LargeCapacityTest() : CapacityTest({.engine_capacities = {20030, 15050, 15050}, .virtual_port_count = 8192}) {}
+
+  std::size_t count_admitted_calls(std::uint32_t cost, bool is_emergency) {
+    for (std::size_t count = 0;; ++count) {
+      proto::Call call = border.describe_call(1);
+      call.set_cost(cost);
+      call.set_is_emergency(is_emergency);
+      if (execute_request(control::CreateCall{call}).outcome != Outcome::ok) return count;
+    }
+  }
+};
+
+TEST_F(LargeCapacityTest, AdmissionStopsExactlyAtTheReserveAndAtTheQuotas) {
+  EXPECT_EQ(count_admitted_calls(20, false), 2 * 15050U / 20);
+  count_admitted_calls(20, true);
+  for (const control::EngineStatus& engine : get_status().engines) EXPECT_EQ(engine.load, engine.quota / 20 * 20);
+}
+
 TEST_F(CapacityTest, RefusalIsImmediate) {
   fill_engines(false);
   const TimePoint start_time = scheduler.get_time();
