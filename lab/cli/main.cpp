@@ -59,7 +59,7 @@ Ipv4Address resolve_host(const std::string& name) {
 }
 
 std::string read_secret(const std::string& path) {
-  std::string secret = CLI::detail::trim_copy(require_valid(config::load_file(path)));
+  std::string secret = require_valid(config::load_trimmed_file(path));
   if (secret.size() < 16 ||
       !std::ranges::all_of(secret, [](unsigned char character) { return std::isgraph(character); })) {
     throw_error(ExitCode::bad_input, "--secret-file: {:?} must hold one word of at least 16 ASCII characters", path);

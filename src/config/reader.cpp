@@ -10,6 +10,8 @@
 #include <fstream>
 #include <map>
 
+#include "common/text.hpp"
+
 namespace pomona::config {
 
 struct Table::Document {
@@ -29,7 +31,6 @@ struct Table::Document {
 
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::size_t kMinSecretSize = 16;
 // toml++ recurses once per component of a dotted key, without a limit of its own.
 constexpr std::ptrdiff_t kMaxDotsPerLine = 2000;
@@ -217,8 +218,6 @@ void Table::report_error(std::string_view key, std::string_view message) const {
   document_->add_error(node != nullptr ? node->source().begin.line : 1, join_path(path_, key), message);
 }
 
-bool Table::has_errors() const { return !document_->errors_by_line.empty(); }
-
 std::int64_t Table::read_integer(std::string_view key, Range<std::int64_t> range) const {
   const Result<std::int64_t> value = convert_integer(document_->read_node(table_, key), range);
   if (!value) report_error(key, value.error());
@@ -273,11 +272,8 @@ Result<std::string> load_file(const std::filesystem::path& path) {
 }
 
 Result<std::string> load_trimmed_file(const std::filesystem::path& path) {
-  return load_file(path).map([](std::string content) {
-    if (content.starts_with(kByteOrderMark)) content.erase(0, kByteOrderMark.size());
-    absl::StripAsciiWhitespace(&content);
-    return content;
-  });
+  return load_file(path).map(
+      [](std::string_view content) { return std::string(trim_whitespace(skip_byte_order_mark(content))); });
 }
 
 std::string read_cluster_secret(const Table& table) {

@@ -115,8 +115,6 @@ class Table {
   // Records a mistake that no single getter can see, at the line of `key` (or of this table if `key` is absent).
   // Only the first mistake of each key is reported.
   void report_error(std::string_view key, std::string_view message) const;
-  // Returns whether any mistake has been recorded for the file so far.
-  bool has_errors() const;
 
  private:
   using StringVisitor = std::function<Result<>(std::string_view)>;

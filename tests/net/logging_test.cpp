@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+
 namespace pomona::net {
 namespace {
 
@@ -31,6 +33,11 @@ void log_to_blocked_pipe() {
 
 TEST(LoggingDeathTest, BlockedSinkDropsLinesInsteadOfBlocking) {
   EXPECT_EXIT(log_to_blocked_pipe(), testing::ExitedWithCode(0), "");
+}
+
+TEST(Logging, SurvivesAClosedStandardError) {
+  const LoggingScope logging;
+  EXPECT_EQ(std::raise(SIGPIPE), 0);
 }
 
 }  // namespace
