@@ -3,12 +3,13 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
-#include <span>
 
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
 #include "sdp/codecs.hpp"
 #include "sdp/proto_conversion.hpp"
+
+#include "api/json_field.hpp"
 
 namespace pomona::api {
 namespace {
@@ -16,7 +17,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kMaxJsonDepth = 8;
-constexpr std::size_t kMaxQuotedLength = 100;
 constexpr std::size_t kMaxPromptLength = 255;
 constexpr std::size_t kMaxEngineParametersLength = 1024;
 
@@ -24,111 +24,20 @@ constexpr std::size_t kMaxEngineParametersLength = 1024;
 constexpr std::array<std::string_view, 3> kServiceNames = {"echo", "bridge", "prompt"};
 constexpr std::array<std::string_view, 2> kPriorityNames = {"normal", "emergency"};
 
-// A JSON value and its path. A read of an invalid value records the first error and returns a valid default, so that
-// the caller checks once, at the end.
-class Field {
- public:
-  Field(const json::value& value, std::string& error) : value_(value), error_(error) {}
+const sdp::CodecInfo& read_codec(const Field& field) {
+  if (const sdp::CodecInfo* codec = sdp::find_codec(field.get_text())) return *codec;
+  return sdp::kCodecs[field.read_choice(sdp::kCodecNames)];
+}
 
-  bool is_null() const { return value_.is_null(); }
-
-  void reject_value(std::string_view expectation) const {
-    // Boost.JSON would write 20.5 as 2.05E1.
-    const std::string text = value_.is_double() ? fmt::format("{:#}", value_.get_double()) : json::serialize(value_);
-    report_error(fmt::format("{:.{}} is not {}", text, kMaxQuotedLength, expectation));
+Endpoint read_remote(const Field& field) {
+  const Result<Endpoint> remote = parse_endpoint(field.get_text());
+  if (!remote) {
+    field.reject_value("IPV4_ADDRESS:PORT with a port of 1 to 65535");
+  } else if (const Result<> validity = validate_remote(*remote); !validity) {
+    field.report_error(validity.error());
   }
-
-  void report_error(std::string_view message) const {
-    if (error_.empty()) error_ = fmt::format("{}: {}", format_path(), message);
-  }
-
-  // Checks that the value is an object that has no keys other than `known_keys`.
-  void check_keys(std::initializer_list<std::string_view> known_keys) const {
-    if (!value_.is_object()) return reject_value("an object");
-    for (const auto& [key, value] : value_.get_object()) {
-      if (std::ranges::find(known_keys, std::string_view(key)) != known_keys.end()) continue;
-      Field(*this, value, key).report_error(fmt::format("unknown field; expected {}", fmt::join(known_keys, ", ")));
-      return;
-    }
-  }
-
-  std::optional<Field> find_member(std::string_view key, bool is_required = false) const {
-    const json::value* member = value_.is_object() ? value_.get_object().if_contains(key) : nullptr;
-    if (member != nullptr) return Field(*this, *member, key);
-    if (is_required) Field(*this, value_, key).report_error("required field is missing");
-    return std::nullopt;
-  }
-
-  int read_array_size(std::size_t max_size) const {
-    const json::array* array = value_.if_array();
-    if (array != nullptr && !array->empty() && array->size() <= max_size) return static_cast<int>(array->size());
-    reject_value(fmt::format("an array of 1 to {} elements", max_size));
-    return 0;
-  }
-
-  Field get_element(int index) const { return {*this, value_.get_array()[index], {}, index}; }
-
-  bool read_boolean() const {
-    if (!value_.is_bool()) reject_value("true or false");
-    return value_.is_bool() && value_.get_bool();
-  }
-
-  std::uint64_t read_integer(std::uint64_t minimum, std::uint64_t maximum) const {
-    if (value_.is_uint64() || (value_.is_int64() && value_.get_int64() >= 0)) {
-      const auto number = value_.to_number<std::uint64_t>();
-      if (number >= minimum && number <= maximum) return number;
-    }
-    reject_value(fmt::format("an integer from {} to {}", minimum, maximum));
-    return minimum;
-  }
-
-  std::string read_string(std::size_t max_length) const {
-    if (value_.is_string() && get_text().size() <= max_length) return std::string(get_text());
-    reject_value(fmt::format("a string of at most {} bytes", max_length));
-    return {};
-  }
-
-  // Returns the index of the value in `names`.
-  int read_choice(std::span<const std::string_view> names) const {
-    const auto match = std::ranges::find(names, get_text());
-    if (match != names.end()) return static_cast<int>(match - names.begin());
-    reject_value(fmt::format("one of {}", fmt::join(names, ", ")));
-    return 0;
-  }
-
-  const sdp::CodecInfo& read_codec() const {
-    if (const sdp::CodecInfo* codec = sdp::find_codec(get_text())) return *codec;
-    return sdp::kCodecs[read_choice(sdp::kCodecNames)];
-  }
-
-  Endpoint read_remote() const {
-    const Result<Endpoint> remote = parse_endpoint(get_text());
-    if (!remote) {
-      reject_value("IPV4_ADDRESS:PORT with a port of 1 to 65535");
-    } else if (const Result<> validity = validate_remote(*remote); !validity) {
-      report_error(validity.error());
-    }
-    return remote.value_or(Endpoint{});
-  }
-
- private:
-  Field(const Field& parent, const json::value& value, std::string_view key, std::optional<int> index = {})
-      : value_(value), error_(parent.error_), parent_(&parent), key_(key), index_(index) {}
-
-  std::string_view get_text() const { return value_.is_string() ? std::string_view(value_.get_string()) : ""; }
-
-  std::string format_path() const {
-    if (parent_ == nullptr) return "body";
-    if (index_) return fmt::format("{}[{}]", parent_->format_path(), *index_);
-    return parent_->parent_ == nullptr ? std::string(key_) : fmt::format("{}.{}", parent_->format_path(), key_);
-  }
-
-  const json::value& value_;
-  std::string& error_;
-  const Field* parent_ = nullptr;
-  std::string_view key_;
-  std::optional<int> index_;
-};
+  return remote.value_or(Endpoint{});
+}
 
 void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "ptime_ms", "direction",
@@ -138,7 +47,7 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
     leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
   }
   if (const auto field = object.find_member("remote", is_new)) {
-    const Endpoint remote = field->read_remote();
+    const Endpoint remote = read_remote(*field);
     // The previous RTCP endpoint is released together with the previous RTP endpoint.
     if (remote != to_endpoint(leg.remote())) leg.clear_remote_rtcp();
     set_endpoint(*leg.mutable_remote(), remote);
@@ -147,10 +56,10 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
     if (field->is_null()) {
       leg.clear_remote_rtcp();
     } else {
-      set_endpoint(*leg.mutable_remote_rtcp(), field->read_remote());
+      set_endpoint(*leg.mutable_remote_rtcp(), read_remote(*field));
     }
   }
-  if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = sdp::to_proto(field->read_codec());
+  if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = sdp::to_proto(read_codec(*field));
   if (const auto field = object.find_member("payload_type")) {
     leg.mutable_codec()->set_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
   }
