@@ -10,6 +10,8 @@
 #include "lab/scenario/names.hpp"
 #include "lab/scenario/reader.hpp"
 #include "net/asio_address.hpp"
+#include "port/datagram_socket.hpp"
+#include "port/port_config.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -129,6 +131,16 @@ CLI::Option* add_hosts_option(CLI::App& command, Arguments& arguments) {
       ->allow_extra_args(false);
 }
 
+std::string size_demo_to_machine() {
+  const std::size_t requested_size = port::PortConfig().receive_buffer_size;
+  const std::size_t granted_size = port::DatagramSocket(requested_size).get_receive_buffer_size();
+  std::string scenario = make_demo_scenario(count_cores(), granted_size);
+  if (scenario != make_demo_scenario(count_cores(), requested_size)) {
+    fmt::print("Socket buffers limit the load. For more calls: sudo sysctl net.core.rmem_max={}\n", requested_size);
+  }
+  return scenario;
+}
+
 void add_run_commands(CLI::App& program, Arguments& arguments) {
   CLI::App& run = *program.add_subcommand("run", "Start a cluster, play a scenario and check every promise");
   add_scenario_argument(run, arguments);
@@ -145,7 +157,7 @@ void add_run_commands(CLI::App& program, Arguments& arguments) {
   CLI::App& demo = *program.add_subcommand("demo", "Run a failover scenario that is sized to this machine");
   add_run_options(demo, arguments);
   demo.callback([&] {
-    arguments.lab.scenario_text = make_demo_scenario(count_cores());
+    arguments.lab.scenario_text = size_demo_to_machine();
     arguments.exit_code = run_scenario(load_options(arguments), arguments.report_paths);
   });
 }

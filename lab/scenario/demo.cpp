@@ -6,9 +6,11 @@
 
 namespace pomona::lab {
 
-std::string make_demo_scenario(std::uint32_t core_count) {
-  const std::uint32_t call_count = std::clamp(8'000 * (core_count - 1), 1'000U, 120'000U);
-  const std::uint32_t engine_count = std::clamp(core_count + core_count / 4, 4U, 20U);
+std::string make_demo_scenario(std::uint32_t core_count, std::size_t receive_buffer_size) {
+  // A call adds 8 frames/s, and a receive buffer must hold those of a scheduling stall of about 30 ms.
+  const auto max_call_count = static_cast<std::uint32_t>(receive_buffer_size / 100'000 * 1'000);
+  const std::uint32_t call_count = std::clamp(std::min(8'000 * (core_count - 1), max_call_count), 1'000U, 120'000U);
+  const std::uint32_t engine_count = std::clamp(std::min(core_count + core_count / 4, call_count / 2'000), 4U, 20U);
   // One engine is killed and admission reserves another, and still no call is refused.
   const std::uint32_t capacity = call_count * 11 / 10 / (engine_count - 2);
   return fmt::format(R"(duration_s = 16

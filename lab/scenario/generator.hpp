@@ -17,7 +17,8 @@ struct GeneratorOptions {
 // the promised ones, and a refusal window exists only where a group can be left without a confirmed standby.
 std::string generate_scenario(const GeneratorOptions& options);
 
-// Returns an engine crash, a paused active and a relay crash, at a load that `core_count` cores can generate.
-std::string make_demo_scenario(std::uint32_t core_count);
+// Returns an engine crash, a paused active and a relay crash, at a load that `core_count` cores can generate and
+// that sockets with `receive_buffer_size` bytes carry without loss.
+std::string make_demo_scenario(std::uint32_t core_count, std::size_t receive_buffer_size);
 
 }  // namespace pomona::lab

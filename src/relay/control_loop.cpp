@@ -45,6 +45,7 @@ void ControlLoop::submit_request(control::Request request, api::ResponseHandler 
 void ControlLoop::post_assignment(failover::Assignment assignment) {
   loop_.post_task([this, assignment = std::move(assignment)] {
     epoch_ = assignment.epoch;
+    if (assignment.active) first_view_deadline_ = TimePoint::min();
     controller_.handle_assignment(assignment, Clock::now());
   });
 }
@@ -65,7 +66,8 @@ TimePoint ControlLoop::run_iteration() {
   const TimePoint now = Clock::now();
   progress_time_.store(now, std::memory_order_relaxed);
   handle_dataplane_events(now);
-  const bool has_more_requests = requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
+  const bool has_more_requests =
+      now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
   control::prefetch_requests(controller_.get_table(), request_batch_);
   for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());

@@ -66,6 +66,8 @@ class ControlLoop final : private control::Effects {
   control::Controller controller_;
   ControlConnections connections_;
 
+  // A relay that has just started holds requests until it can redirect them, or until this time.
+  TimePoint first_view_deadline_ = Clock::now() + 500ms;
   Epoch epoch_{};
   std::vector<dataplane::Event> dataplane_events_;
   RequestQueue::Batch request_batch_;

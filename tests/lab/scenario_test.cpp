@@ -84,7 +84,8 @@ TEST(ScenarioGenerator, ScenariosAreValidRepeatableAndCoverEveryTarget) {
 
 TEST(ScenarioGenerator, DemoCallsFitWithoutTwoEnginesOnEveryMachine) {
   for (std::uint32_t core_count = 1; core_count <= 256; ++core_count) {
-    const Scenario scenario = make_test_plan(make_demo_scenario(core_count)).scenario;
+    const Scenario scenario = make_test_plan(make_demo_scenario(core_count, 32 << 20)).scenario;
+    EXPECT_LE(make_test_plan(make_demo_scenario(core_count, 212'992)).scenario.traffic.calls, 2'000U);
     EXPECT_GT((scenario.cluster.engines - 2) * scenario.cluster.engine_capacity[0], scenario.traffic.calls);
   }
 }
