@@ -176,6 +176,17 @@ TEST_F(ForwardingTest, HoldsEveryFirstPacketOfARepinThatExceedsTheQueues) {
   EXPECT_EQ(sent.to_remote.size(), kLegCount);
 }
 
+TEST_F(ForwardingTest, ForwardsTheFirstPacketOfALegThatIsSetDuringAPoll) {
+  const SetLeg new_leg = make_leg(2);
+  port.run_before_next_receive([&] {
+    dataplane.submit_command(new_leg);
+    inject_frame(make_remote_frame(new_leg, make_rtp(1)));
+  });
+  dataplane.poll_worker(0);
+  run_until_idle();
+  EXPECT_EQ(sent.to_engine.size(), 1U);
+}
+
 TEST_F(ForwardingTest, ForwardsAndProbesWhileCommandsAreQueued) {
   for (std::uint32_t slot = 0; slot < 30'000; ++slot) dataplane.submit_command(make_leg(slot));
   dataplane.submit_command(SendProbes{1});

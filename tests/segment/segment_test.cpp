@@ -127,27 +127,50 @@ TEST_F(SegmentTest, NoFrameOfAZombieFollowsTheAnnouncement) {
   }
 }
 
-TEST(SegmentWorker, DropsFramesThatExceedTheTransitDelayBeforeOrAfterSwitching) {
-  Switch shared_switch({});
-  AttachmentTable attachments(get_attachment_index(2, 0));
-  for (std::uint8_t index = 0; index < 2; ++index) {
-    attachments[get_attachment_index(index, 0)] =
-        std::make_unique<Attachment>(Attachment{.port = *shared_switch.attach_port(make_mac_address(index)),
-                                                .socket = std::make_unique<port::DatagramSocket>(1 << 20)});
+class SegmentWorkerTest : public testing::Test {
+ protected:
+  SegmentWorkerTest() {
+    for (std::uint8_t index = 0; index < 2; ++index) {
+      attachments[get_attachment_index(index, 0)] =
+          std::make_unique<Attachment>(Attachment{.port = *shared_switch.attach_port(make_mac_address(index)),
+                                                  .socket = std::make_unique<port::DatagramSocket>(1 << 20)});
+    }
+    Attachment& input = *attachments[0];
+    input.remote = allocate_loopback_endpoint();
+    input.socket->enable_timestamps();
+    input.socket->bind_to(input.remote);
+    input.socket->connect_to(input.remote);
+    worker.add_input(input);
+    // The kernel starts taking timestamps asynchronously.
+    std::this_thread::sleep_for(200ms);
+    const Frame frame = build_host_frame(make_broadcast_header(0));
+    std::ranges::copy(frame, writer.allocate_frame(frame.size()));
   }
-  Attachment& input = *attachments[0];
-  input.remote = allocate_loopback_endpoint();
-  input.socket->enable_timestamps();
-  input.socket->bind_to(input.remote);
-  input.socket->connect_to(input.remote);
-  // The kernel starts taking timestamps asynchronously.
-  std::this_thread::sleep_for(200ms);
-  port::DatagramWriter writer({}, port::kMinDatagramSize);
-  const Frame frame = build_host_frame(make_broadcast_header(0));
-  std::ranges::copy(frame, writer.allocate_frame(frame.size()));
 
+  Switch shared_switch{SwitchConfig{}};
+  AttachmentTable attachments = AttachmentTable(get_attachment_index(2, 0));
+  port::DatagramWriter writer{{}, port::kMinDatagramSize};
   RecordStore records;
-  SegmentWorker worker(shared_switch, attachments, port::kDefaultDatagramSize, 1, records);
+  SegmentWorker worker{shared_switch, attachments, port::kDefaultDatagramSize, 1, records};
+};
+
+TEST_F(SegmentWorkerTest, DropsAStandingQueueBeforeTheTransitDelay) {
+  const auto send_and_forward_one_batch = [&](int datagram_count, Duration delay) {
+    for (int index = 0; index < datagram_count; ++index) attachments[0]->socket->send_datagram(writer.get_datagram());
+    std::this_thread::sleep_for(delay);
+    worker.forward_inputs(TimePoint::min());
+    worker.flush_output();
+    return worker.get_forwarder().get_counters()[SegmentCounter::expired_datagrams];
+  };
+  constexpr int kFullBatchCount = 16;
+  send_and_forward_one_batch(kFullBatchCount, 0ms);
+  std::this_thread::sleep_for(250ms);
+  const std::uint64_t expired_count = send_and_forward_one_batch(kFullBatchCount, 0ms);
+  EXPECT_EQ(send_and_forward_one_batch(1, 11ms), expired_count + 1);
+}
+
+TEST_F(SegmentWorkerTest, DropsFramesThatExceedTheTransitDelayBeforeOrAfterSwitching) {
+  Attachment& input = *attachments[0];
   for (const Duration input_delay : {kMaxTransitDelay, Duration::zero()}) {
     input.socket->send_datagram(writer.get_datagram());
     std::this_thread::sleep_for(input_delay + 1ms);

@@ -16,6 +16,7 @@ class MemoryPort::MemoryQueue final : public Queue {
   explicit MemoryQueue(MemoryPort& port) : port_(port) {}
 
   std::span<const MutableBytes> receive_frames() override {
+    if (port_.receive_action_) std::exchange(port_.receive_action_, nullptr)();
     const std::scoped_lock lock(port_.mutex_);
     received_frames_.clear();
     for (; !pending_frames_.empty() && received_frames_.size() < port_.batch_size_; pending_frames_.pop_front()) {

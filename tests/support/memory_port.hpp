@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -21,6 +22,8 @@ class MemoryPort final : public Port {
   // Makes a copy of `frame` arrive on the queue that the steering rule selects.
   void inject_frame(Bytes frame);
   bool has_pending_frames() const;
+  // Runs `action` at the start of the next receive_frames(), as a concurrent thread might. Not thread-safe.
+  void run_before_next_receive(std::function<void()> action) { receive_action_ = std::move(action); }
 
   // Returns the frames that all queues have transmitted since the previous call, in order.
   std::vector<Frame> take_transmitted_frames();
@@ -34,6 +37,7 @@ class MemoryPort final : public Port {
 
   MacAddress mac_address_;
   std::size_t batch_size_;
+  std::function<void()> receive_action_;
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<MemoryQueue>> queues_;
   std::vector<Frame> transmitted_frames_;
