@@ -78,7 +78,7 @@ could resolve. It stays because it makes the order of flushes explicit.
 
 With no calls, 3 relays and 20 engines, the active used 25% of a core (worker 11, control 8, heartbeat 5) and a standby
 11%, in 27 MiB. That is more than I wanted. It comes from the 3 ms heartbeats and probes: 71% of the heartbeat thread's
-time was in the kernel, mostly in waking and sleeping. Probing less often while there are no calls has not been tried.
+time was in the kernel, mostly in waking and sleeping. [setup-path.md](setup-path.md) reduces it.
 
 ## TLS on memory buffers
 

@@ -1,0 +1,61 @@
+# The gap after an engine crash
+
+## Problem
+
+At the peak the worst gap was 80 to 88 ms, against a limit of 75 and a goal of 50. Packets toward a dead engine are lost, so that
+direction's gap is a multiple of the ptime: 40 ms if the flow table changes within 40 ms of the crash, else 60. Toward the SBC, the
+gap ends when the last anchor is installed. [Detection](engine-health.md) takes 27 to 30 ms, which leaves 10 ms for the flow table
+and 20 ms for the anchors of 6,000 calls.
+
+All figures are from the segment port on a 32-vCPU virtual machine shared with compilers and other labs. Runs in which the host
+withheld so much CPU time that the lab lost packets without a fault had gaps of 130 ms to over 1 s.
+
+## Timeline
+
+From temporary log lines, in ms after detection. The first column is one crash, the others are ranges of three.
+
+| Done | At first | Runs, prefetching, encoding in place | And overlapping |
+|---|---|---|---|
+| Plan | 1.4 | 0.6 | 0.6 to 0.7 |
+| Rule table | 5.7 | 2.5 to 4.1 | 2.5 to 2.9 |
+| Sessions encoded | 11.4 | 5.1 to 7.2 | 5.0 to 5.9 |
+| Commit | 12.9 | 6.8 to 9.2 | 5.2 to 6.2 |
+| Flow table | 14.3 | 8.8 to 12.7 | 6.4 to 9.0 |
+| Sessions at the engines | 16.6 | 11.2 to 17.0 | 10.2 to 16.7 |
+| Anchors installed | 31.2 | 27.9 to 33.2 | 19.4 to 31.1 |
+| Load | Full rate, 4 workers | 6,000 calls at full rate, 1 worker | The same, 3 workers |
+
+- **The work was cache misses**: 0.7 us per call to change a pin and 0.9 us to encode a session. Loops now prefetch. Sessions and
+  log commands pass through one reused protobuf object each, since concatenated messages parse as one.
+- **One worker of four did everything.** Setups went round 20 engines and slots went round 4 workers, so all of an engine's calls had
+  the same worker. [Placing calls in runs](setup-path.md) ended that by accident.
+- **Overlapping.** Sessions are encoded while the standbys confirm, which saves 1.5 ms. A standby also used to apply the re-pin when
+  the first anchors arrived, and confirmed those only afterwards; it now learns of that commit at once.
+- **Smaller batches were not built.** Each costs a write to every survivor, 1.5 ms in all, and the first batch's anchors would delay
+  the last one's flow table, which has the harder deadline.
+
+Of the 10 ms that anchors take, the control thread computes for 2 ms. The rest is five thread hops and the engines' 1 ms tick.
+
+## Sessions prepared in advance
+
+Commit 10276d5 gives each call a second engine that holds the parsed session, so that a re-pin sends only tokens. Reference engine,
+120,000 calls of which 6,000 at full rate, alternating, three seeds:
+
+| | On demand | Prepared |
+|---|---|---|
+| Worst gap, ms | 60, 51, 47 | 66, 60, 51 |
+| Commit, ms after detection | 6.2, 5.2, 5.9 | 6.0, 5.4, 6.1 |
+| Sessions at the engines, ms after detection | 16.7, 10.2, 11.7 | 11.8, 8.1, 9.0 |
+| Active relay, MiB | 203, 202, 202 | 210, 208, 210 |
+
+Sessions arrive 2 to 5 ms sooner, but the gap did not improve: this engine starts a session in about 3 us, and detection and anchors
+remain. The cost is twice the session messages and a second copy of every description on the engines. It takes no capacity
+beyond the reserve. It was removed. rtpengine is the opposite case, as its sessions take nearly all of the time; its
+[agent](agent.md) prepares them without the relay's help.
+
+## Engines that fail with the active
+
+In `fleet.toml` the new active of a group with 329,000 calls re-pinned them after 150 ms. That is the maximum timeout, so I
+suspected the rule for a silent majority. The timeout was in fact 27 ms: reconciling every engine's inventory, at one cache miss per
+call, stretched nine probe rounds over 122 ms. With prefetching, the re-pin came after 100 ms and the gap fell from 254 to 200 ms
+(one run each).

@@ -1,0 +1,62 @@
+# The cost of a setup
+
+## Problem
+
+At 50,000 setups/s the control thread was saturated, and at 2,000 it used half a core. `perf` put 33% and 37% of it in waking
+other threads and switching tasks; on this virtual machine a write that wakes a thread costs as much as several setups. Most of the
+rest was cache misses, with no function above 4%.
+
+All figures are from the segment port on a 32-vCPU virtual machine shared with compilers and other labs. The control thread waited
+for a CPU between 1% and 43% of the time, so latencies are upper bounds.
+
+## Fewer wake-ups
+
+120,000 calls at 2% of the packet rate, 2,000 setups/s, one run per row, each including the rows above.
+
+| Change | Control thread, % of a core | Its wait for a CPU, % | Setup p50 / p99, ms |
+|---|---|---|---|
+| None | 55 | 26 | 1.11 / 5.8 |
+| At most one write per engine and 10 ms | 61 | 5 | 0.90 / 5.8 |
+| Commit notices ride on the next entry; responses leave before engine messages | 53 | 6 | 0.83 / 4.2 |
+| Probe replies, barriers and teardowns wake nobody | 44 | 3 | 0.59 / 2.3 |
+| Calls placed in runs, replacing the first change | 52 | 3 | 0.74 / 1.9 |
+
+Letting first anchors and checkpoints wait for the next request gave 40, 42 and 42% against 46, 46 and 42%, alternating.
+
+**Delaying writes to engines was a mistake** (commit 1eba4b9). A session that starts 5 ms late has lost audio, and the checker said
+so: the loss at the peak rose from about 5e-6 to 4.6e-5. Instead, the calls of 10 ms now go to one engine, up to 1/128 of its quota.
+They share a write without waiting for it, and also one search over the engines, which was the per-call O(engines) work. Only
+deletions still wait.
+
+A setup still takes six wake-ups in sequence: API thread, control thread, standby, control thread, API thread, client. Spinning on
+them would cost more CPU than the relay's budget has, and was not tried.
+
+Without calls, the active probes every 10 ms instead of 3. With the silent probe replies, that took an idle active from 0.21 to 0.13
+cores, of which the heartbeat thread is 0.07.
+
+## Fewer cache misses
+
+Each batch of requests now prefetches its hash buckets and rules, pending requests live in a slab, the index of identifiers stores
+hashes, and a setup crosses threads serialized instead of as a dozen allocations. **The shared machine could not resolve these
+changes one by one**: the unchanged code alone reached between 35,000 and 50,000 setups/s from run to run. In the profile,
+`find_rule` and `memcmp` fell from 3.2% of the process's samples to under 0.7%, but the prefetching itself took 2.8%.
+
+Huge pages for the heap (`MALLOC_CONF=thp:always`) raised the peak from 228 to 260 MiB, above the budget, and were not adopted.
+
+## Overload
+
+The baseline refused every kind of request alike once 65,536 were queued. Its lab client counted a 503 for a teardown as
+`wrong_responses`, which is the likely source of the 10,426 in [one run](baseline.md); I found that by reading, not by repeating it.
+Ordinary setups are now refused once the queue is 250 ms old. With the relay starved to about 35,000 setups/s, the p99 of those
+admitted was 0.41 s instead of 6.5 s. The first limit was 100 ms, which a mere stall of this machine exceeded.
+
+## Reads
+
+| Calls | `/v1/status`, ms | `/metrics`, ms | A page of 1,000 calls, ms | Engine crash to committed re-pin, ms |
+|---|---|---|---|---|
+| 1,000 | 0.3 | 0.6 | 15 | 30 |
+| 120,000 | 0.7 | 0.9 | 11 | 37 |
+| 1,200,000 | 0.4 | 0.5 | 13 | 83 |
+
+No read depends on the table's size (medians). The worst was the page, which also blocked the setups of its API thread. It is now
+formatted 16 calls at a time, between other requests: 10.1, 8.5 and 9.2 ms against 14.6 and 12.6 ms, alternating.
