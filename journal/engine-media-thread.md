@@ -16,9 +16,9 @@ to 53 on 32 cores):
 | Prefetch the session array for the whole batch | 0.77 / 0.87 / 0.83 |
 | Also prefetch the hash table for the whole batch | 0.65 / 0.65 / 0.78 |
 
-## Open: many lightly loaded engines
+## Many lightly loaded engines
 
 In one run of `fleet` (load average 70, so the verdict was inconclusive), the 160 engines used 8.6 cores in their media
 threads, at a 3 ms tick, and 6.1 in their other threads. The profile's largest entry was the scheduler's, so the cost is
 wake-ups and not packets. By calculation, a control thread wakes for some 200 session batches, 60 `Demand` messages and
-70 keepalive events per second. Sending deletions together with the next session or `Demand` has not been tried.
+70 keepalive events per second. [fleet.md](fleet.md) continues from here.

@@ -35,6 +35,9 @@ constexpr ThreadBudget kRelayBudget{1'500'000, 0.1875};
 constexpr ThreadBudget kSegmentBudget{750'000, 0.375};
 constexpr ThreadBudget kBorderBudget{1'500'000, 0.4};
 constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
+// Each engine of a group costs its segment some 700 datagrams/s, however few packets they carry.
+constexpr double kEnginesPerSegmentThread = 80;
+constexpr double kGroupsPerEngine = 3;
 
 // The margin absorbs the rounding error of shares that sum to 1.
 std::uint32_t round_up(double value) {
@@ -163,6 +166,10 @@ class Planner {
     segment.control_endpoint = allocate_endpoint(segment.host_index);
     segment.endpoint = allocate_endpoint(segment.host_index);
     segment.thread_count = count_threads(kSegmentBudget, share, size_.segment_threads);
+    if (size_.segment_threads == 0) {
+      const double engine_count = size_.engines * std::min(kGroupsPerEngine * share, 1.0);
+      segment.thread_count = std::max(segment.thread_count, round_up(engine_count / kEnginesPerSegmentThread));
+    }
     return {};
   }
 
