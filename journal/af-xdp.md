@@ -58,3 +58,9 @@ nothing was misdelivered; they were not measured separately.
 
 That run also refused 768 initial calls. They arrived within half a second, because the rate of the initial setups was
 not scaled. It is now.
+The next run passed, with no unplanned failover.
+
+`steady_state.toml` has no valid run on veth. Three attempts (scales 0.0025, 0.001, and 0.001 at real-time priority) on a
+machine at load 40 to 80 all ended with exit code 3: the traffic generator itself stalled for 665, 571 and 168 ms. They had
+8,244, 387 and 527 gaps above 100 ms, 7, 0 and 3 unjustified refusals, 5, 1 and 1 unplanned takeovers, and 19, 15 and 28
+unplanned re-pins. No other counter was above zero.
