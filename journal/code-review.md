@@ -9,8 +9,8 @@ I read the C++ of `src/`, `lab/` and `tests/support`, and most of `benchmarks/`,
 and the Python were only scanned by script: for unused names, long functions, tests without an assertion and repeated
 helpers. The optimizations that landed after that commit were not read.
 
-A token-based duplicate detector reported 57 pairs, and none was shared logic: they were lists of includes, constants
-and members. Every duplicate below was too short for it or differently spelled, and was found by reading.
+A token-based duplicate detector reported 57 pairs, 55 of them alike in shape only, mostly in file headers and
+lists of members. It reported none of the duplicates below, which were too short for it or differently spelled.
 
 ## Bugs
 
@@ -32,7 +32,7 @@ groups and machines passed, as did `pocatel.toml` at scale 0.2, `herd.toml` at 0
 
 | Logic | Now |
 |---|---|
-| Throwing a `Result`'s error at start-up (11 copies) | `get_value_or_throw` |
+| Throwing a `Result`'s error at start-up (12 copies) | `get_value_or_throw` |
 | A thread that runs an event loop, and its shutdown (6) | `EventLoop::start_thread` |
 | Random identifiers and seeds (7) | `generate_random_integer` |
 | Building an ARP reply (3), comparing codec encodings (3) | `make_arp_reply`, `has_same_encoding` |
