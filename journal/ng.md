@@ -47,8 +47,9 @@ rejected re-INVITE, and a test sends a BYE during a re-INVITE.
 
 The first run with 1,000 SIPp calls failed on a machine at load 45: 33 gaps of 100 to 180 ms, two seconds after the last
 fault, while SIPp itself reported overload; and two streams that started after the first fault, because SIPp lagged 1.5 s
-behind the signaling. The script now waits for SIPp's audio threads, and sets calls up at 125 instead of 250 per second.
-I did not find where those packets were lost. With the same limits, three runs on an idle machine passed.
+behind the signaling. The script now waits for SIPp's audio threads. I did not find where those packets were lost. With the
+same limits but 125 instead of 250 setups per second, three runs on an idle machine passed. The rate has since been
+restored; see [promise-audit.md](promise-audit.md).
 
 ## Speed
 

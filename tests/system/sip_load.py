@@ -20,7 +20,7 @@ from rtp_capture import (CALLEE_FIRST_PORT, CALLER_FIRST_PORT, MEDIA_PORTS, Faul
                          write_audio)
 
 SIP_PORTS = {"caller": 5070, "callee": 5071}
-SETUPS_PER_S = 125
+SETUPS_PER_S = 250
 CALLS_PER_ENGINE = 125
 CALLS_PER_RELAY_THREAD = 250
 MAX_CALL_COUNT = 2500
