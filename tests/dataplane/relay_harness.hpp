@@ -122,7 +122,8 @@ class RelayHarness {
     handle_events();
     for (const Event& event : std::span(events).subspan(previous_count)) {
       const auto* proposal = std::get_if<MappingProposal>(&event);
-      EXPECT_TRUE(proposal != nullptr ? !proposal->is_urgent : std::holds_alternative<ProbeReply>(event));
+      check_invariant(proposal != nullptr ? !proposal->is_urgent : std::holds_alternative<ProbeReply>(event),
+                      "a deferred event is not urgent");
     }
     return events.size() > previous_count;
   }
