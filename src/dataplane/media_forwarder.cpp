@@ -13,7 +13,7 @@ static_assert(continuity::kMaxRtcpGrowth <= packet::kTunnelHeaderSize);
 // Covers kReplyHoldTimeout at a ptime of 10 ms with interleaved events.
 constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 
-// The first packet of each stream in an epoch reads most of its leg. This covers the usual ptimes.
+// The first packet of each engine stream in an epoch reads most of its leg. This covers the usual ptimes.
 constexpr Duration kWarmUpDuration = 80ms;
 
 [[gnu::always_inline]] inline void prefetch_leg(const Leg& leg) {
@@ -56,7 +56,7 @@ constexpr Duration kWarmUpDuration = 80ms;
   }
   // Keepalives that are not RTP (RFC 6263) count as activity too.
   flow.has_received = true;
-  if (flow.confirmed_epoch != context_.role.epoch) [[unlikely]] {
+  if (flow.confirmed_epoch != context_.role.epoch && !has_confirmed_next_hop_) [[unlikely]] {
     confirm_next_hop(frame, leg);
   }
   if (is_rtcp_port || packet::is_rtcp(frame.media)) [[unlikely]] {
@@ -112,12 +112,13 @@ constexpr Duration kWarmUpDuration = 80ms;
 
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
+  has_confirmed_next_hop_ = false;
   const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
   const auto find_and_prefetch_leg = [&](MediaFrame& frame) {
     frame.leg = table_.find_leg(frame.slot);
     if (frame.leg == nullptr) return;
     prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
-    if (is_warming_up) [[unlikely]] {
+    if (is_warming_up && frame.is_from_engine()) [[unlikely]] {
       prefetch_leg(*frame.leg);
     }
   };
@@ -171,6 +172,7 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
 void MediaForwarder::confirm_next_hop(const MediaFrame& frame, Leg& leg) {
   const packet::EthernetHeader ethernet = packet::parse_ethernet(frame.frame)->header;
   if (ethernet.destination != context_.mac || link_monitor_.is_peer_mac(ethernet.source)) return;
+  has_confirmed_next_hop_ = true;
   leg.inbound.confirmed_epoch = context_.role.epoch;
   legs_.get_address_use(leg).confirmed_epoch = context_.role.epoch;
 }

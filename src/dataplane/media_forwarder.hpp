@@ -66,6 +66,8 @@ class MediaForwarder {
   Transmitter& transmitter_;
   // Of the current batch, since the activation.
   std::uint64_t arrival_time_us_ = 0;
+  // One confirmation per batch spreads their cost, which would otherwise delay the first packets after a takeover.
+  bool has_confirmed_next_hop_ = false;
 };
 
 }  // namespace pomona::dataplane

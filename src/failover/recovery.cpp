@@ -69,6 +69,8 @@ Result<> force_empty_start(GroupState& state) {
 
 bool is_waiting_for_table(const GroupState& state) {
   return state.tracker.get_view() && state.get_running_time() >= RunningTime(state.config.timers.bootstrap_delay) &&
+         // When a partition heals, the store may answer before the peers do.
+         state.now >= state.tracker.get_adoption_time() + state.config.timers.store_poll_interval &&
          !find_table_holder(state);
 }
 
