@@ -11,8 +11,6 @@ namespace {
 constexpr std::size_t kDatagramQueueCapacity = 8192;
 // Bounds how long requests can delay a confirmation, a probe round or a re-pin.
 constexpr std::size_t kMaxRequestsPerIteration = 256;
-// What has already committed is released before a batch of this size, instead of waiting for it.
-constexpr std::size_t kLongBatchSize = 16;
 
 // The status is published before responses and events leave, so that a client reads its own writes. Under sustained
 // load, that is limited to once per kStatusCost.
@@ -70,15 +68,9 @@ TimePoint ControlLoop::run_iteration() {
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
-  if (request_batch_.size() >= kLongBatchSize) poll_controller(now);
   control::prefetch_requests(controller_.get_table(), request_batch_);
   for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
-  const TimePoint next_poll_time = poll_controller(Clock::now());
-  return has_more_requests ? now : next_poll_time;
-}
-
-TimePoint ControlLoop::poll_controller(TimePoint now) {
-  const TimePoint next_poll_time = controller_.poll(now);
+  const TimePoint next_poll_time = controller_.poll(Clock::now());
 
   // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
   // commands without a wake-up when a packet arrives, and an engine holds a packet that is ahead of its session.
@@ -88,7 +80,7 @@ TimePoint ControlLoop::poll_controller(TimePoint now) {
   dataplane_.flush_commands();
   connections_.flush_engine_messages();
   for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
-  return next_poll_time;
+  return has_more_requests ? now : next_poll_time;
 }
 
 void ControlLoop::handle_dataplane_events(TimePoint now) {

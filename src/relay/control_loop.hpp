@@ -47,8 +47,6 @@ class ControlLoop final : private control::Effects {
  private:
   // Returns the time of the next iteration, unless an input arrives first.
   TimePoint run_iteration();
-  // Also flushes the controller's effects. Returns the time of the next poll.
-  TimePoint poll_controller(TimePoint now);
   void handle_dataplane_events(TimePoint now);
   void publish_status(TimePoint now);
 
