@@ -8,7 +8,7 @@ gap ends when the last anchor is installed. [Detection](engine-health.md) takes 
 and 20 ms for the anchors of 6,000 calls.
 
 All figures are from the segment port on a 32-vCPU virtual machine shared with compilers and other labs. Runs in which the host
-withheld so much CPU time that the lab lost packets without a fault had gaps of 130 ms to over 1 s.
+withheld so much CPU time that the lab lost packets without a fault had gaps of 67 ms to over 1 s.
 
 ## Timeline
 
@@ -35,6 +35,12 @@ From temporary log lines, in ms after detection. The first column is one crash, 
   the last one's flow table, which has the harder deadline.
 
 Of the 10 ms that anchors take, the control thread computes for 2 ms. The rest is five thread hops and the engines' 1 ms tick.
+
+## Result
+
+At 12 M packets/s, in the runs whose loss outside the faults stayed below 1e-5, seven crashes had worst gaps of 47, 54, 57, 58, 62, 63 and
+70 ms. That is within the limit and misses the goal. Before the changes of this page, a run on a nearly idle machine had 62, 62 and
+61 ms, so the timeline shows their gain more clearly than the gap does. Draining an engine of 5,973 calls gave 5.6 ms.
 
 ## Sessions prepared in advance
 

@@ -38,8 +38,19 @@ cores, of which the heartbeat thread is 0.07.
 
 Each batch of requests now prefetches its hash buckets and rules, pending requests live in a slab, the index of identifiers stores
 hashes, and a setup crosses threads serialized instead of as a dozen allocations. **The shared machine could not resolve these
-changes one by one**: the unchanged code alone reached between 35,000 and 50,000 setups/s from run to run. In the profile,
-`find_rule` and `memcmp` fell from 3.2% of the process's samples to under 0.7%, but the prefetching itself took 2.8%.
+changes one by one**: the unchanged code alone reached between 35,000 and 50,000 setups/s from run to run.
+
+Together with the previous section, on `setup_rate.toml` shortened to 6 s, in all runs of these two versions in which the control thread
+waited for a CPU at most 2% of the time:
+
+| | Setups/s | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 50,085; 47,816 | 4.7; 453 | 48; 1,480 |
+| After | 50,085 in all three | 3.9; 3.6; 2.5 | 11.0; 9.2; 28.7 |
+
+The target of 10 ms is not met reliably. The control thread is still 95% to 99% busy, partly because spare time only makes its
+batches smaller. Releasing committed entries before each long batch (commit af30106) gave a p99 of 12.7 and 48.5 ms against 9.2
+and 28.7, and was removed.
 
 Huge pages for the heap (`MALLOC_CONF=thp:always`) raised the peak from 228 to 260 MiB, above the budget, and were not adopted.
 
