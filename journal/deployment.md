@@ -29,3 +29,5 @@ Debian's `net.core.rmem_max` of 212,992 was emulated by clamping `setsockopt`. A
 packets and failed. Raising the limit needs root and changes the user's host, so the demo now sizes itself to the buffer
 that it is granted: 2,000 calls. Of two simultaneous runs at a load average of 94, one passed without loss. The other
 failed after a single interruption of about 110 ms, with an unplanned takeover and re-pin; its cause was not isolated.
+Three runs beside eleven containers that were installing packages (p99.9 latency 55 to 101 ms) gave one pass, one failure
+and one inconclusive result. Of three more at a load average of about 35, 0 passed. No run had a quiet machine.
