@@ -202,7 +202,7 @@ void RelayProcess::send_to_engine(control::ConnectionId connection, std::string 
 }
 
 void RelayProcess::send_to_dataplane(dataplane::Command command) {
-  dataplane_.submit_command(std::move(command));
+  dataplane_.submit_command(command);
   wake_workers();
 }
 
