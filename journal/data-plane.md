@@ -47,6 +47,8 @@ Smaller receive batches, which would fit the L2 cache, were tried at a load aver
 The first touch of memory was sometimes far slower on this virtual machine: the same installation took up to 275 ms.
 That may also delay the first switchover at peak, which fills the frame pool. It has not been measured.
 
+packet-rate.md continues from here, with figures from a quiet machine.
+
 ## Holding received frames
 
 Frames wait for four things: an anchor, ARP, the lease and the role. Holding the finished output would be cheaper, but
