@@ -39,8 +39,9 @@ struct Timers {
   Duration missing_lease_timeout = 100ms;
   // An active hands over to a standby that has been healthier for this long.
   Duration handover_delay = 50ms;
-  // The least time between two handovers for Health::no_media, in case the fault follows the active role.
-  Duration handover_interval = 1s;
+  // The least time between two handovers for Health::no_media, in case the fault follows the active role. A
+  // successor's link may have failed unnoticed, so detection plus this interval must stay below the promised 500 ms.
+  Duration handover_interval = 250ms;
   // A relay waits this much longer before it evicts or replaces a healthier one, which therefore acts first.
   Duration unhealthy_delay = 150ms;
   // The delay before an evicted relay is listed again doubles between these limits while it flaps.

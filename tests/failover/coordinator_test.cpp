@@ -205,10 +205,17 @@ TEST_F(GroupTest, RepeatedHandoverIsDelayedUnlessTheActiveIsStalled) {
   get_coordinator(0).set_health(Health::no_media);
   ASSERT_LT(wait_until([&] { return is_serving(1); }), 60ms);
   get_coordinator(1).set_health(Health::no_media);
-  advance_time(300ms);
+  advance_time(230ms);
   EXPECT_TRUE(is_serving(1));
   get_coordinator(1).set_health(Health::stalled);
   EXPECT_LT(wait_until([&] { return is_serving(2); }), 10ms);
+}
+
+TEST_F(GroupTest, SuccessorWithAFailedLinkHandsOverWithinThePromisedGap) {
+  get_coordinator(0).set_health(Health::no_media);
+  ASSERT_LT(wait_until([&] { return is_serving(1); }), 60ms);
+  get_coordinator(1).set_health(Health::no_media);
+  EXPECT_LT(wait_until([&] { return is_serving(2); }), 260ms);
 }
 
 TEST_F(GroupTest, UnhealthyActiveLosesAPartition) {
