@@ -4,7 +4,7 @@ namespace pomona::dataplane {
 namespace {
 
 constexpr Duration kMinRequestInterval = 10ms;
-constexpr Duration kMaxRequestInterval = 500ms;
+constexpr Duration kMaxRequestInterval = 250ms;
 constexpr Duration kRefreshInterval = 10s;
 // Several probe intervals of a standby.
 constexpr Duration kVerificationDuration = 200ms;
@@ -81,6 +81,12 @@ NeighborIndex NeighborTable::add_neighbor(Ipv4Address address) {
 }
 
 void NeighborTable::hold_frame(Neighbor& neighbor, Bytes frame) {
+  // The first frame does not wait for the back-off of requests that failed before there was any traffic.
+  if (neighbor.held_frames.is_empty() && neighbor.request_interval > kMinRequestInterval) {
+    neighbor.request_interval = {};
+    neighbor.next_request_time = context_.now;
+    send_due_request(neighbor);
+  }
   pool_.hold_frame(neighbor.held_frames, frame, kReplyHoldTimeout, kMaxHeldFrameCount);
 }
 

@@ -123,6 +123,18 @@ TEST_F(ArpTest, HoldsPacketsWhileResolving) {
   EXPECT_EQ(sent.to_remote.size(), 3U);
 }
 
+TEST_F(ArpTest, FirstHeldPacketEndsTheRequestBackoff) {
+  hosts = {kPeer, kEngine};
+  const SetLeg leg = make_leg(1);
+  submit_command(leg);
+  activate_relay();
+  advance_time(900ms);
+  hosts.push_back(kBorder);
+  receive_frame(make_engine_frame(leg, make_rtp(1)));
+  advance_time(2ms);
+  EXPECT_EQ(sent.to_remote.size(), 1U);
+}
+
 TEST_F(ArpTest, ReportsTheLinkUpWhileAnyHostAnswers) {
   for (const Host& host : {kPeer, kEngine}) {
     hosts = {};
