@@ -9,7 +9,10 @@ namespace {
 
 // With more groups than it can serve, an engine starts with this many random ones and adds others where demand is.
 constexpr std::uint32_t kInitialGroupCount = 2;
-constexpr Duration kMeanVisitInterval = 1s;
+// The random choice can leave a group with one engine or none, so the first visits follow quickly. The mean interval
+// between visits doubles with each evaluated candidate, from the minimum to the maximum.
+constexpr Duration kMinVisitInterval = 30ms;
+constexpr Duration kMaxVisitInterval = 1s;
 constexpr Duration kVisitTimeout = 1s;
 // A served group that has neither sessions nor an active relay for this long is replaced by another.
 constexpr Duration kAbsenceTimeout = 5s;
@@ -18,7 +21,8 @@ constexpr double kOfferTolerance = 0.1;
 
 }  // namespace
 
-ControlPlane::ControlPlane(Config config, std::uint64_t seed) : config_(std::move(config)), random_(seed) {}
+ControlPlane::ControlPlane(Config config, std::uint64_t seed)
+    : config_(std::move(config)), random_(seed), mean_visit_interval_(kMinVisitInterval) {}
 
 void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
   remove_finished_groups(now, effects);
@@ -26,7 +30,7 @@ void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
   if (next_visit_time_ <= now) {
     if (next_visit_time_) start_visit(now, effects);
     // Random intervals keep engines from all reacting to the same Demand.
-    next_visit_time_ = now + Duration(random_() % (2 * kMeanVisitInterval).count());
+    next_visit_time_ = now + Duration(random_() % (2 * mean_visit_interval_).count());
   }
   update_offers(effects);
 }
@@ -165,6 +169,7 @@ void ControlPlane::start_visit(TimePoint now, Effects& effects) {
 }
 
 void ControlPlane::evaluate_candidate(GroupId id, Group& candidate, Effects& effects) {
+  mean_visit_interval_ = std::min(2 * mean_visit_interval_, kMaxVisitInterval);
   const std::optional<GroupDemand>& demand = candidate.membership.get_demand();
   if (!demand || !candidate.membership.has_active_relay() || is_drained()) return;
   const ServedGroups served = list_served_groups();

@@ -87,6 +87,7 @@ class ControlPlane {
   // The relay that answered the last visit of each group. The next visit dials only this one.
   std::map<GroupId, Endpoint> visited_relays_;
   std::optional<TimePoint> next_visit_time_;
+  Duration mean_visit_interval_;
 };
 
 }  // namespace pomona::engine

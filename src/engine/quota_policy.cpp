@@ -35,8 +35,10 @@ double GroupDemand::get_headroom() const {
 
 std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<const GroupDemand> groups) {
   const double requirement = sum_requirements(groups);
-  const double scale = requirement > capacity ? capacity / requirement : 1;
-  const double remainder = std::max(capacity - requirement, 0.0);
+  // A requirement is proportional to the present quota, so a quota that was rounded down to 0 could never grow again.
+  const double min_remainder = std::min<double>(groups.size(), capacity);
+  const double remainder = std::max(capacity - requirement, min_remainder);
+  const double scale = requirement > capacity - min_remainder ? (capacity - min_remainder) / requirement : 1;
   std::vector<std::uint32_t> quotas;
   std::uint32_t unassigned = capacity;
   for (const GroupDemand& group : groups) {

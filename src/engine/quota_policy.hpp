@@ -24,7 +24,7 @@ struct GroupDemand {
 };
 
 // Returns a quota for each of `groups`; their sum is at most `capacity`. Each group gets its own requirement and an
-// equal part of the remainder, or, if `capacity` is too small, the same fraction of its own requirement.
+// equal part of the remainder, or, if `capacity` is too small, one unit and the same fraction of its own requirement.
 std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<const GroupDemand> groups);
 
 // Returns whether `candidate` has so much less headroom, or so many fewer engines, than the `served` groups that the

@@ -78,6 +78,12 @@ TEST_F(PoolTest, OtherGroupsGrowWhileAPartitionedGroupKeepsItsQuota) {
   EXPECT_EQ(pool.groups[1].get_demand().quota(), quota);
 }
 
+TEST(QuotaPolicy, GroupWithoutQuotaGetsSomeWhileAnotherIsShort) {
+  const std::vector<engine::GroupDemand> groups{{.required_quota = 37, .total_quota = 28, .own_quota = 24},
+                                                {.required_quota = 5}};
+  EXPECT_GT(engine::divide_capacity(24, groups).at(1), 0U);
+}
+
 RC_GTEST_PROP(QuotaPolicy, DividesExactlyTheCapacity, (std::uint32_t capacity)) {
   std::vector<engine::GroupDemand> groups(*rc::gen::inRange(1, 9));
   for (engine::GroupDemand& group : groups) {
