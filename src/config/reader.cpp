@@ -63,8 +63,11 @@ std::vector<const toml::node*> list_elements(const toml::node* node) {
 }
 
 Result<std::int64_t> convert_integer(const toml::node* node, Range<std::int64_t> range) {
-  // value() also accepts a float that is a whole number, such as 1e6.
-  const auto value = node != nullptr && node->is_number() ? node->value<std::int64_t>() : std::nullopt;
+  // value() also accepts a float that is a whole number, such as 1e6, but casts it without a range check.
+  const bool is_convertible =
+      node != nullptr &&
+      (node->is_floating_point() ? std::abs(node->as_floating_point()->get()) < 0x1p63 : node->is_integer());
+  const auto value = is_convertible ? node->value<std::int64_t>() : std::nullopt;
   if (value && *value >= range.minimum && *value <= range.maximum) return *value;
   return make_error("{}",
                     describe_mismatch(fmt::format("an integer from {} to {}", range.minimum, range.maximum), node));
