@@ -23,11 +23,11 @@ struct AgentRig {
   }
 
   void start_rtpengine(std::vector<std::string> arguments = {}) {
-    arguments.insert(arguments.begin(), {kRtpenginePath, "--config-file=none", "--foreground", "--log-stderr",
-                                         "--log-level=4", "--table=-1", "--interface=" + to_string(ng_endpoint.address),
-                                         "--listen-ng=" + to_string(ng_endpoint), "--port-min=22000",
-                                         "--port-max=32000", "--num-threads=4", "--recording-method=pcap",
-                                         "--recording-dir=" + directory.get_path().string()});
+    arguments.insert(arguments.begin(),
+                     {kRtpenginePath, "--config-file=none", "--foreground", "--log-stderr", "--log-level=4",
+                      "--table=-1", "--interface=" + to_string(ng_endpoint.address),
+                      "--listen-ng=" + to_string(ng_endpoint), "--port-min=4000", "--port-max=14000", "--num-threads=4",
+                      "--recording-method=pcap", "--recording-dir=" + directory.get_path().string()});
     rtpengine.emplace(arguments, directory.get_path() / "rtpengine.log");
   }
 

@@ -60,6 +60,7 @@ TEST(ConfigReader, ErrorsNameFileLineKeyAndValue) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"\ncount = 0", "2: count: expected an integer from 1 to 1000, got 0"},
       {"count = 1.5", "1: count: expected an integer from 1 to 1000, got 1.5"},
+      {"count = inf", "1: count: expected an integer from 1 to 1000, got inf"},
       {"count = true", "1: count: expected an integer from 1 to 1000, got true"},
       {"count = '4'", "1: count: expected an integer from 1 to 1000, got \"4\""},
       {"scale = nan", "1: scale: expected a number from 0 to 10, got nan"},

@@ -9,9 +9,9 @@
 namespace pomona::test {
 
 // Returns a new endpoint on a loopback address derived from the process identifier, so that concurrent tests do not
-// collide. The ports are below the ephemeral range.
+// collide. The ports are below the ephemeral range, which starts at 16384 on some hosts.
 inline Endpoint allocate_loopback_endpoint() {
-  static std::uint16_t next_port = 20000;
+  static std::uint16_t next_port = 15000;
   return {Ipv4Address{0x7F400000U + static_cast<std::uint32_t>(getpid())}, next_port++};
 }
 
