@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kRepinRetryInterval = 30ms;
 // A call that fits nowhere keeps its pin while the engine has been silent for less than this, in case it returns.
 constexpr Duration kUnpinDelay = 1s;
+// A call that has had no engine for this long has missed its deadline for lack of capacity. Each attempt moves only
+// some such calls, so that the anchors of other calls do not wait behind them. See journal/random-schedules.md.
+constexpr Duration kRepinDeadline = 300ms;
+constexpr std::size_t kMaxOverdueMovesPerAttempt = 2048;
 // An engine that is down stays in the table, for operators to see, for this long or until it has restarted.
 constexpr Duration kDownEngineRetention = 10min;
 // A drain lasts as long as the engine's record does.
@@ -72,10 +76,13 @@ void EngineSupervisor::repin_displaced_calls(TimePoint now) {
   }
 
   std::vector<placement::Move> moves = placement::plan_moves(calls, plan);
+  std::size_t overdue_count = 0;
   std::erase_if(moves, [&](const placement::Move& move) {
     const rules::Pin pin = move.rule->pin;
-    return !move.engine &&
-           (!pin.is_set() || now - health_.get_last_progress_time(table.get_engine(pin.engine)) < kUnpinDelay);
+    const Duration silence =
+        pin.is_set() ? now - health_.get_last_progress_time(table.get_engine(pin.engine)) : Duration::max();
+    if (!move.engine && (!pin.is_set() || silence < kUnpinDelay)) return true;
+    return silence > kRepinDeadline && ++overdue_count > kMaxOverdueMovesPerAttempt;
   });
   if (const std::size_t call_count = execute_moves(moves); call_count > 0) {
     state_.get_transaction().events.push_back({{.type = Event::Type::repin,
