@@ -1,6 +1,7 @@
 #include "lab/cluster/local_cluster.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
@@ -122,6 +123,9 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
 
   // The proxy and the relays hold a connection per engine and relay, which exceeds the usual soft limit of 1,024.
   port::raise_descriptor_limit();
+  // The relays raise their own threads to this priority, and would starve the nodes that stand for other machines.
+  // Without the privilege, neither succeeds. The nodes inherit it. See journal/random-schedules.md.
+  ::setpriority(PRIO_PROCESS, 0, std::min(-10, ::getpriority(PRIO_PROCESS, 0)));
   proxy_.emplace();
   if (options.network == NetworkType::xdp) {
     expose_endpoints();

@@ -57,14 +57,17 @@ void Forwarder::advance_time(TimePoint now) {
   refresh_topology();
   while (!delayed_frames_.empty() && get_deadline() <= now) {
     const auto node = delayed_frames_.extract(delayed_frames_.begin());
-    const auto& [link, frame] = node.mapped();
-    // An announcement may have passed during the delay.
-    if (topology_->ports[link.first].is_relay && switch_.get_guard().classify_frame(frame) != guard::Verdict::pass) {
-      ++counters_[SegmentCounter::stale_epoch_frames];
-    } else if (now - node.key() > kMaxTransitDelay) {
-      ++counters_[SegmentCounter::expired_delayed_frames];
-    } else {
-      deliver_frame(link.second, frame);
+    delayed_frame_count_ -= node.mapped().links_and_sizes.size();
+    for (Bytes bytes = node.mapped().bytes; const auto& [link, size] : node.mapped().links_and_sizes) {
+      const Bytes frame = std::exchange(bytes, bytes.subspan(size)).first(size);
+      // An announcement may have passed during the delay.
+      if (topology_->ports[link.first].is_relay && switch_.get_guard().classify_frame(frame) != guard::Verdict::pass) {
+        ++counters_[SegmentCounter::stale_epoch_frames];
+      } else if (now - node.key() > kMaxTransitDelay) {
+        ++counters_[SegmentCounter::expired_delayed_frames];
+      } else {
+        deliver_frame(link.second, frame);
+      }
     }
   }
 }
@@ -149,8 +152,11 @@ void Forwarder::send_under_rules(Link link, Bytes frame) {
   for (int copy_index = 0; copy_index < outcome.copy_count; ++copy_index) {
     if (due_time <= now_) {
       deliver_frame(link.second, frame);
-    } else if (delayed_frames_.size() < kMaxDelayedFrameCount) {
-      delayed_frames_.emplace_hint(delayed_frames_.end(), due_time, DelayedFrame{link, {frame.begin(), frame.end()}});
+    } else if (delayed_frame_count_ < kMaxDelayedFrameCount) {
+      ++delayed_frame_count_;
+      DelayedFrames& frames = delayed_frames_[due_time];
+      frames.links_and_sizes.emplace_back(link, frame.size());
+      frames.bytes.insert(frames.bytes.end(), frame.begin(), frame.end());
     } else {
       ++counters_[SegmentCounter::delay_overflow_frames];
     }

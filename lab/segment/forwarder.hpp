@@ -39,8 +39,9 @@ class Forwarder {
 
  private:
   using Link = std::pair<PortIndex, PortIndex>;
-  struct DelayedFrame {
-    Link link;
+  // The frames of one due time, concatenated in their order of arrival.
+  struct DelayedFrames {
+    std::vector<std::pair<Link, std::size_t>> links_and_sizes;
     std::vector<std::uint8_t> bytes;
   };
 
@@ -72,8 +73,8 @@ class Forwarder {
   // The port and source address of the previous frame, while its MAC entry is known to be current.
   std::optional<std::pair<PortIndex, std::uint64_t>> learned_source_;
   SegmentCounters counters_;
-  // Frames with equal due times stay in insertion order.
-  std::multimap<TimePoint, DelayedFrame> delayed_frames_;
+  std::map<TimePoint, DelayedFrames> delayed_frames_;
+  std::size_t delayed_frame_count_ = 0;
   // Keeps a link's frames in order when its delay shrinks.
   absl::flat_hash_map<Link, TimePoint> last_due_times_;
   std::mt19937_64 random_generator_;
