@@ -30,7 +30,8 @@ class StreamAnalyzer {
     for (std::size_t index = 0; index < receivers.size(); ++index) {
       // What a paused engine reads from its queue after another has taken over the call is not heard.
       const TimePoint limit =
-          index + 1 < receivers.size() ? receivers[index + 1]->first_reception.arrival_time : kNever;
+          std::min(find_replacement_time(*receivers[index]),
+                   index + 1 < receivers.size() ? receivers[index + 1]->first_reception.arrival_time : kNever);
       if (receivers[index]->first_reception.arrival_time - kMaxUnaffectedGap > limit) continue;
       analyze_pair(last, receivers[index]->first_reception, /*changes_receiver=*/last.has_arrived());
       last = analyze_receiver(*receivers[index], limit);
@@ -40,6 +41,19 @@ class StreamAnalyzer {
   }
 
  private:
+  // Returns when another session started while the engine of `receiver` was suspended. If the sender is silent, that is
+  // long before the other session's first packet.
+  TimePoint find_replacement_time(const LegEvidence& receiver) const {
+    for (const LegEvidence& leg : call_.find_receivers(stream_)) {
+      const TimePoint time = leg.lifetime.start;
+      if (leg.process != receiver.process && time > receiver.first_reception.send_time &&
+          is_suspended(log_, receiver.process->node, {time, time + 1ns})) {
+        return time;
+      }
+    }
+    return kNever;
+  }
+
   // Returns the last packet that `receiver` got before it was replaced at `limit`.
   Reception analyze_receiver(const LegEvidence& receiver, TimePoint limit) {
     const TimeRange arrivals{receiver.first_reception.arrival_time, receiver.last_reception.arrival_time};
@@ -66,6 +80,7 @@ class StreamAnalyzer {
     }
     if (next_sender == nullptr || next.send_time > range_.end) {
       add_unserved_time(previous, range_.end, interruption);
+      split_at_silence(interruption, range_.end);
       interruption.range.end = range_.end;
     } else {
       if (previous_sender == next_sender) {
@@ -77,9 +92,33 @@ class StreamAnalyzer {
             next_sender->process->measure_stalls({next_sender->lifetime.start, next_sender->first_send_time});
         add_sent_packets(*next_sender, std::nullopt, next.packet_index, next, interruption);
       }
+      split_at_silence(interruption, next.send_time);
       add_delay(previous, next, interruption);
     }
     store_interruption(std::move(interruption));
+  }
+
+  // Stores the losses that precede sender silence as an interruption of their own, if the silence lasts until
+  // `end_time` or until after another fault. The stream may have recovered at any time during it.
+  void split_at_silence(Interruption& interruption, TimePoint end_time) {
+    if (!call_.profile.is_full_rate()) return;
+    std::vector<TimePoint>& times = interruption.loss_times;
+    for (auto next = times.begin(); next != times.end();) {
+      const TimePoint start_time = *next++ + interval_;
+      const TimeRange silence{start_time, next == times.end() ? end_time : *next};
+      const auto starts_in_silence = [&](const AppliedFault& fault) { return silence.contains(fault.start_time); };
+      if (silence.end - silence.start <= kMaxUnaffectedGap || measure_audio(silence) > 2 * interval_ ||
+          (next != times.end() && std::ranges::none_of(log_.faults, starts_in_silence))) {
+        continue;
+      }
+      Interruption first{.changes_path = interruption.changes_path};
+      first.gap = next == times.end() ? interruption.gap : (next - times.begin()) * interval_;
+      first.range.end = start_time;
+      first.loss_times.assign(times.begin(), next);
+      interruption.gap -= first.gap;
+      next = times.erase(times.begin(), next);
+      store_interruption(std::move(first));
+    }
   }
 
   // Returns when `sender` was to send the packet after the one at `send_time`, or its first.

@@ -107,6 +107,9 @@ class StreamJudge {
       } else if (window.start_time <= recovery->end) {
         // A later fault extends the deadline only if it had not passed already.
         recovery->end = std::max(recovery->end, window.deadline);
+      } else if (window.start_time - interruption.range.start <= kMaxUnaffectedGap) {
+        // Until this fault, the gap was an ordinary short one across the earlier deadline.
+        recovery = {window.start_time, window.deadline};
       }
     }
     if (!recovery || interruption.gap > recovery->end - recovery->start) return false;
@@ -136,7 +139,8 @@ class StreamJudge {
       const auto is_missed = [&](const FaultWindow& window) {
         return window.deadline < outage.end && (!interruption.changes_path || window.deadline > previous_packet_time);
       };
-      if (!has_window(is_missed)) {
+      // Nor is the start of a call whose request was outstanding until about the deadline.
+      if (outage.end <= call_.response_time + kMaxUnaffectedGap || !has_window(is_missed)) {
         if (gap <= kMaxUnaffectedGap) return;
         counter = &Violations::unaffected_stream_gaps;
       }

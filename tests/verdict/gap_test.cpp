@@ -177,6 +177,37 @@ TEST_F(GapCheck, IgnoresTheQueueOfAReplacedEngine) {
   EXPECT_EQ(judge_records().get_exit_code(), 0);
 }
 
+TEST_F(GapCheck, IgnoresTheQueueOfAnEngineThatWasReplacedDuringSilence) {
+  std::vector<FakeCall*> calls(300);
+  for (FakeCall*& call : calls) call = &start_call({.cost = 0, .silence_fraction = 0.7});
+  advance_time(3s);
+  apply_fault(FaultAction::pause, plan.engines[0], 300ms, 1s);
+  advance_time(200ms);
+  for (FakeCall* call : calls) pin_call(*call, 1);
+  advance_time(3s);
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
+TEST_F(GapCheck, JudgesALossAndADelayAfterSilenceSeparately) {
+  for (int count = 0; count < 300; ++count) start_call({.cost = 0, .silence_fraction = 0.7});
+  advance_time(3s);
+  apply_fault(FaultAction::kill, get_relay(), 300ms);
+  advance_time(200ms, drop_packet);
+  advance_time(3s, [](FakePacket& packet) { packet.delay = 40ms; });
+  advance_time(40ms, drop_packet);
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
+TEST_F(GapCheck, AppliesTheDeadlineOfAFaultThatDirectlyFollowsAnotherDeadline) {
+  establish_call();
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  advance_time(470ms);
+  advance_time(40ms, drop_packet);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(300ms);
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
 TEST_F(GapCheck, DoesNotExcuseAPausedEngineAsSilent) {
   establish_call();
   apply_fault(FaultAction::pause, plan.engines[0], 300ms, 400ms);
@@ -226,6 +257,18 @@ TEST_F(GapCheck, RequiresScaledPacketsAfterTheDeadline) {
   EXPECT_EQ(count_violations(), Violations{});
   edit_next_audio(true, drop_packet);
   EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 1});
+}
+
+TEST_F(GapCheck, AllowsAShortGapAtTheStartOfACallThatIsAcknowledgedAfterTheDeadline) {
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  std::vector<FakeCall*> calls(100);
+  for (std::uint32_t slot = 0; FakeCall * &call : calls) call = &prepare_call(kScaledProfile, LegSlot{slot++});
+  advance_time(750ms);
+  for (FakeCall* call : calls) acknowledge_call(*call);
+  advance_time(40ms);
+  for (FakeCall* call : calls) pin_call(*call, 0);
+  advance_time(2s);
+  EXPECT_EQ(count_violations(), Violations{});
 }
 
 TEST_F(GapCheck, BoundsEachGapUnderImpairLessTheInjectedLoss) {
