@@ -11,10 +11,12 @@ namespace {
 constexpr Duration kRepinRetryInterval = 30ms;
 // A call that fits nowhere keeps its pin while the engine has been silent for less than this, in case it returns.
 constexpr Duration kUnpinDelay = 1s;
-// A call that has had no engine for this long has missed its deadline for lack of capacity. Each attempt moves only
-// some such calls, so that the anchors of other calls do not wait behind them. See journal/random-schedules.md.
+// Limits the moves per kRepinRetryInterval, because the anchors of other calls wait behind them. See
+// journal/random-schedules.md.
+constexpr std::size_t kMaxLegsPerInterval = 14'000;
+// A call that has had no engine for this long has missed its deadline for lack of capacity, and gets a lower limit.
 constexpr Duration kRepinDeadline = 300ms;
-constexpr std::size_t kMaxOverdueMovesPerAttempt = 2048;
+constexpr std::size_t kMaxOverdueLegsPerInterval = 3000;
 // An engine that is down stays in the table, for operators to see, for this long or until it has restarted.
 constexpr Duration kDownEngineRetention = 10min;
 // A drain lasts as long as the engine's record does.
@@ -34,8 +36,10 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
 }
 
 void EngineSupervisor::finish_round(TimePoint now) {
-  if (update_health(now) || now >= next_repin_time_) {
-    next_repin_time_ = now + kRepinRetryInterval;
+  const bool is_repin_due = now >= next_repin_time_;
+  if (is_repin_due) moved_leg_count_ = 0;
+  if (update_health(now) || is_repin_due) {
+    if (moved_leg_count_ == 0) next_repin_time_ = now + kRepinRetryInterval;
     erase_unused_engines(now);
     repin_displaced_calls(now);
   }
@@ -76,13 +80,16 @@ void EngineSupervisor::repin_displaced_calls(TimePoint now) {
   }
 
   std::vector<placement::Move> moves = placement::plan_moves(calls, plan);
-  std::size_t overdue_count = 0;
   std::erase_if(moves, [&](const placement::Move& move) {
     const rules::Pin pin = move.rule->pin;
     const Duration silence =
         pin.is_set() ? now - health_.get_last_progress_time(table.get_engine(pin.engine)) : Duration::max();
     if (!move.engine && (!pin.is_set() || silence < kUnpinDelay)) return true;
-    return silence > kRepinDeadline && ++overdue_count > kMaxOverdueMovesPerAttempt;
+    if (moved_leg_count_ >= (silence > kRepinDeadline ? kMaxOverdueLegsPerInterval : kMaxLegsPerInterval)) {
+      return true;
+    }
+    moved_leg_count_ += move.rule->legs.size();
+    return false;
   });
   if (const std::size_t call_count = execute_moves(moves); call_count > 0) {
     state_.get_transaction().events.push_back({{.type = Event::Type::repin,

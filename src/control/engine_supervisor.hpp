@@ -30,6 +30,8 @@ class EngineSupervisor {
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
   TimePoint next_repin_time_;
+  // Of the displaced calls that have moved in the interval that ends then.
+  std::size_t moved_leg_count_ = 0;
   // Hops through the calls of a draining engine, so that some that fit nowhere do not block the rest.
   std::size_t drain_offset_ = 0;
   std::map<EngineIndex, std::size_t> drained_call_counts_;

@@ -49,6 +49,20 @@ TEST_F(LargeCapacityTest, AdmissionStopsExactlyAtTheReserveAndAtTheQuotas) {
   for (const control::EngineStatus& engine : get_status().engines) EXPECT_EQ(engine.load, engine.quota / 20 * 20);
 }
 
+TEST_F(LargeCapacityTest, OverdueCallsMoveInBatches) {
+  const std::int64_t call_count = count_admitted_calls(8, false);
+  for (const int index : {0, 1, 2}) faults.restart_host(environment.topology.get_engine_host(index), 2s);
+  std::int64_t previous_count = 0;
+  std::int64_t move_count = 0;
+  for (int step = 0; step < 3000; ++step) {
+    scheduler.advance_time(1ms);
+    const std::int64_t count = get_status().unpinned_call_count;
+    EXPECT_LE(std::abs(count - previous_count), 3000);
+    move_count += std::abs(count - std::exchange(previous_count, count));
+  }
+  EXPECT_EQ(move_count, 2 * call_count);
+}
+
 TEST_F(CapacityTest, RefusalIsImmediate) {
   fill_engines(false);
   const TimePoint start_time = scheduler.get_time();
