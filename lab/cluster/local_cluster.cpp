@@ -19,6 +19,9 @@
 namespace pomona::lab {
 namespace {
 
+constexpr std::size_t kMinRealTimeCoreCount = 8;
+constexpr std::size_t kMaxRealTimeEnginesPerCore = 3;
+
 constexpr Ipv4Address kFirstLoopbackAddress{0x7F4D0001};  // 127.77.0.1
 constexpr std::uint32_t kLoopbackAddressCount = 65534;
 
@@ -126,6 +129,12 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   // The relays raise their own threads to this priority, and would starve the nodes that stand for other machines.
   // Without the privilege, neither succeeds. The nodes inherit it. See journal/random-schedules.md.
   ::setpriority(PRIO_PROCESS, 0, std::min(-10, ::getpriority(PRIO_PROCESS, 0)));
+  // A kernel that packs ordinary threads onto few vCPUs lets them wait for over 100 ms while others are idle. With few
+  // cores, real-time threads would instead wait for each other's time slices. See journal/scheduling.md.
+  if (plan_.settings.core_count >= std::max(kMinRealTimeCoreCount, plan_.engines.size() / kMaxRealTimeEnginesPerCore)) {
+    const sched_param parameters{.sched_priority = 1};
+    ::sched_setscheduler(0, SCHED_RR, &parameters);
+  }
   proxy_.emplace();
   if (options.network == NetworkType::xdp) {
     expose_endpoints();

@@ -112,6 +112,8 @@ std::vector<std::unique_lock<SegmentWorker>> Segment::lock_workers(std::size_t w
 // Changes the epoch in the order that a switch with a single input queue would give: first the previous epoch's frames
 // that have arrived, then the announcement, then the new epoch's frames. The caller has locked the relays' workers.
 void Segment::resolve_backlogs() {
+  // Several workers meet a new epoch at once. If each drained all inputs in turn, one thread would carry all the load.
+  if (std::ranges::all_of(relay_attachments_, [](const Attachment* input) { return input->backlog.empty(); })) return;
   for (Attachment* input : relay_attachments_) {
     SegmentWorker& worker = workers_[input->worker_index];
     for (int batch_count = 0; batch_count < kMaxDrainBatchCount && worker.forward_batch(*input); ++batch_count) {
