@@ -74,11 +74,19 @@ void ActiveRole::advance_switchover() {
     return;
   }
   const bool is_successor_lost = !state_.get_view().has_standby(successor) || !state_.is_reachable(successor);
-  if (is_successor_lost || state_.now >= switchover_->started_at + state_.config.timers.switchover_timeout) {
+  // Until frames are passed on, waiting for a successor that has stalled costs nothing. A relay that is leaving selects
+  // another one instead.
+  const bool can_wait = !switchover_->is_draining && !state_.is_leaving;
+  if ((is_successor_lost && !can_wait) ||
+      state_.now >= switchover_->started_at + state_.config.timers.switchover_timeout) {
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
                       to_underlying(successor.relay), is_successor_lost ? "successor_lost" : "timeout");
     if (switchover_->is_draining) earliest_switchover_time_ = state_.now + state_.config.timers.switchover_retry_delay;
     switchover_.reset();
+    return;
+  }
+  if (is_successor_lost) {
+    switchover_->is_successor_ready = false;
     return;
   }
   if (proposal || !state_.tracker.verify_store(switchover_->started_at, state_.now)) {

@@ -256,6 +256,16 @@ TEST_F(GroupTest, SwitchoverPreparesTheSuccessorFirstAndKeepsBothStandbys) {
   EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
 }
 
+TEST_F(GroupTest, SwitchoverWaitsForASuccessorThatIsBrieflySilent) {
+  set_isolated(2, true);
+  ASSERT_TRUE(get_coordinator(0).start_switchover(RelayId{2}, get_local_time(0)));
+  advance_time(60ms);
+  EXPECT_TRUE(is_serving(0));
+  set_isolated(2, false);
+  EXPECT_LT(wait_until([&] { return is_serving(2); }), 200ms);
+  EXPECT_EQ(get_stored_view().cause, EpochCause::switchover);
+}
+
 TEST_F(GroupTest, SwitchoverIsCancelledWhileTheStoreIsDown) {
   store.is_reachable = {};
   ASSERT_TRUE(get_coordinator(0).start_switchover(std::nullopt, get_local_time(0)));
