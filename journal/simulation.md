@@ -32,3 +32,22 @@ The unit tests, the Spin model and a 400-call run on real processes all passed a
 | A standby with a hung control thread blocked anchor commits for 150 ms, so a standby fault silenced streams that changed source | 9 |
 
 One failure was the test's: it required every group to hold some quota even when the shared pool was full.
+
+## 100,000 seeds
+
+On `033d9ef`, 12 of the first 100,000 seeds failed. None violated safety, and none was below 7,000, so the 200 seeds of
+`make test` could not have found them. The run took 2 to 3.5 minutes on each of six 8-core VMs.
+
+| Finding | Seeds | Fix |
+|---|---|---|
+| A media link failed within 1 s of a handover, or the successor's had failed unnoticed. The limit of one handover per second then silenced calls for more than 500 ms | 7336, 20985, 22650, 43000, 60860 | The limit is 250 ms: with 175 ms of detection it fits the promise |
+| A standby's ARP requests had gone unanswered during a fault and backed off to 500 ms. After a switchover it held media for the remaining 25 to 36 ms, and once declared an engine down | 31116, 63343, 63676, 70548 | The first held frame ends the back-off, whose maximum is now 250 ms |
+| Engines choose their first groups at random, which left a group with one engine. It failed before another's first visit, on average 1 s later | 54877, 65895, 76016 | The visit interval starts at 30 ms and doubles |
+| A group's quota was rounded down to 0 on every engine, with half of the pool free. Its neighbors counted as short because of their reserves, and a requirement is proportional to the present quota, so it never recovered | 17028 | Each served group gets one unit before the rest is divided |
+
+Two other rules for handovers were considered and not built: exempt an active that had been healthy for a while, and exempt a
+successor that has not been active recently. Each covers only some of the five seeds, and both need more state.
+
+The checker was not changed. With the fixes those seeds pass, and on `c824034` so do the next 100,000, which no fix had
+seen. A change to the product shifts a seed's random draws, so a passing seed alone proves little. The first, second and
+fourth findings have unit tests; the third rests on the count of failures.

@@ -34,7 +34,8 @@ race, with no rank: the loser stays listed, and a rank would only add delay when
 - **Back-off.** The cap was 2 s. Seed 4284 left a healthy relay unlisted beyond the test's limit, during which a double
   failure would lose the table. The cap is now 1 s.
 - **Handover interval.** Handovers were 1 s apart at least, in case a fault follows the active role. On real processes a
-  worker that hung just after a handover then cost 984 ms. A stalled relay is now exempt.
+  worker that hung just after a handover then cost 984 ms. A stalled relay is now exempt, and the interval is
+  250 ms ([simulation.md](simulation.md#100000-seeds)).
 
 ## A store that goes back
 
