@@ -102,13 +102,11 @@ class StreamJudge {
     for (const FaultWindow& window : windows) {
       if (window.bounds_each_gap) {
         if (interruption.gap <= window.max_recovery) return true;
-      } else if (!recovery) {
-        recovery = {window.start_time, window.deadline};
-      } else if (window.start_time <= recovery->end) {
+      } else if (recovery && window.start_time <= recovery->end) {
         // A later fault extends the deadline only if it had not passed already.
         recovery->end = std::max(recovery->end, window.deadline);
-      } else if (window.start_time - interruption.range.start <= kMaxUnaffectedGap) {
-        // Until this fault, the gap was an ordinary short one across the earlier deadline.
+      } else if (!recovery || window.start_time - interruption.range.start <= kMaxUnaffectedGap) {
+        // This is the first fault, or until this fault the gap was an ordinary short one across the earlier deadline.
         recovery = {window.start_time, window.deadline};
       }
     }
