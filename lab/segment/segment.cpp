@@ -41,7 +41,7 @@ Segment::Segment(SegmentConfig config)
   }
   for (std::size_t index = 0; index < config_.thread_count; ++index) {
     workers_.emplace_back(switch_, attachments_, config_.max_datagram_size, config_.seed * config_.thread_count + index,
-                          records_);
+                          records_, config_.max_transit_delay);
   }
   restore_attachments();
   for (SegmentWorker& worker : workers_) {

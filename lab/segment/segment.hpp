@@ -33,6 +33,8 @@ struct SegmentConfig {
   // Frames for a listed port wait until this long after the previous datagram.
   std::map<MacAddress, Duration> min_send_intervals;
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
+  // Applies to the input and output queues. See kMaxTransitDelay.
+  Duration max_transit_delay = kMaxTransitDelay;
 };
 
 // Runs from construction, which throws std::system_error, until destruction. Its functions are thread-safe.

@@ -6,7 +6,7 @@ namespace pomona::lab {
 namespace {
 
 // The margin keeps an old frame from expiring in an output datagram, and recent frames with it.
-constexpr Duration kMaxInputDelay = kMaxTransitDelay - 5ms;
+constexpr Duration kInputDelayMargin = 5ms;
 // A worker that has not emptied its inputs for this long is overloaded rather than recovering from a stall. A long
 // queue would then only add delay, so the second limit applies. See journal/packet-rate.md.
 constexpr Duration kOverloadThreshold = 200ms;
@@ -27,9 +27,10 @@ bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
 }  // namespace
 
 SegmentWorker::SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
-                             std::uint64_t seed, RecordStore& records)
+                             std::uint64_t seed, RecordStore& records, Duration max_transit_delay)
     : attachments_(attachments),
       max_datagram_size_(max_datagram_size),
+      max_transit_delay_(max_transit_delay),
       forwarder_(shared_switch, *this, seed, &records) {}
 
 void SegmentWorker::lock() {
@@ -69,7 +70,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
       continue;
     }
     if (port::SocketClock::now() - datagram.arrival_time >
-        (is_overloaded_ ? kMaxInputDelayInOverload : kMaxInputDelay)) {
+        (is_overloaded_ ? kMaxInputDelayInOverload : max_transit_delay_ - kInputDelayMargin)) {
       ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
       continue;
     }
@@ -156,7 +157,7 @@ TimePoint SegmentWorker::get_deadline() {
 }
 
 void SegmentWorker::send_datagram(Output& output) {
-  if (port::SocketClock::now() - output.oldest_arrival_time > kMaxTransitDelay) {
+  if (port::SocketClock::now() - output.oldest_arrival_time > max_transit_delay_) {
     ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
   } else {
     output.attachment->socket->send_datagram(output.writer.get_datagram());

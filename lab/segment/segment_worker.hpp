@@ -10,7 +10,7 @@ namespace pomona::lab {
 class SegmentWorker final : private FrameSink {
  public:
   SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
-                std::uint64_t seed, RecordStore& records);
+                std::uint64_t seed, RecordStore& records, Duration max_transit_delay = kMaxTransitDelay);
 
   // A waiting thread gets the lock before the previous holder can take it again.
   void lock();
@@ -57,6 +57,7 @@ class SegmentWorker final : private FrameSink {
   port::DatagramReceiver receiver_;
   const AttachmentTable& attachments_;
   std::size_t max_datagram_size_;
+  Duration max_transit_delay_;
   // Indexed like `attachments_`.
   std::vector<std::unique_ptr<Output>> outputs_;
   std::vector<Output*> unflushed_outputs_;

@@ -53,7 +53,9 @@ class SegmentTest : public testing::Test {
                        .epoch_file = directory.get_path() / "epochs",
                        .attachment_file = directory.get_path() / "attachments",
                        .thread_count = 4,
-                       .relay_thread_count = 3};
+                       .relay_thread_count = 3,
+                       // These tests expect every frame, so none may expire during a stall of the machine.
+                       .max_transit_delay = 1min};
   std::optional<Segment> segment;
   std::array<std::unique_ptr<port::Port>, 3> ports;
 };
