@@ -1,0 +1,75 @@
+# Fifty random fault schedules
+
+`pomona-lab generate --seed N`, for N from 1 to 50, at 120,000 calls on the batched segment: 0.4 to 2.4 M packets/s and 408
+faults, with each type of incident at least five times. Each schedule had one 8-vCPU virtual machine to itself, with 0 to 16% steal
+time. The machines differ in speed by up to a factor of two. No seed, workload or limit was changed.
+
+The generator has no etcd restore and no rolling restart, and does not require a switchover to be lossless. The
+[audit](promise-audit.md) covers those.
+
+## All runs
+
+| Round | Code | Scheduling | Passed | Failed seeds (* exit code 3) |
+|---|---|---|---|---|
+| 1 | Before the fixes | Default | 15 | 2, 3, 4*, 7 to 11, 12*, 13 to 16, 18, 21, 22, 25, 26, 29, 30, 32, 34 to 37, 38*, 39, 40, 42, 45 to 50 |
+| 1a | The same; 14 of the failed seeds | `SCHED_RR` | 6 of 14 | 2, 3, 4*, 8, 9, 13, 21, 26 |
+| 1b | The same 14 | Nice -10; segment `SCHED_FIFO` | 3 of 14 | 2, 3, 4*, 7, 10*, 11, 12*, 13, 14, 21, 26 |
+| 2 | Overdue moves paced; a draft of the checker fixes | `SCHED_RR` | 32 | 2, 3*, 4, 9, 17, 21, 23, 24, 26, 29, 33, 37, 38, 42, 45 to 48 |
+| 3 | `23fe961` | Nice -10 | 30 | 3, 4, 5, 9 to 13, 15, 17, 21, 22, 30, 32, 38, 41, 45, 46, 48, 49 |
+| 4 | `23fe961` | `SCHED_RR`, 4 ms | 47 | 4, 9, 22 |
+| 5 | At most 14,000 calls per 30 ms | `SCHED_RR`, 4 ms | 48 | 5, 12 |
+| 6 | `9864f33`: 14,000 legs | `SCHED_RR`, 4 ms | 49 | 45 |
+| 7 | `c5657c1` | The lab's own: `SCHED_RR` | 49 | 45 |
+| 8 | `c5657c1` | `SCHED_RR`, 4 ms | 50 | |
+
+Rounds 7 and 8 were queued together. Seed 45 is marginal on these machines, so round 8 does not show that it is fixed.
+
+"4 ms" is `kernel.sched_rr_timeslice_ms`; the default is 100. No run lost a call, misdelivered a packet, broke continuity, delivered
+an older epoch or overran an engine. The violations were gaps and missed deadlines, and in round 1 also lost digits, and refusals at up
+to 30,000 setups/s.
+
+## The scheduler
+
+Round 1 failed with 37 to 53% of the CPU time idle, often without steal time. The guest kernel is booted with an option that packs
+threads onto few vCPUs. There the relay's threads, at nice -10, outweighed the segment and the engines, so the segment dropped frames
+older than 60 ms and healthy engines missed probes. I expected equal nice values to fix that, but rounds 3 and 4 run the same code.
+With the default time slice, a real-time engine can wait behind another thread for longer than its timeout: seeds 46 and 48 of round 2
+had re-pins that no fault caused. See also [scheduling.md](scheduling.md).
+
+## The relay: a large re-pin delayed other calls
+
+A stream that starts or changes its source is held until its anchor commits. When 8 of 20 engines failed, that commit waited behind the
+re-pin of 30,000 calls, one second later behind their unpinning, and then behind their return. No packet was lost, but calls on healthy
+engines had gaps above 100 ms. The fixed scenarios move at most 10,000 calls.
+
+| Limit per 30 ms | Worst gap of an unaffected stream, in ms, for seeds 2, 4, 5, 9, 12 and 22 |
+|---|---|
+| None (round 1a) | 187, 315, not run, 105, 41, not run |
+| 2,048 calls that have waited 300 ms (round 4) | 95, 117, 73, 103, 55, 128 |
+| Also 14,000 other calls (round 5) | 78, 27, 118, 65, 115, 28 |
+| 3,000 and 14,000 legs (round 6) | 91, 26, 79, 55, 97, 45 |
+
+Each figure is one run, and the first row also has the longer time slice. The work is per leg, so the limit is too. One engine of the
+default size, full of bridged calls, still moves in one entry. The cost is 30 ms for each further 14,000 legs, and 0.4 s for 40,000 legs
+that waited for capacity. The margin on these machines is small: in rounds 6 and 7, 1 and 24 streams of seed 45 waited up to 119 ms
+during the re-pin of one engine's 17,400 legs. Letting other anchors overtake a re-pin's would be the complete fix; it was not built.
+
+## The lab
+
+With `impair` on the active or the segment, every frame is delayed, and each cost a tree node and a buffer. The segment fell behind at
+2 M packets/s (seed 21: gaps of 1 to 2 s). Frames with one due time now share a buffer.
+
+The checker reported four kinds of violation that had not happened. Each now has a test, and a second person reviewed the change.
+
+| Seed | Report | What had happened |
+|---|---|---|
+| 25 | Gap of 1,556 ms, one packet lost | A replaced engine resumed and read its queue before the silent sender's next packet reached the new engine |
+| 12 | Recovery 6 s late | A loss, seconds of sender silence and a later delay were joined into one gap |
+| 22 | Deadline missed | A fault began just after another's deadline, and its gap was judged by that deadline |
+| 8 | A scaled stream lost a packet after the deadline | The call had just been acknowledged, and its session started 5 ms later |
+
+My first fix for seed 25 treated any later session as the replacement. A resumed engine also opens sessions from its stale queue, so
+that draft cut healthy streams short in seeds 26, 33, 37 and 42 of round 2.
+
+Unexplained: in round 2, seed 23 lost one packet of one scaled stream, one packet interval after its engine was killed. The engine may
+have been stopped in the middle of writing its record. It did not recur.
