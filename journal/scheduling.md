@@ -20,6 +20,19 @@ With five engines per core, real-time threads cannot preempt each other, and hea
 `SCHED_RR` only with at least 8 cores and one per three engines. The relay's own default is unchanged, because a saturated
 real-time worker can starve its host.
 
+Those single runs overstate the gain, because this machine's speed drifts. Fifteen minutes later, under `SCHED_RR`,
+`bridged_full_rate` passed three times, but `setup_rate` had a p99 of 16 to 276 ms. Four alternating pairs of a 9 s copy of
+`pocatel_full_rate` at `c5657c1` show no gain at that load, and a cost:
+
+| | Default scheduler | `SCHED_RR` |
+|---|---|---|
+| Relay pause and crash, eight gaps | 22.6 to 25.0 ms | 22.9 to 24.8 ms |
+| Engine crash | 43 / 42 / 53 / 49 ms | 58 / 49 / 44 / 43 ms |
+| Latency p99.9 | 3.7 to 3.9 ms | 3.7 to 4.7 ms |
+| Active relay, cores | 2.55 / 2.54 / 2.84 / 2.81 | 2.88 / 3.24 / 2.70 / 2.93 |
+
+It stays, for the rare waits of 200 ms, which break a promise; [random-schedules.md](random-schedules.md) has more on them.
+
 ## The switchover
 
 Real-time priority did not help switchovers at 12 M packets/s: 13 of 20, with and without it, had gaps of 50 to 136 ms, and lost up to
@@ -29,4 +42,4 @@ time, for 100 ms each. All four met the new epoch together, and each in turn loc
 first had already changed the epoch.
 
 With the later ones returning at once, ten switchovers of ten lost no packet, and delayed audio by 11 to 24 ms. The fault was in the
-lab's switch, not in the relay. It also lengthened takeovers, which pass through the same code.
+lab's switch, not in the relay. Takeovers pass through the same code; its share of their gap was not measured.
