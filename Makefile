@@ -35,10 +35,9 @@ unit-test: test-dependencies build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($(CORE_COUNT) + 1) / 2 )) $(CTEST_OPTIONS)
 	@grep -h -A1 ': Skipped$$' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log || true
 
-# Each test starts a whole cluster, so one runs per eight cores.
+# Each test starts a whole cluster and checks real deadlines, so they run one at a time.
 system-test: test-dependencies build
-	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin $(PYTHON) -m pytest -ra --durations=5 \
-	  --numprocesses $$(( $(CORE_COUNT) / 8 )) tests/system tests/audit
+	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin $(PYTHON) -m pytest -ra --durations=5 tests/system tests/audit
 
 mutation-test: dependencies
 	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations
