@@ -54,7 +54,7 @@ The waits are the kernel's run queue delay of one thread within about 0.4 s. Eve
 on the media path. In the second run, only ten samples were above 40 ms, and seven of them fall in the seconds of the
 three gaps. Separately, a real-time thread pinned to each vCPU woke up to 150 ms late, so the guest itself stalls. It was
 not running during the second run, so why threads waited on a mostly idle machine is not established. The limits were
-not changed, and the audit has not run on a quiet machine.
+not changed. The [repetition](#the-repetition-after-the-last-fixes) found the cause.
 
 A wrong assumption in the first run: `nice -n -15` had no effect. `pomona-lab up` starts a session, and with scheduler
 autogroups a nice value counts only within one. The audit now passes its value on. The relay also lowered its workers
@@ -87,3 +87,29 @@ conditions, and the runbook now recommends an empty etcd over a backup.
 | The impairment test checked latency instead of loss | The original was wrong, but a busy machine could satisfy the replacement. It now also counts dropped, reordered and duplicated packets |
 | A settled simulated group needed no engine of a shared pool | Too loose. Requiring one fails 1 of 600 seeds, with 10 of 15 units in use and an engine of 9. One is now required unless the pool is that full; 3,000 seeds pass. Such a group refuses emergency calls too |
 | The lab's checker lets an older epoch trail by 50 ms on other streams | Kept, as the lab's SBCs have several receive queues. The audit has one and allows nothing; it saw no such frame |
+| `sip_load.py` set calls up at 125 instead of 250 per second, after a failure on a busy machine | Restored. It passes with 400 calls on 8 vCPUs; 1,000 calls were not run again |
+
+## The repetition after the last fixes
+
+Repeated by someone who wrote neither the audit nor the relay, apart from the re-pin limit of
+[random-schedules.md](random-schedules.md). Each run had the default size and an 8-vCPU virtual machine to itself, of which it needs
+about six vCPUs. "4 ms" is `kernel.sched_rr_timeslice_ms`; the default is 100.
+
+| Code | Scheduling | Seeds | Passed | Violations |
+|---|---|---|---|---|
+| Before `0da4fc7` | Nice -15 | 1 to 14 | 0 | Gaps in all; loss in planned work in ten |
+| The same | `SCHED_RR` | 1 | 0 | 8 refusals: four engines were declared down while etcd restarted |
+| `23fe961` | `SCHED_RR`, 4 ms | 2 | 1 | |
+| A draft of `9864f33` | `SCHED_RR`, 4 ms | 1 to 16 | 13 | Gaps in seeds 4, 5 and 6 |
+| `c5657c1` | `SCHED_RR` | 1 to 16 | 8 | Gaps in 3, 4, 10, 11, 12, 14 and 15; loss in `rolling_restart` in 5 and 14; refusals in 10, 11 and 15 |
+| `adf8961`, the last change of code | `SCHED_RR`, 4 ms | 1 to 16 | 14 | Gaps in seeds 6 and 12 |
+
+None of these violated P1, P2, P4, P5 or P6. So the earlier gaps were waits for a CPU, but other work was not needed to cause them.
+With the default scheduler, threads waited up to 830 ms, and gaps fell in all kinds of incident, not only `rolling_restart` and
+`overload`. The guest kernel packs threads onto few vCPUs; see [scheduling.md](scheduling.md).
+
+One more run, with seed 1 and binaries from about `d1f28c4`, was on the 32-vCPU guest. It overlapped other labs at real-time priority,
+threads waited up to 14 s, and it failed checks of P1 to P4. Over 2,000 requests went unanswered. The checker has no notion of an unknown
+outcome, which fits the P1 and P2 reports that I read: calls that no response named, or that outlived an unanswered teardown. I did not
+trace them one by one. **Not explained:** after `relay_pause`, 6 timestamp violations, the first a step of -856, and 14 reports of a digit
+with two timestamps. A stall must not cause either, so they may be a continuity fault under extreme delay.
