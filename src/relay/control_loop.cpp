@@ -86,15 +86,11 @@ TimePoint ControlLoop::run_iteration() {
 void ControlLoop::handle_dataplane_events(TimePoint now) {
   control::prefetch_events(controller_.get_table(), dataplane_events_);
   for (dataplane::Event& event : dataplane_events_) {
+    if (const auto epoch = find_higher_epoch(event, epoch_)) outputs_.report_higher_epoch(*epoch);
     if (auto* datagram = std::get_if<dataplane::ControlDatagram>(&event)) {
       outputs_.deliver_datagram(std::move(*datagram));
-    } else if (const auto* report = std::get_if<dataplane::HigherEpochSeen>(&event)) {
-      outputs_.report_higher_epoch(report->epoch);
     } else {
       controller_.handle_dataplane_event(event, now);
-    }
-    if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && reply->epoch > epoch_) {
-      outputs_.report_higher_epoch(reply->epoch);
     }
   }
   dataplane_events_.clear();

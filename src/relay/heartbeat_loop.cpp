@@ -30,8 +30,7 @@ HeartbeatLoop::HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, da
       view_store_(
           loop_, config.etcd,
           [this](const failover::StoreResult& result) { coordinator_.handle_store_result(result, Clock::now()); }),
-      control_stall_detector_(config.stall_timeout),
-      worker_stall_detector_(config.stall_timeout) {
+      health_monitor_(config.stall_timeout) {
   sockets_.set_peers(config.peers);
 }
 
@@ -137,10 +136,8 @@ void HeartbeatLoop::handle_datagram(Bytes datagram) {
 }
 
 void HeartbeatLoop::update_health(TimePoint now) {
-  const bool is_control_stalled = control_stall_detector_.check_stalled(control_thread_.get_progress_time(), now);
-  const bool is_worker_stalled = worker_stall_detector_.check_stalled(dataplane_.get_progress_time(), now);
-  Health health = dataplane_.is_media_link_up() ? Health::healthy : Health::no_media;
-  if (is_control_stalled || is_worker_stalled) health = Health::stalled;
+  const auto [health, is_control_stalled, is_worker_stalled] =
+      health_monitor_.check_health(control_thread_.get_progress_time(), dataplane_, now);
   if (std::exchange(health_, health) == health) return;
   coordinator_.set_health(health);
   spdlog::log(health == Health::healthy ? spdlog::level::info : spdlog::level::warn,

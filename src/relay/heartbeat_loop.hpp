@@ -4,9 +4,9 @@
 #include "api/backend.hpp"
 #include "dataplane/dataplane.hpp"
 #include "failover/coordinator.hpp"
+#include "relay/coordinator_inputs.hpp"
 #include "relay/heartbeat_sockets.hpp"
 #include "relay/shared_value.hpp"
-#include "relay/stall_detector.hpp"
 
 namespace pomona::relay {
 
@@ -58,8 +58,7 @@ class HeartbeatLoop {
   failover::Coordinator coordinator_;
   HeartbeatSockets sockets_;
   etcd::Client view_store_;
-  StallDetector control_stall_detector_;
-  StallDetector worker_stall_detector_;
+  HealthMonitor health_monitor_;
 
   Epoch epoch_{};
   failover::Health health_ = failover::Health::healthy;

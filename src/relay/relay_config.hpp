@@ -10,6 +10,7 @@
 #include "failover/config.hpp"
 #include "net/logging.hpp"
 #include "port/port_config.hpp"
+#include "relay/coordinator_inputs.hpp"
 
 namespace pomona::relay {
 
@@ -29,7 +30,7 @@ struct RelayConfig {
   Endpoint engine_listen;
   std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
-  Duration stall_timeout = 150ms;
+  Duration stall_timeout = kDefaultStallTimeout;
 
   etcd::ClientConfig etcd;
   port::PortConfig port;

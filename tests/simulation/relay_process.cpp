@@ -5,7 +5,6 @@
 namespace pomona::simulation {
 namespace {
 
-constexpr Duration kStallTimeout = 150ms;
 constexpr std::size_t kFirstWorkerThread = 2;
 
 dataplane::DataplaneConfig make_dataplane_config(const Topology& topology, std::size_t group, failover::Member self) {
@@ -70,9 +69,7 @@ RelayProcess::RelayProcess(Environment& environment, const RelayTable& relays, s
       coordinator_(make_failover_config(environment.topology, group, member_), read_clock()),
       controller_(make_control_config(environment.topology, group, member_), *this),
       heartbeat_thread_(threads_.emplace_back(*this, [this] { return poll_heartbeat_thread(); })),
-      control_thread_(threads_.emplace_back(*this, [this] { return poll_control_thread(); })),
-      control_stall_detector_(kStallTimeout),
-      worker_stall_detector_(kStallTimeout) {
+      control_thread_(threads_.emplace_back(*this, [this] { return poll_control_thread(); })) {
   for (std::size_t index = 0; index < environment.topology.worker_count; ++index) {
     threads_.emplace_back(*this, [this, index] { return poll_worker(index); });
   }
@@ -130,10 +127,7 @@ std::shared_ptr<Connection> RelayProcess::accept_engine(Connection::End engine_e
 
 Duration RelayProcess::poll_heartbeat_thread() {
   const TimePoint now = read_clock();
-  const bool is_control_stalled = control_stall_detector_.check_stalled(control_progress_time_, now);
-  const bool is_worker_stalled = worker_stall_detector_.check_stalled(dataplane_.get_progress_time(), now);
-  const auto media_health = dataplane_.is_media_link_up() ? failover::Health::healthy : failover::Health::no_media;
-  coordinator_.set_health(is_control_stalled || is_worker_stalled ? failover::Health::stalled : media_health);
+  coordinator_.set_health(health_monitor_.check_health(control_progress_time_, dataplane_, now).health);
 
   failover::Effects effects = coordinator_.poll_effects(now);
   if (effects.assignment) {
@@ -163,8 +157,9 @@ Duration RelayProcess::poll_control_thread() {
   std::vector<dataplane::Event> events;
   dataplane_.poll_events(events);
   for (const dataplane::Event& event : events) {
-    if (const auto* report = std::get_if<dataplane::HigherEpochSeen>(&event)) report_epoch(report->epoch);
-    if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event)) report_epoch(reply->epoch);
+    if (const auto epoch = relay::find_higher_epoch(event, epoch_)) {
+      heartbeat_thread_.post_task([this, epoch] { coordinator_.handle_epoch_hint(*epoch, read_clock()); });
+    }
     controller_.handle_dataplane_event(event, now);
   }
   const TimePoint next_poll_time = controller_.poll(now);
@@ -185,11 +180,6 @@ void RelayProcess::wake_workers() {
 void RelayProcess::receive_heartbeat(const std::string& payload) {
   heartbeat_thread_.post_task(
       [this, payload] { check_accepted(coordinator_.handle_datagram(to_bytes(payload), read_clock())); });
-}
-
-void RelayProcess::report_epoch(Epoch epoch) {
-  if (epoch > epoch_)
-    heartbeat_thread_.post_task([this, epoch] { coordinator_.handle_epoch_hint(epoch, read_clock()); });
 }
 
 void RelayProcess::send_to_peer(RelayId peer, std::string message) {

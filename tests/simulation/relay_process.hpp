@@ -3,7 +3,7 @@
 #include "control/controller.hpp"
 #include "dataplane/dataplane.hpp"
 #include "failover/coordinator.hpp"
-#include "relay/stall_detector.hpp"
+#include "relay/coordinator_inputs.hpp"
 #include "tests/simulation/environment.hpp"
 #include "tests/support/memory_port.hpp"
 
@@ -39,7 +39,6 @@ class RelayProcess final : public Process, private control::Effects {
   Duration poll_worker(std::size_t worker_index);
   void wake_workers();
   void receive_heartbeat(const std::string& payload);
-  void report_epoch(Epoch epoch);
 
   void send_to_peer(RelayId peer, std::string message) override;
   void send_to_engine(control::ConnectionId connection, std::string message) override;
@@ -63,8 +62,7 @@ class RelayProcess final : public Process, private control::Effects {
 
   Epoch epoch_{};
   TimePoint control_progress_time_;
-  relay::StallDetector control_stall_detector_;
-  relay::StallDetector worker_stall_detector_;
+  relay::HealthMonitor health_monitor_;
   std::map<RelayId, std::shared_ptr<Connection>> peer_connections_;
   std::vector<std::shared_ptr<Connection>> engine_connections_;
   std::vector<ResponseHandler> response_handlers_;
