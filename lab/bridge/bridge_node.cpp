@@ -2,8 +2,10 @@
 
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <thread>
 
@@ -49,6 +51,13 @@ port::Descriptor open_redirect_socket(const std::string& name, const std::filesy
   return open_packet_socket(peer_name, ETH_P_ALL);
 }
 
+// Returns how long ago the kernel received the frame that was last read. The first call turns the timestamps on.
+Duration get_last_frame_age(const port::Descriptor& socket) {
+  timespec time{};
+  check_system_call(::ioctl(socket.get(), SIOCGSTAMPNS, &time), "read a frame's arrival time");
+  return std::chrono::system_clock::now().time_since_epoch() - (time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
 SwitchConfig make_redirect_config(const GroupPlan& group) {
   // A new epoch may be announced while a frame is delayed behind `pomona guard`, so the redirected path has a guard
   // too. Hosts never move, and only diverted frames would refresh their MAC entries.
@@ -77,8 +86,18 @@ class BridgeNode final : public Node, FrameSink {
 
   void set_link_rules(const std::vector<LinkRule>& rules) override {
     switch_.set_link_rules(rules);
+    std::vector<LinkRule> cut_rules;
+    for (const LinkRule& rule : rules) {
+      if (rule.impairment.loss >= 1) {
+        cut_rules.push_back(rule);
+      } else {
+        redirected_links_.emplace(rule.source, rule.destination);
+      }
+    }
+    const std::string ruleset = format_ruleset(plan_, node_.index, cut_rules, redirected_links_, redirect_interface_);
+    if (std::exchange(ruleset_, ruleset) == ruleset) return;
     const std::filesystem::path path = plan_.state_directory / (node_.name + ".nft");
-    write_private_file(path, format_ruleset(plan_, node_.index, rules, redirect_interface_));
+    write_private_file(path, ruleset);
     run_command({"nft", "--file", path}, log_path_);
   }
 
@@ -97,7 +116,7 @@ class BridgeNode final : public Node, FrameSink {
       if (size < ETH_HLEN) {
         waiter.wait_until_readable(socket_.get(), std::min<Duration>(forwarder.get_deadline() - now, 100ms));
       } else if (const auto ingress = ports_.find(packet::load_mac_address(&buffer[ETH_ALEN]));
-                 ingress != ports_.end()) {
+                 ingress != ports_.end() && get_last_frame_age(socket_) <= kMaxTransitDelay) {
         forwarder.forward_frame(ingress->second, Bytes(buffer).first(size));
       }
     }
@@ -116,6 +135,9 @@ class BridgeNode final : public Node, FrameSink {
   RecordStore records_{plan_.get_record_path(node_)};
   Switch switch_{make_redirect_config(plan_.groups[node_.index])};
   std::map<MacAddress, PortIndex> ports_;
+  // A link stays here after its impairment ends. Otherwise new frames would overtake those still queued or delayed.
+  LinkSet redirected_links_;
+  std::string ruleset_;
   // By PortIndex.
   std::vector<int> interface_indexes_;
   port::Descriptor socket_ = open_redirect_socket(redirect_interface_, log_path_);

@@ -18,31 +18,34 @@ std::string format_table_replacement(std::string_view family, std::uint32_t grou
 
 }  // namespace
 
-std::string format_ruleset(const ClusterPlan& plan, std::uint32_t group, const std::vector<LinkRule>& rules,
-                           std::string_view redirect_interface) {
+std::string format_ruleset(const ClusterPlan& plan, std::uint32_t group, const std::vector<LinkRule>& cut_rules,
+                           const LinkSet& redirected_links, std::string_view redirect_interface) {
   std::vector<std::string> ports;
   std::vector<std::string> relay_ports;
   for (const MacAddress& address : list_bridge_hosts(plan)) ports.push_back(get_bridge_port_name(address));
   for (const RelayPlan& relay : plan.groups[group].relays)
     relay_ports.push_back(get_bridge_port_name(relay.mac_address));
 
-  const std::uint32_t mark = group + 1;
-  std::string forward_chain = rules.empty() ? "" : "type filter hook forward priority 0;\n";
-  std::string egress_chain;
-  for (const LinkRule& rule : rules) {
-    std::string statement = format_port_match("iifname", rule.source) + format_port_match("oifname", rule.destination);
-    if (rule.is_arp_only) statement += "ether type arp ";
-    if (rule.impairment.loss >= 1) {
-      statement += "drop";
-    } else {
-      statement += fmt::format("ether daddr != ff:ff:ff:ff:ff:ff meta mark set {}", mark);
-      egress_chain = fmt::format("type filter hook egress devices = {{ {} }} priority 0;\nmeta mark {} fwd to {:?}\n",
-                                 fmt::join(ports, ", "), mark, redirect_interface);
-    }
+  std::string forward_chain;
+  const auto add_rule = [&](const LinkSet::value_type& link, std::string_view statement) {
+    if (forward_chain.empty()) forward_chain = "type filter hook forward priority 0;\n";
     // All groups share the bridge. A link belongs to this group if one of its relays is at either end.
-    for (const std::string_view key : {"iifname", "oifname"})
-      forward_chain += fmt::format("{} {{ {} }} {}\n", key, fmt::join(relay_ports, ", "), statement);
-  }
+    for (const std::string_view key : {"iifname", "oifname"}) {
+      forward_chain +=
+          fmt::format("{} {{ {} }} {}{}{}\n", key, fmt::join(relay_ports, ", "),
+                      format_port_match("iifname", link.first), format_port_match("oifname", link.second), statement);
+    }
+  };
+  for (const LinkRule& rule : cut_rules)
+    add_rule({rule.source, rule.destination}, rule.is_arp_only ? "ether type arp drop" : "drop");
+  const std::uint32_t mark = group + 1;
+  for (const auto& link : redirected_links)
+    add_rule(link, fmt::format("ether daddr != ff:ff:ff:ff:ff:ff meta mark set {}", mark));
+  const std::string egress_chain =
+      redirected_links.empty()
+          ? ""
+          : fmt::format("type filter hook egress devices = {{ {} }} priority 0;\nmeta mark {} fwd to {:?}\n",
+                        fmt::join(ports, ", "), mark, redirect_interface);
   return format_table_replacement("bridge", group, forward_chain) +
          format_table_replacement("netdev", group, egress_chain);
 }

@@ -70,6 +70,19 @@ def test_impaired_links(tmp_path: Path, network: str) -> None:
     assert report["media"]["latency_ms"]["p999"] > 40
 
 
+def test_frames_stay_in_order_when_a_delay_ends(tmp_path: Path, network: str) -> None:
+    fault = make_fault(1, "impair", "border_controller:0", duration_s=1, delay_ms=50)
+    report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=[fault]), "--network", network)
+    assert report["media"]["latency_ms"]["p999"] > 50
+
+
+def test_stalled_switch_delivers_nothing_to_reused_endpoints(tmp_path: Path, network: str) -> None:
+    faults = [make_fault(0.5, "impair", "border_controller:0", duration_s=1.5, delay_ms=2),
+              make_fault(1, "pause", "segment", duration_s=0.3)]
+    scenario_path = write_scenario(tmp_path, duration_s=3, traffic={"calls": 100, "setups_per_s": 200}, faults=faults)
+    assert run_scenario(scenario_path, "--network", network)["faults"][1]["worst_gap_ms"] > 200
+
+
 def test_zombie_active_with_stale_arp_cache(tmp_path: Path, network: str) -> None:
     faults = [make_fault(0.9, "drop_announcements", "border_controller:1", duration_s=1.5, max_recovery_ms=2000),
               make_fault(1, "pause", "active", duration_s=1)]
