@@ -26,6 +26,9 @@ class Workload {
   std::uint64_t get_written_count() const { return written_count_; }
   std::uint64_t get_checked_count() const { return checked_count_; }
 
+  // Requires that every written packet has been checked.
+  Epoch advance_epoch() { return epoch_ = Epoch{to_underlying(epoch_) + 1}; }
+
   // Virtual time, so that each stream has 50 packets/s however fast the benchmark runs.
   TimePoint get_time() const { return TimePoint{Duration{20ms} * checked_count_.load() / streams_.size()}; }
 
@@ -78,7 +81,7 @@ class Workload {
     std::uint8_t* const frame = writer.allocate_frame(header.get_size() + size);
     if (frame == nullptr) return false;
     std::uint8_t* const payload = packet::write_udp_frame_header(frame, header, size);
-    if (is_engine) packet::write_tunnel_header(payload, {{}, 0, kGroup, kEpoch, leg.slot, leg.pin_token});
+    if (is_engine) packet::write_tunnel_header(payload, {{}, 0, kGroup, epoch_, leg.slot, leg.pin_token});
     packet::write_rtp_header(payload + size - kRtpSize, make_rtp_header(number, Ssrc{slot}));
     packet::store_big_endian(payload + size - 8, number);
     if (has_checksums_) {
@@ -100,13 +103,14 @@ class Workload {
     const auto tunnel = packet::parse_tunnel(payload).value();
     return header.ethernet.destination == kEngine.mac &&
            header.destination == Endpoint{kEngine.address, get_tunnel_port(leg.slot)} &&
-           tunnel.header == packet::TunnelHeader{{}, 0, kGroup, kEpoch, leg.slot, leg.pin_token} &&
+           tunnel.header == packet::TunnelHeader{{}, 0, kGroup, epoch_, leg.slot, leg.pin_token} &&
            packet::parse_rtp(tunnel.payload).value().header == make_rtp_header(number, Ssrc{slot});
   }
 
   std::vector<std::uint32_t> slots_;
   std::vector<StreamSource> streams_;
   bool has_checksums_;
+  Epoch epoch_ = kEpoch;
   alignas(64) std::uint64_t written_count_ = 0;
   alignas(64) std::atomic<std::uint64_t> checked_count_ = 0;
   std::array<std::uint64_t, 2> latest_numbers_{};
