@@ -39,11 +39,12 @@ std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement
 }
 
 CallService::CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses,
-                         TokenGenerator& tokens, Counters& counters)
+                         const EngineLinks& links, TokenGenerator& tokens, Counters& counters)
     : config_(config),
       state_(state),
       table_(state.get_table()),
       responses_(responses),
+      links_(links),
       tokens_(tokens),
       counters_(counters) {}
 
@@ -297,7 +298,15 @@ bool CallService::renew_allowance(std::uint32_t cost, bool may_use_reserve) {
   placement::CapacityPlan plan(table_.get_engines());
   const std::uint64_t admissible_count = get_admissible_cost(table_, plan, config_.reserve_policy) / std::max(cost, 1U);
   if (admissible_count == 0 && !may_use_reserve) return false;
-  const auto allocation = plan.assign_calls(cost, std::max<std::uint64_t>(admissible_count, 1));
+  const auto assign_calls = [&](Responsiveness minimum) {
+    return plan.assign_calls(cost, std::max<std::uint64_t>(admissible_count, 1), [&](EngineIndex engine) {
+      return links_.get_responsiveness(table_.get_engine(engine)) >= minimum;
+    });
+  };
+  auto allocation = assign_calls(Responsiveness::prompt);
+  // After a takeover every engine is unconfirmed for a round trip, which must not refuse a call that may not wait.
+  const bool may_wait = config_.admission_timeout >= config_.engine_health.min_timeout;
+  if (!allocation) allocation = assign_calls(may_wait ? Responsiveness::late : Responsiveness::unconfirmed);
   if (!allocation) return false;
   allowance_ = {allocation->engine, allocation->call_count * cost, table_.get_placement_version(),
                 state_.get_time() + kAllowanceLifetime};

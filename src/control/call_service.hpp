@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/replicated_table.hpp"
+#include "control/engine_links.hpp"
 #include "control/token_generator.hpp"
 
 namespace pomona::control {
@@ -8,8 +8,8 @@ namespace pomona::control {
 // On the active, for one epoch: checks requests against the table and executes the commands that they imply.
 class CallService {
  public:
-  CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses, TokenGenerator& tokens,
-              Counters& counters);
+  CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses, const EngineLinks& links,
+              TokenGenerator& tokens, Counters& counters);
 
   // Returns the response to send once the open transaction has committed. A refusal changes nothing.
   PendingResponse execute_request(const Request& request);
@@ -61,6 +61,7 @@ class CallService {
   ReplicatedTable& state_;
   const rules::RuleTable& table_;
   const ResponseQueue& responses_;
+  const EngineLinks& links_;
   TokenGenerator& tokens_;
   Counters& counters_;
   bool has_standby_ = false;

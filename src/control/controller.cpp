@@ -153,7 +153,7 @@ Status Controller::get_status() const {
                               .failure_domain = engine.record.failure_domain(),
                               .media_address = Ipv4Address{engine.record.media_address()},
                               .is_up = engine.record.is_up(),
-                              .is_connected = engine_links_.get_unanswered_round_count(engine).has_value(),
+                              .is_connected = engine_links_.is_connected(engine),
                               .is_draining = engine.is_emptying(),
                               .capacity = engine.record.capacity(),
                               .quota = engine.record.quota(),
@@ -184,7 +184,7 @@ void Controller::update_executor() {
   const bool may_execute =
       assignment_.role == Role::active && assignment_.switchover_phase != SwitchoverPhase::draining;
   if (may_execute && !executor_) {
-    executor_ = std::make_unique<Executor>(CallService(config_, state_, responses_, *tokens_, counters_),
+    executor_ = std::make_unique<Executor>(CallService(config_, state_, responses_, engine_links_, *tokens_, counters_),
                                            EngineSupervisor(config_, state_, engine_links_, *tokens_));
     engine_links_.activate_links(assignment_.epoch);
   } else if (!may_execute && executor_) {
@@ -232,7 +232,8 @@ void Controller::run_round(TimePoint now) {
   if (dataplane_role_.is_active) {
     // Otherwise a call that is moved in the entry that creates it never reaches the engine that its response names.
     engine_links_.encode_session_changes();
-    if (!replica_.is_backlogged()) executor_->engines.finish_round(now);
+    const Duration probe_interval = config_.engine_health.probe_interval;
+    if (!replica_.is_backlogged()) executor_->engines.finish_round(probe_interval, now);
 
     const rules::RuleTable& table = state_.get_table();
     const placement::CapacityPlan plan(table.get_engines());
@@ -247,7 +248,7 @@ void Controller::run_round(TimePoint now) {
     demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
     demand.set_quota(plan.get_total_quota());
     demand.set_engine_count(plan.get_engine_count());
-    engine_links_.finish_round(demand);
+    engine_links_.finish_round(demand, probe_interval);
   }
   retry_waiting_requests(now);
 }
@@ -288,7 +289,9 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   executor_->calls.set_has_standby(replica_.has_standby());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   const Outcome outcome = pending.response.outcome;
-  if (may_wait && (outcome == Outcome::no_standby || (outcome == Outcome::no_capacity && may_gain_quota()))) {
+  if (may_wait &&
+      (outcome == Outcome::no_standby ||
+       (outcome == Outcome::no_capacity && (executor_->engines.request_capacity(now) || may_gain_quota())))) {
     return false;
   }
   if (is_refusal(outcome)) {

@@ -86,8 +86,12 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   Link& link = entry->second;
   if (message.has_session_failure()) report_session_failure(message.session_failure());
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
-  if (message.has_demand_receipt() && std::exchange(link.unanswered_round_count, std::nullopt)) {
-    link.demand_delay = kDemandInterval;
+  if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
+    link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval;
+  }
+  if (message.has_demand_receipt() || message.has_inventory()) {
+    link.has_answered = true;
+    link.confirmed_time = link.request_time;
   }
   return message.has_quota_offer() ? accept_offer(connection, link, message.quota_offer()) : Result<>{};
 }
@@ -149,19 +153,28 @@ void EngineLinks::encode_session_changes() {
   }
 }
 
-void EngineLinks::finish_round(const proto::Demand& demand) {
-  std::size_t activation_count = 0;
+void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval) {
+  // Staggers the engines' messages after a takeover or a stall.
+  std::size_t confirmation_count = 0;
+  const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
   for (auto& [connection, link] : links_) {
-    if (!link.is_activated && activation_count++ > links_.size() / kActivationRoundCount) continue;
+    if (!link.is_suspect && !link.silence && !is_confirmed(link)) {
+      if (may_confirm()) {
+        link.demand_delay = {};
+      } else if (!link.is_activated) {
+        continue;
+      }
+    }
     activate_link(connection, link);
-    if (link.unanswered_round_count) ++*link.unanswered_round_count;
-    link.demand_delay -= config_.engine_health.probe_interval;
+    if (link.silence) *link.silence += probe_interval;
+    link.demand_delay -= probe_interval;
     if (link.demand_delay > 0s) continue;
     proto::RelayMessage message = create_message();
     *message.mutable_demand() = demand;
     message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
     effects_.send_to_engine(connection, message.SerializeAsString());
-    link.unanswered_round_count = link.unanswered_round_count.value_or(0);
+    if (!link.silence) link.request_time = state_.get_time();
+    link.silence = link.silence.value_or(0s);
     link.demand_delay = kDemandRepeatInterval;
     if (link.reported_quota > link.offer.quota() && get_quota_in_use(link) < link.reported_quota) {
       report_quota(connection, link);
@@ -169,10 +182,30 @@ void EngineLinks::finish_round(const proto::Demand& demand) {
   }
 }
 
-std::optional<std::uint32_t> EngineLinks::get_unanswered_round_count(const rules::Engine& engine) const {
-  const auto connection = connections_by_incarnation_.find(engine.record.incarnation());
-  if (connection == connections_by_incarnation_.end()) return std::nullopt;
-  return links_.at(connection->second).unanswered_round_count.value_or(0);
+std::optional<placement::ControlState> EngineLinks::take_control_state(const rules::Engine& engine) {
+  Link* link = find_link(engine);
+  if (link == nullptr) return std::nullopt;
+  return placement::ControlState{link->silence.value_or(0s), std::exchange(link->has_answered, false)};
+}
+
+void EngineLinks::set_suspect(const rules::Engine& engine, bool is_suspect) {
+  Link* link = find_link(engine);
+  if (link == nullptr) return;
+  if (is_suspect && !link->is_suspect) link->demand_delay = {};
+  link->is_suspect = is_suspect;
+}
+
+Responsiveness EngineLinks::get_responsiveness(const rules::Engine& engine) const {
+  const Link* link = find_link(engine);
+  if (link == nullptr || !is_confirmed(*link)) return Responsiveness::unconfirmed;
+  const bool is_late = link->is_suspect || link->silence >= config_.engine_health.get_suspicion_threshold();
+  return is_late ? Responsiveness::late : Responsiveness::prompt;
+}
+
+// The health monitor counts rounds, so on an overloaded relay a dead engine can stay up long after this is false.
+bool EngineLinks::is_confirmed(const Link& link) const {
+  const auto max_age = std::chrono::ceil<GroupTime>(kDemandInterval + config_.engine_health.max_timeout);
+  return link.confirmed_time >= state_.get_time() - max_age;
 }
 
 bool EngineLinks::is_replaced(const proto::EngineRecord& record) const {
@@ -212,8 +245,7 @@ void EngineLinks::activate_link(ConnectionId connection, Link& link) {
   proto::RelayMessage message = create_message();
   message.mutable_activate();
   effects_.send_to_engine(connection, message.SerializeAsString());
-  // Demand follows in the next round.
-  link.demand_delay = {};
+  link.request_time = state_.get_time();
 }
 
 void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory) {
@@ -283,8 +315,7 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
 
 void EngineLinks::withdraw_previous_quota(std::string_view name) {
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
-    if (engine.record.name() != name || engine.record.is_up() || engine.record.quota() == 0 ||
-        connections_by_incarnation_.contains(engine.record.incarnation())) {
+    if (engine.record.name() != name || engine.record.is_up() || engine.record.quota() == 0 || is_connected(engine)) {
       continue;
     }
     state_.execute_command([&](proto::Command& command) {
@@ -314,6 +345,11 @@ const rules::Engine* EngineLinks::find_engine(std::uint64_t incarnation) const {
   const auto engine =
       std::ranges::find(engines, incarnation, [](const rules::Engine& entry) { return entry.record.incarnation(); });
   return engine == engines.end() ? nullptr : &*engine;
+}
+
+const EngineLinks::Link* EngineLinks::find_link(const rules::Engine& engine) const {
+  const auto connection = connections_by_incarnation_.find(engine.record.incarnation());
+  return connection == connections_by_incarnation_.end() ? nullptr : &links_.at(connection->second);
 }
 
 proto::RelayMessage EngineLinks::create_message() const {

@@ -1,11 +1,21 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "control/replicated_table.hpp"
 #include "proto/engine.pb.h"
 
 namespace pomona::control {
+
+// How sure the active is that a new session would reach an engine and start there, in ascending order.
+enum class Responsiveness : std::uint8_t {
+  // It has answered no recent message on its control connection, by the clock.
+  unconfirmed,
+  // Its answer to a probe or to a control message is overdue.
+  late,
+  prompt,
+};
 
 // The relay's side of the engines' control connections (docs/engine-protocol.md): registration on every relay, and on
 // the active reconciliation, sessions and quotas.
@@ -26,10 +36,14 @@ class EngineLinks {
   void encode_session_changes();
 
   // Called once per probe round. Sends `demand` where it is due, and reports loads that fell toward a lowered quota.
-  void finish_round(const proto::Demand& demand);
+  void finish_round(const proto::Demand& demand, Duration probe_interval);
 
-  // Returns the number of rounds for which the engine has owed an answer, or nothing if it has no connection.
-  std::optional<std::uint32_t> get_unanswered_round_count(const rules::Engine& engine) const;
+  bool is_connected(const rules::Engine& engine) const { return find_link(engine) != nullptr; }
+  // Returns what has happened since the previous call, or nothing if the engine has no connection.
+  std::optional<placement::ControlState> take_control_state(const rules::Engine& engine);
+  // A suspect engine gets a Demand at once and then frequently, because an answer shows that it has not crashed.
+  void set_suspect(const rules::Engine& engine, bool is_suspect);
+  Responsiveness get_responsiveness(const rules::Engine& engine) const;
   // Returns whether the disconnected engine of `record` has registered again, and `record` holds no drain that the new
   // incarnation has yet to inherit.
   bool is_replaced(const proto::EngineRecord& record) const;
@@ -40,10 +54,15 @@ class EngineLinks {
     bool is_activated = false;
     // Its sessions equal the table's once the messages of all transactions have arrived.
     bool is_reconciled = false;
-    // Set while a Demand is unanswered.
-    std::optional<std::uint32_t> unanswered_round_count;
+    // Set while a Demand is unanswered, and counted in rounds.
+    std::optional<Duration> silence;
+    bool has_answered = false;
+    bool is_suspect = false;
     // Until the next Demand, counted in rounds.
     Duration demand_delay{};
+    // When the oldest unanswered Activate or Demand was sent, and the latest one that has been answered.
+    GroupTime request_time = GroupTime::min();
+    GroupTime confirmed_time = GroupTime::min();
     proto::QuotaOffer offer;
     std::uint64_t reported_quota = 0;
   };
@@ -59,8 +78,11 @@ class EngineLinks {
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;
   void report_quota(ConnectionId connection, Link& link);
+  bool is_confirmed(const Link& link) const;
   bool is_run_drained(std::uint64_t run_id) const;
   const rules::Engine* find_engine(std::uint64_t incarnation) const;
+  const Link* find_link(const rules::Engine& engine) const;
+  Link* find_link(const rules::Engine& engine) { return const_cast<Link*>(std::as_const(*this).find_link(engine)); }
   proto::RelayMessage create_message() const;
 
   const Config& config_;

@@ -35,10 +35,10 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
   }
 }
 
-void EngineSupervisor::finish_round(TimePoint now) {
+void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
   const bool is_repin_due = now >= next_repin_time_;
   if (is_repin_due) moved_leg_count_ = 0;
-  if (update_health(now) || is_repin_due) {
+  if (update_health(probe_interval, now) || is_repin_due) {
     if (moved_leg_count_ == 0) next_repin_time_ = now + kRepinRetryInterval;
     erase_unused_engines(now);
     repin_displaced_calls(now);
@@ -46,12 +46,23 @@ void EngineSupervisor::finish_round(TimePoint now) {
   drain_engines();
 }
 
-bool EngineSupervisor::update_health(TimePoint now) {
+bool EngineSupervisor::request_capacity(TimePoint now) {
+  health_.record_capacity_shortage();
+  return now < return_deadline_ ||
+         std::ranges::any_of(state_.get_table().get_engines(), [&](const rules::Engine& engine) {
+           return engine.accepts_calls() && links_.get_responsiveness(engine) == Responsiveness::unconfirmed;
+         });
+}
+
+bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
   const rules::RuleTable& table = state_.get_table();
   for (const rules::Engine& engine : table.get_engines()) {
-    if (engine.is_present()) health_.record_control_state(engine, links_.get_unanswered_round_count(engine), now);
+    if (!engine.is_present()) continue;
+    health_.record_control_state(engine, links_.take_control_state(engine), now);
+    if (!engine.record.is_up() && !engine.calls.rules.empty()) health_.record_capacity_shortage();
   }
-  const std::vector<placement::HealthChange> changes = health_.finish_round(table.get_engines(), now);
+  if (!table.get_unpinned_calls().rules.empty()) health_.record_capacity_shortage();
+  const std::vector<placement::HealthChange> changes = health_.finish_round(table.get_engines(), probe_interval, now);
   for (const placement::HealthChange& change : changes) {
     proto::EngineRecord record = table.get_engine(change.engine).record;
     record.set_is_up(change.is_up);
@@ -61,7 +72,19 @@ bool EngineSupervisor::update_health(TimePoint now) {
           .subject = record.name(),
           .cause = std::string(change.cause)}});
   }
+  publish_health(!std::ranges::all_of(changes, &placement::HealthChange::is_up), now);
   return !changes.empty();
+}
+
+void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
+  bool has_down_engine = false;
+  for (const rules::Engine& engine : state_.get_table().get_engines()) {
+    if (!engine.is_present()) continue;
+    links_.set_suspect(engine, engine.record.is_up() && health_.is_suspect(engine));
+    has_down_engine |= !engine.record.is_up();
+    if (has_new_failure || health_.is_recovering(engine)) return_deadline_ = now + config_.admission_timeout;
+  }
+  if (!has_down_engine) return_deadline_ = TimePoint::min();
 }
 
 void EngineSupervisor::repin_displaced_calls(TimePoint now) {
@@ -129,7 +152,7 @@ void EngineSupervisor::erase_unused_engines(TimePoint now) {
     if (!engine.is_present() || !engine.calls.rules.empty()) continue;
     const Duration retention = engine.record.is_draining() ? kDrainedEngineRetention : kDownEngineRetention;
     const bool is_gone =
-        !engine.record.is_up() && !links_.get_unanswered_round_count(engine) &&
+        !engine.record.is_up() && !links_.is_connected(engine) &&
         (now - health_.get_last_progress_time(engine) >= retention || links_.is_replaced(engine.record));
     if (is_gone || (engine.record.quota() == 0 && !engine.record.is_draining())) {
       state_.execute_command([&](proto::Command& command) { command.set_erase_engine(engine.record.index()); });

@@ -10,25 +10,33 @@ namespace pomona::control {
 class EngineSupervisor {
  public:
   EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, TokenGenerator& tokens)
-      : state_(state), links_(links), tokens_(tokens), health_(config.engine_health) {}
+      : config_(config), state_(state), links_(links), tokens_(tokens), health_(config.engine_health) {}
 
   void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
-  // Called once per probe interval.
-  void finish_round(TimePoint now);
+  // Called once per `probe_interval`.
+  void finish_round(Duration probe_interval, TimePoint now);
+  // Called for a request that found no capacity. Returns whether it should wait for an engine that is unconfirmed, has
+  // only just gone down, or is recovering; such a recovery is shortened.
+  bool request_capacity(TimePoint now);
 
  private:
   // Returns whether any engine changed.
-  bool update_health(TimePoint now);
+  bool update_health(Duration probe_interval, TimePoint now);
+  // Tells the links which engines are suspect, and updates return_deadline_.
+  void publish_health(bool has_new_failure, TimePoint now);
   void repin_displaced_calls(TimePoint now);
   void drain_engines();
   void erase_unused_engines(TimePoint now);
   // Returns the number of calls that got an engine.
   std::size_t execute_moves(std::span<const placement::Move> moves);
 
+  const Config& config_;
   ReplicatedTable& state_;
   EngineLinks& links_;
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
+  // Until then an engine that is down may be about to return.
+  TimePoint return_deadline_ = TimePoint::min();
   TimePoint next_repin_time_;
   // Of the displaced calls that have moved in the interval that ends then.
   std::size_t moved_leg_count_ = 0;

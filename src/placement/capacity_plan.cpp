@@ -42,13 +42,14 @@ CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
   }
 }
 
-std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::uint64_t max_call_count) {
+std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::uint64_t max_call_count,
+                                                     absl::FunctionRef<bool(EngineIndex)> is_eligible) {
   constexpr std::uint32_t kAllocationsPerQuota = 128;
   Candidate* best = nullptr;
   float best_free_fraction = -1;
   for (Candidate& candidate : candidates_) {
     const float free_fraction = static_cast<float>(candidate.free_cost) * candidate.inverse_quota;
-    if (candidate.free_cost >= cost && free_fraction > best_free_fraction) {
+    if (candidate.free_cost >= cost && free_fraction > best_free_fraction && is_eligible(candidate.engine)) {
       best = &candidate;
       best_free_fraction = free_fraction;
     }

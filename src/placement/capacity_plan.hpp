@@ -1,6 +1,8 @@
 // Admission and re-pin planning against the engines' quotas.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -32,7 +34,12 @@ class CapacityPlan {
 
   // Assigns 1 to `max_call_count` calls of `cost` to the least utilized engine that has room for one. Several calls get
   // at most 1/128 of its quota: enough to share the search and the message to the engine, too little to unbalance it.
-  std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count);
+  std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count) {
+    return assign_calls(cost, max_call_count, [](EngineIndex) { return true; });
+  }
+  // Chooses only among the engines for which `is_eligible` returns true.
+  std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count,
+                                         absl::FunctionRef<bool(EngineIndex)> is_eligible);
 
   // Includes load above a lowered quota, which the engine still carries.
   std::uint64_t get_total_quota() const { return total_quota_; }

@@ -12,12 +12,20 @@ constexpr Duration kSilenceMemory = 20s;
 constexpr Duration kFlapInterval = 10s;
 // Replies jitter across round boundaries, so an engine counts as heard for this many rounds after its progress.
 constexpr std::uint32_t kHeardRoundCount = 2;
+// For this long after an engine goes down, the others are starting its sessions.
+constexpr Duration kRepinDuration = 50ms;
 
 }  // namespace
 
+HealthMonitor::HealthMonitor(const HealthConfig& config)
+    : config_(config),
+      crash_timeout_{config.min_timeout, config.max_timeout},
+      media_timeout_{std::min(2 * config.min_timeout, config.max_timeout), config.max_timeout} {}
+
 void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now) {
   EngineHealth& health = get_health(engine, now);
-  if (health.consumed_packet_count && consumed_packet_count <= *health.consumed_packet_count) return;
+  health.is_stalled = health.consumed_packet_count && consumed_packet_count <= *health.consumed_packet_count;
+  if (health.is_stalled) return;
   if (health.consumed_packet_count) {
     health.has_progressed = true;
     health.last_progress_time = now;
@@ -25,44 +33,65 @@ void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t cons
   health.consumed_packet_count = consumed_packet_count;
 }
 
-void HealthMonitor::record_control_state(const rules::Engine& engine,
-                                         std::optional<std::uint32_t> unanswered_round_count, TimePoint now) {
+void HealthMonitor::record_control_state(const rules::Engine& engine, std::optional<ControlState> state,
+                                         TimePoint now) {
   EngineHealth& health = get_health(engine, now);
-  health.is_connected = unanswered_round_count.has_value();
-  health.control_silence = health.is_connected ? *unanswered_round_count * config_.probe_interval
-                                               : health.control_silence + config_.probe_interval;
+  health.is_connected = state.has_value();
+  if (state) health.control_silence = state->silence;
+  if (!state || !state->has_answered || !is_suspect(health) || health.is_stalled || health.has_timed_out) return;
+  health.has_media_delay = true;
+  crash_timeout_.record_silence(std::exchange(health.crash_silence, {}));
 }
 
-std::vector<HealthChange> HealthMonitor::finish_round(std::span<const rules::Engine> engines, TimePoint now) {
-  longest_recovered_silence_ -= longest_recovered_silence_ / (kSilenceMemory / config_.probe_interval);
-  const Duration round_weight = weigh_round(engines, now);
+std::vector<HealthChange> HealthMonitor::finish_round(std::span<const rules::Engine> engines, Duration probe_interval,
+                                                      TimePoint now) {
+  for (AdaptiveTimeout* timeout : {&crash_timeout_, &media_timeout_}) {
+    timeout->longest_silence -= timeout->longest_silence / (kSilenceMemory / probe_interval);
+  }
+  const Round round = assess_round(engines, probe_interval, now);
+  // Engines that resume in this round lengthen the timeouts for those that were stalled with them.
+  for (const rules::Engine& engine : engines) {
+    if (engine.is_present()) update_silence(get_health(engine, now), engine.record.is_up(), round);
+  }
   std::vector<HealthChange> changes;
   for (const rules::Engine& engine : engines) {
     if (!engine.is_present()) continue;
     EngineHealth& health = get_health(engine, now);
-    const bool is_up = judge_engine(health, engine.record.is_up(), round_weight, now);
+    const bool is_up = judge_engine(health, engine.record.is_up(), now);
     if (is_up == engine.record.is_up()) continue;
     const std::string_view failure_cause =
         health.control_silence >= config_.max_timeout ? "control_timeout" : "media_timeout";
     changes.push_back({engine.get_index(), is_up, is_up ? "media_progress" : failure_cause});
   }
+  if (!std::ranges::all_of(changes, &HealthChange::is_up)) {
+    for (EngineHealth& health : engines_) {
+      if (!is_suspect(health)) health.repin_end_time = now + kRepinDuration;
+    }
+  }
+  has_capacity_shortage_ = false;
   return changes;
 }
 
-Duration HealthMonitor::get_timeout() const {
-  return std::clamp(longest_recovered_silence_ * 3 / 2, config_.min_timeout, config_.max_timeout);
+bool HealthMonitor::is_recovering(const rules::Engine& engine) const {
+  const EngineHealth& health = engines_.at(engine.record.index());
+  return !engine.record.is_up() && health.is_connected && !health.has_timed_out;
 }
 
 HealthMonitor::EngineHealth& HealthMonitor::get_health(const rules::Engine& engine, TimePoint now) {
   const std::size_t index = engine.record.index();
   if (index >= engines_.size()) engines_.resize(index + 1);
   if (engines_[index].incarnation != engine.record.incarnation()) {
-    engines_[index] = {.incarnation = engine.record.incarnation(), .last_progress_time = now, .last_timeout_time = now};
+    engines_[index] = {.incarnation = engine.record.incarnation(),
+                       .has_timed_out = !engine.record.is_up(),
+                       .last_progress_time = now,
+                       .last_timeout_time = now};
   }
   return engines_[index];
 }
 
-Duration HealthMonitor::weigh_round(std::span<const rules::Engine> engines, TimePoint now) {
+HealthMonitor::Round HealthMonitor::assess_round(std::span<const rules::Engine> engines, Duration probe_interval,
+                                                 TimePoint now) {
+  Round round{.time = now, .interval = probe_interval};
   std::size_t up_count = 0;
   std::size_t heard_count = 0;
   for (const rules::Engine& engine : engines) {
@@ -71,30 +100,53 @@ Duration HealthMonitor::weigh_round(std::span<const rules::Engine> engines, Time
     const bool was_just_heard = health.consumed_packet_count && health.silent_round_count + 1 < kHeardRoundCount;
     up_count += engine.record.is_up() ? 1 : 0;
     heard_count += health.has_progressed || was_just_heard ? 1 : 0;
+    round.has_media_delay |= engine.record.is_up() && health.has_media_delay;
   }
-  if (heard_count == 0) return {};
-  if (2 * heard_count >= up_count) return config_.probe_interval;
-  // When most engines are silent together, the network is the likelier cause: allow them max_timeout.
-  return config_.probe_interval * get_timeout().count() / config_.max_timeout.count();
+  if (heard_count > 0) round.quorum = 2 * heard_count >= up_count ? Quorum::majority : Quorum::minority;
+  return round;
 }
 
-bool HealthMonitor::judge_engine(EngineHealth& health, bool is_up, Duration round_weight, TimePoint now) {
+Duration HealthMonitor::weigh_round(const Round& round, const AdaptiveTimeout& timeout) const {
+  if (round.quorum == Quorum::none) return {};
+  if (round.quorum == Quorum::majority) return round.interval;
+  // When most engines are silent together, the network is the likelier cause: allow them max_timeout.
+  return round.interval * timeout.get_value().count() / config_.max_timeout.count();
+}
+
+void HealthMonitor::update_silence(EngineHealth& health, bool is_up, const Round& round) {
+  if (!health.is_connected) health.control_silence += round.interval;
   if (std::exchange(health.has_progressed, false)) {
     // A longer silence was an outage, which says nothing about scheduling noise or loss.
-    if (health.suspicion < config_.max_timeout && (is_up || health.recovery_time > 0s)) {
-      longest_recovered_silence_ = std::max(longest_recovered_silence_, health.suspicion);
+    if (health.media_silence < config_.max_timeout && (is_up || health.recovery_time > 0s)) {
+      crash_timeout_.record_silence(health.crash_silence);
+      media_timeout_.record_silence(health.media_silence);
     }
     health.silent_round_count = 0;
-    health.suspicion = {};
-  } else {
-    ++health.silent_round_count;
-    // A lost connection is evidence that does not depend on this relay's media link.
-    health.suspicion += health.is_connected ? round_weight : config_.probe_interval;
+    health.media_silence = health.crash_silence = {};
+    health.has_media_delay = health.has_timed_out = false;
+    return;
   }
+  ++health.silent_round_count;
+  // A lost connection is evidence that does not depend on this relay's media link.
+  health.media_silence += health.is_connected ? weigh_round(round, media_timeout_) : round.interval;
+  // crash_silence stops at the timeout, so that one long stall lengthens the detection of a crash by only half.
+  if (health.has_timed_out) return;
+  if (!health.is_connected) {
+    health.crash_silence += round.interval;
+  } else if (!round.has_media_delay && round.time >= health.repin_end_time) {
+    health.crash_silence += weigh_round(round, crash_timeout_);
+  }
+}
 
-  if (health.suspicion < get_timeout() && health.control_silence < config_.max_timeout) {
-    return is_up || (health.is_connected && health.silent_round_count == 0 &&
-                     now - health.last_timeout_time >= health.recovery_time);
+bool HealthMonitor::judge_engine(EngineHealth& health, bool is_up, TimePoint now) const {
+  health.has_timed_out |= health.crash_silence >= crash_timeout_.get_value() ||
+                          health.media_silence >= media_timeout_.get_value() ||
+                          health.control_silence >= config_.max_timeout;
+  if (!health.has_timed_out) {
+    const Duration recovery_time =
+        has_capacity_shortage_ ? std::min(health.recovery_time, config_.min_timeout) : health.recovery_time;
+    return is_up ||
+           (health.is_connected && health.silent_round_count == 0 && now - health.last_timeout_time >= recovery_time);
   }
   if (is_up) {
     const bool is_flapping = now - health.last_timeout_time < kFlapInterval;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -17,6 +18,9 @@ struct HealthConfig {
   // How long a down engine must make progress to be up again. It doubles each time the engine flaps.
   Duration min_recovery_time = 100ms;
   Duration max_recovery_time = 3200ms;
+
+  // The silence from which an engine is suspect.
+  Duration get_suspicion_threshold() const { return min_timeout / 2; }
 };
 
 struct HealthChange {
@@ -25,56 +29,110 @@ struct HealthChange {
   std::string_view cause;
 };
 
+// What one probe round showed of an engine's control connection.
+struct ControlState {
+  // For how long the engine has owed an answer, counted in rounds.
+  Duration silence{};
+  bool has_answered = false;
+};
+
 // Decides which engines are up, on the active. An engine makes progress when a probe reply shows that it has consumed
 // more media; each probe is accompanied by a media packet, so this holds for an idle engine too.
 //
 // Silence is counted in probe rounds, not by the clock, and only in rounds in which other engines made progress. So a
 // stall or a dead link of this relay declares no engine down.
+//
+// Two timeouts apply. The short one counts only the silence that looks like a crash. The long one counts all of it,
+// including what a delay in the media path or the load of a re-pin may explain. See journal/engine-health.md.
 class HealthMonitor {
  public:
-  explicit HealthMonitor(const HealthConfig& config) : config_(config) {}
+  explicit HealthMonitor(const HealthConfig& config);
 
   void record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now);
 
-  // Called before finish_round with the number of rounds for which the engine has owed an answer on its control
-  // connection, or nothing if it has none. New sessions do not reach such an engine, so after max_timeout it is down.
-  void record_control_state(const rules::Engine& engine, std::optional<std::uint32_t> unanswered_round_count,
-                            TimePoint now);
+  // Called before finish_round. `state` is empty if the engine has no control connection. New sessions do not reach an
+  // engine that does not answer there, so after max_timeout it is down.
+  void record_control_state(const rules::Engine& engine, std::optional<ControlState> state, TimePoint now);
 
-  // Called once per probe_interval. Returns the engines whose `is_up` should change.
-  std::vector<HealthChange> finish_round(std::span<const rules::Engine> engines, TimePoint now);
+  // Shortens the recovery time to min_timeout for the next round, because calls lack the capacity of the down engines.
+  void record_capacity_shortage() { has_capacity_shortage_ = true; }
 
-  Duration get_timeout() const;
-  // Requires a finish_round since the engine was added.
+  // Called once per `probe_interval`. Returns the engines whose `is_up` should change.
+  std::vector<HealthChange> finish_round(std::span<const rules::Engine> engines, Duration probe_interval,
+                                         TimePoint now);
+
+  Duration get_timeout() const { return crash_timeout_.get_value(); }
+
+  // The rest require a finish_round since the engine was added.
   TimePoint get_last_progress_time(const rules::Engine& engine) const {
     return engines_.at(engine.record.index()).last_progress_time;
   }
+  bool is_suspect(const rules::Engine& engine) const { return is_suspect(engines_.at(engine.record.index())); }
+  // Returns whether the engine is down only because its recovery time has not passed.
+  bool is_recovering(const rules::Engine& engine) const;
 
  private:
+  // Follows the longest silence that engines recently recovered from.
+  struct AdaptiveTimeout {
+    Duration minimum;
+    Duration maximum;
+    // Decays toward 0.
+    Duration longest_silence{};
+
+    Duration get_value() const { return std::clamp(longest_silence * 3 / 2, minimum, maximum); }
+    void record_silence(Duration silence) { longest_silence = std::max(longest_silence, silence); }
+  };
+
+  // How many of the engines that are up made progress in a round.
+  enum class Quorum : std::uint8_t { none, minority, majority };
+
+  struct Round {
+    TimePoint time;
+    Duration interval;
+    Quorum quorum = Quorum::none;
+    // A suspect engine answers on its control connection, so others may be silent because they share its media path.
+    bool has_media_delay = false;
+  };
+
   struct EngineHealth {
     std::uint64_t incarnation = 0;
     std::optional<std::uint64_t> consumed_packet_count;
     bool has_progressed = false;
+    // The latest reply showed no progress, so the media path is not the cause.
+    bool is_stalled = false;
     bool is_connected = true;
+    // It has answered on the control connection since it became suspect.
+    bool has_media_delay = false;
+    // A timeout has expired since its last progress.
+    bool has_timed_out = false;
     Duration control_silence{};
     std::uint32_t silent_round_count = 0;
-    // Silence, weighted by how sure this relay was of itself.
-    Duration suspicion{};
+    // Silence, weighted by how sure this relay was of itself; and the part of it that nothing but a crash explains.
+    Duration media_silence{};
+    Duration crash_silence{};
     Duration recovery_time{};
     TimePoint last_progress_time;
     TimePoint last_timeout_time;
+    // Until then it may be busy starting the sessions of another engine.
+    TimePoint repin_end_time = TimePoint::min();
   };
 
   EngineHealth& get_health(const rules::Engine& engine, TimePoint now);
-  // Returns the suspicion that a silent engine gains in this round.
-  Duration weigh_round(std::span<const rules::Engine> engines, TimePoint now);
+  bool is_suspect(const EngineHealth& health) const {
+    return health.media_silence >= config_.get_suspicion_threshold();
+  }
+  Round assess_round(std::span<const rules::Engine> engines, Duration probe_interval, TimePoint now);
+  // Returns the silence that `round` counts toward `timeout`.
+  Duration weigh_round(const Round& round, const AdaptiveTimeout& timeout) const;
+  void update_silence(EngineHealth& health, bool is_up, const Round& round);
   // Returns whether the engine should be up.
-  bool judge_engine(EngineHealth& health, bool is_up, Duration round_weight, TimePoint now);
+  bool judge_engine(EngineHealth& health, bool is_up, TimePoint now) const;
 
   HealthConfig config_;
   std::vector<EngineHealth> engines_;
-  // Decays toward 0.
-  Duration longest_recovered_silence_{};
+  AdaptiveTimeout crash_timeout_;
+  AdaptiveTimeout media_timeout_;
+  bool has_capacity_shortage_ = false;
 };
 
 }  // namespace pomona::placement

@@ -11,18 +11,21 @@ class HealthMonitorTest : public testing::Test {
  protected:
   void SetUp() override { run_rounds("++++", 1s); }
 
-  // `behaviors` has one character per engine: '+' consumes media, '=' only answers probes, '-' is silent, and 'c'
-  // consumes media but has no control connection. Returns 'U' or 'D' per engine, for up or down.
+  // `behaviors` has one character per engine: '+' consumes media, '=' only answers probes, '-' is silent, 'm' answers
+  // only on its control connection, and 'c' consumes media but has no control connection. Returns 'U' or 'D' per
+  // engine, for up or down.
   std::string run_rounds(std::string_view behaviors, Duration duration) {
     for (const TimePoint end = now + duration; now < end; now += config.probe_interval) {
       for (const rules::Engine& engine : engines) {
         const char behavior = behaviors[engine.record.index()];
         std::uint64_t& consumed_count = consumed_counts.at(engine.record.index());
         consumed_count += behavior == '+' || behavior == 'c' ? 1 : 0;
-        if (behavior != '-') monitor.record_reply(engine, consumed_count, now);
-        monitor.record_control_state(engine, behavior == 'c' ? std::nullopt : std::optional(0U), now);
+        if (behavior != '-' && behavior != 'm') monitor.record_reply(engine, consumed_count, now);
+        const ControlState state{.has_answered = behavior != '-'};
+        monitor.record_control_state(engine, behavior == 'c' ? std::nullopt : std::optional(state), now);
       }
-      for (const HealthChange& change : monitor.finish_round(engines, now)) {
+      if (has_capacity_shortage) monitor.record_capacity_shortage();
+      for (const HealthChange& change : monitor.finish_round(engines, config.probe_interval, now)) {
         engines[to_underlying(change.engine)].record.set_is_up(change.is_up);
       }
     }
@@ -35,6 +38,7 @@ class HealthMonitorTest : public testing::Test {
   HealthMonitor monitor{config};
   std::vector<rules::Engine> engines = create_engines({1, 1, 1, 1});
   std::array<std::uint64_t, 4> consumed_counts{};
+  bool has_capacity_shortage = false;
   TimePoint now;
 };
 
@@ -75,6 +79,53 @@ TEST_F(HealthMonitorTest, FlappingEngineWaitsTwiceAsLongToReturn) {
   run_rounds("-+++", 200ms);
   EXPECT_EQ(run_rounds("++++", 110ms), "DUUU");
   EXPECT_EQ(run_rounds("++++", 100ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, CapacityShortageShortensTheRecovery) {
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_EQ(run_rounds("++++", 2s), "UUUU");
+    run_rounds("-+++", 200ms);
+  }
+  has_capacity_shortage = true;
+  EXPECT_EQ(run_rounds("-+++", 200ms), "DUUU");
+  EXPECT_EQ(run_rounds("++++", 24ms), "DUUU");
+  EXPECT_EQ(run_rounds("++++", 3ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, EngineThatAnswersOnItsControlConnectionGetsTwiceTheTimeout) {
+  EXPECT_EQ(run_rounds("m+++", 51ms), "UUUU");
+  EXPECT_EQ(run_rounds("m+++", 3ms), "DUUU");
+}
+
+TEST_F(HealthMonitorTest, MediaDelayOfOneEngineExplainsTheSilenceOfAnother) {
+  EXPECT_EQ(run_rounds("m-++", 51ms), "UUUU");
+  EXPECT_EQ(run_rounds("m-++", 3ms), "DDUU");
+}
+
+TEST_F(HealthMonitorTest, MediaDelayDoesNotLengthenTheDetectionOfACrash) {
+  run_rounds("m+++", 51ms);
+  run_rounds("++++", 3ms);
+  EXPECT_EQ(run_rounds("+-++", 27ms), "UDUU");
+}
+
+TEST_F(HealthMonitorTest, EachFalseFailureLengthensTheTimeoutByHalf) {
+  run_rounds("-+++", 120ms);
+  run_rounds("++++", 120ms);
+  EXPECT_EQ(run_rounds("+-++", 39ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
+  run_rounds("++++", 120ms);
+  EXPECT_EQ(run_rounds("++-+", 60ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, EngineThatIsBusyWithARepinStaysUp) {
+  ASSERT_EQ(run_rounds("-+++", 27ms), "DUUU");
+  EXPECT_EQ(run_rounds("--++", 51ms), "DUUU");
+  EXPECT_EQ(run_rounds("--++", 3ms), "DDUU");
+}
+
+TEST_F(HealthMonitorTest, EnginesThatCrashTogetherGetTheShortTimeout) {
+  run_rounds("-+++", 6ms);
+  EXPECT_EQ(run_rounds("--++", 27ms), "DDUU");
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+// Admission and re-pins while engines are briefly silent, unreachable or not yet known to be dead.
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class EngineHealthTest : public ClusterTest {
+ protected:
+  EngineHealthTest() : ClusterTest({.engine_capacities = {10, 10, 10}}) {}
+
+  // Returns the name of each call's engine, and fails the test if a call is refused.
+  std::vector<std::string> start_calls(std::size_t call_count) {
+    std::vector<std::string> engine_names;
+    while (engine_names.size() < call_count) {
+      const Response response = start_call(border.describe_call(1));
+      EXPECT_EQ(response.outcome, Outcome::ok) << response.message;
+      engine_names.push_back(response.calls.at(0).engine_name);
+    }
+    return engine_names;
+  }
+
+  // Leaves engine-0 without calls, so that placement prefers it.
+  void load_other_engines() {
+    execute_request(control::SetEngineDraining{"engine-0"});
+    start_calls(4);
+    execute_request(control::SetEngineDraining{"engine-0", false});
+  }
+
+  const HostIndex engine_host = environment.topology.get_engine_host(0);
+};
+
+TEST_F(EngineHealthTest, FlappingEngineCausesNoRefusal) {
+  // With one engine down, 10 calls are admissible.
+  start_calls(12);
+  for (std::size_t count = 1; count <= 6; ++count) {
+    faults.pause_host(engine_host, 200ms);
+    scheduler.advance_time(100ms);
+    ASSERT_EQ(get_status().counters.engine_failure_count, count);
+    const TimePoint start_time = scheduler.get_time();
+    start_calls(1);
+    EXPECT_LE(scheduler.get_time() - start_time, 140ms);
+    scheduler.advance_time(10ms);
+  }
+}
+
+TEST_F(EngineHealthTest, CrashedEngineDoesNotOpenTheReserve) {
+  start_calls(12);
+  cluster.kill_process(engine_host);
+  scheduler.advance_time(50ms);
+  EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::no_capacity);
+  scheduler.advance_time(200ms);
+  const TimePoint start_time = scheduler.get_time();
+  EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::no_capacity);
+  EXPECT_LE(scheduler.get_time() - start_time, 2ms);
+}
+
+TEST_F(EngineHealthTest, ShortOutageOfTheMediaPathMovesNoCall) {
+  start_calls(6);
+  faults.isolate_host(engine_host, Plane::media, 45ms);
+  scheduler.advance_time(200ms);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+}
+
+TEST_F(EngineHealthTest, SuspectEngineGetsNoNewCall) {
+  load_other_engines();
+  cluster.kill_process(engine_host);
+  scheduler.advance_time(22ms);
+  EXPECT_THAT(start_calls(1), testing::Each(testing::Ne("engine-0")));
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+}
+
+TEST_F(EngineHealthTest, EngineThatOwesAControlAnswerGetsNoNewCall) {
+  load_other_engines();
+  faults.isolate_host(engine_host, Plane::control, 1s);
+  scheduler.advance_time(70ms);
+  EXPECT_THAT(start_calls(3), testing::Each(testing::Ne("engine-0")));
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+}
+
+TEST_F(EngineHealthTest, EngineThatDiedWhileTheRelaysWerePausedGetsNoNewCall) {
+  load_other_engines();
+  for (const HostIndex host : {0, 1, 2}) faults.pause_host(host, 400ms);
+  cluster.kill_process(engine_host);
+  scheduler.advance_time(399ms);
+  EXPECT_THAT(start_calls(3), testing::Each(testing::Ne("engine-0")));
+}
+
+}  // namespace
+}  // namespace pomona::simulation
