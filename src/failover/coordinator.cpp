@@ -268,6 +268,7 @@ void Coordinator::make_decisions() {
   } else if (applied_view_) {
     consider_epoch_repair();
   }
+  consider_unrelated_view(state_);
   consider_empty_start(state_);
   if (pass_on_ &&
       ((state_.is_leaving && state_.now >= pass_on_->deadline) || (follower_role_ && follower_role_->is_successor()))) {
@@ -286,7 +287,8 @@ Effects Coordinator::poll_effects(TimePoint now) {
   make_decisions();
 
   Effects effects{.lease_deadline = get_lease_deadline(), .assignment = update_assignment()};
-  if (auto request = state_.tracker.take_request(get_view_confidence(), state_.now)) {
+  if (auto request =
+          should_read_store(state_) ? state_.tracker.take_request(get_view_confidence(), state_.now) : std::nullopt) {
     effects.store_requests.push_back(std::move(*request));
   }
   for (auto& [relay, peer] : state_.peers) {
@@ -370,7 +372,9 @@ Status Coordinator::get_status() const {
                 .health = state_.health,
                 .has_lease = state_.now < get_lease_deadline(),
                 .is_store_reachable = state_.tracker.is_store_reachable(state_.now),
-                .store_error = state_.tracker.get_store_error(),
+                .store_error = state_.tracker.find_unrelated_view() != nullptr
+                                   ? "the stored view has another origin than this group"
+                                   : state_.tracker.get_store_error(),
                 .is_waiting_for_table = is_waiting_for_table_,
                 .is_switchover_in_progress = active_role_ && active_role_->get_successor(),
                 .counters = counters_};

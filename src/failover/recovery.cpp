@@ -3,13 +3,17 @@
 namespace pomona::failover {
 namespace {
 
-bool has_ended(const GroupState& state, Member member) {
+// `member` existed at `known_at`.
+bool has_ended(const GroupState& state, Member member, TimePoint known_at) {
   if (member.relay == state.config.self.relay) {
     return member != state.config.self;
   }
   const auto entry = state.peers.find(member.relay);
-  return entry != state.peers.end() &&
-         entry->second.has_replaced(member.incarnation, state.tracker.get_adoption_time());
+  return entry != state.peers.end() && entry->second.has_replaced(member.incarnation, known_at);
+}
+
+bool have_all_members_ended(const GroupState& state, const View& view, TimePoint known_at) {
+  return std::ranges::all_of(view.get_members(), [&](Member member) { return has_ended(state, member, known_at); });
 }
 
 // The store may have been emptied or restored, so its view counts only after the peers have had time to name a newer
@@ -40,10 +44,22 @@ std::optional<Member> find_table_holder(const GroupState& state) {
 
 }  // namespace
 
+bool should_read_store(GroupState& state) {
+  return state.tracker.get_view() || state.check_timeout(RunningTime{}, state.config.timers.repair_delay) ||
+         std::ranges::all_of(state.peers, [](const auto& entry) { return entry.second.is_known(); });
+}
+
+void consider_unrelated_view(GroupState& state) {
+  const ViewTracker::UnrelatedView* unrelated = state.tracker.find_unrelated_view();
+  if (unrelated != nullptr && have_all_members_ended(state, unrelated->view, unrelated->read_at)) {
+    state.tracker.dismiss_unrelated_view();
+  }
+}
+
 void consider_empty_start(GroupState& state) {
   const std::optional<View>& view = state.tracker.get_view();
   if (state.is_leaving || state.tracker.get_proposal() ||
-      (view && !std::ranges::all_of(view->get_members(), [&](Member member) { return has_ended(state, member); }))) {
+      (view && !have_all_members_ended(state, *view, state.tracker.get_adoption_time()))) {
     return;
   }
   if (has_consulted_peers(state) && state.tracker.verify_store(TimePoint::min(), state.now)) {
@@ -53,10 +69,10 @@ void consider_empty_start(GroupState& state) {
 }
 
 Result<> force_empty_start(GroupState& state) {
-  if (!state.tracker.get_view() || !state.tracker.is_store_reachable(state.now)) {
+  if (should_read_store(state) && (!state.tracker.get_view() || !state.tracker.is_store_reachable(state.now))) {
     return make_error("the view store has not answered");
   }
-  if (const auto holder = find_table_holder(state)) {
+  if (const auto holder = state.tracker.get_view() ? find_table_holder(state) : std::nullopt) {
     return make_error("relay {} is running and holds the table", to_underlying(holder->relay));
   }
   if (!is_waiting_for_table(state)) {

@@ -36,9 +36,21 @@ Result<std::uint64_t> decode_integer(const json::value& object, std::string_view
   return number;
 }
 
+std::string encode_incarnation(Incarnation incarnation) { return fmt::format("{:016x}", to_underlying(incarnation)); }
+
+Result<Incarnation> decode_incarnation(const json::value& object, std::string_view key) {
+  const json::value field = get_field(object, key);
+  const std::string_view digits = field.is_string() ? std::string_view(field.get_string()) : "";
+  std::uint64_t incarnation = 0;
+  const char* const end = digits.data() + digits.size();
+  if (std::from_chars(digits.data(), end, incarnation, 16).ptr != end || incarnation == 0) {
+    return make_error("{} is {}, expected a nonzero 64-bit hexadecimal string", key, json::serialize(field));
+  }
+  return Incarnation{incarnation};
+}
+
 json::object encode_member(Member member) {
-  return {{"relay", to_underlying(member.relay)},
-          {"incarnation", fmt::format("{:016x}", to_underlying(member.incarnation))}};
+  return {{"relay", to_underlying(member.relay)}, {"incarnation", encode_incarnation(member.incarnation)}};
 }
 
 Result<Member> decode_member(const json::value& object) {
@@ -46,14 +58,9 @@ Result<Member> decode_member(const json::value& object) {
   if (!relay) {
     return tl::make_unexpected(relay.error());
   }
-  const json::value field = get_field(object, "incarnation");
-  const std::string_view digits = field.is_string() ? std::string_view(field.get_string()) : "";
-  std::uint64_t incarnation = 0;
-  const char* const end = digits.data() + digits.size();
-  if (std::from_chars(digits.data(), end, incarnation, 16).ptr != end || incarnation == 0) {
-    return make_error("incarnation is {}, expected a nonzero 64-bit hexadecimal string", json::serialize(field));
-  }
-  return Member{static_cast<RelayId>(*relay), Incarnation{incarnation}};
+  return decode_incarnation(object, "incarnation").map([&](Incarnation incarnation) {
+    return Member{static_cast<RelayId>(*relay), incarnation};
+  });
 }
 
 Result<View> decode_members(const json::value& object, View view) {
@@ -92,6 +99,10 @@ bool starts_empty(EpochCause cause) {
   return cause == EpochCause::bootstrap || cause == EpochCause::table_lost || cause == EpochCause::operator_recovery;
 }
 
+bool View::is_unrelated_to(const View& other) const {
+  return origin != other.origin && origin != Incarnation{} && other.origin != Incarnation{};
+}
+
 bool View::has_standby(Member member) const { return std::ranges::count(standbys, member) != 0; }
 
 std::vector<Member> View::get_members() const {
@@ -105,12 +116,13 @@ std::string encode_view(const View& view) {
   for (const Member standby : view.standbys) {
     standbys.push_back(encode_member(standby));
   }
-  return json::serialize(json::object{{"version", kFormatVersion},
-                                      {"epoch", to_underlying(view.epoch)},
-                                      {"sequence", view.sequence},
-                                      {"cause", to_string(view.cause)},
-                                      {"active", encode_member(view.active)},
-                                      {"standbys", standbys}});
+  json::object object{
+      {"version", kFormatVersion},      {"epoch", to_underlying(view.epoch)},   {"sequence", view.sequence},
+      {"cause", to_string(view.cause)}, {"active", encode_member(view.active)}, {"standbys", standbys}};
+  if (view.origin != Incarnation{}) {
+    object["origin"] = encode_incarnation(view.origin);
+  }
+  return json::serialize(object);
 }
 
 Result<View> decode_view(std::string_view text) {
@@ -130,9 +142,14 @@ Result<View> decode_view(std::string_view text) {
       return tl::make_unexpected(field->error());
     }
   }
-  return decode_members(
-      object,
-      {.epoch = static_cast<Epoch>(*epoch), .sequence = *sequence, .cause = decode_cause(get_field(object, "cause"))});
+  const auto origin = get_field(object, "origin").is_null() ? Incarnation{} : decode_incarnation(object, "origin");
+  if (!origin) {
+    return tl::make_unexpected(origin.error());
+  }
+  return decode_members(object, {.epoch = static_cast<Epoch>(*epoch),
+                                 .sequence = *sequence,
+                                 .cause = decode_cause(get_field(object, "cause")),
+                                 .origin = *origin});
 }
 
 }  // namespace pomona::failover

@@ -47,7 +47,11 @@ struct View {
   EpochCause cause = EpochCause::unknown;
   Member active;
   std::vector<Member> standbys;
+  // The active of the first view from which this one descends, or 0 if a writer did not keep it.
+  Incarnation origin{};
 
+  // True if the two are known to have no common ancestor, so that their epochs do not say which is later.
+  bool is_unrelated_to(const View& other) const;
   bool has_standby(Member member) const;
   // The standbys and the active.
   std::vector<Member> get_members() const;

@@ -16,8 +16,7 @@ Result<> ViewTracker::learn_view(const std::string& text, TimePoint now) {
   if (!view) {
     return tl::make_unexpected(view.error());
   }
-  // The text decides only between two histories, which exist after the store has lost data.
-  if (!view_ || std::tie(view->epoch, view->sequence, text) > std::tie(view_->epoch, view_->sequence, *text_)) {
+  if (is_newer(*view, text)) {
     view_ = std::move(*view);
     text_ = text;
     adopted_at_ = now;
@@ -26,6 +25,23 @@ Result<> ViewTracker::learn_view(const std::string& text, TimePoint now) {
     regression_.reset();
   }
   return {};
+}
+
+bool ViewTracker::is_newer(const View& view, const std::string& text) const {
+  // The text decides only between two histories, which exist after the store has lost data.
+  return !view_ || std::tie(view.epoch, view.sequence, text) > std::tie(view_->epoch, view_->sequence, *text_);
+}
+
+std::optional<ViewTracker::UnrelatedView> ViewTracker::decode_unrelated_view(const std::optional<std::string>& text,
+                                                                             TimePoint now) const {
+  if (!view_ || !text || text == text_) {
+    return std::nullopt;
+  }
+  const Result<View> view = decode_view(*text);
+  if (!view || !view->is_unrelated_to(*view_) || !is_newer(*view, *text)) {
+    return std::nullopt;
+  }
+  return UnrelatedView{*view, now};
 }
 
 void ViewTracker::handle_result(const StoreResult& result, TimePoint now) {
@@ -37,7 +53,8 @@ void ViewTracker::handle_result(const StoreResult& result, TimePoint now) {
     ++failure_count_;
     return;
   }
-  const Result<> decoded = result.value ? learn_view(*result.value, now) : Result<>();
+  std::optional<UnrelatedView> unrelated_view = decode_unrelated_view(result.value, now);
+  const Result<> decoded = result.value && !unrelated_view ? learn_view(*result.value, now) : Result<>();
   const bool is_older = decoded && result.value != text_;
   if (request_sent_at < answered_request_sent_at_ || (is_older && request_sent_at <= sent_before_adoption_)) {
     return;
@@ -47,11 +64,11 @@ void ViewTracker::handle_result(const StoreResult& result, TimePoint now) {
   store_error_ = decoded ? "" : decoded.error();
   if (!is_older) {
     regression_.reset();
-  } else if (regression_) {
-    regression_->stored_value = result.value;
-  } else {
-    regression_ = Regression{.detected_at = now, .stored_value = result.value};
+  } else if (!regression_) {
+    regression_ = Regression{now, result.value, std::move(unrelated_view)};
     ++regression_count_;
+  } else if (regression_->stored_value != result.value) {
+    regression_ = Regression{regression_->detected_at, result.value, std::move(unrelated_view)};
   }
 }
 
@@ -59,6 +76,9 @@ void ViewTracker::propose_view(View view) {
   check_invariant(!proposal_ || view.cause == EpochCause::operator_recovery,
                   "only an operator's recovery replaces a pending proposal");
   view.sequence = view_ ? view_->sequence + 1 : 1;
+  if (view.origin == Incarnation{}) {
+    view.origin = view.active.incarnation;
+  }
   proposal_ = std::move(view);
   retry_at_ = TimePoint::min();
 }
@@ -78,7 +98,8 @@ bool ViewTracker::verify_store(TimePoint since, TimePoint now) {
 
 std::optional<StoreRequest> ViewTracker::take_request(ViewConfidence confidence, TimePoint now) {
   const bool is_repair_due =
-      regression_ && (confidence == ViewConfidence::current || now >= regression_->detected_at + timers_.repair_delay);
+      regression_ && !regression_->unrelated_view &&
+      (confidence == ViewConfidence::current || now >= regression_->detected_at + timers_.repair_delay);
   const bool is_urgent = std::exchange(is_read_requested_, false) || is_repair_due || proposal_;
   if (now < (is_urgent ? retry_at_ : sent_at_ + timers_.store_poll_interval)) {
     return std::nullopt;

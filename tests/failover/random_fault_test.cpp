@@ -6,6 +6,8 @@
 namespace pomona::failover {
 namespace {
 
+using Backups = std::vector<std::optional<std::string>>;
+
 constexpr int kRelayCount = SimulatedGroup::kRelayCount;
 constexpr Duration kMaxFaultDuration = 1500ms;
 
@@ -97,9 +99,10 @@ bool can_restore_store(const SimulatedGroup& group) {
   return true;
 }
 
-void run_schedule(std::uint64_t seed, bool restores_store = false, const Timers& timers = {}) {
+// If `backups` is not empty, the store is at times restored to one of them or to an earlier value.
+void run_schedule(std::uint64_t seed, Backups backups = {}, const Timers& timers = {}) {
   SimulatedGroup group(seed, timers);
-  std::vector<std::optional<std::string>> backups{std::nullopt};
+  const bool restores_store = !backups.empty();
   group.advance_time(group.draw_duration(100ms));
   for (int fault_index = 0; fault_index < 80; ++fault_index) {
     backups.push_back(group.store.value);
@@ -127,19 +130,24 @@ void run_schedule(std::uint64_t seed, bool restores_store = false, const Timers&
   }
 }
 
-void run_schedules(bool restores_store, const Timers& timers = {}) {
+void run_schedules(const Backups& backups, const Timers& timers = {}) {
   const std::uint64_t first_seed = get_environment_number("POMONA_FIRST_SEED", 1);
   const std::uint64_t seed_count = get_environment_number("POMONA_SEED_COUNT", 100);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    run_schedule(seed, restores_store, timers);
+    run_schedule(seed, backups, timers);
   }
 }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) { run_schedules(false); }
+TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) { run_schedules({}); }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryWhenTheStoreIsRestored) { run_schedules(true); }
+TEST(RandomFaults, LoseNoAcknowledgedEntryWhenTheStoreIsRestored) { run_schedules({std::nullopt}); }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryWithGuardedTimers) { run_schedules(false, make_guarded_timers()); }
+TEST(RandomFaults, LoseNoAcknowledgedEntryWhenAnUnrelatedBackupIsRestored) {
+  // As many as the earlier values, on average.
+  run_schedules(Backups(40, SimulatedGroup::make_unrelated_backup()));
+}
+
+TEST(RandomFaults, LoseNoAcknowledgedEntryWithGuardedTimers) { run_schedules({}, make_guarded_timers()); }
 
 TEST(RandomFaults, StandbyThatFlappedRejoinsSoonAfterTheLastFault) { run_schedule(4284); }
 

@@ -64,6 +64,26 @@ TEST_F(GroupTest, LiveGroupRepairsARestoredOrEmptiedStore) {
   EXPECT_GT(acknowledged.size(), 500U);
 }
 
+TEST_F(GroupTest, LiveGroupKeepsItsTableWhenAnUnrelatedBackupIsRestored) {
+  restore_store(make_unrelated_backup());
+  start_relay(2);
+  EXPECT_LT(wait_until_settled(), 150ms);
+  EXPECT_EQ(get_stored_view().active, initial_view.active);
+  EXPECT_GT(acknowledged.size(), 500U);
+}
+
+TEST_F(GroupTest, UnrelatedViewIsLeftAloneWhileOneOfItsMembersMayRun) {
+  kill_relay(2);
+  ASSERT_LT(wait_until_settled(), 35ms);
+  restore_store(make_unrelated_backup());
+  EXPECT_FALSE(is_service_interrupted());
+  EXPECT_EQ(store.value, make_unrelated_backup());
+  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("another origin"));
+  start_relay(2);
+  EXPECT_LT(wait_until_settled(), 150ms);
+  EXPECT_EQ(get_stored_view().active, initial_view.active);
+}
+
 TEST_F(GroupTest, StandbyTakesOverFromAnEmptiedStore) {
   store.value.reset();
   kill_relay(0);

@@ -65,6 +65,16 @@ void SimulatedGroup::replace_connection(int source, int destination) {
   }
 }
 
+std::string SimulatedGroup::make_unrelated_backup() {
+  const Incarnation incarnation{0xbac0};
+  return encode_view({.epoch = Epoch{1000},
+                      .sequence = 2000,
+                      .cause = EpochCause::switchover,
+                      .active = {RelayId{0}, incarnation},
+                      .standbys = {{RelayId{1}, incarnation}, {RelayId{2}, incarnation}},
+                      .origin = incarnation});
+}
+
 void SimulatedGroup::restore_store(std::optional<std::string> backup) {
   store.value = std::move(backup);
   ++restore_count_;

@@ -91,6 +91,8 @@ class SimulatedGroup {
   bool is_running(int index) const { return relays_.at(index) != nullptr; }
   Relay& get_relay(int index) const { return *relays_.at(index); }
   View get_stored_view() const { return decode_view(store.value.value_or("")).value_or(View{}); }
+  // The view of an earlier installation, with a higher epoch than any schedule reaches.
+  static std::string make_unrelated_backup();
   bool is_store_current() const { return get_stored_view() == written_view_; }
   int get_active_index() const { return to_underlying(get_stored_view().active.relay); }
   bool has_lease(int index) const {

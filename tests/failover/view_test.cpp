@@ -18,6 +18,13 @@ TEST(View, EncodesFormatVersion1) {
   EXPECT_EQ(decode_view(kVersion1Text), view);
 }
 
+TEST(View, KeepsItsOrigin) {
+  View view = *decode_view(kVersion1Text);
+  view.origin = Incarnation{0xcd};
+  EXPECT_THAT(encode_view(view), testing::EndsWith(R"("origin":"00000000000000cd"})"));
+  EXPECT_EQ(decode_view(encode_view(view)), view);
+}
+
 TEST(View, AcceptsAdditionsOfALaterRelease) {
   const auto view = decode_view(absl::StrReplaceAll(kVersion1Text, {{R"("switchover")", "\"new\",\n \"added\": [1]"}}));
   ASSERT_TRUE(view);
@@ -32,6 +39,7 @@ TEST(View, ErrorNamesTheFieldAndValue) {
            {"00ab", "00xy", R"(active: incarnation is "00000000000000xy")"},
            {R"("relay":0)", R"("relay":-1)", "standbys: relay is -1"},
            {R"("relay":0)", R"("relay":1)", "relay 1 is in the view twice"},
+           {"]}", R"(],"origin":5})", "origin is 5"},
            {"]}", "", "not JSON"},
            {"switchover", std::string(1000, 'x'), "the limit is 768"},
        }) {
