@@ -24,8 +24,8 @@ BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, stop_media, resume_med
 BOOST_DESCRIBE_ENUM(LinkDirection, both, to_peer)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, restart, pause, isolate, cut_link, drop_announcements, stall_media, impair,
                     drain, switchover)
-BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, engine, busiest_engine, random_engine, arbiter_leader,
-                    all_arbiters, segment, border_controller)
+BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, relay, engine, busiest_engine, random_engine, arbiter,
+                    arbiter_leader, all_arbiters, segment, border_controller)
 
 BOOST_DESCRIBE_STRUCT(LabSettings, (),
                       (seed, network, hosts, core_count, is_interactive, has_direct_links, scale, client_interface_name,

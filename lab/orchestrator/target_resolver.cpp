@@ -32,6 +32,10 @@ std::vector<const NodePlan*> TargetResolver::resolve_target(const FaultTarget& t
       return {&relays[monitor_.get_view(group).standby]};
     case TargetType::spare:
       return {&relays[monitor_.get_view(group).spare]};
+    case TargetType::relay:
+      return {&relays[target.index]};
+    case TargetType::arbiter:
+      return {&plan_.arbiters[target.index]};
     case TargetType::engine:
       return {&plan_.engines[target.index]};
     case TargetType::busiest_engine:

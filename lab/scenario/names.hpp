@@ -10,8 +10,8 @@ inline constexpr auto kActionNames =
     std::to_array<std::string_view>({"kill", "restart", "pause", "isolate", "cut_link", "drop_announcements",
                                      "stall_media", "impair", "drain", "switchover"});
 
-inline constexpr auto kTargetNames =
-    std::to_array<std::string_view>({"active", "standby", "spare", "engine:N", "engine:busiest", "engine:random",
-                                     "arbiter:leader", "arbiter:all", "segment", "border_controller:N"});
+inline constexpr auto kTargetNames = std::to_array<std::string_view>(
+    {"active", "standby", "spare", "relay:N", "engine:N", "engine:busiest", "engine:random", "arbiter:N",
+     "arbiter:leader", "arbiter:all", "segment", "border_controller:N"});
 
 }  // namespace pomona::lab

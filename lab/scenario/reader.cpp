@@ -167,6 +167,10 @@ Result<> check_target_exists(const FaultTarget& target, const ClusterSize& clust
   switch (target.type) {
     case TargetType::spare:
       return check_index(2, "relays", cluster.relays);
+    case TargetType::relay:
+      return check_index(target.index, "relays", cluster.relays);
+    case TargetType::arbiter:
+      return check_index(target.index, "arbiters", cluster.arbiters);
     case TargetType::engine:
       return check_index(target.index, "engines", cluster.engines);
     case TargetType::border_controller:
@@ -241,7 +245,7 @@ std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize
 
 double get_default_max_recovery_ms(const FaultTarget& target) {
   if (target.is_engine()) return 300;
-  const bool is_standby = target.is_relay() && target.type != TargetType::active;
+  const bool is_standby = target.type == TargetType::standby || target.type == TargetType::spare;
   return is_standby || target.is_arbiter() ? 0 : 500;
 }
 

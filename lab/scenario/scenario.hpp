@@ -92,9 +92,11 @@ enum class TargetType : std::uint8_t {
   active,
   standby,
   spare,
+  relay,
   engine,
   busiest_engine,
   random_engine,
+  arbiter,
   arbiter_leader,
   all_arbiters,
   segment,
@@ -103,12 +105,12 @@ enum class TargetType : std::uint8_t {
 
 struct FaultTarget {
   TargetType type = TargetType::active;
-  // The N of engine:N and border_controller:N.
+  // The N of relay:N, engine:N, arbiter:N and border_controller:N.
   std::uint32_t index = 0;
 
-  bool is_relay() const { return type <= TargetType::spare; }
+  bool is_relay() const { return type <= TargetType::relay; }
   bool is_engine() const { return type >= TargetType::engine && type <= TargetType::random_engine; }
-  bool is_arbiter() const { return type == TargetType::arbiter_leader || type == TargetType::all_arbiters; }
+  bool is_arbiter() const { return type >= TargetType::arbiter && type <= TargetType::all_arbiters; }
   bool operator==(const FaultTarget&) const = default;
 };
 

@@ -31,7 +31,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--background-calls", type=int, default=120000, help="concurrent calls of the lab's SBCs")
     parser.add_argument("--seed", type=int, default=1, help="of the calls and of the order and timing of incidents")
     parser.add_argument("--duration-s", type=float, default=0, help="repeat the round of incidents for this long")
-    parser.add_argument("--incidents", nargs="+", metavar="NAME", help="run only these; see incidents.py")
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--incidents", nargs="+", metavar="NAME", help="run only these; see incidents.py")
+    mode.add_argument("--pauses", action="store_true", help="instead, pause and restart random sets of nodes")
     parser.add_argument("--record-only", action="store_true", help="leave the verdict to checker.py")
     return parser.parse_args()
 
@@ -48,11 +50,11 @@ def capture_frames(cluster: Cluster, path: Path) -> Iterator[None]:
             process.send_signal(signal.SIGINT)
 
 
-async def run_incidents(runner: IncidentRunner, names: list[str] | None, duration_s: float) -> None:
+async def run_incidents(runner: IncidentRunner, arguments: argparse.Namespace) -> None:
     await runner.back_up_etcd()
-    end_time = time.time() + duration_s
+    names, end_time = arguments.incidents, time.time() + arguments.duration_s
     while True:
-        incidents = runner.draw_incidents()
+        incidents = runner.draw_pauses() if arguments.pauses else runner.draw_incidents()
         if unknown_names := set(names or []) - {fault.name for fault, _, _ in incidents}:
             raise ValueError(f"--incidents: unknown names {sorted(unknown_names)}")
         for incident in incidents:
@@ -73,7 +75,7 @@ async def record_traffic(cluster: Cluster, recorder: Recorder, arguments: argpar
                 calls.create_task(client.make_calls(Random(f"{arguments.seed}/{index}"), hold_time_s))
             await asyncio.sleep(2)
             runner = IncidentRunner(cluster, client, Random(arguments.seed))
-            await run_incidents(runner, arguments.incidents, arguments.duration_s)
+            await run_incidents(runner, arguments)
             client.is_stopping = True
         for task in service_tasks:
             task.cancel()

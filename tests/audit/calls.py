@@ -61,18 +61,23 @@ class Dialog(ABC):
         self._destinations: dict[int, Endpoint] = {}
         self._direction = "sendrecv"
         self._duplicates: list[asyncio.Task[Exchange]] = []
+        # A change went unanswered, so the client cannot know the relay's rule, and ends the call.
+        self._has_unknown_rule = False
 
     async def start_call(self, direction: str = "sendrecv") -> bool:
         self._direction = direction
         if await self._send_setup():
             self._update_routes()
             return True
-        self._release_call(verifies_absence=True)
+        if self._has_unknown_rule:
+            await self.end_call()
+        else:
+            self._release_call(verifies_absence=True)
         return False
 
     async def continue_call(self, duration_s: float) -> None:
         end_time = time.time() + duration_s
-        while time.time() < end_time and not self._client.is_stopping:
+        while time.time() < end_time and not self._client.is_stopping and not self._has_unknown_rule:
             await asyncio.sleep(min(self._random.uniform(0.5, 1.5), end_time - time.time()))
             await self.query_call()
             action, = self._random.choices(["none", "digit", "source", "hold", "move"], [55, 25, 10, 5, 5])
@@ -94,7 +99,7 @@ class Dialog(ABC):
         await self._send_request("get", self._format_query())
 
     async def end_call(self, loses_teardown: bool = False) -> None:
-        if loses_teardown:
+        if loses_teardown and not self._has_unknown_rule:
             now = time.time()
             self._client.recorder.add_event(
                 Exchange(self._call.number, "abandon", "", self._ports, start_time=now, end_time=now, outcome="ok"))
@@ -123,7 +128,10 @@ class Dialog(ABC):
 
     def _release_ports(self, ports: list[int]) -> None:
         rtp_port, rtcp_port = ports
-        if rtcp_port == rtp_port + 1:
+        if self._has_unknown_rule and self._call.protocol == "ng":
+            # Without request_order, the unanswered request would detach a call that reused its port before it arrives.
+            self._free_ports[:0] = [port for port in ports if port % 2 == 0]
+        elif rtcp_port == rtp_port + 1:
             self._free_ports.append(rtp_port)
         else:
             # The next call reuses only the RTCP port.
@@ -141,6 +149,7 @@ class Dialog(ABC):
         expects_audio = completes_negotiation and self._direction == "sendrecv"
         exchange = await self._record_exchange(
             Exchange(self._call.number, operation, request, list(self._ports), expects_audio))
+        self._has_unknown_rule |= exchange.has_unknown_effect()
         for index, endpoint in enumerate(exchange.local_endpoints):
             if endpoint:
                 self._destinations.setdefault(index, parse_endpoint(endpoint))

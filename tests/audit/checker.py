@@ -7,10 +7,11 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from control_checks import check_capacity, check_epochs, check_responses, check_rule
+from control_checks import check_capacity, check_epochs, check_responses
 from history import History
 from media_checks import LegChecker
-from record import Fault, Record, SchedulingDelay, read_record
+from record import Fault, Pause, Record, SchedulingDelay, read_record
+from rule_checks import RuleChecker
 from verdict import Verdict, Violation
 
 # A record in which one of these has nothing to judge proves nothing.
@@ -21,11 +22,11 @@ REQUIRED_CHECKS = ("P1 call exists", "P2 payload is the peer's", "P3 gap", "P3 p
 def judge_record(record: Record) -> Verdict:
     history, faults, verdict = History(record), record.list_events(Fault), Verdict()
     for call in history.calls.values():
-        check_rule(call, verdict)
+        RuleChecker(call, verdict).check_rule()
         for leg in call.legs:
             LegChecker(history, faults, call, leg, verdict).check_leg()
     for datagram in history.unattributed_datagrams:
-        verdict.judge_item("P2 endpoint belongs to the call", False, datagram.time,
+        verdict.judge_item("P2 endpoint belongs to the call", history.is_from_unnamed_leg(datagram), datagram.time,
                            "packet on port {} from {}, which no response named", datagram.port, datagram.peer)
     check_responses(history, verdict)
     check_epochs(history, verdict)
@@ -36,7 +37,7 @@ def judge_record(record: Record) -> Verdict:
 
 
 def print_violations(record: Record, violations: list[Violation]) -> None:
-    """Prints the first violation of each check in each incident, with the longest scheduling delay around it."""
+    """Prints the first violation of each check in each incident, with the delays and pauses around it."""
     faults, delays = record.list_events(Fault), record.list_events(SchedulingDelay)
     groups = defaultdict(list)
     for violation in sorted(violations, key=lambda violation: violation.time):
@@ -49,6 +50,11 @@ def print_violations(record: Record, violations: list[Violation]) -> None:
         if nearby_delays := [delay for delay in delays if abs(delay.time - first.time) < 0.5]:
             delay = max(nearby_delays, key=lambda delay: delay.delay_s)
             print(f"  {delay.thread} waited {delay.delay_s * 1000:.0f} ms for a CPU")
+        for pause in record.list_events(Pause):
+            if pause.start_time <= first.time <= pause.end_time + 0.5:
+                print(f"  {pause.node}/{pause.thread or 'all threads'} was stopped from "
+                      f"{pause.start_time - first.time:+.3f} s to {pause.end_time - first.time:+.3f} s"
+                      + (", and restarted" if pause.ends_in_restart else ""))
 
 
 def check_directory(directory: Path) -> int:

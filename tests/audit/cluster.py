@@ -17,6 +17,7 @@ from record import Recorder, SchedulingDelay
 
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
+ETCDCTL = ("env", "--ignore-environment", "ETCDCTL_API=3", "etcdctl")
 MIN_RECORDED_DELAY_S = 0.04
 
 
@@ -48,10 +49,11 @@ def enter_namespace(descriptor: int) -> None:
         raise OSError(ctypes.get_errno(), "setns failed")
 
 
-async def run_command(*command: str | Path) -> None:
+async def run_command(*command: str | Path) -> str:
     result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
     if result.returncode != 0:
         raise RuntimeError(f"{command} exited with status {result.returncode}: {result.stderr}")
+    return result.stdout
 
 
 @contextmanager

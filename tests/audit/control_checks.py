@@ -1,10 +1,10 @@
-"""Checks of responses and epochs: P1, P5, P6 and admission."""
+"""Checks of responses and epochs: P5, P6 and admission."""
 
 import struct
 from collections import defaultdict
 from itertools import pairwise
 
-from history import CallHistory, History
+from history import History
 from record import FORGED_EPOCH, Assertion, Exchange, Fault, Status
 from verdict import Verdict
 
@@ -12,37 +12,17 @@ from verdict import Verdict
 VIRTUAL_PREFIX = bytes([198, 18, 1])
 
 
-def check_rule(call: CallHistory, verdict: Verdict) -> None:
-    exists = False
-    identities: dict[tuple[str, int], object] = {}
-    for exchange in call.exchanges:
-        context = exchange.end_time, "call {}: {} returned {}", call.call.number, exchange.operation, exchange.attempts
-        if exchange.operation == "create":
-            exists = exchange.outcome == "ok"
-        elif not exists:
-            verdict.judge_item("P1 ended call stays absent", exchange.outcome != "ok", *context)
-        else:
-            is_retried_delete = exchange.operation == "delete" and len(exchange.attempts) > 1
-            verdict.judge_item("P1 call exists", exchange.outcome != "not_found" or is_retried_delete, *context)
-            exists = exchange.operation != "delete"
-        if exists and exchange.remote_ports:
-            expected_ports = [rtp_port for rtp_port, _ in exchange.ports]
-            verdict.judge_item("P1 rule is as acknowledged", exchange.remote_ports == expected_ports, *context)
-        for name in ("local_endpoints", "ssrcs"):
-            for index, value in enumerate(getattr(exchange, name)):
-                if value is not None:
-                    is_unchanged = identities.setdefault((name, index), value) == value
-                    verdict.judge_item("P1 rule is as acknowledged", is_unchanged, *context)
-
-
 def check_responses(history: History, verdict: Verdict) -> None:
     faults = history.record.list_events(Fault)
     for exchange in history.record.list_events(Exchange):
         call = history.calls[exchange.call_number].call
         context = exchange.end_time, "call {}: {} returned {}", call.number, exchange.operation, exchange.attempts[-1:]
-        is_answered = exchange.outcome != "unanswered" and (exchange.outcome != "error" or exchange.is_duplicate)
+        if exchange.outcome == "unanswered":
+            is_answered = any(fault.is_outage_at(exchange.end_time) for fault in faults)
+        else:
+            is_answered = exchange.outcome != "error" or exchange.is_duplicate
         verdict.judge_item("request is answered", is_answered, *context)
-        if exchange.is_duplicate:
+        if exchange.is_duplicate or exchange.outcome == "unanswered":
             continue
         if exchange.operation == "create" or exchange.outcome == "refused":
             scopes = {fault.allowed_refusals for fault in faults if exchange.operation == "create"

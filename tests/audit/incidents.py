@@ -12,7 +12,8 @@ from typing import Any
 
 import bad_input
 from calls import Client
-from cluster import Cluster, run_command
+from cluster import ETCDCTL, Cluster, run_command
+from pauses import PauseRunner
 from record import Assertion, Fault, Status
 from signaling import format_http_request
 
@@ -20,7 +21,6 @@ RELAY_TIMEOUT_S = 0.5
 ENGINE_TIMEOUT_S = 0.3
 # A relay is a confirmed standby, and an engine is live, this long after its fault has ended.
 REJOIN_TIMEOUT_S = 5
-ETCDCTL = ("env", "--ignore-environment", "ETCDCTL_API=3", "etcdctl")
 
 # Arguments of `pomona-lab fault`, several of them to apply at once, a delay in seconds, or a function.
 Step = str | tuple[str, ...] | float | Callable[[], Awaitable[object]]
@@ -95,6 +95,12 @@ class IncidentRunner:
         random.shuffle(incidents)
         return incidents
 
+    def draw_pauses(self) -> list[Incident]:
+        """Returns one schedule of random pauses, and an interval after it in which every promise applies in full."""
+        runner = PauseRunner(self._cluster, self._client.recorder, self._random)
+        fault = Fault("random_pauses", REJOIN_TIMEOUT_S, allowed_refusals="all", is_outage=True)
+        return [(fault, [runner.run_schedule], 0), (Fault("after_pauses"), [], 1)]
+
     async def run_incident(self, incident: Incident) -> None:
         fault, steps, duration_s = incident
         print(f"{time.strftime('%T')} {fault.name}", flush=True)
@@ -111,6 +117,7 @@ class IncidentRunner:
         await self._get_active_status()
         await asyncio.sleep(fault.applied_time + duration_s + RELAY_TIMEOUT_S - time.time())
         await self._wait_until_recovered()
+        await asyncio.sleep(fault.applied_time + fault.recovery_timeout_s - time.time())
         fault.end_time = time.time()
         self._client.recorder.add_event(fault)
 

@@ -54,11 +54,11 @@ class LegChecker:
     def _check_destinations(self) -> None:
         for is_rtcp, datagrams in enumerate([self._leg.received_rtp, self._leg.received_rtcp]):
             owner = self._call.call.number, self._leg.index, bool(is_rtcp)
-            bindings = {port: [binding for binding in self._history.bindings.get(port, [])
+            bindings = {port: [binding for binding in self._history.list_bindings(port)
                                if (binding.call_number, binding.leg_index, binding.is_rtcp) == owner]
                         for port in {datagram.port for datagram in datagrams}}
             for time, _, port, _, _ in datagrams:
-                is_bound = any(binding.start_time <= time <= binding.end_time for binding in bindings[port])
+                is_bound = any(self._history.permits_packet(binding, port, time) for binding in bindings[port])
                 self._judge_item("P2 endpoint belongs to the call", is_bound, time,
                                  "packet on port {} at {:.3f}, outside {}", port, time, bindings[port])
 
@@ -101,6 +101,8 @@ class LegChecker:
                 self._verdict.worst_gaps_s[name] = max(self._verdict.worst_gaps_s.get(name, 0), end - start)
 
     def _is_gap_allowed(self, fault: Fault, start: float, end: float) -> bool:
+        if fault.is_outage:
+            return start >= fault.start_time - MAX_UNAFFECTED_GAP_S and fault.is_outage_at(end)
         if (start < fault.start_time - MAX_UNAFFECTED_GAP_S
                 or end > min(start, fault.applied_time) + fault.recovery_timeout_s):
             return False

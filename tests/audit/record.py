@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from socket import inet_aton, inet_ntoa
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, get_args
 
 PTIME_S = 0.02
 SAMPLE_RATE = 8000
@@ -49,7 +49,7 @@ class Exchange:
     ports: list[list[int]]
     # Whether audio must flow once this request is acknowledged.
     expects_audio: bool = False
-    # A delayed copy of a request that has been answered.
+    # A delayed copy of an earlier request.
     is_duplicate: bool = False
     start_time: float = 0
     end_time: float = 0
@@ -61,6 +61,9 @@ class Exchange:
     ssrcs: list[int | None] = field(default_factory=list)
     # 0 for a detached leg.
     remote_ports: list[int] = field(default_factory=list)
+
+    def has_unknown_effect(self) -> bool:
+        return self.outcome == "unanswered" and self.operation != "get"
 
 
 @dataclass
@@ -74,9 +77,25 @@ class Fault:
     engines: list[str] = field(default_factory=list)
     max_lost_packet_count: int | None = None
     allowed_refusals: str = "none"  # or normal (priority), all
+    # No service is promised before applied_time, at which all nodes run again. recovery_timeout_s counts from then.
+    is_outage: bool = False
     start_time: float = 0
     applied_time: float = 0
     end_time: float = 0
+
+    def is_outage_at(self, time: float) -> bool:
+        return self.is_outage and self.start_time <= time <= self.applied_time + self.recovery_timeout_s
+
+
+@dataclass
+class Pause:
+    """A node, or one of its threads, was stopped during an outage. This explains a violation, and excuses none."""
+
+    node: str
+    start_time: float
+    end_time: float = 0
+    thread: str | None = None
+    ends_in_restart: bool = False
 
 
 @dataclass
@@ -118,9 +137,9 @@ class Frame(NamedTuple):
     content: bytes
 
 
-Event = Call | Exchange | Fault | Status | Assertion | SchedulingDelay
+Event = Call | Exchange | Fault | Pause | Status | Assertion | SchedulingDelay
 EventType = TypeVar("EventType", bound=Event)
-EVENT_TYPES = {type_.__name__: type_ for type_ in (Call, Exchange, Fault, Status, Assertion, SchedulingDelay)}
+EVENT_TYPES = {type_.__name__: type_ for type_ in get_args(Event)}
 
 
 @dataclass

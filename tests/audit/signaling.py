@@ -1,4 +1,4 @@
-"""HTTP and ng clients. Each retries a request unchanged until it is answered, and fills in its Exchange."""
+"""HTTP and ng clients. Each repeats a request until a response or a timeout, and fills in its Exchange."""
 
 import asyncio
 import json

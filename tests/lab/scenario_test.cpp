@@ -32,7 +32,7 @@ TEST(ScenarioReader, AcceptsByteOrderMarkCarriageReturnsAndIntegersForFloats) {
 TEST(ScenarioReader, DefaultDeadlineDependsOnTheTarget) {
   const std::map<std::string, double> expected_deadlines = {
       {"active", 500}, {"segment", 500}, {"border_controller:3", 500}, {"engine:19", 300}, {"engine:random", 300},
-      {"standby", 0},  {"spare", 0},     {"arbiter:leader", 0}};
+      {"standby", 0},  {"spare", 0},     {"arbiter:leader", 0},        {"arbiter:2", 0},   {"relay:2", 500}};
   for (const auto& [target, deadline] : expected_deadlines) {
     const Fault fault = parse_scenario(fmt::format("[[faults]]\ntarget = '{}'", target), "").value().faults.at(0);
     EXPECT_EQ(fault.max_recovery_ms, deadline) << target;
@@ -54,6 +54,8 @@ TEST(ScenarioReader, ErrorsNameTheKeyAndTheValue) {
       {"[[faults]]\ntarget = 'engine:1x'", "target", "engine:1x"},
       {"[[faults]]\ntarget = 'engine:N'", "target", "got \"engine:N\""},
       {"[[faults]]\naction = 'drain'", "target", "active"},
+      {"[[faults]]\ntarget = 'relay:3'", "target", "cluster.relays is 3"},
+      {"[[faults]]\ntarget = 'arbiter:3'", "target", "cluster.arbiters is 3"},
       {"[[faults]]\ngroup = 1", "group", "1"},
       {"[[faults]]\naction = 'cut_link'\ntarget = 'standby'", "peer", "standby"},
       {"[cluster]\nrelays = 2\n[[faults]]\ntarget = 'spare'", "target", "spare"},
