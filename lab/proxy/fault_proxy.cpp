@@ -230,8 +230,9 @@ void FaultProxy::add_link(const ProxyLink& link) {
 
 void FaultProxy::start_thread() {
   state_->thread = state_->context.loop.start_thread("fault-proxy");
-  // A real network does not wait for a core. Without the privilege for this, a busy machine delays heartbeats.
-  const sched_param parameters{.sched_priority = 1};
+  // A real network does not wait for a core, so this thread preempts the nodes' media threads. Without the privilege
+  // for this, a busy machine delays heartbeats.
+  const sched_param parameters{.sched_priority = 3};
   ::pthread_setschedparam(state_->thread.native_handle(), SCHED_FIFO, &parameters);
 }
 
