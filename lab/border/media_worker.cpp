@@ -1,6 +1,5 @@
 #include "lab/border/media_worker.hpp"
 
-#include "common/thread_priority.hpp"
 #include "lab/node/lab_clock.hpp"
 
 namespace pomona::lab {
@@ -35,7 +34,6 @@ void MediaWorker::post_command(const LegCommand& command) {
 
 void MediaWorker::run_loop(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "border-media");
-  raise_media_thread_priority();
   const std::stop_callback wake_on_stop(stop, [this] { queue_.wake(); });
   TimePoint arp_request_time;
   while (!stop.stop_requested()) {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "common/thread_priority.hpp"
-
 namespace pomona::lab {
 namespace {
 
@@ -75,7 +73,6 @@ SegmentCounters Segment::get_counters() {
 void Segment::run_worker(SegmentWorker& worker, const std::stop_token& stop) {
   const std::stop_callback wake_on_stop(stop, [&] { worker.wake(); });
   pthread_setname_np(pthread_self(), "segment-media");
-  raise_media_thread_priority();
   const Duration max_interval = 2 * config_.batch_interval;
   TimePoint previous_start_time;
   while (!stop.stop_requested()) {

@@ -5,8 +5,6 @@
 
 #include <thread>
 
-#include "common/thread_priority.hpp"
-
 namespace pomona::engine {
 namespace {
 
@@ -31,7 +29,6 @@ std::size_t MediaLoop::get_queued_command_count() {
 
 void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control) {
   pthread_setname_np(pthread_self(), "engine-media");
-  raise_media_thread_priority();
   std::vector<pollfd> descriptors;
   descriptors.reserve(transports_.size());
   for (const auto& transport : transports_) descriptors.push_back({transport->get_descriptor(), POLLIN});

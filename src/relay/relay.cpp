@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "common/thread_priority.hpp"
 #include "relay/metrics.hpp"
 
 namespace pomona::relay {
@@ -13,14 +12,11 @@ namespace {
 enum class Priority : std::uint8_t {
   // For threads that can use a whole core, and so must not be able to starve the rest of the host.
   high,
-  // Like `high`, and above the control thread if the process was started under a real-time policy.
-  media,
   real_time,
 };
 
 bool set_thread_priority(Priority priority) {
-  if (priority == Priority::media) raise_media_thread_priority();
-  if (priority != Priority::real_time) {
+  if (priority == Priority::high) {
     // A process that was started with a higher priority keeps it.
     return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
   }
@@ -69,7 +65,7 @@ void Relay::start_threads() {
   const auto send_keepalives = [this] { heartbeat_.send_due_keepalives(); };
   for (std::size_t index = 0; index < dataplane_.get_worker_count(); ++index) {
     threads_.push_back(
-        start_thread(fmt::format("worker-{}", index), Priority::media,
+        start_thread(fmt::format("worker-{}", index), Priority::high,
                      std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index, send_keepalives)));
   }
   threads_.push_back(
