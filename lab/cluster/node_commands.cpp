@@ -169,6 +169,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   text += format_group_tables(plan);
   if (plan.settings.network == NetworkType::xdp && plan.engines.size() > kMaxEngineCountForDefaultProbes)
     text += "\n[timers]\nprobe_interval_ms = 20\nmin_engine_timeout_ms = 80\n";
+  if (plan.scenario.cluster.engines_per_failure_domain > 1) text += "\n[calls]\nreserve = \"largest_failure_domain\"\n";
   text += fmt::format("\n[api]\nlisten = {:?}\ntoken_file = \"api.token\"\n", to_string(relay.api_endpoint));
   text += fmt::format("\n[ng]\nport = {}\nallowed_sources = {}\n", group.ng_endpoint.port,
                       format_prefixes(group.border_prefixes));

@@ -71,14 +71,17 @@ bool is_engine_live(const RunLog& log, const EnginePlan& engine, TimePoint time)
   });
 }
 
-// Returns the cost in use from which a refusal is justified.
+// Returns the cost in use from which a refusal is justified. Unless the scenario says otherwise, each engine is a
+// failure domain of its own.
 double compute_refusal_threshold(const Judgment& judgment, TimePoint time) {
   double live_capacity = 0;
-  std::uint32_t largest_capacity = 0;
+  double largest_capacity = 0;
+  std::vector<double> domain_capacities(judgment.plan.engines.size());
   for (const EnginePlan& engine : judgment.plan.engines) {
     if (!is_engine_live(judgment.log, engine, time)) continue;
     live_capacity += engine.capacity;
-    largest_capacity = std::max(largest_capacity, engine.capacity);
+    const std::uint32_t domain = engine.index / judgment.plan.scenario.cluster.engines_per_failure_domain;
+    largest_capacity = std::max(largest_capacity, domain_capacities[domain] += engine.capacity);
   }
   return kJustifiedUtilization * (live_capacity - largest_capacity);
 }

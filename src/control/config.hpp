@@ -33,7 +33,7 @@ struct Config {
   // Applies instead while a call is on hold or has a leg that is not yet signaled.
   std::chrono::seconds hold_timeout = 3600s;
 
-  placement::ReservePolicy reserve_policy = placement::ReservePolicy::largest_failure_domain;
+  placement::ReservePolicy reserve_policy = placement::ReservePolicy::largest_engine;
   placement::HealthConfig engine_health;
 };
 

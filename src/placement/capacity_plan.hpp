@@ -14,7 +14,9 @@ namespace pomona::placement {
 // The failure that admission keeps free capacity for.
 enum class ReservePolicy : std::uint8_t {
   largest_engine,
-  // An engine that names no domain is a domain of its own.
+  // Keeps every call pinned through the loss of a rack. It is not the default because it refuses calls while that much
+  // capacity is free; choose it for a pool that is sized with a spare domain (journal/engine-health.md). An engine that
+  // names no domain is a domain of its own.
   largest_failure_domain,
 };
 

@@ -27,5 +27,5 @@ def test_reserve_absorbs_a_failure_domain(tmp_path: Path) -> None:
     burst = {"at_s": 0, "duration_s": 1, "setups_per_s": 200}
     faults = [make_fault(1.5, "kill", f"engine:{index}") for index in (2, 3)]
     report = run_scenario(write_scenario(tmp_path, cluster, {"calls": 350, "setups_per_s": 0}, duration_s=3,
-                                         bursts=[burst], faults=faults, expect={"refusal_windows_s": [[0, 1.4]]}))
+                                         bursts=[burst], faults=faults))
     assert report["peak_calls"] == 400 and report["setups"]["refused"] > 0

@@ -55,6 +55,18 @@ TEST_F(CallCheck, JustifiesARefusalOnlyNearCapacity) {
   EXPECT_EQ(report.violations, Violations{.unjustified_refusals = 1});
 }
 
+TEST_F(CallCheck, JustifiesARefusalByAFailureDomainOnlyIfTheScenarioHasOne) {
+  plan.scenario.cluster.engines_per_failure_domain = 2;
+  start_call({.cost = 94}, 0);
+  add_call_record({}, SetupOutcome::refused);
+  advance_time(1s);
+  start_call({}, 1);
+  add_call_record({}, SetupOutcome::refused);
+  EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 1});
+  plan.scenario.cluster.engines_per_failure_domain = 1;
+  EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 2});
+}
+
 TEST_F(CallCheck, CountsAReturningEngineAsLiveAfterFiveSeconds) {
   start_call({.cost = 95});
   apply_fault(FaultAction::pause, plan.engines[2], 300ms, 1s);
