@@ -12,6 +12,9 @@ bool is_explained_by(const ObservedFailover& failover, const AppliedFault& appli
   const FaultAction action = applied.fault.action;
   if (action == FaultAction::impair || action == FaultAction::drop_announcements) return false;
   if (failover.time < applied.start_time || failover.time - kObservationDelay > applied.end_time) return false;
+  // The target of a switchover may be the successor.
+  if (action == FaultAction::switchover && failover.node_name.starts_with("relay-"))
+    return failover.group == applied.fault.group;
   const auto is_involved = [&](const NodePlan* node) {
     return node->name == failover.node_name || (node->type == NodeType::segment && node->index == failover.group);
   };

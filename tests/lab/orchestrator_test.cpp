@@ -68,6 +68,12 @@ TEST_F(FaultTest, FailoverIsPlannedOnlyForTheTargetDuringItsFault) {
       3U);
 }
 
+TEST_F(FaultTest, SwitchoverToAStandbyExplainsOnlyTheTakeoverOfItsGroup) {
+  const std::vector<AppliedFault> faults = {{{.action = FaultAction::switchover, .group = 1}, {&relay}, {}, kNow, kNow}};
+  EXPECT_EQ(count_unplanned({{kNow + 80ms, 1, "relay-4"}}, faults), 0U);
+  EXPECT_EQ(count_unplanned({{kNow + 80ms, 0, "relay-0"}, {kNow + 80ms, 1, "engine-0"}}, faults), 2U);
+}
+
 TEST(Summary, NamesTheViolatedPromise) {
   const std::string text = format_summary({.violations = {.misdelivered_packets = 2}}, {});
   EXPECT_THAT(text, testing::ContainsRegex("P1[^\n]*held\nP2[^\n]*VIOLATED: misdelivered_packets = 2\n"));

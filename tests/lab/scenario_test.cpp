@@ -81,6 +81,8 @@ TEST(ScenarioGenerator, ScenariosAreValidRepeatableAndCoverEveryTarget) {
     ASSERT_EQ(text, generate_scenario({.seed = seed}));
     for (const Fault& fault : make_test_plan(text).scenario.faults) targets.insert(fault.target.type);
   }
+  // The generator names relays and arbiters by role, because deadlines and refusal windows depend on it.
+  for (const TargetType type : {TargetType::relay, TargetType::arbiter}) EXPECT_TRUE(targets.insert(type).second);
   EXPECT_EQ(targets.size(), kTargetNames.size());
 }
 
