@@ -1,5 +1,7 @@
-"""Checks of responses and epochs: P5, P6 and admission."""
+"""Checks of responses and frames: admission, virtual endpoints, signaling, P5 and P6."""
 
+import math
+import socket
 import struct
 from collections import defaultdict
 from itertools import pairwise
@@ -10,6 +12,7 @@ from verdict import Verdict
 
 # 198.18.1.0/24 holds the lab's virtual IPs of group 0.
 VIRTUAL_PREFIX = bytes([198, 18, 1])
+QUARANTINE_S = 4
 
 
 def check_responses(history: History, verdict: Verdict) -> None:
@@ -34,11 +37,36 @@ def check_responses(history: History, verdict: Verdict) -> None:
         verdict.judge_item("incident ends as expected", assertion.holds, assertion.time, "{}", assertion.description)
 
 
+def check_quarantine(history: History, verdict: Verdict) -> None:
+    """A virtual endpoint that is reused too early would accept late packets from a reused SBC port."""
+    # By endpoint and call: the latest time at which it can have been allocated, and the earliest of its release.
+    uses: dict[str, dict[int, tuple[float, float]]] = defaultdict(dict)
+    for number, call in history.calls.items():
+        for exchange in call.exchanges:
+            for endpoint in filter(None, exchange.local_endpoints):
+                uses[endpoint][number] = uses[endpoint].get(number, (exchange.end_time,))[0], exchange.start_time
+    for endpoint, intervals in uses.items():
+        for (_, release_time), (allocation_time, _) in pairwise([(0, -math.inf), *sorted(intervals.values())]):
+            verdict.judge_item("P2 virtual endpoint is quarantined", allocation_time - release_time >= QUARANTINE_S,
+                               allocation_time, "{} is reused after {:.3f} s", endpoint, allocation_time - release_time)
+
+
+def check_protocols(history: History, verdict: Verdict) -> None:
+    """Only media and ng replies, both UDP, may come from a virtual IP. An ICMP error could end a call."""
+    for time, frame in history.record.frames:
+        if is_virtual_ipv4(frame):
+            verdict.judge_item("P3 no signaling", frame[23] == socket.IPPROTO_UDP, time, "IP protocol {}", frame[23])
+
+
+def is_virtual_ipv4(frame: bytes) -> bool:
+    return frame[12:14] == b"\x08\x00" and frame[26:29] == VIRTUAL_PREFIX
+
+
 def parse_epoch(frame: bytes) -> int | None:
     """Returns the epoch of a frame from a virtual IP. Fragments carry none; unsigned ARP counts as epoch 0."""
     if frame[12:14] == b"\x08\x06" and frame[28:31] == VIRTUAL_PREFIX:
         return int.from_bytes(frame[48:52], "big") if frame[42:46] == b"POM1" else 0
-    if frame[12:14] == b"\x08\x00" and frame[26:29] == VIRTUAL_PREFIX:
+    if is_virtual_ipv4(frame):
         identification, fragment_field = struct.unpack_from("!HH", frame, 18)
         return None if fragment_field & 0x3fff else int(identification)
     return None

@@ -46,6 +46,7 @@ class LegChecker:
         self._check_loss()
         self._check_identity()
         self._check_counters()
+        self._check_audio_order()
         self._check_digits()
 
     def _judge_item(self, check: str, holds: bool, time: float, template: str, *arguments: object) -> None:
@@ -152,6 +153,15 @@ class LegChecker:
             error_s = compute_steps(previous, current)[1] / SAMPLE_RATE - (current.time - previous.time)
             self._judge_item("P4 timestamp follows time", abs(error_s) <= MAX_CLOCK_ERROR_S, current.time,
                              "the step differs from the elapsed time by {:.3f} s", error_s)
+
+    def _check_audio_order(self) -> None:
+        """Rewritten counters would hide audio that a node has replayed, or has released after newer audio."""
+        send_times = {get_rtp_payload(packet): packet.time for packet in self._source_rtp if not is_digit(packet)}
+        times = [(send_time, packet.time) for packet in self._leg.received_rtp
+                 if (send_time := send_times.get(get_rtp_payload(packet)))]
+        for (previous, _), (current, arrival_time) in pairwise(times):
+            self._judge_item("P4 audio is in order", previous < current, arrival_time,
+                             "audio sent at {:.3f} follows audio sent at {:.3f}", current, previous)
 
     def _check_digits(self) -> None:
         timestamps: dict[tuple[int, int], bytes] = {}

@@ -15,7 +15,9 @@ from random import Random
 from cluster import ETCDCTL, Cluster, run_command
 from record import Pause, Recorder
 
-MIN_PAUSE_S, MAX_PAUSE_S = 0.01, 15
+# A schedule draws its pauses from one range: around the timeouts of failure detectors, of held frames, or of requests.
+PAUSE_RANGES_S = [(0.01, 0.1), (0.03, 0.6), (0.1, 3), (0.01, 15), (1, 15)]
+RESTART_TIMEOUT_S = 15
 # No pause starts later than this.
 SCHEDULE_DURATION_S = 12
 # Per list in cluster.json: the prefix of a fault target, and the probability that a node takes part in a schedule.
@@ -66,17 +68,17 @@ class PauseRunner:
         while not nodes:
             nodes = [(key, index) for key, (_, probability) in NODE_TYPES.items()
                      for index in range(len(description[key])) if random.random() < probability]
-        # A low maximum gives many pauses around the timeouts of the failure detectors.
-        max_pause_s = random.choice([0.1, 0.6, 3, MAX_PAUSE_S])
+        range_s = random.choice(PAUSE_RANGES_S)
         async with asyncio.TaskGroup() as tasks:
             for key, index in nodes:
-                tasks.create_task(self._pause_repeatedly(key, index, max_pause_s, Random(random.random())))
+                tasks.create_task(self._pause_repeatedly(key, index, range_s, Random(random.random())))
 
-    async def _pause_repeatedly(self, key: str, index: int, max_pause_s: float, random: Random) -> None:
+    async def _pause_repeatedly(self, key: str, index: int, range_s: tuple[float, float], random: Random) -> None:
+        min_pause_s, max_pause_s = range_s
         end_time = time.time() + SCHEDULE_DURATION_S
-        while time.time() + (delay_s := random.expovariate(1 / min(2 * max_pause_s, 0.8))) < end_time:
+        while time.time() + (delay_s := random.expovariate(1 / min(max_pause_s, 1))) < end_time:
             await asyncio.sleep(delay_s)
-            duration_s = math.exp(random.uniform(math.log(MIN_PAUSE_S), math.log(max_pause_s)))
+            duration_s = math.exp(random.uniform(math.log(min_pause_s), math.log(max_pause_s)))
             await self._pause_node(key, index, duration_s, random)
 
     async def _pause_node(self, key: str, index: int, duration_s: float, random: Random) -> None:
@@ -110,6 +112,6 @@ class PauseRunner:
     async def _restart_node(self, key: str, index: int, previous_pid: int) -> None:
         prefix, _ = NODE_TYPES[key]
         await self._cluster.apply_fault(f"restart {prefix}{index}" if prefix else "restart segment")
-        async with asyncio.timeout(MAX_PAUSE_S):
+        async with asyncio.timeout(RESTART_TIMEOUT_S):
             while self._cluster.read_description()[key][index]["pid"] == previous_pid:
                 await asyncio.sleep(0.02)

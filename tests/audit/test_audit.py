@@ -2,6 +2,7 @@
 
 import copy
 import os
+import socket
 import subprocess
 import sys
 from collections import Counter
@@ -12,10 +13,10 @@ from pathlib import Path
 import pytest
 
 from checker import judge_record, print_violations
-from control_checks import parse_epoch
+from control_checks import is_virtual_ipv4, parse_epoch
 from history import History
-from media_checks import is_digit
-from record import FORGED_EPOCH, Assertion, Datagram, Fault, Frame, Record, Status, read_record
+from media_checks import get_rtp_payload, is_digit
+from record import FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Fault, Frame, Record, Status, read_record
 
 INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs", "engine_address_conflict"]
 
@@ -61,6 +62,20 @@ class RecordEditor:
         time, frame = next(frame for frame in reversed(self.record.frames) if frame.content[42:46] == b"POM1")
         self.record.frames.append(Frame(time, frame[:22] + bytes(6) + frame[28:]))
 
+    def append_icmp_frame(self) -> None:
+        time, frame = next(frame for frame in reversed(self.record.frames) if is_virtual_ipv4(frame.content))
+        self.record.frames.append(Frame(time, frame[:23] + bytes([socket.IPPROTO_ICMP]) + frame[24:]))
+
+    def replay_audio(self) -> None:
+        """Puts the first audio of the stream behind the header of a later packet."""
+        audio = next(get_rtp_payload(packet) for packet in self.packets if not is_digit(packet))
+        self.replace_datagram(self.packet, self.packet._replace(payload=self.packet.payload[:RTP_HEADER.size] + audio))
+
+    def reuse_virtual_endpoint(self) -> None:
+        time = self.call.exchanges[0].end_time + 1
+        self.record.events += [replace(self.call.call, number=0),
+                               replace(self.call.exchanges[0], call_number=0, start_time=time, end_time=time, ports=[])]
+
     def drop_packets(self, fault_name: str, duration_s: float) -> None:
         start = next(fault.start_time for fault in self.record.list_events(Fault) if fault.name == fault_name)
         self.record.datagrams = [datagram for datagram in self.record.datagrams
@@ -91,6 +106,8 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P2 endpoint belongs to the call",
      lambda editor: editor.record.datagrams.append(editor.packet._replace(peer=("198.18.1.1", 4096)))),
     ("P2 payload is the peer's", lambda editor: editor.add_to_field(12, 4, 1)),
+    ("P2 virtual endpoint is quarantined", RecordEditor.reuse_virtual_endpoint),
+    ("P3 no signaling", RecordEditor.append_icmp_frame),
     ("P3 gap", lambda editor: editor.drop_packets("relay_kill", 0.56)),
     ("P3 gap", lambda editor: editor.drop_packets("wrong_source", 0.16)),
     # Within the deadline, but also on the calls of the other engines.
@@ -104,6 +121,7 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P4 sequence number", lambda editor: editor.add_to_field(2, 2, 3000, editor.packets[-1])),
     ("P4 timestamp", lambda editor: editor.add_to_field(4, 4, -80000)),
     ("P4 timestamp follows time", lambda editor: editor.add_to_field(4, 4, 4800)),
+    ("P4 audio is in order", RecordEditor.replay_audio),
     ("P4 digit is heard once", RecordEditor.repeat_digit),
     ("P5 no older epoch", lambda editor: editor.append_frame(-1)),
     ("P5 one sender per epoch", lambda editor: editor.append_frame(0, bytes(6))),
