@@ -1,5 +1,7 @@
 #include "agent/adapter.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "engine/file_names.hpp"
 #include "packet/rtcp.hpp"
 #include "sdp/proto_conversion.hpp"
@@ -20,19 +22,18 @@ std::string serialize_media_settings(const proto::Call& call) {
 }  // namespace
 
 Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
-                 std::function<void()> handle_restart, FailureHandler handle_failure)
+ Handlers handlers)
     : capacity_(capacity),
       prepared_call_count_(config.prepared_call_count),
-      handle_failure_(std::move(handle_failure)),
+      handlers_(std::move(handlers)),
       prompts_(config.prompt_directory, disk_thread_),
       driver_(make_backend, config.local_address),
-      health_check_(driver_, capacity, config.health_timeout, std::move(handle_restart)) {}
+      health_check_(driver_, capacity, config.health_timeout, handlers_.handle_restart) {}
 
 void Adapter::start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) {
   Session& session = sessions_[index];
   session.description = description;
   session.last_receive_time = now;
-  session.is_failure_reported = false;
   create_call(session, now);
 }
 
@@ -56,8 +57,11 @@ void Adapter::handle_tick(TimePoint now, engine::MediaOutput& output) {
   driver_.dispatch_events();
   health_check_.handle_tick(now);
   for (auto& [index, session] : sessions_) {
-    if (session.prompt && session.call->get_status() == BackendCall::Status::ready) send_prompt(session, now);
+    const BackendCall::Status status = session.call->get_status();
+    if (status == BackendCall::Status::ready && session.prompt) send_prompt(session, now);
+    if (status == BackendCall::Status::failed && !session.is_failure_reported) report_failure(session);
   }
+  if (capacity_probe_) update_usable_capacity();
   if (now >= next_repair_time_ && is_healthy(now)) {
     next_repair_time_ = now + kRepairInterval;
     repair_calls(now);
@@ -72,6 +76,7 @@ void Adapter::create_call(Session& session, TimePoint now) {
              .parties = {Party{call.legs(0)}, Party{call.legs(call.legs_size() - 1)}},
              .is_recorded = call.service().record()};
   session.prompt.reset();
+  session.is_failure_reported = false;
   if (call.service().type() == proto::Service::TYPE_PROMPT) {
     // The engine transcodes from PCMU to the codecs that the agent cannot encode.
     proto::Codec& codec = *request.parties[1].media.mutable_codec();
@@ -114,19 +119,44 @@ void Adapter::forward_to_relay(const Session& session, std::size_t party_index, 
   output_->send_packet(session.description.address.make_header(leg_index, type), packet);
 }
 
+void Adapter::report_failure(Session& session) {
+  session.is_failure_reported = true;
+  handlers_.handle_failure(session.description.address, session.call->get_error());
+  // One plain call tells a shortage from a cause that is specific to the session, whatever the engine's error text.
+  if (!capacity_probe_ && usable_capacity_ == capacity_) capacity_probe_.emplace(driver_, 1);
+}
+
+void Adapter::update_usable_capacity() {
+  const std::optional<std::uint32_t> spare_call_count = capacity_probe_->poll_result();
+  if (!spare_call_count) return;
+  capacity_probe_.reset();
+  if (usable_capacity_ == capacity_ && *spare_call_count > 0) return;
+  const std::uint32_t usable_capacity = std::min(capacity_, sum_ready_costs() + *spare_call_count);
+  if (std::exchange(usable_capacity_, usable_capacity) == usable_capacity) return;
+  spdlog::warn("event=engine_capacity usable_capacity={} capacity={}", usable_capacity, capacity_);
+  pool_.limit_size(get_max_pool_size());
+  handlers_.handle_capacity_change(usable_capacity);
+}
+
+std::uint32_t Adapter::sum_ready_costs() const {
+  std::uint32_t sum = 0;
+  for (const auto& [index, session] : sessions_) {
+    if (session.call->get_status() == BackendCall::Status::ready) sum += session.description.call.cost();
+  }
+  return sum;
+}
+
 // An engine may delete a call that has been silent, such as one on hold, but only the relay decides when a call ends.
 void Adapter::repair_calls(TimePoint now) {
   for (auto& [index, session] : sessions_) {
-    if (session.call->get_status() == BackendCall::Status::failed &&
-        !std::exchange(session.is_failure_reported, true)) {
-      handle_failure_(session.description.address, session.call->get_error());
-    }
     if (session.call->is_defunct()) {
       create_call(session, now);
     } else if (std::exchange(session.needs_check, false) || now - session.last_receive_time > kRepairInterval) {
       session.call->check_existence();
     }
   }
+  if (usable_capacity_ < capacity_ && !capacity_probe_)
+    capacity_probe_.emplace(driver_, capacity_ - std::min(capacity_, sum_ready_costs()));
   pool_.check_calls();
   // Replacing the oldest call lets the pool follow a change in the codec mix.
   if (pool_.get_size() > 1) pool_.limit_size(pool_.get_size() - 1);
@@ -134,7 +164,8 @@ void Adapter::repair_calls(TimePoint now) {
 
 // Prepared calls occupy only capacity that no session uses.
 std::size_t Adapter::get_max_pool_size() const {
-  return std::min(prepared_call_count_, capacity_ - std::min(capacity_, sessions_.size()));
+  if (usable_capacity_ < capacity_) return 0;
+  return std::min(prepared_call_count_, capacity_ - std::min<std::size_t>(capacity_, sessions_.size()));
 }
 
 // The calls of a failed engine resemble this engine's, so the sessions serve as templates in turn.

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "agent/call_pool.hpp"
+#include "agent/capacity_probe.hpp"
 #include "agent/health_check.hpp"
 #include "audio/prompt_player.hpp"
 #include "engine/application.hpp"
@@ -29,12 +30,17 @@ struct AdapterConfig {
 //   prompt  the leg is party 0; the agent sends the prompt as party 1
 class Adapter final : public engine::Application {
  public:
-  using FailureHandler = std::function<void(const engine::SessionAddress&, const std::string& reason)>;
+  // They are called on the media thread.
+  struct Handlers {
+    // The engine has lost its calls.
+    std::function<void()> handle_restart;
+    // The engine has refused a session. This is repeated for each retry.
+    std::function<void(const engine::SessionAddress&, const std::string& reason)> handle_failure;
+    // The engine can now hold `capacity` cost units, which is at most the configured capacity.
+    std::function<void(std::uint32_t capacity)> handle_capacity_change;
+  };
 
-  // Both handlers are called on the media thread: `handle_restart` when the engine has lost its calls, and
-  // `handle_failure` once for a session that it refuses.
-  Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
-          std::function<void()> handle_restart, FailureHandler handle_failure);
+  Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend, Handlers handlers);
 
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
@@ -65,13 +71,18 @@ class Adapter final : public engine::Application {
   void create_call(Session& session, TimePoint now);
   static void send_prompt(Session& session, TimePoint now);
   void forward_to_relay(const Session& session, std::size_t party_index, Bytes packet);
+  void report_failure(Session& session);
+  void update_usable_capacity();
+  std::uint32_t sum_ready_costs() const;
   void repair_calls(TimePoint now);
   std::size_t get_max_pool_size() const;
   void refill_pool();
 
-  std::size_t capacity_;
+  std::uint32_t capacity_;
+  // Less than capacity_ while the engine is short of ports or sessions.
+  std::uint32_t usable_capacity_ = capacity_;
   std::size_t prepared_call_count_;
-  FailureHandler handle_failure_;
+  Handlers handlers_;
   audio::DiskThread disk_thread_;
   audio::PromptLibrary prompts_;
   std::mt19937 random_{std::random_device()()};
@@ -79,6 +90,7 @@ class Adapter final : public engine::Application {
   HealthCheck health_check_;
   std::map<engine::SessionIndex, Session> sessions_;
   CallPool pool_{driver_};
+  std::optional<CapacityProbe> capacity_probe_;
   engine::SessionIndex last_sampled_index_ = 0;
   TimePoint next_repair_time_;
   // Valid during handle_tick.

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/random.hpp"
 #include "packet/rtcp.hpp"
 #include "packet/rtp.hpp"
-
-#include "common/random.hpp"
+#include "sdp/proto_conversion.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -24,6 +24,12 @@ void translate_payload_type(MutableBytes packet, const PartyBinding& binding, st
 }
 
 }  // namespace
+
+CallRequest make_pcmu_request(std::string name) {
+  CallRequest request{.name = std::move(name)};
+  for (Party& party : request.parties) *party.media.mutable_codec() = sdp::to_proto(*sdp::find_codec("PCMU"));
+  return request;
+}
 
 BackendDriver::BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address)
     : local_address_(local_address),

@@ -9,6 +9,9 @@
 
 namespace pomona::agent {
 
+// Returns a request for a call that the agent makes to test the engine.
+CallRequest make_pcmu_request(std::string name);
+
 // Runs a Backend on its own thread, and receives for all BackendCall objects, which it must outlive.
 class BackendDriver {
  public:

@@ -4,7 +4,6 @@
 
 #include "packet/rtcp.hpp"
 #include "packet/rtp.hpp"
-#include "sdp/proto_conversion.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -53,8 +52,7 @@ void HealthCheck::repair_calls(TimePoint now) {
 }
 
 void HealthCheck::create_calls() {
-  CallRequest request{.name = "pomona-health"};
-  for (Party& party : request.parties) *party.media.mutable_codec() = sdp::to_proto(*sdp::find_codec("PCMU"));
+  const CallRequest request = make_pcmu_request("pomona-health");
   while (calls_.size() <= capacity_) {
     calls_.emplace_back(driver_, request, [this](std::size_t, Bytes bytes) { handle_packet(bytes); });
   }

@@ -9,19 +9,8 @@ namespace {
 
 using boost::json::array;
 using boost::json::object;
+using sdp::list_codecs;
 using Codecs = std::vector<proto::Codec>;
-
-Codecs list_codecs(const proto::Leg& leg) {
-  Codecs codecs = {leg.codec()};
-  codecs.insert(codecs.end(), leg.other_codecs().begin(), leg.other_codecs().end());
-  if (leg.dtmf_payload_type() != 0) {
-    proto::Codec& events = codecs.emplace_back();
-    events.set_name("telephone-event");
-    events.set_payload_type(leg.dtmf_payload_type());
-    events.set_clock_rate(leg.codec().clock_rate());
-  }
-  return codecs;
-}
 
 const proto::Codec* find_same_encoding(const auto& codecs, const proto::Codec& other) {
   for (const proto::Codec& codec : codecs) {

@@ -81,6 +81,11 @@ void ControlPlane::renew_incarnation(TimePoint now, Effects& effects) {
   }
 }
 
+void ControlPlane::limit_capacity(std::uint32_t capacity, Effects& effects) {
+  usable_capacity_ = std::min(capacity, config_.capacity);
+  update_offers(effects);
+}
+
 void ControlPlane::report_session_failure(const SessionAddress& address, const std::string& reason,
                                           Effects& effects) const {
   if (groups_.contains(address.group))
@@ -189,7 +194,7 @@ void ControlPlane::update_offers(Effects& effects) {
   std::uint64_t unavailable = get_held_quota();
   for (const Group* group : served.groups) unavailable -= group->membership.get_held_quota();
   const std::vector<std::uint32_t> targets =
-      divide_capacity(config_.capacity - std::min<std::uint64_t>(unavailable, config_.capacity), served.demands);
+      divide_capacity(usable_capacity_ - std::min<std::uint64_t>(unavailable, usable_capacity_), served.demands);
   for (std::size_t index = 0; index < targets.size(); ++index) {
     const double unused = std::abs(targets[index] - served.demands[index].get_own_requirement());
     update_offer(*served.groups[index], targets[index], targets.size() > 1 ? kOfferTolerance * unused : 0, effects);
@@ -202,7 +207,7 @@ void ControlPlane::update_offers(Effects& effects) {
 void ControlPlane::update_offer(Group& group, std::uint32_t target, double tolerance, Effects& effects) {
   // An increase takes only what the other groups have confirmed as released.
   const auto held_by_others = static_cast<std::int64_t>(get_held_quota() - group.membership.get_held_quota());
-  const std::int64_t quota = std::clamp<std::int64_t>(config_.capacity - held_by_others, 0, target);
+  const std::int64_t quota = std::clamp<std::int64_t>(usable_capacity_ - held_by_others, 0, target);
   const bool is_leaving = group.phase == Phase::leaving;
   const std::optional<proto::QuotaOffer>& offer = group.membership.get_offer();
   if (!offer || offer->is_leaving() != is_leaving || std::abs(quota - offer->quota()) > tolerance) {

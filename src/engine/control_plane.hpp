@@ -27,6 +27,8 @@ class ControlPlane {
   void set_groups(GroupTable groups, TimePoint now, Effects& effects);
   // Drops all sessions and registers again as a new incarnation. For an engine that has lost its sessions' state.
   void renew_incarnation(TimePoint now, Effects& effects);
+  // From now on offers at most `capacity`, or Config::capacity if that is less. Sessions beyond it stay.
+  void limit_capacity(std::uint32_t capacity, Effects& effects);
   // Tells the active relay that the engine cannot serve the session.
   void report_session_failure(const SessionAddress& address, const std::string& reason, Effects& effects) const;
 
@@ -79,6 +81,7 @@ class ControlPlane {
   ServedGroups list_served_groups();
 
   Config config_;
+  std::uint32_t usable_capacity_ = config_.capacity;
   std::mt19937_64 random_;
   std::uint64_t run_id_ = generate_identifier();
   std::map<GroupId, Group> groups_;

@@ -45,6 +45,11 @@ void Runtime::renew_incarnation() {
   perform_effects();
 }
 
+void Runtime::limit_capacity(std::uint32_t capacity) {
+  control_plane_.limit_capacity(capacity, effects_);
+  perform_effects();
+}
+
 void Runtime::report_session_failure(const SessionAddress& address, const std::string& reason) {
   control_plane_.report_session_failure(address, reason, effects_);
   perform_effects();

@@ -31,6 +31,7 @@ class Runtime {
   // These three are described in ControlPlane.
   void set_groups(GroupTable groups);
   void renew_incarnation();
+  void limit_capacity(std::uint32_t capacity);
   void report_session_failure(const SessionAddress& address, const std::string& reason);
 
   // Asks all groups to move their calls, and calls `handle_left` once they have or Config::leave_timeout has passed.

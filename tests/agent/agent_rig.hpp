@@ -9,6 +9,8 @@
 namespace pomona::test {
 
 inline const std::filesystem::path kRtpenginePath = "/usr/bin/rtpengine";
+inline constexpr std::uint16_t kFirstRtpenginePort = 4000;
+inline constexpr std::uint16_t kLastRtpenginePort = 14000;
 
 // A mock relay, an agent and a real rtpengine, on loopback.
 struct AgentRig {
@@ -26,7 +28,7 @@ struct AgentRig {
     arguments.insert(arguments.begin(),
                      {kRtpenginePath, "--config-file=none", "--foreground", "--log-stderr", "--log-level=4",
                       "--table=-1", "--interface=" + to_string(ng_endpoint.address),
-                      "--listen-ng=" + to_string(ng_endpoint), "--port-min=4000", "--port-max=14000", "--num-threads=4",
+                      "--listen-ng=" + to_string(ng_endpoint), fmt::format("--port-min={}", kFirstRtpenginePort), fmt::format("--port-max={}", kLastRtpenginePort), "--num-threads=4",
                       "--recording-method=pcap", "--recording-dir=" + directory.get_path().string()});
     rtpengine.emplace(arguments, directory.get_path() / "rtpengine.log");
   }

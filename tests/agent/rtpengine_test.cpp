@@ -223,6 +223,33 @@ TEST_F(RtpengineTest, StaysDownIfTheEngineCannotHoldTheCapacity) {
   EXPECT_EQ(relay.last_progress_time, last_progress_time);
 }
 
+TEST_F(RtpengineTest, ReportsAnUnsupportedCodecOnEachRetryAndKeepsItsQuota) {
+  relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("AMR-WB")})));
+  ASSERT_TRUE(run_until(loop, [&] { return relay.session_failures.size() == 3; }));
+  EXPECT_THAT(relay.session_failures.back().reason(), testing::HasSubstr("cannot transcode"));
+  EXPECT_EQ(relay.offer.sequence_number(), 1U);
+}
+
+TEST_F(RtpengineTest, LowersItsQuotaWhileTheEngineHasNoPorts) {
+  relay.send_message(make_session(1));
+  exchange_tone(1, "PCMU", 0, 0);
+  std::deque<port::DatagramSocket> sockets;
+  for (std::uint16_t port = kFirstRtpenginePort; port <= kLastRtpenginePort; port += 2) {
+    try {
+      sockets.emplace_back(0).bind_to({ng_endpoint.address, port});
+    } catch (const std::system_error& error) {
+      ASSERT_EQ(error.code(), std::errc::address_in_use);
+    }
+  }
+  relay.send_message(make_session(2));
+  ASSERT_TRUE(run_until(loop, [&] { return relay.offer.quota() == 1; }));
+  EXPECT_EQ(relay.session_failures.at(0).pin_token(), 2U);
+  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
+  sockets.clear();
+  ASSERT_TRUE(run_until(loop, [&] { return relay.offer.quota() == engine_config.capacity; }));
+  expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+}
+
 TEST_F(RtpengineTest, RegistersANewIncarnationAfterTheEngineRestarts) {
   const std::uint64_t incarnation = relay.registration.incarnation();
   relay.send_message(make_session(1));

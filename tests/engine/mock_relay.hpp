@@ -56,6 +56,7 @@ class MockRelay {
   proto::Register registration;
   std::optional<proto::Inventory> inventory;
   proto::QuotaOffer offer;
+  std::vector<proto::SessionFailure> session_failures;
   // When a probe reply last showed progress.
   TimePoint last_progress_time;
 
@@ -76,6 +77,7 @@ class MockRelay {
       registration = message.registration();
       send_message(make_activate());
     }
+    if (message.has_session_failure()) session_failures.push_back(message.session_failure());
     if (message.has_inventory()) inventory = message.inventory();
     if (message.has_quota_offer()) send_message(make_commit(offer = message.quota_offer()));
   }
