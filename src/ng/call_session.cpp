@@ -16,6 +16,24 @@ constexpr Duration kReofferTimeout = 32s;
 
 bool is_answered(const proto::Branch& branch) { return !branch.legs().empty(); }
 
+bool has_offer_from(const std::string& tag, const proto::Branch& branch, int party_index) {
+  const proto::Party& party = branch.parties(party_index);
+  return party.tag() == tag && (party.has_offer() || (party_index == 0 && branch.has_initial_offer()));
+}
+
+// Returns the dialog of another answerer to the request that started `sibling`.
+proto::Branch make_fork(const proto::Branch& sibling, int offerer_index) {
+  proto::Branch branch;
+  branch.set_via_branch(sibling.via_branch());
+  branch.add_parties();
+  branch.add_parties();
+  proto::Party& offerer = *branch.mutable_parties(offerer_index);
+  offerer.set_tag(sibling.parties(offerer_index).tag());
+  *offerer.mutable_offer() = offerer_index == 0 && sibling.has_initial_offer() ? sibling.initial_offer()
+                                                                               : sibling.parties(offerer_index).offer();
+  return branch;
+}
+
 // Returns the codec of the leg `leg_index` if the other leg has a different one, otherwise nullptr.
 const proto::Codec* find_transcoded_codec(const proto::Branch& branch, int leg_index) {
   if (!is_answered(branch)) return nullptr;
@@ -119,7 +137,12 @@ Result<ForwardedMedia> CallSession::apply_offer(const Command& command, proto::M
     *call_.mutable_legs(offerer_index) = make_leg(offer.media(), offer.media().codecs(), offer.media().rtcp_mux());
     *call_.mutable_legs(1 - offerer_index) = make_leg({}, forwarded->codecs(), false);
   }
-  if (is_answered(*branch)) start_reoffer(*match, command);
+  // Without a to-tag, this is the first INVITE again, sent to the next target after one that gave early media.
+  if (command.to_tag.empty()) {
+    branch->clear_initial_offer();
+  } else if (is_answered(*branch)) {
+    start_reoffer(*match, command);
+  }
   *branch->mutable_parties(offerer_index)->mutable_offer() = std::move(offer);
   return ForwardedMedia{std::move(*forwarded), 1 - offerer_index};
 }
@@ -132,6 +155,8 @@ bool CallSession::record_refused_offer(const Command& command) {
 }
 
 void CallSession::start_reoffer(const Match& match, const Command& command) {
+  if (!match.branch->has_initial_offer() && match.branch->parties(0).has_offer())
+    *match.branch->mutable_initial_offer() = match.branch->parties(0).offer();
   proto::Party& party = *match.branch->mutable_parties(match.from_index);
   party.clear_offer();
   party.set_reoffer_time_ms(age_ / 1ms);
@@ -139,11 +164,17 @@ void CallSession::start_reoffer(const Match& match, const Command& command) {
   party.set_reoffer_via_branch(command.via_branch == match.branch->via_branch() ? "" : command.via_branch);
 }
 
+const proto::Media& CallSession::get_answered_offer(const Command& command) {
+  const auto match = command.type == Command::Type::answer
+                         ? find_branch(std::bind_front(has_offer_from, std::cref(command.from_tag)))
+                         : std::nullopt;
+  return match ? match->branch->parties(match->from_index).offer().media() : proto::Media::default_instance();
+}
+
 Result<CallSession::Match> CallSession::select_answer_branch(const Command& command) {
-  const auto has_offer = [&](const proto::Branch& branch, int from_index) {
-    return branch.parties(from_index).has_offer() && branch.parties(from_index).tag() == command.from_tag;
-  };
+  const auto has_offer = std::bind_front(has_offer_from, std::cref(command.from_tag));
   std::optional<Match> match = find_dialog(command);
+  if (match && is_answered(*match->branch)) return *match;
   if (!match) {
     match = find_branch([&](const proto::Branch& branch, int from_index) {
       return has_offer(branch, from_index) && branch.via_branch() == command.via_branch;
@@ -157,8 +188,7 @@ Result<CallSession::Match> CallSession::select_answer_branch(const Command& comm
   const std::string& answerer_tag = match->branch->parties(1 - match->from_index).tag();
   if (!answerer_tag.empty() && answerer_tag != command.to_tag) {
     // The request forked beyond the proxy, so one offer has several answerers.
-    match->branch = &(*state_.add_branches() = *match->branch);
-    match->branch->clear_legs();
+    match->branch = &(*state_.add_branches() = make_fork(*match->branch, match->from_index));
   }
   match->branch->mutable_parties(1 - match->from_index)->set_tag(command.to_tag);
   return *match;
@@ -169,6 +199,11 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
   if (!match) return tl::make_unexpected(match.error());
   const auto [branch, offerer_index] = *match;
   proto::Party& offerer = *branch->mutable_parties(offerer_index);
+  if (!offerer.has_offer()) {
+    // A later exchange has replaced this one. For example, a 200 repeats the SDP of its 183 after an UPDATE.
+    connect_branch(branch);
+    return ForwardedMedia{describe_repeated_answer(branch->legs(offerer_index), std::move(media)), offerer_index};
+  }
   const proto::Offer& offer = offerer.offer();
   ForwardedMedia forwarded{.leg_index = offerer_index};
   if (sdp::is_disabled(media)) {
@@ -189,33 +224,53 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
   // A retransmitted answer to the other side's earlier offer must not restore the earlier endpoints.
   proto::Party& answerer = *branch->mutable_parties(1 - offerer_index);
   if (!answerer.has_reoffer_time_ms()) answerer.clear_offer();
-  *call_.mutable_legs() = branch->legs();
+  connect_branch(branch);
+  return forwarded;
+}
 
+void CallSession::connect_branch(const proto::Branch* branch) {
+  *call_.mutable_legs() = branch->legs();
   auto& branches = *state_.mutable_branches();
   const auto position = std::find(branches.pointer_begin(), branches.pointer_end(), branch);
   std::rotate(position, position + 1, branches.pointer_end());
-  return forwarded;
 }
 
 // Kamailio's rtpengine_manage() sends delete for a rejected re-INVITE too. Without a via-branch, that looks like a BYE
 // from the offerer. It is taken as the rejection: if that is wrong, the idle timeout removes the call.
+bool CallSession::is_rejection(const proto::Party& offerer, const Command& command) const {
+  if (!offerer.reoffer_via_branch().empty()) return offerer.reoffer_via_branch() == command.via_branch;
+  return offerer.has_reoffer_time_ms() && age_ - std::chrono::milliseconds(offerer.reoffer_time_ms()) < kReofferTimeout;
+}
+
 bool CallSession::cancel_reoffer(const Command& command) {
   const auto match = find_dialog(command);
   if (!match) return false;
   proto::Party& party = *match->branch->mutable_parties(match->from_index);
-  const bool is_recent =
-      party.has_reoffer_time_ms() && age_ - std::chrono::milliseconds(party.reoffer_time_ms()) < kReofferTimeout;
-  const bool is_rejection =
-      party.reoffer_via_branch().empty() ? is_recent : party.reoffer_via_branch() == command.via_branch;
-  if (is_rejection) {
-    party.clear_reoffer_time_ms();
-    party.clear_offer();
-  }
-  return is_rejection;
+  if (!is_rejection(party, command)) return false;
+  party.clear_reoffer_time_ms();
+  party.clear_offer();
+  return true;
+}
+
+// OpenSIPS sends no from-tag with a delete, even for a rejected re-INVITE or a single fork.
+std::string CallSession::infer_from_tag(const Command& command) {
+  auto match = find_branch([&](const proto::Branch& branch, int from_index) {
+    return command.to_tag.empty() ? is_rejection(branch.parties(from_index), command)
+                                  : branch.parties(1 - from_index).tag() == command.to_tag;
+  });
+  if (match) return match->branch->parties(match->from_index).tag();
+  // The caller is the party that all forks share. It is on leg 1 if the first offer was in a response.
+  const auto& branches = state_.branches();
+  const bool shares_first_party = branches.begin()->parties(0).tag() == branches.rbegin()->parties(0).tag();
+  return branches.begin()->parties(shares_first_party ? 0 : 1).tag();
 }
 
 CallSession::DeleteEffect CallSession::apply_delete(const Command& command) {
-  if (command.from_tag.empty()) return DeleteEffect::deletes_call;
+  if (command.from_tag.empty()) {
+    Command completed = command;
+    completed.from_tag = infer_from_tag(command);
+    return completed.from_tag.empty() ? DeleteEffect::deletes_call : apply_delete(completed);
+  }
   const auto sender = find_branch(
       [&](const proto::Branch& branch, int index) { return branch.parties(index).tag() == command.from_tag; });
   if (!sender || std::ranges::count(state_.deleted_via_branches(), command.via_branch) > 0) return DeleteEffect::none;

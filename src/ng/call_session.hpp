@@ -26,6 +26,8 @@ class CallSession {
   const proto::Branch* get_connected_branch() const;
   const proto::Call& get_call() const { return call_; }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
+  // Returns the stream that `command` answers, which is empty if it answers none.
+  const proto::Media& get_answered_offer(const Command& command);
 
   // An offer within an answered dialog changes no leg until its own answer, so a rejected re-INVITE has no effect.
   Result<ForwardedMedia> apply_offer(const Command& command, proto::Media media);
@@ -51,6 +53,9 @@ class CallSession {
   Result<Match> select_offer_branch(const Command& command);
   Result<Match> select_answer_branch(const Command& command);
   void start_reoffer(const Match& match, const Command& command);
+  void connect_branch(const proto::Branch* branch);
+  std::string infer_from_tag(const Command& command);
+  bool is_rejection(const proto::Party& offerer, const Command& command) const;
   bool cancel_reoffer(const Command& command);
   // `peer_index` is the leg of the side that did not send the delete.
   DeleteEffect delete_branches(const Command& command, int peer_index);

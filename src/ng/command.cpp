@@ -110,6 +110,24 @@ Result<std::uint32_t> read_positive_integer(std::string_view key, const json::va
   return make_error("{}: {:?} is not an integer from 1 to {}", key, text.substr(0, 40), maximum);
 }
 
+Result<> read_member(const std::string& key, const json::value& value, Command& command);
+
+// The key "rtpp-flags" holds the flags of a proxy's script, unparsed: words and KEY=VALUE pairs.
+Result<> read_script_flags(std::string_view text, Command& command) {
+  while (!text.empty()) {
+    std::string_view value = take_word(text);
+    const std::string key = normalize_name(take_field(value, '='));
+    if (value.empty()) {
+      read_flag(key, command);
+      read_flag("transport-protocol-" + (key == "srtp" ? "rtp/savp" : key), command);
+    } else if (key != "via-branch") {
+      // The value of via-branch only tells the proxy which header to read.
+      if (auto result = read_member(key, json::value(value), command); !result) return result;
+    }
+  }
+  return {};
+}
+
 Result<> read_member(const std::string& key, const json::value& value, Command& command) {
   using namespace std::string_view_literals;
   const auto member = key == "sdp"sv ? &Command::sdp : find_value(kIdentifierKeys, key).value_or(nullptr);
@@ -118,6 +136,7 @@ Result<> read_member(const std::string& key, const json::value& value, Command& 
     const std::string& text = command.*member = std::string_view(value.get_string());
     return member == &Command::sdp || text.empty() ? Result<>() : api::validate_identifier(key, text);
   }
+  if (key == "rtpp-flags"sv && value.is_string()) return read_script_flags(value.get_string(), command);
   if (key == "cost"sv) {
     return read_positive_integer(key, value, api::kMaxCost).map([&](std::uint32_t cost) { command.cost = cost; });
   }

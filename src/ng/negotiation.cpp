@@ -8,6 +8,8 @@ namespace {
 
 using Codecs = google::protobuf::RepeatedPtrField<proto::Codec>;
 
+constexpr sdp::CodecInfo kTelephoneEvent{"telephone-event", sdp::kDefaultDtmfPayloadType, 8000};
+
 const proto::Codec* find_codec_if(const Codecs& codecs, const auto& predicate) {
   const auto codec = std::ranges::find_if(codecs, predicate);
   return codec == codecs.end() ? nullptr : &*codec;
@@ -77,11 +79,30 @@ Result<> add_missing_codec(proto::Codec codec, const Codecs& received, Codecs& f
 Result<> add_transcoded_codec(std::string_view option, const Codecs& received, Codecs& forwarded) {
   const auto is_named = [&](const proto::Codec& codec) { return matches_option(codec, option); };
   if (std::ranges::any_of(forwarded, is_named)) return {};
-  static constexpr sdp::CodecInfo kTelephoneEvent{"telephone-event", sdp::kDefaultDtmfPayloadType, 8000};
   const std::string_view name = option.substr(0, option.find('/'));
   const sdp::CodecInfo* info = name == kTelephoneEvent.name ? &kTelephoneEvent : sdp::find_codec(name);
   if (info == nullptr) return make_error("codec.transcode: {:?} is not a known codec", option.substr(0, 40));
   return add_missing_codec(sdp::to_proto(*info), received, forwarded);
+}
+
+// Appends to `forwarded` the codecs that need transcoding. Events use the audio's clock (RFC 4733, section 2.1), so an
+// offer that has telephone-event also gets it at each of their clock rates.
+Result<> add_transcoded_codecs(const std::vector<std::string>& options, const proto::Codec* current_codec,
+                               const Codecs& received, Codecs& forwarded) {
+  const int first_added_index = forwarded.size();
+  for (const std::string& option : options) {
+    if (auto result = add_transcoded_codec(option, received, forwarded); !result) return result;
+  }
+  if (current_codec != nullptr) {
+    if (auto result = add_missing_codec(*current_codec, received, forwarded); !result) return result;
+  }
+  if (std::ranges::none_of(forwarded, sdp::is_telephone_event)) return {};
+  proto::Codec events = sdp::to_proto(kTelephoneEvent);
+  for (int index = first_added_index; index < forwarded.size(); ++index) {
+    events.set_clock_rate(forwarded[index].clock_rate());
+    if (auto result = add_missing_codec(events, received, forwarded); !result) return result;
+  }
+  return {};
 }
 
 // Converts the address 0.0.0.0, which asks the peer not to send (RFC 3264, section 8.4), to a direction.
@@ -134,14 +155,8 @@ Result<proto::Media> negotiate_offer(const Command& command, const proto::Codec*
     std::ranges::stable_sort(codecs, {}, std::bind_front(find_option_index, std::cref(options.offered)));
   }
   const int passed_codec_count = codecs.size();
-  for (const std::string& option : options.transcoded) {
-    const Result<> result = add_transcoded_codec(option, received.codecs(), codecs);
-    if (!result) return tl::make_unexpected(result.error());
-  }
-  if (transcoded_codec != nullptr) {
-    const Result<> result = add_missing_codec(*transcoded_codec, received.codecs(), codecs);
-    if (!result) return tl::make_unexpected(result.error());
-  }
+  const Result<> result = add_transcoded_codecs(options.transcoded, transcoded_codec, received.codecs(), codecs);
+  if (!result) return tl::make_unexpected(result.error());
   offer.set_adds_codecs(codecs.size() > passed_codec_count);
   if (std::ranges::none_of(received.codecs(), sdp::is_voice_codec) ||
       std::ranges::none_of(codecs, sdp::is_voice_codec)) {
@@ -175,6 +190,15 @@ Agreement negotiate_answer(const proto::Offer& offer, proto::Media answer) {
   agreement.offerer_leg = make_leg(offer.media(), forwarded.codecs(), forwarded.rtcp_mux());
   agreement.answerer_leg = make_leg(answer, answer.codecs(), answerer_multiplexes);
   return agreement;
+}
+
+proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, proto::Media answer) {
+  if (sdp::is_disabled(answer)) return {};
+  proto::Offer offer;
+  for (proto::Codec& codec : sdp::list_codecs(offerer_leg)) *offer.mutable_media()->add_codecs() = std::move(codec);
+  offer.mutable_media()->set_rtcp_mux(offerer_leg.rtcp_mux());
+  offer.set_accepts_rtcp_mux(true);
+  return negotiate_answer(offer, std::move(answer)).forwarded_answer;
 }
 
 proto::Leg make_leg(const proto::Media& media, const Codecs& codecs, bool rtcp_mux) {

@@ -21,6 +21,9 @@ struct Agreement {
 // `offer` and `answer` must not be disabled.
 Agreement negotiate_answer(const proto::Offer& offer, proto::Media answer);
 
+// Returns the stream to forward for an `answer` whose offer is no longer stored. It agrees with `offerer_leg`.
+proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, proto::Media answer);
+
 // Returns the leg toward the sender of `media`, with the first voice codec of `codecs` as its codec.
 proto::Leg make_leg(const proto::Media& media, const google::protobuf::RepeatedPtrField<proto::Codec>& codecs,
                     bool rtcp_mux);

@@ -89,7 +89,7 @@ Transaction::Step Transaction::execute_delete(CallSession&& session, const contr
 
 Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
   if (command_.refusal) return tl::make_unexpected(*command_.refusal);
-  Result<sdp::Description> description = sdp::parse_description(command_.sdp);
+  Result<sdp::Description> description = sdp::parse_description(command_.sdp, session.get_answered_offer(command_));
   if (!description) return make_error("Failed to parse SDP: {}", description.error());
   description_ = std::move(*description);
   if (const auto result = validate_endpoints(description_.audio); !result) return make_error("sdp: {}", result.error());

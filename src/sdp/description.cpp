@@ -183,7 +183,16 @@ const Line* find_connection_line(Lines session, Lines section) {
   return nullptr;
 }
 
-Result<> read_media(Lines session, Lines section, proto::Media& media) {
+// Handles the dynamic payload types that have no a=rtpmap: those that `offer` does not define either are removed.
+void resolve_unmapped_codecs(const proto::Media& offer, proto::Media& media) {
+  for (const proto::Codec& offered : offer.codecs()) {
+    proto::Codec* codec = find_format(media, offered.payload_type());
+    if (codec != nullptr && codec->name().empty()) codec->MergeFrom(std::exchange(*codec, offered));
+  }
+  erase_elements(*media.mutable_codecs(), [](const proto::Codec& codec) { return codec.name().empty(); });
+}
+
+Result<> read_media(Lines session, Lines section, const proto::Media& offer, proto::Media& media) {
   if (auto result = read_media_line(section.front(), media); !result) return result;
   const Line* connection = find_connection_line(session, section);
   if (connection == nullptr) return reject_line(section.front(), "accompanied by a c= line");
@@ -195,16 +204,15 @@ Result<> read_media(Lines session, Lines section, proto::Media& media) {
       if (auto result = read_attribute(line, media); !result) return result;
     }
   }
-  // A dynamic payload type without a=rtpmap has no meaning.
-  auto& codecs = *media.mutable_codecs();
-  erase_elements(codecs, [](const proto::Codec& codec) { return codec.name().empty(); });
-  if (std::ranges::none_of(codecs, is_voice_codec)) return reject_line(section.front(), "a list with a voice codec");
+  resolve_unmapped_codecs(offer, media);
+  if (std::ranges::none_of(media.codecs(), is_voice_codec))
+    return reject_line(section.front(), "a list with a voice codec");
   return {};
 }
 
 }  // namespace
 
-Result<Description> parse_description(std::string_view text) {
+Result<Description> parse_description(std::string_view text, const proto::Media& offer) {
   if (text.size() > kMaxDescriptionSize) {
     return make_error("its size of {} bytes is above the limit of {}", text.size(), kMaxDescriptionSize);
   }
@@ -215,7 +223,7 @@ Result<Description> parse_description(std::string_view text) {
   for (std::uint32_t index = 1; index <= section_count; ++index) {
     const Lines section = get_section(description.lines, index);
     if (MediaLine(section.front().value).port == 0) continue;
-    const Result<> result = read_media(get_section(description.lines, 0), section, description.audio);
+    const Result<> result = read_media(get_section(description.lines, 0), section, offer, description.audio);
     if (result) {
       description.audio_section_index = index;
       return description;

@@ -31,8 +31,10 @@ struct Description {
   proto::Media audio;
 };
 
-// Fails if `text` is malformed, or if it has enabled streams and Pomona can carry none of them.
-Result<Description> parse_description(std::string_view text);
+// Fails if `text` is malformed, or if it has enabled streams and Pomona can carry none of them. In an answer
+// to `offer`, a dynamic payload type without a=rtpmap keeps the offer's definition.
+Result<Description> parse_description(std::string_view text,
+                                      const proto::Media& offer = proto::Media::default_instance());
 
 // Returns the direction that `attribute` names, if any.
 std::optional<proto::Direction> parse_direction(std::string_view attribute);

@@ -74,8 +74,36 @@ TEST_F(Dialog, RepeatedOldAnswerDoesNotDisturbTheCalleesReinvite) {
   send_answer({"a", "b"}, make_sdp(5000));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
   send_answer({"b", "a"}, make_sdp(4002));
-  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000)), HasSubstr("has no offer"));
+  EXPECT_EQ(find_leg(send_answer({"a", "b"}, make_sdp(5000))), 0);
   EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
+TEST_F(Dialog, FinalResponseRepeatsItsAnswerAfterAnEarlyUpdate) {
+  const std::string formats = "8 101\r\na=rtpmap:101 telephone-event/8000\r\na=rtcp-mux";
+  send_offer({"a"}, make_sdp(4000, "0 " + formats));
+  const std::string early_answer = send_answer({"a", "b"}, make_sdp(5000, formats));
+  send_offer({"b", "a"}, make_sdp(5002, formats));
+  send_answer({"b", "a"}, make_sdp(4000, formats));
+  send_answer({"a", "c"}, make_sdp(6000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+  EXPECT_EQ(send_answer({"a", "b"}, make_sdp(5000, formats)), early_answer);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5002));
+}
+
+TEST_F(Dialog, LaterForkAnswersTheInviteAndNotAnotherForksUpdate) {
+  send_offer({"a"}, make_sdp(4000, "0 8"));
+  send_answer({"a", "b"}, make_sdp(5000));
+  send_offer({"a", "b"}, make_sdp(4002));
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_THAT(send_answer({"a", "c"}, make_sdp(6000, "8")), HasSubstr("RTP/AVP 8\r\n"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+}
+
+TEST_F(Dialog, FailureOfTheLastSerialForkDeletesCall) {
+  establish_call();
+  send_offer({"a"}, make_sdp(4000));
+  send_command("delete", {"a"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
 }
 
 TEST_F(Dialog, RejectedReinviteChangesNothing) {

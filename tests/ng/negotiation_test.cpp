@@ -39,6 +39,7 @@ TEST_F(Negotiation, CodecFlagsShapeTheOffer) {
            {{"codec-strip-all", "codec-except-PCMA", "codec-except-PCMU"}, "AVP 0 8\r"},
            {{"codec-offer-PCMA"}, "AVP 8 111 0 101\r"},
            {{"codec-transcode-G722", "codec-transcode-PCMU"}, "AVP 111 0 8 101 9\r"},
+           {{"codec-transcode-AMR-WB"}, "AMR-WB/16000\r\na=rtpmap:97 telephone-event/16000\r"},
            {{"codec-mask-all"}, "leave no voice codec"},
            {{"codec-transcode-speex"}, "is not a known codec"}}) {
     EXPECT_THAT(send_offer({"a"}, kOffer, flags), HasSubstr(expected_text));
@@ -94,6 +95,23 @@ TEST_F(Negotiation, NegotiatesRtcpMuxPerLeg) {
     EXPECT_EQ(answer.ends_with("a=rtcp-mux\r\n"), get_leg(0).rtcp_mux());
     EXPECT_EQ(get_leg(0).remote_rtcp().port(), get_leg(0).rtcp_mux() ? 0 : 9);
   }
+}
+
+TEST_F(Negotiation, AnswerWithoutRtpmapKeepsTheOffersDefinitions) {
+  send_offer({"a"}, make_sdp(4000, "97 0 101\r\na=rtpmap:97 AMR/8000\r\na=rtpmap:101 telephone-event/8000"));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "97 101\r\na=fmtp:101 0-11")),
+              HasSubstr("a=rtpmap:97 AMR/8000\r\na=rtpmap:101 telephone-event/8000\r\na=fmtp:101 0-11\r\n"));
+  EXPECT_EQ(get_leg(1).dtmf_payload_type(), 101U);
+}
+
+TEST_F(Negotiation, ReadsUnparsedScriptFlags) {
+  const auto send_flags = [this](std::string_view flags) {
+    return get_sdp(send_command("offer", {"a"}, make_sdp(4000), {{"rtpp-flags", flags}}));
+  };
+  EXPECT_THAT(send_flags("replace-origin RTP/SAVP"), HasSubstr("SRTP is not supported"));
+  EXPECT_THAT(send_flags(" RTP/AVP  codec-mask-all codec-transcode=PCMA cost=3 via-branch=auto "),
+              HasSubstr("RTP/AVP 8\r\n"));
+  EXPECT_EQ(backend.get_call(call_id).cost(), 3U);
 }
 
 TEST_F(Negotiation, AppliesCallOptions) {

@@ -45,15 +45,17 @@ class RtpEndpoint:
                              self.socket.getsockname()[1])
         self.socket.sendto(header + payload, self.relay_endpoint)
 
-    def receive_audio(self) -> list[bytes]:
-        """Returns the payloads that have arrived in this endpoint's codec."""
-        payloads = []
+    def receive_packets(self) -> list[bytes]:
+        packets = []
         while select.select([self.socket], [], [], 0)[0]:
             packet, source = self.socket.recvfrom(1500)
             assert source == self.relay_endpoint
-            if packet[1] & 0x7F == self.payload_type:
-                payloads.append(packet[12:])
-        return payloads
+            packets.append(packet)
+        return packets
+
+    def receive_audio(self) -> list[bytes]:
+        """Returns the payloads that have arrived in this endpoint's codec."""
+        return [packet[12:] for packet in self.receive_packets() if packet[1] & 0x7F == self.payload_type]
 
     def is_heard_by(self, receiver: "RtpEndpoint", payload: bytes = b"", expected_payload: bytes = b"") -> bool:
         """Sends `payload`, by default a unique one, for up to 1 s."""

@@ -82,6 +82,34 @@ def test_early_media_then_answer_from_another_port(cluster: Cluster) -> None:
     end_call(cluster, callee, caller)
 
 
+def test_final_response_repeats_its_sdp_after_an_early_update(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    invite, early_sdp = callee.receive_request("INVITE"), callee.make_sdp()
+    callee.send_response(183, early_sdp)
+    caller.store_dialog(caller.receive_response(183), "To")
+    callee.media = RtpEndpoint(cluster, relay_endpoint=callee.media.relay_endpoint)
+    callee.send_request("UPDATE", callee.make_sdp())
+    caller.receive_request("UPDATE")
+    caller.send_response(200, caller.make_sdp())
+    callee.receive_response(200, "UPDATE")
+    callee.request = invite
+    callee.send_response(200, early_sdp)
+    caller.receive_response(200)
+    check_audio(caller, callee)
+
+
+def test_late_offer_that_a_prack_answers(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), sdp="")
+    callee.receive_request("INVITE")
+    callee.send_response(183, callee.make_sdp())
+    caller.store_dialog(caller.receive_response(183), "To")
+    caller.send_request("PRACK", caller.make_sdp())
+    callee.receive_request("PRACK")
+    check_audio(caller, callee)
+
+
 def test_late_offer(cluster: Cluster) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), sdp="")

@@ -1,0 +1,164 @@
+"""The ng protocol without a proxy, with audio, on both networks and with both engine types."""
+
+import json
+import re
+import struct
+import time
+import uuid
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from kamailio import make_rtpengine_scenario
+from lab import IDLE_SCENARIO, Cluster, parse_endpoint
+from phone import Message, RtpEndpoint
+
+OPUS_FORMATS = "111 110\r\na=rtpmap:111 opus/48000/2\r\na=rtpmap:110 telephone-event/48000"
+# 20 ms of silence.
+OPUS_PAYLOAD = b"\xf8\xff\xfe"
+EVENT_PACKET_SIZE = 16
+
+
+@pytest.fixture(params=["segment", "xdp", "rtpengine"])
+def cluster(request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster]) -> Cluster:
+    if request.param == "rtpengine":
+        return start_cluster(make_rtpengine_scenario(2, 10), network="xdp", has_client=True)
+    return start_cluster(IDLE_SCENARIO, network=request.param, has_client=True)
+
+
+class NgCall:
+    """A call whose parties are named by their tags."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.call_id = uuid.uuid4().hex
+        self.parties = {tag: RtpEndpoint(cluster) for tag in "abc"}
+        self.socket = cluster.open_client_socket()
+        self.socket.connect(parse_endpoint(cluster.description["ng_address"]))
+        self.socket.settimeout(0.2)
+        self.last_request = ""
+
+    def send_request(self, request: str) -> Any:
+        self.last_request = request
+        for _ in range(15):
+            self.socket.send(request.encode())
+            try:
+                cookie, body = self.socket.recv(65535).decode().split(" ", 1)
+            except TimeoutError:
+                continue
+            if request.startswith(cookie):
+                assert json.loads(body)["result"] == "ok", body
+                return json.loads(body)
+        raise TimeoutError(f"no reply to {request[:100]!r}")
+
+    def send_command(self, command: str, keys: dict[str, object]) -> Any:
+        body = json.dumps({"command": command, "call-id": self.call_id} | keys)
+        return self.send_request(f"{uuid.uuid4().hex} {body}")
+
+    def send_sdp(self, command: str, tags: str, formats: str = "0", flags: str = "", via_branch: str = "") -> str:
+        """`tags` names the offerer and the answerer. `formats` ends the m= line, and may be followed by others."""
+        sender, receiver = (self.parties[tag] for tag in (tags if command == "offer" else reversed(tags)))
+        address, port = sender.socket.getsockname()
+        is_initial_offer = command == "offer" and receiver.relay_endpoint is None
+        sdp: str = self.send_command(command, {
+            "from-tag": tags[0], "to-tag": "" if is_initial_offer else tags[1], "via-branch": via_branch,
+            "flags": flags.split(), "sdp": f"v=0\r\nc=IN IP4 {address}\r\nm=audio {port} RTP/AVP {formats}\r\n"})["sdp"]
+        assert receiver.relay_endpoint in (None, Message(sdp).get_media_endpoint()), "the virtual endpoint changed"
+        receiver.relay_endpoint = Message(sdp).get_media_endpoint()
+        return sdp
+
+    def check_audio(self, tags: str) -> None:
+        first, second = (self.parties[tag] for tag in tags)
+        assert first.is_heard_by(second)
+        assert second.is_heard_by(first)
+
+
+def exchange_digit(sender: RtpEndpoint, receiver: RtpEndpoint, event_payload_type: int) -> set[tuple[int, int]]:
+    """Sends audio around the digit 7, and returns the payload type and digit of the events that arrive."""
+    tick_count, audio = (960, OPUS_PAYLOAD) if sender.payload_type == 111 else (160, b"\xff" * 160)
+    assert sender.relay_endpoint is not None
+    ssrc = sender.socket.getsockname()[1]
+    for index in range(25):
+        payload_type, start_index, payload = sender.payload_type, index, audio
+        if 10 <= index < 17:
+            payload_type, start_index = event_payload_type | (index == 10) << 7, 10
+            payload = struct.pack("!BBH", 7, 10 | (index >= 14) << 7, min(index - 9, 5) * tick_count)
+        header = struct.pack("!BBHII", 0x80, payload_type, index, start_index * tick_count, ssrc)
+        sender.socket.sendto(header + payload, sender.relay_endpoint)
+        time.sleep(0.02)
+    packets = receiver.receive_packets()
+    assert any(packet[1] & 0x7F == receiver.payload_type for packet in packets)
+    return {(packet[1] & 0x7F, packet[12]) for packet in packets if len(packet) == EVENT_PACKET_SIZE}
+
+
+def test_forked_call_with_retransmissions_across_takeovers(cluster: Cluster) -> None:
+    call = NgCall(cluster)
+    call.send_sdp("offer", "ab", via_branch="br0")
+    large_offer = call.send_sdp("offer", "ac", "0" + "\r\na=label:padding" * 800, via_branch="br1")
+    assert len(large_offer) > 13000
+    cluster.apply_fault("restart", "active")
+    assert call.send_request(call.last_request)["sdp"] == large_offer
+    call.send_sdp("answer", "ab", via_branch="br0")
+    call.check_audio("ab")
+    call.send_sdp("answer", "ac", via_branch="br1")
+    call.send_command("delete", {"via-branch": "br0"})
+    call.send_sdp("offer", "ca", "9")
+    call.send_command("delete", {})
+    cluster.apply_fault("kill", "active")
+    call.send_request(call.last_request)
+    call.check_audio("ac")
+    assert call.send_command("delete", {})["totals"]["RTP"]["packets"] > 0
+    assert call.send_command("list", {})["calls"] == []
+
+
+def test_music_on_hold_from_either_side(cluster: Cluster) -> None:
+    call = NgCall(cluster)
+    for tags in ("ab", "ba"):
+        call.send_sdp("offer", tags, "0\r\na=sendonly")
+        call.send_sdp("answer", tags, "0\r\na=recvonly")
+        assert call.parties[tags[0]].is_heard_by(call.parties[tags[1]])
+        call.send_sdp("offer", tags)
+        call.send_sdp("answer", tags)
+        call.check_audio("ab")
+
+
+def test_rtcp_mux_on_one_side_only(cluster: Cluster) -> None:
+    call = NgCall(cluster)
+    caller, callee = call.parties["a"], call.parties["b"]
+    assert "rtcp-mux" not in call.send_sdp("offer", "ab", "0\r\na=rtcp-mux", "rtcp-mux-demux")
+    assert "rtcp-mux" in call.send_sdp("answer", "ab")
+    call.check_audio("ab")
+    assert caller.relay_endpoint is not None and callee.relay_endpoint is not None
+    with cluster.open_client_socket(callee.socket.getsockname()[1] + 1) as rtcp_socket:
+        rtcp_socket.connect((callee.relay_endpoint[0], callee.relay_endpoint[1] + 1))
+        caller.socket.connect(caller.relay_endpoint)
+        for sender, receiver in ((caller.socket, rtcp_socket), (rtcp_socket, caller.socket)):
+            sender.send(struct.pack("!BBHI20x", 0x80, 200, 6, sender.getsockname()[1] & ~1))
+            receiver.settimeout(10)
+            while receiver.recv(1500)[1] not in (200, 201):
+                pass
+
+
+def test_digits_between_different_payload_types(cluster: Cluster) -> None:
+    for payload_type, flags in ((0, ""), (8, "codec-transcode-PCMA")):
+        call = NgCall(cluster)
+        caller, callee = call.parties["a"], call.parties["b"]
+        callee.payload_type = payload_type
+        call.send_sdp("offer", "ab", "0 101\r\na=rtpmap:101 telephone-event/8000", flags)
+        call.send_sdp("answer", "ab", f"{payload_type} 96\r\na=rtpmap:96 telephone-event/8000")
+        assert exchange_digit(caller, callee, 101) == {(96, 7)}
+        # RFC 3264, section 6.1: the answerer sends with the offer's payload types.
+        assert exchange_digit(callee, caller, 101) == {(101, 7)}
+
+
+@pytest.mark.parametrize("cluster", ["rtpengine"], indirect=True)
+def test_digits_between_different_clock_rates(cluster: Cluster) -> None:
+    call = NgCall(cluster)
+    caller, callee = call.parties["a"], call.parties["b"]
+    caller.payload_type = 111
+    offer = call.send_sdp("offer", "ab", OPUS_FORMATS, "codec-transcode-PCMU")
+    match = re.search(r"a=rtpmap:(\d+) telephone-event/8000", offer)
+    assert match is not None, offer
+    assert "110 telephone-event/48000" in call.send_sdp("answer", "ab", f"0 {match[1]}\r\n{match[0]}")
+    assert exchange_digit(caller, callee, 110) == {(int(match[1]), 7)}
+    assert exchange_digit(callee, caller, int(match[1])) == {(110, 7)}
