@@ -71,11 +71,13 @@ void CallAgent::start_call(const PlannedCall& planned_call, TimePoint scheduled_
   const std::uint64_t request_order = call->record.request_time.time_since_epoch().count();
   const std::string body =
       format_setup_body(planned_call, std::span(endpoints).first(profile.leg_count), request_order);
+  ++outstanding_setup_count_;
   send_request(call, request_class, format_call_request("PUT", profile.call, api_token_, body),
                &CallAgent::handle_setup_response);
 }
 
 void CallAgent::handle_setup_response(const CallPointer& call, const PipelinedResponse& response, bool is_ambiguous) {
+  --outstanding_setup_count_;
   CallRecord& record = call->record;
   record.response_time = last_response_time_;
   const auto answer = response.status / 100 == 2 ? parse_call_answer(response.body) : std::nullopt;

@@ -39,6 +39,7 @@ class CallAgent {
   std::vector<CallNumber> list_live_calls() const;
   // Duplicates do not count.
   std::size_t get_outstanding_request_count() const { return requesting_calls_.size(); }
+  std::size_t get_outstanding_setup_count() const { return outstanding_setup_count_; }
   TimePoint get_last_response_time() const { return last_response_time_; }
   // Sets the counts of calls and setups.
   Progress get_progress() const;
@@ -79,6 +80,7 @@ class CallAgent {
   ApiClient client_;
   TimePoint last_response_time_;
   Progress progress_;
+  std::size_t outstanding_setup_count_ = 0;
 };
 
 }  // namespace pomona::lab

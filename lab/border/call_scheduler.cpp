@@ -83,7 +83,7 @@ void CallScheduler::run_phase() {
   const TimePoint now = get_lab_time();
   TimePoint next_time = kNever;
   if (phase_ == Phase::establishing) next_time = start_initial_calls(now);
-  if (phase_ == Phase::measuring) next_time = run_churn(now);
+  if (phase_ == Phase::measuring) next_time = is_closed_loop() ? run_closed_loop(now) : run_churn(now);
   if (phase_ == Phase::draining || phase_ == Phase::verifying) next_time = verify_calls(now);
   if (next_time == kNever) return;
   next_time = std::max(next_time, now + compute_batch_interval(plan_.scenario.traffic));
@@ -114,6 +114,19 @@ TimePoint CallScheduler::run_churn(TimePoint now) {
   if (now >= end_time_) phase_ = Phase::draining;
   return std::min(
       {workload_.get_next_arrival_time(), get_first_time(teardowns_), get_first_time(teardown_fractions_), end_time_});
+}
+
+TimePoint CallScheduler::run_closed_loop(TimePoint now) {
+  if (now >= end_time_) {
+    phase_ = Phase::draining;
+    return now;
+  }
+  while (workload_.get_next_arrival_time() <= now &&
+         agent_.get_outstanding_setup_count() < plan_.scenario.traffic.max_outstanding_setups) {
+    agent_.start_call(workload_.take_arrival(), now);
+  }
+  for (; teardowns_.size() > border_.initial_call_count; teardowns_.pop()) agent_.end_call(teardowns_.top().second);
+  return now;
 }
 
 TimePoint CallScheduler::verify_calls(TimePoint now) {

@@ -24,10 +24,12 @@ class CallScheduler {
   using TimeQueue =
       std::priority_queue<std::pair<TimePoint, Value>, std::vector<std::pair<TimePoint, Value>>, std::greater<>>;
 
+  bool is_closed_loop() const { return plan_.scenario.traffic.max_outstanding_setups > 0; }
   void run_phase();
   // Each returns when to run again, or kNever.
   TimePoint start_initial_calls(TimePoint now);
   TimePoint run_churn(TimePoint now);
+  TimePoint run_closed_loop(TimePoint now);
   TimePoint verify_calls(TimePoint now);
 
   void schedule_teardown(CallNumber call, std::optional<Duration> hold_time);

@@ -173,7 +173,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   text += fmt::format("\n[api]\nlisten = {:?}\ntoken_file = \"api.token\"\n", to_string(relay.api_endpoint));
   text += fmt::format("\n[ng]\nport = {}\nallowed_sources = {}\n", group.ng_endpoint.port,
                       format_prefixes(group.border_prefixes));
-  return text;
+  return text + plan.scenario.cluster.relay_config;
 }
 
 std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& node) {

@@ -43,6 +43,7 @@ ClusterSize read_cluster(const Table& table) {
   read_key(table, "relay_threads", cluster.relay_threads, kThreadCountRange);
   read_key(table, "segment_threads", cluster.segment_threads, kThreadCountRange);
   read_key(table, "border_threads", cluster.border_threads, kThreadCountRange);
+  cluster.relay_config = table.get_string("relay_config", "");
   cluster.engine_type = table.get_choice<EngineType>(
       "engine_type", cluster.engine_type, {{"reference", EngineType::reference}, {"rtpengine", EngineType::rtpengine}});
 
@@ -83,6 +84,7 @@ Traffic read_traffic(const Table& table) {
   Traffic traffic;
   read_key(table, "calls", traffic.calls, kCallCountRange);
   read_key(table, "setups_per_s", traffic.setups_per_s, kSetupRateRange);
+  read_key(table, "max_outstanding_setups", traffic.max_outstanding_setups, {0, 65'536});
   traffic.hold_time = table.get_choice<HoldTimeDistribution>(
       "hold_time", traffic.hold_time,
       {{"lognormal", HoldTimeDistribution::lognormal}, {"exponential", HoldTimeDistribution::exponential}});

@@ -34,6 +34,8 @@ struct ClusterSize {
   std::uint32_t relay_threads = 0;
   std::uint32_t segment_threads = 0;
   std::uint32_t border_threads = 0;
+  // TOML tables that are appended to each relay's configuration file.
+  std::string relay_config;
 };
 
 struct TrafficMix {
@@ -53,6 +55,9 @@ struct TrafficMix {
 struct Traffic {
   std::uint32_t calls = 120'000;
   double setups_per_s = 2000;
+  // If not 0, the load is closed loop, to measure saturation: each border has at most this many setups outstanding,
+  // `setups_per_s` is an upper limit, and each acknowledged setup ends another call.
+  std::uint32_t max_outstanding_setups = 0;
   HoldTimeDistribution hold_time = HoldTimeDistribution::lognormal;
   double border_controller_skew = 1;
   double packet_rate_scale = 1;

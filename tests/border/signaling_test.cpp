@@ -166,6 +166,20 @@ TEST_F(Signaling, FindsUnansweredRequests) {
   EXPECT_GT(count_calls(CallDefect::unanswered_request), calls.size() - kCallCount);
 }
 
+TEST_F(Signaling, ClosedLoopStopsAtItsLimitOfOutstandingSetups) {
+  traffic.max_outstanding_setups = 7;
+  run_calls([&] { group.silent_relay = RelayId{0}; });
+  EXPECT_EQ(calls.size(), kCallCount + 7);
+}
+
+TEST_F(Signaling, ClosedLoopEndsOneCallPerSetup) {
+  traffic.max_outstanding_setups = 7;
+  run_calls();
+  EXPECT_GT(calls.size(), 2 * kCallCount);
+  EXPECT_NEAR(group.ssrcs.size(), kCallCount, 7);
+  EXPECT_EQ(count_calls(CallDefect::none), calls.size());
+}
+
 TEST_F(Signaling, RepeatsRefusedTeardownsButNotSetups) {
   run_calls([&] { group.is_full = true; });
   EXPECT_EQ(count_calls(SetupOutcome::refused), calls.size() - kCallCount);
