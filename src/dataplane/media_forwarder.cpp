@@ -34,17 +34,34 @@ constexpr Duration kWarmUpDuration = 80ms;
   return neighbors_.resolve_or_hold(engines_.get_engine(flow.engine).next_hop, frame.frame);
 }
 
-[[gnu::always_inline]] inline void MediaForwarder::send_to_engine(const InboundFlow& flow, LegSlot slot,
+[[gnu::always_inline]] inline void MediaForwarder::send_to_engine(const MediaFrame& frame, const InboundFlow& flow,
                                                                   const MacAddress& next_hop, packet::TunnelType type,
-                                                                  Bytes media) {
-  const DataplaneConfig& config = context_.config;
-  const packet::TunnelHeader header{type, flow.leg_index, config.group, context_.role.epoch, slot, flow.pin_token};
-  WorkerContext::add_count(context_.channel.counters.to_engine_packet_count);
-  transmitter_.send_udp(Fencing::required, next_hop, {config.endpoint_space.first_address, get_tunnel_port(slot)},
-                        {engines_.get_engine(flow.engine).address, flow.engine_port},
-                        packet::kTunnelHeaderSize + media.size(), [&](std::uint8_t* output) {
-                          std::memcpy(packet::write_tunnel_header(output, header), media.data(), media.size());
-                        });
+                                                                  const Bytes& media) {
+  const std::size_t size = packet::kTunnelHeaderSize + media.size();
+  std::uint8_t* output = transmitter_.allocate_udp(Fencing::required, size);
+  const WorkerContext& context = context_;
+  const LegSlot slot = frame.slot;
+  WorkerContext::add_count(context.channel.counters.to_engine_packet_count);
+  output = transmitter_.write_udp_header(output, next_hop,
+                                         {context.config.endpoint_space.first_address, get_tunnel_port(slot)},
+                                         {engines_.get_engine(flow.engine).address, flow.engine_port}, size);
+  output = packet::write_tunnel_header(
+      output, {type, flow.leg_index, context.config.group, context.role.epoch, slot, flow.pin_token});
+  std::memcpy(output, media.data(), media.size());
+  transmitter_.finish_udp();
+}
+
+[[gnu::always_inline]] inline void MediaForwarder::send_rtp_to_remote(const MediaFrame& frame, OutboundFlow& flow,
+                                                                      const MacAddress& next_hop,
+                                                                      const packet::RtpHeader& header) {
+  std::uint8_t* output = transmitter_.allocate_udp(Fencing::required, frame.media.size());
+  ++flow.sent_packet_count;
+  WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
+  output = transmitter_.write_udp_header(output, next_hop, context_.config.endpoint_space.get_endpoint(frame.slot),
+                                         {flow.remote_address, flow.remote_port}, frame.media.size());
+  std::memcpy(output, frame.media.data(), frame.media.size());
+  packet::rewrite_rtp_header(output, header);
+  transmitter_.finish_udp();
 }
 
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, Leg& leg) {
@@ -71,7 +88,7 @@ constexpr Duration kWarmUpDuration = 80ms;
   const bool is_event = flow.dtmf_payload_type != 0 && rtp->header.payload_type == flow.dtmf_payload_type;
   flow.statistics.record_packet(rtp->header, frame.media.size(), arrival_time_us_ * flow.clock_rate / 1'000'000,
                                 is_event);
-  send_to_engine(flow, frame.slot, *next_hop, packet::TunnelType::rtp, frame.media);
+  send_to_engine(frame, flow, *next_hop, packet::TunnelType::rtp, frame.media);
 }
 
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_engine(const MediaFrame& frame, Leg& leg) {
@@ -101,13 +118,7 @@ constexpr Duration kWarmUpDuration = 80ms;
     return reject_rtp(frame, leg, verdict);
   }
   header.ssrc = flow.ssrc;
-  ++flow.sent_packet_count;
-  WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
-  transmitter_.send_udp(Fencing::required, *next_hop, context_.config.endpoint_space.get_endpoint(frame.slot),
-                        {flow.remote_address, flow.remote_port}, frame.media.size(), [&](std::uint8_t* output) {
-                          std::memcpy(output, frame.media.data(), frame.media.size());
-                          packet::rewrite_rtp_header(output, header);
-                        });
+  send_rtp_to_remote(frame, flow, *next_hop, header);
 }
 
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
@@ -148,7 +159,7 @@ void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg)
   const std::size_t size = leg.rtcp_translator.translate_to_engine(
       *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
-  send_to_engine(leg.inbound, frame.slot, *next_hop, packet::TunnelType::rtcp, {buffer.data(), size});
+  send_to_engine(frame, leg.inbound, *next_hop, packet::TunnelType::rtcp, {buffer.data(), size});
 }
 
 void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg) {

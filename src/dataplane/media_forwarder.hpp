@@ -53,8 +53,10 @@ class MediaForwarder {
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);
   void reject_rtp(const MediaFrame& frame, Leg& leg, continuity::Verdict verdict);
   const MacAddress* resolve_engine(const MediaFrame& frame, const InboundFlow& flow);
-  void send_to_engine(const InboundFlow& flow, LegSlot slot, const MacAddress& next_hop, packet::TunnelType type,
-                      Bytes media);
+  void send_to_engine(const MediaFrame& frame, const InboundFlow& flow, const MacAddress& next_hop,
+                      packet::TunnelType type, const Bytes& media);
+  void send_rtp_to_remote(const MediaFrame& frame, OutboundFlow& flow, const MacAddress& next_hop,
+                          const packet::RtpHeader& header);
 
   WorkerContext& context_;
   FlowTable& table_;

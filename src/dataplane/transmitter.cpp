@@ -37,6 +37,30 @@ void Transmitter::retransmit_held_frames() {
   }
 }
 
+std::uint8_t* Transmitter::allocate_ipv4(Fencing fencing, const MacAddress& next_hop, packet::Ipv4Header header,
+                                         std::size_t payload_size) {
+  const packet::EthernetHeader ethernet{next_hop, context_.mac, context_.config.vlan_id};
+  std::uint8_t* const frame = allocate_frame(ethernet.get_size() + packet::kIpv4HeaderSize + payload_size, fencing);
+  return packet::write_ipv4_header(packet::write_ethernet_header(frame, ethernet, packet::EtherType::ipv4), header,
+                                   payload_size);
+}
+
+packet::UdpFrameTemplate Transmitter::make_udp_template() const {
+  return packet::UdpFrameTemplate({.ethernet = {.source = context_.mac, .vlan_id = context_.config.vlan_id},
+                                   .identification = packet::to_identification(context_.role.epoch),
+                                   .dscp = packet::kDscpExpeditedForwarding});
+}
+
+// It reads the frame again, so that send_udp() keeps no value in a register while it copies the payload.
+void Transmitter::set_last_udp_checksum() {
+  // The batch is empty only if the frame went to overflow_buffer_.
+  if (frame_count_ == 0) return;
+  const MutableBytes datagram =
+      frames_[frame_count_ - 1].subspan(udp_template_.get_header_size() - packet::kUdpHeaderSize);
+  const packet::Ipv4Header header = packet::read_ipv4_header(datagram.data() - packet::kIpv4HeaderSize);
+  packet::set_udp_checksum(datagram, header.source, header.destination);
+}
+
 std::uint8_t* Transmitter::allocate_in_new_batch(std::size_t size, Fencing fencing) {
   flush_frames();
   fencing_ = fencing;

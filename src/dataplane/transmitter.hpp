@@ -3,6 +3,7 @@
 
 #include "dataplane/frame_pool.hpp"
 #include "packet/arp.hpp"
+#include "packet/udp_template.hpp"
 
 namespace pomona::dataplane {
 
@@ -29,32 +30,33 @@ class Transmitter {
   }
 
   // Writes the Ethernet and IPv4 headers, and returns the buffer for the payload.
-  [[gnu::always_inline]] std::uint8_t* allocate_ipv4(Fencing fencing, const MacAddress& next_hop,
-                                                     packet::Ipv4Header header, std::size_t payload_size) {
-    // The MACs go straight into the frame: a copy through EthernetHeader stalls store forwarding.
-    packet::EthernetHeader ethernet{.vlan_id = context_.config.vlan_id};
-    std::uint8_t* const frame = allocate_frame(ethernet.get_size() + packet::kIpv4HeaderSize + payload_size, fencing);
-    std::uint8_t* const ipv4 = packet::write_ethernet_header(frame, ethernet, packet::EtherType::ipv4);
-    packet::set_mac_addresses(frame, next_hop, context_.mac);
-    return packet::write_ipv4_header(ipv4, header, payload_size);
-  }
+  std::uint8_t* allocate_ipv4(Fencing fencing, const MacAddress& next_hop, packet::Ipv4Header header,
+                              std::size_t payload_size);
 
   // Calls `write_payload(buffer)` to fill in `payload_size` bytes, at most kMaxUdpPayloadSize.
   template <typename Writer>
   [[gnu::always_inline]] void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source,
                                        Endpoint destination, std::size_t payload_size, Writer write_payload) {
-    std::uint8_t* const datagram = allocate_ipv4(fencing, next_hop,
-                                                 {.source = source.address,
-                                                  .destination = destination.address,
-                                                  .dscp = packet::kDscpExpeditedForwarding,
-                                                  .identification = packet::to_identification(context_.role.epoch)},
-                                                 packet::kUdpHeaderSize + payload_size);
-    std::uint8_t* const payload = packet::write_udp_header(datagram, source.port, destination.port, payload_size);
-    write_payload(payload);
-    if (context_.config.emits_udp_checksums) {
-      packet::set_udp_checksum({datagram, payload + payload_size}, source.address, destination.address);
-    }
+    write_payload(write_udp_header(allocate_udp(fencing, payload_size), next_hop, source, destination, payload_size));
+    finish_udp();
   }
+
+  // The steps of send_udp(). The packet path reads a leg's fields after the first, which is a virtual call, so that
+  // they need not be saved on the stack.
+  std::uint8_t* allocate_udp(Fencing fencing, std::size_t payload_size) {
+    return allocate_frame(udp_template_.get_header_size() + payload_size, fencing);
+  }
+  [[gnu::always_inline]] std::uint8_t* write_udp_header(std::uint8_t* frame, const MacAddress& next_hop,
+                                                        Endpoint source, Endpoint destination,
+                                                        std::size_t payload_size) const {
+    return udp_template_.write_header(frame, next_hop, source, destination, payload_size);
+  }
+  void finish_udp() {
+    if (emits_udp_checksums_) set_last_udp_checksum();
+  }
+
+  // Call it after each change of the role's epoch, which send_udp() puts in the IPv4 Identification.
+  void update_epoch() { udp_template_ = make_udp_template(); }
 
   // `source` replaces this relay's MAC in the Ethernet header.
   void send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet,
@@ -71,14 +73,18 @@ class Transmitter {
   static constexpr std::size_t kMaxBatchFrameCount = 4096;
 
   std::uint8_t* allocate_in_new_batch(std::size_t size, Fencing fencing);
+  packet::UdpFrameTemplate make_udp_template() const;
+  void set_last_udp_checksum();
 
   WorkerContext& context_;
   FramePool& pool_;
   port::Queue& queue_;
+  const bool emits_udp_checksums_ = context_.config.emits_udp_checksums;
+  packet::UdpFrameTemplate udp_template_ = make_udp_template();
   Fencing fencing_ = Fencing::required;
   std::size_t frame_count_ = 0;
   FrameList held_frames_;
-  std::array<Bytes, kMaxBatchFrameCount> frames_;
+  std::array<MutableBytes, kMaxBatchFrameCount> frames_;
   // Receives a frame for which the port has no buffer.
   std::array<std::uint8_t, port::kMaxFrameSize> overflow_buffer_{};
 };

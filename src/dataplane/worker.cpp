@@ -85,6 +85,7 @@ void Worker::apply_command(const SetRole& command) {
     legs_.release_all_held_frames();
   }
   context_.role = command;
+  transmitter_.update_epoch();
   if (command.is_active) active_epoch_ = command.epoch;
   pool_.prepend_frames(returned_frames_, backlog_);
   if (!is_replaced()) return;

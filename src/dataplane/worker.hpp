@@ -4,6 +4,7 @@
 #include "dataplane/arp_handler.hpp"
 #include "dataplane/control_socket.hpp"
 #include "dataplane/media_forwarder.hpp"
+#include "packet/udp_template.hpp"
 
 namespace pomona::dataplane {
 
@@ -49,6 +50,8 @@ class Worker {
   void handle_frames(std::span<const MutableBytes> frames);
   void handle_group(std::span<const MutableBytes> frames);
   bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
+  bool dispatch_unmatched_frame(Bytes frame, MediaFrame& media_frame);
+  bool dispatch_datagram(Bytes frame, const packet::UdpDatagram& datagram, MediaFrame& media_frame);
   bool dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame);
   bool is_from_stale_neighbor(Bytes frame) const;
   void dispatch_other_frame(Bytes frame);
@@ -58,6 +61,7 @@ class Worker {
   void divert_frame(Bytes frame);
 
   WorkerContext context_;
+  const packet::UdpFrameMatcher frame_matcher_{context_.mac, context_.config.vlan_id};
   FramePool pool_{context_, context_.config.hold_capacity_bytes / context_.shared.channels.size()};
   // Received frames that wait for the active role or the lease, or whose wait for something else has ended. While it
   // has frames, new ones join it, which keeps each stream in order.

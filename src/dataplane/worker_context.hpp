@@ -17,7 +17,8 @@ constexpr DropReason to_drop_reason(packet::ParseError error) {
 struct WorkerContext {
   SharedState& shared;
   const std::size_t worker_index;
-  const DataplaneConfig& config = shared.config;
+  // A copy, which saves the packet path a pointer load.
+  const DataplaneConfig config = shared.config;
   WorkerChannel& channel = shared.channels[worker_index];
   const MacAddress mac = shared.port.get_mac_address();
 

@@ -60,30 +60,12 @@ bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
   return true;
 }
 
-// Returns true if it filled in `media_frame`, and false if the frame needs nothing more.
-[[gnu::always_inline]] inline bool Worker::dispatch_frame(Bytes frame, MediaFrame& media_frame) {
-  const auto ethernet = packet::parse_ethernet(frame);
-  if (!ethernet || ethernet->ether_type != packet::EtherType::ipv4 ||
-      ethernet->header.vlan_id != context_.config.vlan_id ||
-      (std::memcmp(frame.data(), context_.mac.data(), context_.mac.size()) != 0 && !is_from_stale_neighbor(frame)))
-      [[unlikely]] {
-    dispatch_other_frame(frame);
-    return false;
-  }
-  const auto ipv4 = packet::parse_ipv4(ethernet->payload);
-  if (!ipv4) [[unlikely]] {
-    context_.count_drop(to_drop_reason(ipv4.error()));
-    return false;
-  }
-  const auto udp = packet::parse_udp(*ipv4);
-  if (!udp) [[unlikely]] {
-    dispatch_non_udp_packet(frame, udp.error());
-    return false;
-  }
-  const Endpoint destination = udp->destination;
+[[gnu::always_inline]] inline bool Worker::dispatch_datagram(Bytes frame, const packet::UdpDatagram& datagram,
+                                                             MediaFrame& media_frame) {
+  const Endpoint destination = datagram.destination;
   media_frame.frame = frame;
-  media_frame.media = udp->payload;
-  media_frame.source = udp->source;
+  media_frame.media = datagram.payload;
+  media_frame.source = datagram.source;
   if (is_tunnel_port(destination.port)) return dispatch_tunnel_frame(destination, media_frame);
 
   if (!admit_frame(frame, destination.address)) return false;
@@ -95,6 +77,35 @@ bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
   media_frame.slot = *slot;
   media_frame.kind = destination.port % 2 == 0 ? MediaKind::remote_rtp_port : MediaKind::remote_rtcp_port;
   return true;
+}
+
+// Returns true if it filled in `media_frame`, and false if the frame needs nothing more.
+[[gnu::always_inline]] inline bool Worker::dispatch_frame(Bytes frame, MediaFrame& media_frame) {
+  if (!frame_matcher_.matches_frame(frame)) [[unlikely]] {
+    return dispatch_unmatched_frame(frame, media_frame);
+  }
+  return dispatch_datagram(frame, frame_matcher_.read_datagram(frame), media_frame);
+}
+
+[[gnu::noinline]] bool Worker::dispatch_unmatched_frame(Bytes frame, MediaFrame& media_frame) {
+  const auto ethernet = packet::parse_ethernet(frame);
+  if (!ethernet || ethernet->ether_type != packet::EtherType::ipv4 ||
+      ethernet->header.vlan_id != context_.config.vlan_id ||
+      (ethernet->header.destination != context_.mac && !is_from_stale_neighbor(frame))) {
+    dispatch_other_frame(frame);
+    return false;
+  }
+  const auto ipv4 = packet::parse_ipv4(ethernet->payload);
+  if (!ipv4) {
+    context_.count_drop(to_drop_reason(ipv4.error()));
+    return false;
+  }
+  const auto udp = packet::parse_udp(*ipv4);
+  if (!udp) {
+    dispatch_non_udp_packet(frame, udp.error());
+    return false;
+  }
+  return dispatch_datagram(frame, *udp, media_frame);
 }
 
 void Worker::handle_frames(std::span<const MutableBytes> frames) {

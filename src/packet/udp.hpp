@@ -22,6 +22,13 @@ inline std::uint16_t sum_udp_words(Ipv4Address source, Ipv4Address destination, 
                   datagram.size() + sum_words(datagram));
 }
 
+// Decodes `datagram`, a UDP header and its payload, without validating it.
+[[gnu::always_inline]] inline UdpDatagram read_udp_datagram(const Ipv4Header& header, Bytes datagram) {
+  return {{header.source, load_big_endian<std::uint16_t>(&datagram[0])},
+          {header.destination, load_big_endian<std::uint16_t>(&datagram[2])},
+          datagram.subspan(kUdpHeaderSize)};
+}
+
 // Verifies the length and, unless it is 0, the checksum. Rejects fragments; reassemble them first.
 [[gnu::always_inline]] inline Parsed<UdpDatagram> parse_udp(const Ipv4Packet& packet) {
   const auto& [header, bytes] = packet;
@@ -34,9 +41,7 @@ inline std::uint16_t sum_udp_words(Ipv4Address source, Ipv4Address destination, 
       sum_udp_words(header.source, header.destination, bytes.first(size)) != 0xffff) {
     return tl::unexpected(ParseError::invalid_udp_checksum);
   }
-  return UdpDatagram{{header.source, load_big_endian<std::uint16_t>(&bytes[0])},
-                     {header.destination, load_big_endian<std::uint16_t>(&bytes[2])},
-                     bytes.subspan(kUdpHeaderSize, size - kUdpHeaderSize)};
+  return read_udp_datagram(header, bytes.first(size));
 }
 
 // Writes kUdpHeaderSize bytes with checksum 0 (none) and returns the address of the payload.
