@@ -44,7 +44,7 @@ struct DataplaneConfig {
   // on if the relays' ports allow that. See journal/takeover-gap.md.
   bool adopts_previous_mac = is_behind_guard;
 
-  // A worker that has emptied its queue starts its next cycle no sooner than this after the previous one. It adds up
+  // While media keeps arriving, a worker starts its next cycle no sooner than this after the previous one. It adds up
   // to this much latency, and spreads the fixed cost of a system call over more frames.
   Duration batch_interval = 500us;
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 
+#include "dataplane/cycle_pacer.hpp"
 #include "dataplane/worker.hpp"
 
 namespace pomona::dataplane {
@@ -133,18 +134,21 @@ void Dataplane::run_worker(std::size_t worker_index, const std::function<void()>
                            const std::stop_token& stop_token) {
   SharedState& shared = state_->shared;
   port::Queue& queue = shared.port.get_queue(worker_index);
-  const std::uint64_t& frame_count = shared.channels[worker_index].counters.received_frame_count;
+  const Counters& counters = shared.channels[worker_index].counters;
+  CyclePacer pacer(shared.config.batch_interval);
   const std::stop_callback wake_on_stop(stop_token, [&] { queue.wake(); });
   while (!stop_token.stop_requested()) {
-    const TimePoint next_cycle_time = shared.read_clock() + shared.config.batch_interval;
-    const std::uint64_t previous_frame_count = frame_count;
+    const TimePoint start_time = shared.read_clock();
     Duration timeout{};
     while (timeout == Duration::zero() && !stop_token.stop_requested()) {
       before_poll();
       timeout = poll_worker(worker_index);
     }
-    if (frame_count - previous_frame_count > 1) std::this_thread::sleep_for(next_cycle_time - shared.read_clock());
-    queue.wait_for_frames(timeout);
+    if (const auto next_start_time = pacer.finish_cycle(start_time, counters)) {
+      std::this_thread::sleep_for(*next_start_time - shared.read_clock());
+    } else {
+      queue.wait_for_frames(timeout);
+    }
   }
 }
 
