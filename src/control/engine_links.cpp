@@ -84,7 +84,7 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   if (active_epoch_ != Epoch{message.epoch()}) return {};
 
   Link& link = entry->second;
-  if (message.has_session_failure()) report_session_failure(message.session_failure());
+  if (message.has_session_failure()) store_session_failure(message.session_failure());
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
   if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
     link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval;
@@ -273,14 +273,14 @@ void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const 
   transaction.engine_messages.push_back({connection, message.SerializeAsString()});
 }
 
-void EngineLinks::report_session_failure(const proto::SessionFailure& failure) {
+void EngineLinks::store_session_failure(const proto::SessionFailure& failure) {
+  const LegSlot slot{failure.first_leg_slot()};
   if (failure.first_leg_slot() >= config_.virtual_endpoints.get_slot_count()) return;
-  const rules::Rule* rule = state_.get_table().find_rule(LegSlot{failure.first_leg_slot()});
+  const rules::Rule* rule = state_.get_table().find_rule(slot);
   if (rule == nullptr || !rule->pin.is_set() || rule->pin.token != PinToken{failure.pin_token()}) return;
-  std::string cause = failure.reason().substr(0, kMaxFailureReasonSize);
-  std::ranges::replace_if(cause, std::not_fn(absl::ascii_isprint), '?');
-  state_.get_transaction().events.push_back(
-      {{.type = Event::Type::call_failed, .subject = rule->id, .cause = std::move(cause), .call_count = 1}});
+  std::string reason = failure.reason().substr(0, kMaxFailureReasonSize);
+  std::ranges::replace_if(reason, std::not_fn(absl::ascii_isprint), '?');
+  session_failures_[rule->get_first_slot()] = {rule->pin, std::move(reason)};
 }
 
 Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer) {

@@ -17,6 +17,11 @@ enum class Responsiveness : std::uint8_t {
   prompt,
 };
 
+struct SessionFailure {
+  rules::Pin pin;
+  std::string reason;
+};
+
 // The relay's side of the engines' control connections (docs/engine-protocol.md): registration on every relay, and on
 // the active reconciliation, sessions and quotas.
 class EngineLinks {
@@ -47,6 +52,8 @@ class EngineLinks {
   // Returns whether the disconnected engine of `record` has registered again, and `record` holds no drain that the new
   // incarnation has yet to inherit.
   bool is_replaced(const proto::EngineRecord& record) const;
+  // Returns the failures that engines have reported since the last call, by the first slot of their rule.
+  std::map<LegSlot, SessionFailure> take_session_failures() { return std::exchange(session_failures_, {}); }
 
  private:
   struct Link {
@@ -70,7 +77,7 @@ class EngineLinks {
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
   void activate_link(ConnectionId connection, Link& link);
   void reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory);
-  void report_session_failure(const proto::SessionFailure& failure);
+  void store_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
   // A restarted engine may serve other groups, and visits this one too briefly for is_replaced. Without quota, its
   // previous record is erased instead of staying down.
@@ -90,6 +97,7 @@ class EngineLinks {
   Effects& effects_;
   std::optional<Epoch> active_epoch_;
   std::map<ConnectionId, Link> links_;
+  std::map<LegSlot, SessionFailure> session_failures_;
   absl::flat_hash_map<std::uint64_t, ConnectionId> connections_by_incarnation_;
 };
 

@@ -43,6 +43,7 @@ void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
     erase_unused_engines(now);
     repin_displaced_calls(now);
   }
+  move_refused_calls(now);
   drain_engines();
 }
 
@@ -120,6 +121,36 @@ void EngineSupervisor::repin_displaced_calls(TimePoint now) {
                                                 .cause = engine_names.empty() ? "capacity_available" : "engine_down",
                                                 .call_count = call_count},
                                                failure_time});
+  }
+}
+
+// A call that no other engine can take stays where it is, and its engine keeps trying.
+void EngineSupervisor::move_refused_calls(TimePoint now) {
+  refusals_.remove_old_entries(now);
+  const std::map<LegSlot, SessionFailure> failures = links_.take_session_failures();
+  if (failures.empty()) return;
+  const rules::RuleTable& table = state_.get_table();
+  placement::CapacityPlan plan(table.get_engines());
+  std::map<std::string, std::vector<placement::Move>> moves_by_engine_name;
+  for (const auto& [slot, failure] : failures) {
+    const rules::Rule* rule = table.find_rule(slot);
+    if (rule == nullptr || rule->pin != failure.pin) continue;
+    const proto::EngineRecord& record = table.get_engine(rule->pin.engine).record;
+    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, record.incarnation(), now);
+    const auto allocation = plan.assign_calls(rule->cost, 1, [&](EngineIndex engine) {
+      return !history.engine_incarnations.contains(table.get_engine(engine).record.incarnation());
+    });
+    if (allocation) {
+      moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
+    } else if (!std::exchange(history.is_reported, true)) {
+      state_.get_transaction().events.push_back(
+          {{.type = Event::Type::call_failed, .subject = rule->id, .cause = failure.reason, .call_count = 1}});
+    }
+  }
+  for (const auto& [name, moves] : moves_by_engine_name) {
+    const std::size_t call_count = execute_moves(moves);
+    state_.get_transaction().events.push_back(
+        {{.type = Event::Type::repin, .subject = name, .cause = "session_failure", .call_count = call_count}});
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/engine_links.hpp"
+#include "control/refusal_history.hpp"
 #include "control/token_generator.hpp"
 
 namespace pomona::control {
@@ -25,6 +26,7 @@ class EngineSupervisor {
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
   void repin_displaced_calls(TimePoint now);
+  void move_refused_calls(TimePoint now);
   void drain_engines();
   void erase_unused_engines(TimePoint now);
   // Returns the number of calls that got an engine.
@@ -35,6 +37,7 @@ class EngineSupervisor {
   EngineLinks& links_;
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
+  RefusalHistory refusals_;
   // Until then an engine that is down may be about to return.
   TimePoint return_deadline_ = TimePoint::min();
   TimePoint next_repin_time_;

@@ -9,7 +9,9 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
+
+Result = TypeVar("Result")
 
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
@@ -37,15 +39,19 @@ def get_process_state(pid: int) -> str:
         return "Z"
 
 
-def open_socket(namespace_path: str, family: int, socket_type: int) -> socket.socket:
-    def create_socket() -> socket.socket:
+def call_in_namespace(namespace_path: str, function: Callable[[], Result]) -> Result:
+    def enter_and_call() -> Result:
         with open(namespace_path) as namespace:
             assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-        return socket.socket(family, socket_type)
+        return function()
 
     # setns affects only the temporary thread.
     with ThreadPoolExecutor(1) as pool:
-        return pool.submit(create_socket).result()
+        return pool.submit(enter_and_call).result()
+
+
+def open_socket(namespace_path: str, family: int, socket_type: int) -> socket.socket:
+    return call_in_namespace(namespace_path, lambda: socket.socket(family, socket_type))
 
 
 def parse_endpoint(text: str) -> tuple[str, int]:

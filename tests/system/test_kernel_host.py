@@ -1,5 +1,6 @@
 """Calls of the HTTP API whose SBC is a Linux host, with its own ARP cache, on --network xdp."""
 
+import resource
 import select
 import socket
 import struct
@@ -7,21 +8,25 @@ import subprocess
 import time
 import uuid
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import pytest
 
 from kamailio import make_rtpengine_scenario
-from lab import Cluster, open_socket, parse_endpoint, wait_until
+from lab import Cluster, call_in_namespace, open_socket, parse_endpoint, wait_until
 from phone import RtpEndpoint
 
 BRIDGE_NAME = "media"
 RTMGRP_NEIGH = 4
+ENGINE_CAPACITY = 10
+# The RTP ports of each rtpengine in the lab.
+RTPENGINE_PORTS = range(3000, 32001, 2)
 
 
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
-    return start_cluster(make_rtpengine_scenario(2, 10), network="xdp", has_client=True)
+    return start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY), network="xdp", has_client=True)
 
 
 def create_call(cluster: Cluster, service: str, legs: dict[RtpEndpoint, dict[str, object]]) -> Any:
@@ -59,6 +64,35 @@ def test_client_learns_of_a_call_that_rtpengine_refuses(
     wait_until(lambda: call["id"] in events_path.read_text(), "an event names the call")
     assert "event: call_failed" in events_path.read_text()
     assert "cannot transcode" in events_path.read_text()
+    # The agent retries every second, and the call must not circle the pool.
+    time.sleep(2.5)
+    assert [events_path.read_text().count(text) for text in ("session_failure", "event: call_failed")] == [1, 1]
+
+
+def occupy_rtpengine_ports(cluster: Cluster, engine_index: int, stack: ExitStack) -> None:
+    def bind_sockets() -> None:
+        for port in RTPENGINE_PORTS:
+            with suppress(OSError):
+                stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((f"127.1.0.{1 + engine_index}", port))
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    call_in_namespace(f"/proc/{cluster.description['engines'][engine_index]['pid']}/ns/net", bind_sockets)
+
+
+def test_calls_move_off_an_rtpengine_without_ports_and_new_ones_are_refused(cluster: Cluster) -> None:
+    def get_total_quota() -> int:
+        return sum(engine["quota"] for engine in cluster.call_api("GET", "/v1/engines")["engines"])
+
+    endpoints = [RtpEndpoint(cluster) for _ in range(ENGINE_CAPACITY)]
+    with ExitStack() as stack:
+        occupy_rtpengine_ports(cluster, 0, stack)
+        for endpoint in endpoints:
+            create_call(cluster, "echo", {endpoint: {}})
+            assert endpoint.is_heard_by(endpoint)
+        assert get_total_quota() == ENGINE_CAPACITY
+        with pytest.raises(AssertionError, match="no_capacity"):
+            create_call(cluster, "echo", {RtpEndpoint(cluster): {}})
+    wait_until(lambda: get_total_quota() == 2 * ENGINE_CAPACITY, "the agent has restored its quota")
 
 
 @pytest.mark.parametrize("shares_endpoint", [False, True])
