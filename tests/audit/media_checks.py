@@ -37,6 +37,8 @@ class LegChecker:
         self._history, self._faults, self._call, self._leg, self._verdict = history, faults, call, leg, verdict
         self._is_prompt = call.call.service == "prompt"
         self._source_rtp = [] if self._is_prompt else call.get_source_leg(leg).sent_rtp
+        self._starts_in_outage = any(fault.is_outage_at(setup.end_time)
+                                     for setup in call.exchanges[:1] for fault in faults)
         self._prefix = f"{call.call.protocol} {call.call.service} call {call.call.number} leg {leg.index}: "
 
     def check_leg(self) -> None:
@@ -77,7 +79,9 @@ class LegChecker:
         setup, period_s = self._call.exchanges[0], PROMPT_STEP_COUNT * PROMPT_STEP_S
         offset_s = (payload[0] - PROMPT_FIRST_CODE + 0.5) * PROMPT_STEP_S
         lag_s = (time - setup.start_time - offset_s + MAX_CLOCK_ERROR_S) % period_s - MAX_CLOCK_ERROR_S
-        is_expected = len(set(payload)) <= 2 and lag_s <= setup.end_time - setup.start_time + MAX_CLOCK_ERROR_S
+        # In an outage, the engine may be late to start the prompt.
+        latest_start_time = max(setup.end_time, self._leg.received_rtp[0].time if self._starts_in_outage else 0)
+        is_expected = len(set(payload)) <= 2 and lag_s <= latest_start_time - setup.start_time + MAX_CLOCK_ERROR_S
         self._judge_item("P3 prompt keeps its offset", is_expected, time, "the prompt lags by {:.2f} s", lag_s)
 
     def _list_gaps(self) -> Iterator[tuple[float, float]]:

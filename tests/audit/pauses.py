@@ -86,7 +86,7 @@ class PauseRunner:
         action, = random.choices(["process", "thread", "restart"], [50, 40, 10])
         pause = Pause(node["name"], time.time())
         if action == "thread":
-            thread_path = random.choice(sorted(Path(f"/proc/{node['pid']}/task").iterdir()))
+            thread_path = random.choice(self._list_threads(key, node["pid"]))
             pause.thread = (thread_path / "comm").read_text().strip()
             with stop_thread(int(thread_path.name)):
                 await asyncio.sleep(duration_s)
@@ -98,6 +98,14 @@ class PauseRunner:
                     await self._restart_node(key, index, node["pid"])
         pause.end_time = time.time()
         self._recorder.add_event(pause)
+
+    def _list_threads(self, key: str, pid: int) -> list[Path]:
+        paths = sorted(Path(f"/proc/{pid}/task").iterdir())
+        if key == "segments":
+            # The segment's link to the client runs in the lab's own process.
+            lab_paths = Path(f"/proc/{self._cluster.read_description()['pid']}/task").iterdir()
+            paths += [path for path in lab_paths if (path / "comm").read_text() == "segment-tap\n"]
+        return paths
 
     async def _is_unlisted(self, relay_index: int) -> bool:
         """P1 assumes that a listed relay survives. That is certain once the view no longer lists the stopped one."""
