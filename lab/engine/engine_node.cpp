@@ -2,6 +2,7 @@
 
 #include "engine/frame_transport.hpp"
 #include "engine/runtime.hpp"
+#include "lab/engine/batching_transport.hpp"
 #include "lab/engine/reference_engine.hpp"
 #include "lab/segment/node_ports.hpp"
 
@@ -28,16 +29,19 @@ engine::RuntimeOptions make_runtime_options(const ClusterPlan& plan, const Engin
   const std::int64_t core_count = plan.settings.core_count;
   const auto interval = std::clamp<Duration>(1000us * engine_count / core_count, 1ms, 5ms);
   return {.secret = plan.settings.cluster_secret,
-          .tick_interval = std::max<Duration>(interval, plan.scenario.cluster.engine_batch_ms * 1ms),
+          .tick_interval = std::max<Duration>(interval, plan.scenario.cluster.engine_batch_ms * 100us),
           .runs_loop_on_media_thread = engine_count > 2 * core_count};
 }
 
 std::vector<std::unique_ptr<engine::Transport>> make_transports(const std::vector<std::unique_ptr<port::Port>>& ports,
-                                                                Ipv4Address media_address) {
+                                                                Ipv4Address media_address, Duration batch_interval) {
   std::vector<std::unique_ptr<engine::Transport>> transports;
   for (const auto& port : ports) {
     for (std::size_t queue_index = 0; queue_index < port->get_queue_count(); ++queue_index) {
       transports.push_back(std::make_unique<engine::FrameTransport>(*port, queue_index, media_address));
+      if (batch_interval > 0s) {
+        transports.back() = std::make_unique<BatchingTransport>(std::move(transports.back()), batch_interval);
+      }
     }
   }
   return transports;
@@ -51,7 +55,8 @@ class EngineNode final : public Node {
         engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory()},
                 records_),
         ports_(open_node_ports(plan, node)),
-        runtime_(loop_, make_config(plan, node), options, make_transports(ports_, node.media_address), engine_) {
+        runtime_(loop_, make_config(plan, node), options,
+                 make_transports(ports_, node.media_address, plan.scenario.cluster.engine_batch_ms * 1ms), engine_) {
     if (!options.runs_loop_on_media_thread) control_thread_ = loop_.start_thread("engine-control");
   }
 

@@ -38,7 +38,7 @@ ClusterSize read_cluster(const Table& table) {
   read_key(table, "arbiters", cluster.arbiters, {1, 7});
   read_key(table, "engines", cluster.engines, {1, kMaxEngineCount / 2});
   read_key(table, "engines_per_failure_domain", cluster.engines_per_failure_domain, {1, cluster.engines});
-  read_key(table, "engine_batch_ms", cluster.engine_batch_ms, {0, 10});
+  read_key(table, "engine_batch_ms", cluster.engine_batch_ms, {0, 30});
   read_key(table, "border_controllers", cluster.border_controllers, {1, 64});
   read_key(table, "relay_threads", cluster.relay_threads, kThreadCountRange);
   read_key(table, "segment_threads", cluster.segment_threads, kThreadCountRange);
