@@ -15,6 +15,8 @@ using StreamTime = std::chrono::milliseconds;
 inline constexpr std::int32_t kSequenceBand = 512;
 inline constexpr std::int32_t kProvisionalSequenceBand = 64;
 inline constexpr StreamTime kTimestampBand = 120ms;
+// Nor is audio sent further behind it than this. A start above the band then stays within 500 ms of elapsed time.
+inline constexpr StreamTime kMaxTimestampLag = 300ms;
 
 // Returns `left - right` in serial number arithmetic (RFC 1982).
 constexpr std::int32_t subtract_serial(std::uint32_t left, std::uint32_t right) {

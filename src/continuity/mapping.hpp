@@ -54,10 +54,13 @@ struct Mapping {
   bool is_provisional() const { return band == Band::provisional; }
   std::int32_t get_sequence_band() const { return is_provisional() ? kProvisionalSequenceBand : kSequenceBand; }
 
+  bool permits_timestamp(std::uint32_t timestamp, StreamTime now) const {
+    return is_provisional() ? subtract_serial(timestamp, checkpoint.timestamp) <= 0
+                            : checkpoint.get_timestamp_lead(timestamp, now) < kTimestampBand;
+  }
+
   bool permits_packet(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const {
-    return checkpoint.get_sequence_lead(sequence, now) < get_sequence_band() &&
-           (is_provisional() ? subtract_serial(timestamp, checkpoint.timestamp) <= 0
-                             : checkpoint.get_timestamp_lead(timestamp, now) < kTimestampBand);
+    return checkpoint.get_sequence_lead(sequence, now) < get_sequence_band() && permits_timestamp(timestamp, now);
   }
 
   bool operator==(const Mapping&) const = default;

@@ -176,13 +176,13 @@ void RtcpTranslator::translate_report_block(std::uint8_t* block, const SourceVie
   store_big_endian(block, source.ssrc);
 
   auto loss = load_big_endian<std::uint32_t>(block + 4);
-  if (!loss_baseline_ && !source.is_first_source) {
+  if (!has_loss_baseline_ && !source.is_first_source) {
     // This report spans the source change, so none of its loss is attributed to the new source.
     loss &= kCumulativeLossMask;
     loss_baseline_ = loss;
+    has_loss_baseline_ = true;
   }
-  store_big_endian(block + 4,
-                   (loss & ~kCumulativeLossMask) | ((loss - loss_baseline_.value_or(0)) & kCumulativeLossMask));
+  store_big_endian(block + 4, (loss & ~kCumulativeLossMask) | ((loss - loss_baseline_) & kCumulativeLossMask));
 
   const auto report_time = load_big_endian<std::uint32_t>(block + 16);
   if (first_report_time_ == 0 || report_time - first_report_time_ > latest_report_time_ - first_report_time_) {

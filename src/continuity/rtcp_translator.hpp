@@ -32,7 +32,8 @@ class RtcpTranslator {
   std::uint32_t first_report_time_ = 0;
   std::uint32_t latest_report_time_ = 0;
   // Cumulative loss that belongs to earlier sources.
-  std::optional<std::uint32_t> loss_baseline_;
+  std::uint32_t loss_baseline_ : 24 = 0;
+  bool has_loss_baseline_ = false;
 };
 
 }  // namespace pomona::continuity

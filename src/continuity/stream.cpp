@@ -11,6 +11,9 @@ constexpr StreamTime kMaxReorderDelay = 500ms;
 constexpr StreamTime kSourceOverlap = 200ms;
 // The second packet of a restarted source may follow the first by this many sequence numbers.
 constexpr std::uint16_t kMaxConfirmationStep = 8;
+// A lag persists if it has not shrunk by more than the tolerance within the duration.
+constexpr StreamTime kLagTolerance = 10ms;
+constexpr StreamTime kMinLagDuration = 35ms;
 // No RTP payload type has this value.
 constexpr std::uint8_t kNoPayloadType = 0xff;
 
@@ -98,7 +101,7 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   local_.is_blocked = verdict == Verdict::hold;
   disable_fast_path();
   if (is_anchored() && !local_.proposal && !local_.is_position_inherited && !local_.needs_marker &&
-      !mapping_->is_provisional()) {
+      !mapping_->is_provisional() && get_highest_timestamp(context.now) == hot_.highest_timestamp) {
     enable_fast_path(context.now);
   }
   return verdict;
@@ -113,18 +116,28 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
 
   const std::uint32_t sequence = map_sequence(header);
   const std::uint32_t timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
-  if (!resume_position(sequence, timestamp, now)) return restart_if_confirmed();
-
   const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
   const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(timestamp, now);
-  if (step <= 0 && step > -kMaxMisorder && std::chrono::abs(lead) <= kMaxReorderDelay) {
-    return Verdict::late_or_duplicate;
+  if (!local_.is_position_inherited) {
+    if (step <= 0 && step > -kMaxMisorder && std::chrono::abs(lead) <= kMaxReorderDelay) {
+      return Verdict::late_or_duplicate;
+    }
+    if (step <= 0 || step > kMaxSequenceStep) return restart_if_confirmed();
+    if (timestamp == hot_.highest_timestamp || subtract_serial(timestamp, get_highest_timestamp(now)) < 0) {
+      // The next sequence number shows that this is no stray packet.
+      return step == 1 ? propose_anchor(header, now) : restart_if_confirmed();
+    }
   }
-  if (step <= 0 || step > kMaxSequenceStep) return restart_if_confirmed();
-  if (subtract_serial(timestamp, hot_.highest_timestamp) <= 0 || lead > kMaxTimestampLead) {
-    // The next sequence number shows that this is no stray packet.
-    return step == 1 ? propose_anchor(header, now) : restart_if_confirmed();
+  if (is_stale(timestamp, now)) {
+    // Some sources stop their clock during silence. Their talkspurts must not lose their first packets.
+    const bool starts_talkspurt = header.marker && step == 1;
+    return starts_talkspurt || confirm_lag(lead, now) ? propose_anchor(header, now) : Verdict::stale_audio;
   }
+  if (!mapping_->permits_timestamp(timestamp, now)) {
+    return step == 1 || lead <= kMaxTimestampLead ? propose_anchor(header, now) : restart_if_confirmed();
+  }
+  if (!resume_position(sequence, timestamp, now)) return restart_if_confirmed();
+  if (lead >= kTimestampThreshold) advance_checkpoint(sequence, timestamp, now);
   if (!admit_to_band(sequence, timestamp, now)) return Verdict::hold;
 
   header.marker |= std::exchange(local_.needs_marker, false);
@@ -160,6 +173,27 @@ bool Stream::confirm_source(const packet::RtpHeader& header) {
   return false;
 }
 
+bool Stream::is_stale(std::uint32_t timestamp, StreamTime now) const {
+  const auto lags_mapping = [&](const std::optional<Mapping>& mapping) {
+    return mapping && mapping->checkpoint.get_timestamp_lead(timestamp, now) < -kMaxTimestampLag;
+  };
+  return lags_mapping(mapping_) || lags_mapping(local_.proposal);
+}
+
+// Returns whether the lag of the stale audio persists. That of a backlog shrinks with each packet; that of a source
+// whose clock stood still, or whose path has become longer, does not.
+bool Stream::confirm_lag(StreamTime lead, StreamTime now) {
+  const StaleAudio current{static_cast<std::uint16_t>(lead.count()), static_cast<std::uint16_t>(now.count()),
+                           static_cast<std::uint16_t>(local_.is_position_inherited ? 0 : hot_.audio_time)};
+  const auto& previous = local_.stale_audio;
+  if (previous && previous->audio_time == current.audio_time &&
+      StreamTime{static_cast<std::int16_t>(current.lead - previous->lead)} <= kLagTolerance) {
+    return StreamTime{static_cast<std::uint16_t>(current.time - previous->time)} >= kMinLagDuration;
+  }
+  local_.stale_audio = current;
+  return false;
+}
+
 std::uint32_t Stream::map_sequence(const packet::RtpHeader& header) const {
   return extend_sequence(header.sequence_number + hot_.sequence_offset, hot_.highest_sequence);
 }
@@ -168,18 +202,23 @@ std::uint32_t Stream::map_sequence(const packet::RtpHeader& header) const {
 // (RFC 7160 section 4.2).
 std::uint32_t Stream::get_next_timestamp(StreamTime now) const {
   const std::uint32_t clock_rate = mapping_ ? mapping_->checkpoint.clock_rate : parameters_.clock_rate;
-  const StreamTime ptime{parameters_.ptime_ms};
   // A step of 2^31 or more would read as a step back.
   const StreamTime elapsed_time = std::min(get_elapsed_time(hot_.audio_time, now), to_stream_time(1 << 30, clock_rate));
-  const std::uint32_t timestamp = hot_.highest_timestamp + to_ticks(std::max(elapsed_time, ptime), clock_rate);
-  if (!local_.digit || get_elapsed_time(local_.digit->time, now) > kMaxTimestampLead) return timestamp;
-  return get_later_serial(timestamp, local_.digit->anchor.output_timestamp + to_ticks(ptime, clock_rate));
+  // The top of a band is no packet, so no ptime has to follow it.
+  const bool is_top_of_band = local_.is_position_inherited || elapsed_time < 0ms;
+  const StreamTime min_step = is_top_of_band ? 1ms : StreamTime{parameters_.ptime_ms};
+  return get_later_serial(hot_.highest_timestamp + to_ticks(elapsed_time, clock_rate),
+                          get_highest_timestamp(now) + to_ticks(min_step, clock_rate));
 }
 
 Verdict Stream::propose_anchor(const packet::RtpHeader& header, StreamTime now) {
   if (local_.proposal) return Verdict::hold;
   const std::uint32_t sequence = hot_.highest_sequence + 1;
-  const std::uint32_t timestamp = get_next_timestamp(now);
+  std::uint32_t timestamp = get_next_timestamp(now);
+  // The delay of the last packet is not carried into the new anchor, where successive delays would add up.
+  if (mapping_ && !is_stale(timestamp, now) && mapping_->checkpoint.get_timestamp_lead(timestamp, now) < 0ms) {
+    timestamp = mapping_->checkpoint.predict_timestamp(now);
+  }
   Mapping mapping = copy_mapping();
   mapping.anchor = {.pin_token = parameters_.pin_token,
                     .time = now,

@@ -20,8 +20,8 @@ struct StreamParameters {
 struct Context {
   StreamTime now{};
   Epoch epoch{};
-  // When this relay became active. Earlier actives sent nothing after it.
-  StreamTime activation_time{};
+  // Earlier actives sent nothing after this time. It advances until they are known to be fenced.
+  StreamTime predecessor_end_time{};
 };
 
 enum class Verdict : std::uint8_t {
@@ -29,9 +29,11 @@ enum class Verdict : std::uint8_t {
   // Offer the packet again, in arrival order, after the next install_mapping() or set_parameters().
   hold,
   late_or_duplicate,
+  // Audio that lags the stream by more than kMaxTimestampLag. If the lag persists, a later packet starts a new anchor.
+  stale_audio,
   // The packet does not fit the stream. If the next one follows it, that one starts a new anchor.
   unconfirmed_source,
-  // The rest of a digit whose start an earlier active may have sent under another timestamp.
+  // The rest of a digit whose start may have been sent under another timestamp.
   repeated_digit,
   malformed_event,
 };
@@ -67,10 +69,11 @@ class Stream {
     const std::uint32_t timestamp = header.timestamp + hot_.timestamp_offset;
     const std::int32_t timestamp_step = subtract_serial(timestamp, hot_.highest_timestamp);
     const std::uint32_t timestamp_limit = hot_.timestamp_limit_origin + to_ticks(context.now, hot_.clock_rate);
+    // The last comparison is unsigned: it passes timestamps from 250 ms below the limit up to the limit.
     if (header.ssrc != hot_.source_ssrc || header.payload_type == hot_.event_payload_type ||
         static_cast<std::uint16_t>(context.epoch) != hot_.epoch || sequence_step == 0 ||
-        sequence_step > sequence_window || timestamp_step <= 0 ||
-        timestamp_step > subtract_serial(timestamp_limit, hot_.highest_timestamp)) [[unlikely]] {
+        sequence_step > sequence_window || timestamp_step <= 0 || timestamp_limit - timestamp > hot_.clock_rate / 4)
+        [[unlikely]] {
       return translate_irregular_packet(header, payload, context);
     }
     set_audio_position(timestamp, context.now);
@@ -82,7 +85,11 @@ class Stream {
   // calls it about once per second.
   void check_band(const Context& context);
 
-  // May become true in translate_packet() and check_band().
+  // The pinned engine has sent nothing for `duration`. If the position is inherited, proposes to stop its band at the
+  // start of that outage, and holds packets until then.
+  void record_outage(StreamTime duration, const Context& context);
+
+  // May become true in translate_packet(), check_band() and record_outage().
   bool has_unsent_proposal() const { return hot_.has_unsent_proposal; }
   // Returns the mapping to commit, once. At most one is pending at a time.
   std::optional<Mapping> take_proposal(const Context& context);
@@ -132,6 +139,14 @@ class Stream {
     std::uint16_t output_sequence = 0;
   };
 
+  // The stale audio packet that lagged least. All members are milliseconds modulo 2^16.
+  struct StaleAudio {
+    std::uint16_t lead = 0;
+    std::uint16_t time = 0;
+    // HotState::audio_time when it arrived.
+    std::uint16_t audio_time = 0;
+  };
+
   // Unreplicated state that is valid for one epoch.
   struct LocalState {
     Epoch epoch{};
@@ -139,8 +154,11 @@ class Stream {
     std::optional<Mapping> proposal;
     std::optional<SentDigit> digit;
     std::optional<Candidate> candidate;
-    // Output position at the previous check_band(), if the timestamps were then behind the band.
-    std::optional<std::uint16_t> lagging_sequence;
+    std::optional<StaleAudio> stale_audio;
+    // Low bits of HotState::audio_time at the previous check_band(), if the timestamps were then behind the band.
+    std::optional<std::uint16_t> lagging_audio_time;
+    // The latest output position at which a digit was in progress, or may have been under an earlier active.
+    std::uint32_t digit_sequence = 0;
     // An earlier active may have sent packets of this stream.
     bool has_predecessor = false;
     // The position is the top of an earlier active's band, not that of a packet.
@@ -149,9 +167,12 @@ class Stream {
     bool needs_marker = false;
   };
 
-  // A source may skip this many sequence numbers, or lead its checkpoint by this long, and keep its anchor.
+  // A source may skip this many sequence numbers and keep its anchor.
   static constexpr std::int32_t kMaxSequenceStep = 1000;
+  // A timestamp that leads the checkpoint by more is not explained by jitter.
   static constexpr StreamTime kMaxTimestampLead = 400ms;
+  // A checkpoint falls due at this lead, which leaves the rest of the band as time to commit it.
+  static constexpr StreamTime kTimestampThreshold = kTimestampBand / 2;
   // MAX_MISORDER of RFC 3550.
   static constexpr std::int32_t kMaxMisorder = 100;
 
@@ -180,6 +201,8 @@ class Stream {
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
   bool confirm_source(const packet::RtpHeader& header);
+  bool is_stale(std::uint32_t timestamp, StreamTime now) const;
+  bool confirm_lag(StreamTime lead, StreamTime now);
   std::uint32_t map_sequence(const packet::RtpHeader& header) const;
   std::uint32_t get_next_timestamp(StreamTime now) const;
   Verdict propose_anchor(const packet::RtpHeader& header, StreamTime now);
@@ -188,9 +211,11 @@ class Stream {
 
   // stream_band.cpp: checkpoints, and the position after a takeover.
   void enter_epoch(const Context& context);
-  bool resume_position(std::uint32_t sequence, std::uint32_t timestamp, StreamTime time);
+  bool resume_position(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
   bool admit_to_band(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
   Checkpoint make_checkpoint(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const;
+  void advance_checkpoint(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
+  Checkpoint make_stopped_checkpoint(std::uint32_t sequence, StreamTime now) const;
   void propose_checkpoint(const Checkpoint& checkpoint);
   std::int32_t get_sequence_threshold() const;
   void enable_fast_path(StreamTime now);
@@ -199,9 +224,12 @@ class Stream {
   // stream_events.cpp: RFC 4733.
   Verdict translate_event(packet::RtpHeader& header, Bytes payload, const Context& context);
   bool is_repeated_event_packet(const packet::RtpHeader& header) const;
-  bool continues_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, StreamTime start_time) const;
+  bool may_be_within_digit() const;
+  std::optional<std::uint32_t> map_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
+                                                   StreamTime now) const;
+  std::uint32_t get_highest_timestamp(StreamTime now) const;
   std::optional<std::uint32_t> choose_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
-                                                      StreamTime start_time, const Context& context) const;
+                                                      const Context& context) const;
   bool has_reserved_sequence() const;
   Verdict propose_digit(const DigitAnchor& digit, bool ends_anchor, StreamTime now);
 

@@ -3,6 +3,8 @@
 // An event of the anchored source is mapped like its audio. Any other event is inserted: it takes the next output
 // sequence number and a timestamp from a committed DigitAnchor. An event never starts an Anchor, because its timestamp
 // lags real time and its source may carry no audio.
+//
+// A stall upstream delays the rest of a digit by any time. So elapsed time alone never shows that a digit is new.
 #include <utility>
 
 #include "continuity/stream.hpp"
@@ -14,6 +16,21 @@ namespace {
 constexpr std::uint16_t kSequenceReservation = 64;
 // Bound on the error of a start time that is computed from a packet's arrival time and duration.
 constexpr StreamTime kStartTimeTolerance = 150ms;
+// A source sends at most this many audio packets between two packets of one digit.
+constexpr std::int32_t kMaxInterleavedPacketCount = 10;
+// The packet with the marker reports at most this duration, or one ptime, unless a new source continues the digit.
+constexpr StreamTime kMaxFirstDuration = 50ms;
+
+// Returns whether `event`, which has lasted for `duration`, continues what another source sent `elapsed_time` ago.
+bool continues_event(packet::TelephoneEvent previous, StreamTime elapsed_time, const packet::RtpHeader& header,
+                     packet::TelephoneEvent event, StreamTime duration) {
+  if (event.code != previous.code) return false;
+  if (previous.is_end) {
+    return event.is_end && event.duration == previous.duration && !header.marker && elapsed_time < kStartTimeTolerance;
+  }
+  const bool is_later = event.duration > previous.duration || event.is_end;
+  return elapsed_time < duration + (is_later ? kStartTimeTolerance : 0ms);
+}
 
 bool matches_digit(const DigitAnchor& digit, const packet::RtpHeader& header) {
   return digit.source_ssrc == header.ssrc && digit.input_timestamp == header.timestamp;
@@ -25,9 +42,11 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
   const auto event = packet::parse_telephone_event(payload);
   if (!event) return Verdict::malformed_event;
   if (is_repeated_event_packet(header)) return Verdict::late_or_duplicate;
-  const StreamTime start_time = context.now - to_stream_time(event->duration, parameters_.clock_rate);
-  const auto timestamp = choose_digit_timestamp(header, *event, start_time, context);
-  if (!timestamp) return Verdict::repeated_digit;
+  const auto timestamp = choose_digit_timestamp(header, *event, context);
+  if (!timestamp) {
+    local_.digit_sequence = hot_.highest_sequence;
+    return Verdict::repeated_digit;
+  }
   const DigitAnchor digit{header.ssrc, header.timestamp, *timestamp};
   const bool has_digit_anchor = mapping_ && mapping_->digit == digit;
   const bool is_inserted = !is_current_source(header.ssrc);
@@ -40,7 +59,7 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
     }
   } else {
     const std::uint32_t mapped_timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
-    const bool is_resumed = resume_position(sequence, mapped_timestamp, start_time);
+    const bool is_resumed = resume_position(sequence, mapped_timestamp, context.now);
     const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
     if (is_resumed && step <= 0 && step > -kMaxMisorder) return Verdict::late_or_duplicate;
     if (!is_resumed || step <= 0 || step > kMaxSequenceStep) {
@@ -53,6 +72,7 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
   if (is_inserted) ++hot_.sequence_offset;
   if (local_.digit && local_.digit->anchor.output_timestamp == *timestamp) header.marker = false;
   local_.digit = SentDigit{digit, truncate_time(context.now), *event, header.sequence_number};
+  local_.digit_sequence = sequence;
   emit_packet(header, sequence, *timestamp, payload.size());
   return Verdict::forward;
 }
@@ -64,39 +84,73 @@ bool Stream::is_repeated_event_packet(const packet::RtpHeader& header) const {
          digit->anchor.input_timestamp - header.timestamp <= to_ticks(1s, parameters_.clock_rate);
 }
 
-// Returns whether a packet belongs to the latest digit sent, which another source may have started.
-bool Stream::continues_digit(const packet::RtpHeader& header, packet::TelephoneEvent event,
-                             StreamTime start_time) const {
-  if (!local_.digit) return false;
-  const auto& [anchor, time, sent_event, input_sequence] = *local_.digit;
-  if (anchor.source_ssrc == header.ssrc) return matches_digit(anchor, header);
-  const bool follows_sent_packet = sent_event.is_end
-                                       ? event.is_end && event.duration == sent_event.duration && !header.marker
-                                       : event.duration > sent_event.duration || event.is_end;
-  return event.code == sent_event.code &&
-         get_elapsed_time(time, start_time) < (follows_sent_packet ? kStartTimeTolerance : 0ms);
+bool Stream::may_be_within_digit() const {
+  return subtract_serial(hot_.highest_sequence, local_.digit_sequence) <= kMaxInterleavedPacketCount;
 }
 
-// Returns nullopt if an earlier active may have sent the start of this digit under a timestamp that is not known here.
-std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHeader& header,
-                                                            packet::TelephoneEvent event, StreamTime start_time,
-                                                            const Context& context) const {
-  if (!mapping_) return get_next_timestamp(context.now);
-  const auto& [anchor, band, initial_sequence, checkpoint, digit] = *mapping_;
-  if (digit && matches_digit(*digit, header)) return digit->output_timestamp;
-  if (continues_digit(header, event, start_time)) return local_.digit->anchor.output_timestamp;
+// Returns the highest timestamp of audio and digits. A digit so old that the timestamps have wrapped does not count.
+std::uint32_t Stream::get_highest_timestamp(StreamTime now) const {
+  std::uint32_t timestamp = hot_.highest_timestamp;
+  const auto include_digit = [&](const DigitAnchor& digit) {
+    if (mapping_->checkpoint.get_timestamp_lead(digit.output_timestamp, now) <= kMaxTimestampLead) {
+      timestamp = get_later_serial(digit.output_timestamp, timestamp);
+    }
+  };
+  if (local_.digit) include_digit(local_.digit->anchor);
+  if (mapping_ && mapping_->digit) include_digit(*mapping_->digit);
+  return timestamp;
+}
 
-  const bool is_mapped = is_current_source(header.ssrc);
-  const StreamTime earliest_start_time = start_time - (header.marker ? 0ms : kStartTimeTolerance);
-  const bool is_first_packet = header.marker && context.now - start_time <= StreamTime{parameters_.ptime_ms};
-  if (!local_.digit && !is_first_packet && earliest_start_time < context.activation_time && local_.has_predecessor &&
-      (!is_mapped || (earliest_start_time < anchor.time && anchor.first_sequence != initial_sequence))) {
+// Returns the timestamp that the Anchor gives a digit, unless the digit began before the Anchor or does not fit the
+// stream. Every relay gets the same timestamp, however late the packet is.
+std::optional<std::uint32_t> Stream::map_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
+                                                         StreamTime now) const {
+  if (!is_current_source(header.ssrc)) return std::nullopt;
+  const auto& [anchor, band, initial_sequence, checkpoint, digit] = *mapping_;
+  const std::uint32_t timestamp = header.timestamp + anchor.timestamp_offset;
+  if (checkpoint.get_timestamp_lead(timestamp, anchor.time) < 0ms ||
+      checkpoint.get_timestamp_lead(timestamp, now) >= kTimestampBand) {
     return std::nullopt;
   }
-  const std::uint32_t mapped_timestamp = header.timestamp + anchor.timestamp_offset;
-  const bool is_plausible =
-      std::chrono::abs(checkpoint.get_timestamp_lead(mapped_timestamp, start_time)) <= kMaxTimestampLead;
-  return is_mapped && is_plausible ? mapped_timestamp : get_next_timestamp(context.now);
+  if (local_.is_position_inherited) return timestamp;
+  // Audio that is sent during a digit may be ahead of its start; another digit may not.
+  const std::uint32_t highest_timestamp = get_highest_timestamp(now);
+  const std::uint32_t allowance = highest_timestamp == hot_.highest_timestamp && !header.marker
+                                      ? event.duration + to_ticks(kStartTimeTolerance, parameters_.clock_rate)
+                                      : 0;
+  return subtract_serial(timestamp + allowance, highest_timestamp) > 0 ? std::optional(timestamp) : std::nullopt;
+}
+
+// Returns nullopt if the start of this digit may have been sent under a timestamp that is not known, or too old to use.
+std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHeader& header,
+                                                            packet::TelephoneEvent event,
+                                                            const Context& context) const {
+  if (!mapping_) return get_next_timestamp(context.now);
+  const auto& sent = local_.digit;
+  if (const auto& digit = mapping_->digit; digit && matches_digit(*digit, header)) {
+    const bool is_overtaken = sent && subtract_serial(sent->anchor.output_timestamp, digit->output_timestamp) > 0 &&
+                              get_elapsed_time(sent->time, context.now) < 1min;
+    return is_overtaken ? std::nullopt : std::optional(digit->output_timestamp);
+  }
+  if (sent && matches_digit(sent->anchor, header)) return sent->anchor.output_timestamp;
+
+  const StreamTime duration = to_stream_time(event.duration, parameters_.clock_rate);
+  const bool is_first_packet =
+      header.marker && duration <= std::max(StreamTime{parameters_.ptime_ms}, kMaxFirstDuration);
+  const StreamTime start_time = context.now - duration;
+  bool may_repeat = false;
+  if (!sent) {
+    const StreamTime earliest_start_time = start_time - (header.marker ? 0ms : kStartTimeTolerance);
+    may_repeat =
+        local_.has_predecessor && (earliest_start_time < context.predecessor_end_time || may_be_within_digit());
+  } else if (sent->anchor.source_ssrc != header.ssrc) {
+    if (continues_event(sent->event, get_elapsed_time(sent->time, context.now), header, event, duration)) {
+      return sent->anchor.output_timestamp;
+    }
+    may_repeat = may_be_within_digit();
+  }
+  if (const auto timestamp = map_digit_timestamp(header, event, context.now)) return timestamp;
+  return may_repeat && !is_first_packet ? std::nullopt : std::optional(get_next_timestamp(context.now));
 }
 
 // Each inserted packet raises the anchored source's sequence offset by one, up to the committed offset. A new active

@@ -68,8 +68,10 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   link_monitor_.record_round_trip();
   neighbors_.mark_verified(engine.next_hop);
   const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
-  if (config.is_behind_guard && has_crossed_guard && reply->epoch == context_.role.epoch) {
-    renew_confirmation(sequence_number);
+  if (has_crossed_guard && reply->epoch == context_.role.epoch) {
+    store_maximum(context_.shared.fenced_epoch, reply->epoch);
+    if (config.is_behind_guard) renew_confirmation(sequence_number);
+    if (reply->media_outage_s != 0) record_media_outage(*reply);
   }
   if (context_.channel.events.write_available() == 0) return context_.count_drop(DropReason::control_overflow);
   context_.queue_event(ProbeReply{.engine = reply->echo.engine,
@@ -86,6 +88,14 @@ void EngineTable::send_canary(Fencing fencing, const MacAddress& next_hop, Endpo
   transmitter_.send_udp(
       fencing, next_hop, source, destination, packet::kTunnelHeaderSize + packet::kRtpHeaderSize,
       [&](std::uint8_t* output) { packet::write_rtp_header(packet::write_tunnel_header(output, header), {}); });
+}
+
+// Counting from the arrival of the reply makes the end of the media look later, which is the safe side.
+void EngineTable::record_media_outage(const packet::ProbeReply& reply) {
+  EpochDeadline& end_time = context_.shared.media_end_times[to_underlying(reply.echo.engine)];
+  if (end_time.find_deadline(reply.epoch)) return;
+  end_time.set_deadline(reply.epoch, context_.shared.read_clock() - std::chrono::seconds{reply.media_outage_s});
+  ++context_.shared.media_outage_count;
 }
 
 // Counting from the send time makes replies that were queued during a pause worthless.

@@ -34,6 +34,7 @@ class EngineTable {
   };
 
   void send_canary(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination);
+  void record_media_outage(const packet::ProbeReply& reply);
   void renew_confirmation(std::uint64_t sequence_number);
 
   WorkerContext& context_;

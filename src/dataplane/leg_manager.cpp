@@ -140,6 +140,20 @@ void LegManager::sweep_legs() {
   }
 }
 
+void LegManager::apply_media_outages() {
+  const std::uint32_t outage_count = context_.shared.media_outage_count;
+  if (std::exchange(media_outage_count_, outage_count) == outage_count) return;
+  for (Leg& leg : table_.get_entries()) {
+    if (!leg.slot) continue;
+    const auto end_time =
+        context_.shared.media_end_times[to_underlying(leg.outbound.engine)].find_deadline(context_.role.epoch);
+    if (!end_time) continue;
+    leg.stream.record_outage(std::chrono::floor<continuity::StreamTime>(context_.now - *end_time),
+                             context_.stream_context);
+    if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
+  }
+}
+
 void LegManager::sweep_leg(Leg& leg) {
   leg.swept_sent_packet_count += std::exchange(leg.outbound.sent_packet_count, 0);
   pool_.expire_frames(leg.held_frames);

@@ -30,6 +30,8 @@ class LegManager {
 
   // Visits the legs that are due, to check their bands and report the idle ones. Call it only while forwarding.
   void sweep_legs();
+  // Stops the inherited bands of the legs whose engines have reported an outage since the previous call.
+  void apply_media_outages();
 
  private:
   Leg* find_leg(LegSlot slot) const { return table_.contains(slot) ? table_.find_leg(slot) : nullptr; }
@@ -46,6 +48,7 @@ class LegManager {
   std::size_t sweep_cursor_ = 0;
   // Entries that are due, including a fraction.
   double sweep_credit_ = 0;
+  std::uint32_t media_outage_count_ = 0;
   TimePoint sweep_time_ = context_.now;
   // Idle time counts only from here: before it, this worker may have missed packets.
   TimePoint reception_start_time_ = context_.now;

@@ -194,6 +194,8 @@ void MediaForwarder::reject_rtp(const MediaFrame& frame, Leg& leg, Verdict verdi
       return pool_.hold_frame(leg.held_frames, frame.frame, kReplyHoldTimeout, kMaxHeldFramesPerLeg);
     case Verdict::late_or_duplicate:
       return context_.count_drop(DropReason::late_or_duplicate);
+    case Verdict::stale_audio:
+      return context_.count_drop(DropReason::queued_during_stall);
     case Verdict::unconfirmed_source:
       return context_.count_drop(DropReason::unconfirmed_source);
     case Verdict::repeated_digit:

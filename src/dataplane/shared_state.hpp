@@ -51,6 +51,12 @@ struct SharedState {
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
   std::atomic<std::uint64_t> probe_sequence_number = 0;
   std::atomic<bool> is_probe_requested = false;
+  // The latest epoch under which a probe has crossed the guard, which has then fenced all earlier actives.
+  std::atomic<Epoch> fenced_epoch{};
+  // By engine: the epoch of the reply that reported an outage, and the start of that outage.
+  std::array<EpochDeadline, kMaxEngineCount> media_end_times;
+  // Advances after each change of `media_end_times`.
+  std::atomic<std::uint32_t> media_outage_count = 0;
   // Payload bytes of the ControlDatagram events that the control thread has not yet taken.
   std::atomic<std::size_t> queued_datagram_size = 0;
 };

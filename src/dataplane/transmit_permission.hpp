@@ -21,10 +21,13 @@ class EpochDeadline {
   }
 
   // The second comparison rejects a deadline that was set for a later epoch after the first.
-  bool is_valid(Epoch epoch, TimePoint now) const {
-    if (epoch_ != epoch || now >= deadline_.load()) return false;
-    return epoch_ == epoch;
+  std::optional<TimePoint> find_deadline(Epoch epoch) const {
+    if (epoch_ != epoch) return std::nullopt;
+    const TimePoint deadline = deadline_;
+    return epoch_ == epoch && deadline != TimePoint::min() ? std::optional(deadline) : std::nullopt;
   }
+
+  bool is_valid(Epoch epoch, TimePoint now) const { return now < find_deadline(epoch); }
 
  private:
   std::atomic<Epoch> epoch_{};

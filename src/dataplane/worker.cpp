@@ -18,7 +18,9 @@ constexpr Duration kRetryInterval = 500us;
 Duration Worker::poll_queues() {
   SharedState& shared = context_.shared;
   WorkerChannel& channel = context_.channel;
+  const Epoch fenced_epoch = shared.fenced_epoch;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
+  if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) fence_time_ = context_.now;
   if (context_.now - previous_poll_time > kMaxStallDelay) discard_deadline_ = context_.now + kMaxDiscardDuration;
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
@@ -118,7 +120,10 @@ void Worker::begin_forwarding() {
     return std::chrono::floor<continuity::StreamTime>(group_clock_.to_group_time(time));
   };
   const Epoch epoch = context_.role.epoch;
-  context_.stream_context = {to_stream_time(context_.now), epoch, to_stream_time(context_.activation_time)};
+  TimePoint predecessor_end_time = context_.activation_time;
+  if (context_.config.is_behind_guard) predecessor_end_time = fenced_epoch_ == epoch ? fence_time_ : context_.now;
+  context_.stream_context = {to_stream_time(context_.now), epoch, to_stream_time(predecessor_end_time)};
+  legs_.apply_media_outages();
   if (std::exchange(announced_epoch_, epoch) == epoch) return;
   announcer_.announce_epoch();
   // A port may reorder the frames of one batch by destination.

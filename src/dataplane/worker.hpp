@@ -83,6 +83,9 @@ class Worker {
   // The latest epoch in which this relay was active.
   Epoch active_epoch_{};
   Epoch announced_epoch_{};
+  // Behind a guard, an earlier active needs no lease, so it may go on sending long after this relay's activation.
+  Epoch fenced_epoch_{};
+  TimePoint fence_time_;
   TimePoint next_timer_time_ = context_.now;
   // Until this time, or until the port's queue is empty, received frames date from a stall.
   TimePoint discard_deadline_ = TimePoint::min();

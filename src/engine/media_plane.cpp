@@ -17,6 +17,7 @@ void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
 }
 
 bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
+  now_ = now;
   const std::span<const Datagram> datagrams = transport.receive_datagrams();
   prefetch_sessions(datagrams);
   const bool is_healthy = application_.is_healthy(now);
@@ -30,7 +31,7 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
     if (group == nullptr) {
       ++drops_.unknown_group;
     } else if (tunnel->header.type == TunnelType::probe) {
-      answer_probe(*group, transport, datagram);
+      answer_probe(*group, transport, datagram, now);
     } else if (accept_media(*group, *tunnel, datagram.source.address, now) && is_healthy) {
       ++group->consumed_packet_count;
     }
@@ -59,7 +60,7 @@ MediaPlane::Group* MediaPlane::find_attached_group(GroupId id) {
   return last_used_group_->incarnation != Incarnation{} ? last_used_group_ : nullptr;
 }
 
-void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram& datagram) {
+void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram& datagram, TimePoint now) {
   const auto probe = packet::parse_probe(datagram.payload, datagram.source.address, probe_key_);
   if (!probe) {
     ++drops_.malformed;
@@ -67,15 +68,22 @@ void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram
   }
   group.epoch = std::max(group.epoch, probe->epoch);
   const std::pair order{probe->epoch, probe->echo.sequence_number};
-  if (probe->is_active && order > group.return_path.probe_order) {
-    group.return_path = {&transport, datagram.source, order};
+  ReturnPath& path = group.return_path;
+  if (probe->is_active && order > path.probe_order) {
+    if (path.transport != nullptr && now >= path.expiry_time) {
+      path.outage_start_time = path.expiry_time;
+      path.resume_time = now + kResumeDelay;
+    }
+    path = {&transport, datagram.source, order, path.outage_start_time, path.resume_time, now + kReturnPathTimeout};
   }
+  const std::uint16_t outage_s =
+      now < path.resume_time ? std::min<std::int64_t>((now - path.outage_start_time) / 1s, UINT16_MAX) : 0;
   // A probe of an older epoch is answered too: the reply tells its sender that it has been replaced.
   if (std::uint8_t* reply =
           transport.allocate_datagram(datagram.source, datagram.source_port, packet::kProbeReplySize)) {
-    packet::write_probe_reply(reply,
-                              {group.id, group.epoch, probe->echo, group.incarnation, group.consumed_packet_count},
-                              media_address_, probe_key_);
+    packet::write_probe_reply(
+        reply, {group.id, group.epoch, probe->echo, group.incarnation, group.consumed_packet_count, outage_s},
+        media_address_, probe_key_);
   }
 }
 
@@ -116,8 +124,9 @@ void MediaPlane::deliver_packets(TimePoint now) {
 
 std::uint8_t* MediaPlane::allocate_packet(const packet::TunnelHeader& header, std::size_t size) {
   const Group* group = find_attached_group(header.group);
-  if (group == nullptr || group->return_path.transport == nullptr || size > kMaxMediaPacketSize) return nullptr;
+  if (group == nullptr || size > kMaxMediaPacketSize) return nullptr;
   const ReturnPath& path = group->return_path;
+  if (now_ < path.resume_time || now_ >= path.expiry_time) return nullptr;
   std::uint8_t* datagram =
       path.transport->allocate_datagram(path.peer, get_tunnel_port(header.slot), packet::kTunnelHeaderSize + size);
   if (datagram == nullptr) return nullptr;
@@ -126,6 +135,7 @@ std::uint8_t* MediaPlane::allocate_packet(const packet::TunnelHeader& header, st
 }
 
 void MediaPlane::handle_tick(TimePoint now) {
+  now_ = now;
   // Expire first, so that a thread that resumes after a long pause does not deliver old packets.
   for (auto& [id, group] : groups_) drops_.unknown_session += group.hold_buffer.expire_packets(now);
   for (std::size_t count = 0; count < kMaxCommandsPerTick && !pending_commands_.empty(); ++count) {

@@ -27,6 +27,11 @@ class MediaPlane final : public MediaOutput {
  public:
   // Bounds the time that a probe waits while a large batch of sessions is applied.
   static constexpr std::size_t kMaxCommandsPerTick = 128;
+  // A group gets no media once no active has probed for this long. The next active learns that from its probe replies,
+  // which bounds the sequence numbers that its predecessors may have sent.
+  static constexpr Duration kReturnPathTimeout = 15s;
+  // Media then resumes after this delay, in which the reply reaches all workers of the relay.
+  static constexpr Duration kResumeDelay = 50ms;
 
   MediaPlane(Ipv4Address media_address, std::string_view secret, Application& application);
 
@@ -50,6 +55,10 @@ class MediaPlane final : public MediaOutput {
     PeerAddress peer;
     // The probe's epoch and sequence number.
     std::pair<Epoch, std::uint64_t> probe_order{};
+    // Media is sent from `resume_time` until `expiry_time`. None was sent from `outage_start_time` to `resume_time`.
+    TimePoint outage_start_time = TimePoint::min();
+    TimePoint resume_time = TimePoint::min();
+    TimePoint expiry_time = TimePoint::min();
   };
 
   // Repeats the leg count, so that receiving a packet reads only the hash table.
@@ -72,7 +81,7 @@ class MediaPlane final : public MediaOutput {
 
   void prefetch_sessions(std::span<const Datagram> datagrams);
   Group* find_attached_group(GroupId id);
-  void answer_probe(Group& group, Transport& transport, const Datagram& datagram);
+  void answer_probe(Group& group, Transport& transport, const Datagram& datagram, TimePoint now);
   // Returns whether `tunnel` counts as consumed.
   bool accept_media(Group& group, const packet::TunnelPacket& tunnel, Ipv4Address source, TimePoint now);
   bool append_packet(SessionKey session, const packet::TunnelPacket& tunnel);
@@ -88,6 +97,8 @@ class MediaPlane final : public MediaOutput {
   KeyedHash probe_key_;
   Application& application_;
   std::map<GroupId, Group> groups_;
+  // Of the running receive_packets or handle_tick.
+  TimePoint now_;
   Group* last_used_group_ = nullptr;
   SessionIndex index_count_ = 0;
   std::vector<SessionIndex> free_indexes_;

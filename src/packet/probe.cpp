@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kEngineOffset = kTunnelHeaderSize;
 constexpr std::size_t kIsActiveOffset = 22;
+constexpr std::size_t kMediaOutageOffset = 22;
 constexpr std::size_t kSequenceNumberOffset = 24;
 constexpr std::size_t kRelayIncarnationOffset = 32;
 constexpr std::size_t kEngineIncarnationOffset = 40;
@@ -57,6 +58,7 @@ void write_probe_reply(std::uint8_t* output, const ProbeReply& reply, Ipv4Addres
                       reply.echo);
   store_big_endian(output + kEngineIncarnationOffset, reply.engine_incarnation);
   store_big_endian(output + kConsumedCountOffset, reply.consumed_packet_count);
+  store_big_endian(output + kMediaOutageOffset, reply.media_outage_s);
   store_big_endian(output + kTagOffset, compute_tag(output, source, key));
 }
 
@@ -71,6 +73,7 @@ Parsed<ProbeReply> parse_probe_reply(Bytes udp_payload, Ipv4Address source, cons
   if (reply) {
     reply->engine_incarnation = load_big_endian<Incarnation>(&udp_payload[kEngineIncarnationOffset]);
     reply->consumed_packet_count = load_big_endian<std::uint64_t>(&udp_payload[kConsumedCountOffset]);
+    reply->media_outage_s = load_big_endian<std::uint16_t>(&udp_payload[kMediaOutageOffset]);
   }
   return reply;
 }

@@ -40,6 +40,8 @@ struct ProbeReply {
   ProbeEcho echo;
   Incarnation engine_incarnation{};
   std::uint64_t consumed_packet_count = 0;
+  // The engine has sent no media to `group` for at least this many seconds. 0 makes no statement.
+  std::uint16_t media_outage_s = 0;
 
   bool operator==(const ProbeReply&) const = default;
 };

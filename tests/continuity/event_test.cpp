@@ -84,7 +84,8 @@ TEST(Event, MayBeTheFirstPacketOfAStream) {
   harness.send_audio(source, 3);
   EXPECT_EQ(harness.output.size(), 15U);
   EXPECT_EQ(harness.count_digits(), 1);
-  EXPECT_EQ(harness.get_timestamp_step(kDigitPacketCount), kDigitPacketCount * 160);
+  EXPECT_EQ(harness.get_timestamp_step(kDigitPacketCount),
+            to_ticks(harness.output[kDigitPacketCount].time - start_time, 8000));
 }
 
 }  // namespace
