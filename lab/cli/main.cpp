@@ -114,7 +114,10 @@ void add_cluster_options(CLI::App& command, Arguments& arguments) {
       .add_option("--network", arguments.network, "segment: a user-space switch. xdp: veth pairs on a bridge (root)")
       ->check(CLI::IsMember({"segment", "xdp"}));
   add_seed_option(command, arguments.lab.seed, "Replaces the scenario's seed");
-  command.add_option("--scale", arguments.lab.scale, "Multiplies the scenario's calls, setup rates and capacities")
+  command
+      .add_option(
+          "--scale", arguments.lab.scale,
+          "Multiplies the scenario's calls, setup rates and capacities. Default: 1, or what --network xdp can carry")
       ->check(make_range_validator(0.0001, 1));
 }
 

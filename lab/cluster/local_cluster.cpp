@@ -10,6 +10,7 @@
 
 #include "common/keyed_hash.hpp"
 #include "lab/cluster/kernel_network.hpp"
+#include "lab/cluster/load_estimate.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/scenario/reader.hpp"
 #include "net/asio_address.hpp"
@@ -22,11 +23,29 @@ namespace {
 constexpr std::size_t kMinRealTimeCoreCount = 8;
 constexpr std::size_t kMaxRealTimeEnginesPerCore = 3;
 
+// Forwarded packets, with all nodes on one machine. See "Scenario files on veth" in journal/af-xdp.md.
+constexpr double kMaxVethPacketsPerSPerCore = 10'000;
+constexpr double kScaledVethPacketsPerS = 50'000;
+
 constexpr Ipv4Address kFirstLoopbackAddress{0x7F4D0001};  // 127.77.0.1
 constexpr std::uint32_t kLoopbackAddressCount = 65534;
 
 std::string generate_secret() {
   return fmt::format("{:016x}{:016x}", generate_random_integer(), generate_random_integer());
+}
+
+// Without --scale, only a scenario that veth cannot carry is scaled.
+double select_scale(const LabOptions& options, const Scenario& scenario) {
+  if (options.scale || options.network != NetworkType::xdp) return options.scale.value_or(1);
+  const double packets_per_s = 2 * estimate_load(scenario).packets_per_s;
+  const double max_packets_per_s = std::max(kScaledVethPacketsPerS, kMaxVethPacketsPerSPerCore * count_cores());
+  if (packets_per_s <= max_packets_per_s) return 1;
+  const double scale = std::stod(fmt::format("{:.2g}", kScaledVethPacketsPerS / packets_per_s));
+  fmt::print(stderr,
+             "The scenario needs {:.0f} packets/s, and veth carries about {:.0f} on this machine. Using --scale {}; "
+             "pass --scale to choose another factor.\n",
+             packets_per_s, max_packets_per_s, scale);
+  return scale;
 }
 
 LabSettings make_settings(const LabOptions& options, const Scenario& scenario, Ipv4Address local_address,
@@ -35,7 +54,7 @@ LabSettings make_settings(const LabOptions& options, const Scenario& scenario, I
                        .network = options.network,
                        .hosts = options.hosts.empty() ? std::vector{local_address} : options.hosts,
                        .has_direct_links = options.has_direct_links,
-                       .scale = options.scale,
+                       .scale = select_scale(options, scenario),
                        .api_token = options.secret.empty() ? generate_secret() : options.secret};
   // Machines whose plans would differ get different secrets, and so cannot join one run.
   const auto derive_key = [&, plan_input = encode_json(settings) + options.scenario_text](std::string_view purpose) {

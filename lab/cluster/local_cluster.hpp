@@ -12,7 +12,7 @@ struct LabOptions {
   std::string scenario_path;
   std::optional<std::uint64_t> seed;
   NetworkType network = NetworkType::segment;
-  double scale = 1;
+  std::optional<double> scale;
   bool has_direct_links = false;
   // Empty: a temporary directory.
   std::string state_directory;

@@ -12,9 +12,6 @@ namespace {
 
 using pomona::to_string;
 
-// Probing more engines at the default interval takes most of the packet rate that a worker has on veth.
-constexpr std::size_t kMaxEngineCountForDefaultProbes = 40;
-
 // Both programs are installed in the same directory.
 std::string get_program_path(std::string_view name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
@@ -167,8 +164,6 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   text += fmt::format("\n[virtual_endpoints]\nfirst_address = {:?}\naddress_count = {}\n",
                       to_string(group.virtual_endpoints.first_address), group.virtual_endpoints.address_count);
   text += format_group_tables(plan);
-  if (plan.settings.network == NetworkType::xdp && plan.engines.size() > kMaxEngineCountForDefaultProbes)
-    text += "\n[timers]\nprobe_interval_ms = 20\nmin_engine_timeout_ms = 80\n";
   if (plan.scenario.cluster.engines_per_failure_domain > 1) text += "\n[calls]\nreserve = \"largest_failure_domain\"\n";
   text += fmt::format("\n[api]\nlisten = {:?}\ntoken_file = \"api.token\"\n", to_string(relay.api_endpoint));
   text += fmt::format("\n[ng]\nport = {}\nallowed_sources = {}\n", group.ng_endpoint.port,
