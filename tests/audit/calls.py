@@ -14,6 +14,8 @@ from signaling import NG_TAGS, HttpClient, NgClient, format_http_request
 
 DUPLICATE_FRACTION = 0.2
 MAX_DUPLICATE_DELAY_S = 3
+# A client that has stalled drops a later duplicate. With its retries, it could outlive the relay's 32 s tombstone.
+MAX_DUPLICATE_AGE_S = 20
 LOST_TEARDOWN_FRACTION = 0.1
 SEPARATE_RTCP_FRACTION = 0.15
 
@@ -60,7 +62,7 @@ class Dialog(ABC):
         self._ports: list[list[int]] = []
         self._destinations: dict[int, Endpoint] = {}
         self._direction = "sendrecv"
-        self._duplicates: list[asyncio.Task[Exchange]] = []
+        self._duplicates: list[asyncio.Task[None]] = []
         # A change went unanswered, so the client cannot know the relay's rule, and ends the call.
         self._has_unknown_rule = False
 
@@ -156,13 +158,17 @@ class Dialog(ABC):
         # HTTP cannot tell a copy of a refused PUT from the retry that Retry-After invites.
         is_repeatable = operation != "get" and (exchange.outcome != "refused" or self._call.protocol == "ng")
         if is_repeatable and self._random.random() < DUPLICATE_FRACTION:
-            duplicate = Exchange(self._call.number, operation, request, exchange.ports, is_duplicate=True)
             delay_s = self._random.uniform(0, MAX_DUPLICATE_DELAY_S)
-            self._duplicates.append(self._client.tasks.create_task(self._record_exchange(duplicate, delay_s)))
+            self._duplicates.append(self._client.tasks.create_task(self._send_duplicate(exchange, delay_s)))
         return exchange.outcome == "ok"
 
-    async def _record_exchange(self, exchange: Exchange, delay_s: float = 0) -> Exchange:
+    async def _send_duplicate(self, original: Exchange, delay_s: float) -> None:
         await asyncio.sleep(delay_s)
+        if time.time() - original.start_time <= MAX_DUPLICATE_AGE_S:
+            await self._record_exchange(
+                Exchange(original.call_number, original.operation, original.request, original.ports, is_duplicate=True))
+
+    async def _record_exchange(self, exchange: Exchange) -> Exchange:
         exchange.start_time = time.time()
         transport: HttpClient | NgClient = self._client.http if self._call.protocol == "http" else self._client.ng
         await transport.complete_exchange(exchange)

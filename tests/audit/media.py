@@ -19,6 +19,14 @@ PROMPT_NAME = "audit.wav"
 DIGIT_PACKET_COUNT = 8
 DIGIT_END_PACKET_COUNT = 3
 TICKS_PER_REPORT = 100
+# After a longer stall of the client, its packets would carry old timestamps, which the relay passes on.
+MAX_LATE_TICK_COUNT = 5
+# No telephone continues a digit after a longer pause.
+MAX_DIGIT_PAUSE_TICK_COUNT = 25
+
+
+def get_tick() -> int:
+    return int(time.monotonic() / PTIME_S)
 
 
 def write_prompt(directory: Path) -> None:
@@ -36,6 +44,7 @@ class Sender:
     def __init__(self, call_number: int, leg_index: int, random: Random) -> None:
         self._call_number, self._leg_index, self._random = call_number, leg_index, random
         self._packet_count = 0
+        self._previous_tick = 0
         self._digit_count = 0
         self._digit_packet_index = DIGIT_PACKET_COUNT
         self._digit_timestamp = 0
@@ -46,7 +55,7 @@ class Sender:
         if self._digit_packet_index == DIGIT_PACKET_COUNT:
             self._ssrc = self._random.getrandbits(32)
             self._sequence_number = -self._random.randrange(500)
-            self._tick_offset = -self._random.randrange(500) - int(time.monotonic() / PTIME_S)
+            self._tick_offset = -self._random.randrange(500) - get_tick()
 
     def start_digit(self) -> None:
         if self._digit_packet_index == DIGIT_PACKET_COUNT:
@@ -54,6 +63,9 @@ class Sender:
             self._digit_count += 1
 
     def make_rtp(self, tick: int) -> bytes:
+        if self._digit_packet_index > 0 and tick - self._previous_tick > MAX_DIGIT_PAUSE_TICK_COUNT:
+            self._digit_packet_index = DIGIT_PACKET_COUNT
+        self._previous_tick = tick
         self._packet_count += 1
         self._sequence_number += 1
         marker_and_type, timestamp = 0, self._get_timestamp(tick)
@@ -111,8 +123,10 @@ class MediaHost:
     async def exchange_packets(self) -> None:
         tick = 0
         while True:
-            tick = max(tick + 1, int(time.monotonic() / PTIME_S))
+            tick = max(tick + 1, get_tick())
             for sender, ((rtp_port, rtcp_port), (address, port)) in self.routes.items():
+                if get_tick() - tick > MAX_LATE_TICK_COUNT:
+                    break
                 self.send_datagram(rtp_port, (address, port), sender.make_rtp(tick))
                 if (tick + rtp_port) % TICKS_PER_REPORT == 0:
                     self.send_datagram(rtcp_port, (address, port + 1), sender.make_sender_report(tick))
