@@ -22,6 +22,8 @@ namespace {
 
 constexpr std::size_t kMinRealTimeCoreCount = 8;
 constexpr std::size_t kMaxRealTimeEnginesPerCore = 3;
+// At the rates that veth can carry, engines are almost idle.
+constexpr std::size_t kMaxRealTimeVethEnginesPerCore = 8;
 
 // Forwarded packets, with all nodes on one machine. See "Scenario files on veth" in journal/af-xdp.md.
 constexpr double kMaxVethPacketsPerSPerCore = 10'000;
@@ -150,7 +152,9 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   ::setpriority(PRIO_PROCESS, 0, std::min(-10, ::getpriority(PRIO_PROCESS, 0)));
   // A kernel that packs ordinary threads onto few vCPUs lets them wait for over 100 ms while others are idle. With few
   // cores, real-time threads would instead wait for each other's time slices. See journal/scheduling.md.
-  if (plan_.settings.core_count >= std::max(kMinRealTimeCoreCount, plan_.engines.size() / kMaxRealTimeEnginesPerCore)) {
+  const std::size_t engines_per_core =
+      options.network == NetworkType::xdp ? kMaxRealTimeVethEnginesPerCore : kMaxRealTimeEnginesPerCore;
+  if (plan_.settings.core_count >= std::max(kMinRealTimeCoreCount, plan_.engines.size() / engines_per_core)) {
     const sched_param parameters{.sched_priority = 1};
     ::sched_setscheduler(0, SCHED_RR, &parameters);
   }
