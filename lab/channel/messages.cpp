@@ -28,8 +28,8 @@ BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, relay, engine, busiest_e
                     arbiter_leader, all_arbiters, segment, border_controller)
 
 BOOST_DESCRIBE_STRUCT(LabSettings, (),
-                      (seed, network, hosts, core_count, is_interactive, has_direct_links, scale, client_interface_name,
-                       scratch_directory, cluster_secret, api_token))
+                      (seed, network, transport, hosts, core_count, is_interactive, has_direct_links, scale,
+                       client_interface_name, scratch_directory, cluster_secret, api_token))
 BOOST_DESCRIBE_STRUCT(Progress, (),
                       (is_established, is_finished, call_count, cost_in_use, acknowledged_setup_count,
                        refused_setup_count, received_packet_count))

@@ -19,6 +19,7 @@ namespace {
 struct Arguments {
   LabOptions lab;
   std::string network = "segment";
+  std::string transport;
   ReportPaths report_paths;
   std::vector<std::string> host_names;
   std::string secret_path;
@@ -82,6 +83,11 @@ const LabOptions& load_options(Arguments& arguments) {
   }
   if (!lab.hosts.empty() && lab.network == NetworkType::xdp)
     throw_error(ExitCode::bad_input, "--hosts needs --network segment");
+  if (!arguments.transport.empty() && lab.network == NetworkType::xdp)
+    throw_error(ExitCode::bad_input, "--transport needs --network segment");
+  if (arguments.transport == "shared_memory" && !lab.hosts.empty())
+    throw_error(ExitCode::bad_input, "--hosts needs --transport udp");
+  if (arguments.transport != "udp" && lab.hosts.empty()) lab.transport = port::SegmentTransport::shared_memory;
   if (!lab.hosts.empty() && lab.host_index >= lab.hosts.size()) {
     throw_error(ExitCode::bad_input, "--host-index: {} is not below the number of hosts, {}", lab.host_index,
                 lab.hosts.size());
@@ -113,6 +119,10 @@ void add_cluster_options(CLI::App& command, Arguments& arguments) {
   command
       .add_option("--network", arguments.network, "segment: a user-space switch. xdp: veth pairs on a bridge (root)")
       ->check(CLI::IsMember({"segment", "xdp"}));
+  command
+      .add_option("--transport", arguments.transport,
+                  "To and from the segment. Default: shared_memory, or udp with --hosts")
+      ->check(CLI::IsMember({"shared_memory", "udp"}));
   add_seed_option(command, arguments.lab.seed, "Replaces the scenario's seed");
   command
       .add_option(
@@ -134,9 +144,10 @@ CLI::Option* add_hosts_option(CLI::App& command, Arguments& arguments) {
       ->allow_extra_args(false);
 }
 
-std::string size_demo_to_machine() {
+std::string size_demo_to_machine(const Arguments& arguments) {
   const std::size_t requested_size = port::PortConfig().receive_buffer_size;
-  const std::size_t granted_size = port::DatagramSocket(requested_size).get_receive_buffer_size();
+  const std::size_t granted_size =
+      arguments.transport == "udp" ? port::DatagramSocket(requested_size).get_receive_buffer_size() : requested_size;
   std::string scenario = make_demo_scenario(count_cores(), granted_size);
   if (scenario != make_demo_scenario(count_cores(), requested_size)) {
     fmt::print("Socket buffers limit the load. For more calls: sudo sysctl net.core.rmem_max={}\n", requested_size);
@@ -160,7 +171,7 @@ void add_run_commands(CLI::App& program, Arguments& arguments) {
   CLI::App& demo = *program.add_subcommand("demo", "Run a failover scenario that is sized to this machine");
   add_run_options(demo, arguments);
   demo.callback([&] {
-    arguments.lab.scenario_text = size_demo_to_machine();
+    arguments.lab.scenario_text = size_demo_to_machine(arguments);
     arguments.exit_code = run_scenario(load_options(arguments), arguments.report_paths);
   });
 }

@@ -54,6 +54,7 @@ LabSettings make_settings(const LabOptions& options, const Scenario& scenario, I
                           bool is_interactive) {
   LabSettings settings{.seed = options.seed.value_or(scenario.seed),
                        .network = options.network,
+                       .transport = options.transport,
                        .hosts = options.hosts.empty() ? std::vector{local_address} : options.hosts,
                        .has_direct_links = options.has_direct_links,
                        .scale = select_scale(options, scenario),

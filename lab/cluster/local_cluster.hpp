@@ -13,6 +13,7 @@ struct LabOptions {
   std::optional<std::uint64_t> seed;
   NetworkType network = NetworkType::segment;
   std::optional<double> scale;
+  port::SegmentTransport transport = port::SegmentTransport::udp;
   bool has_direct_links = false;
   // Empty: a temporary directory.
   std::string state_directory;

@@ -27,8 +27,9 @@ std::vector<std::string> format_prefixes(const std::vector<Ipv4Prefix>& prefixes
 std::string format_port_keys(const ClusterPlan& plan, const NodePlan& node, const GroupPlan& group) {
   if (plan.settings.network == NetworkType::xdp)
     return fmt::format("type = \"xdp\"\ninterface = {:?}", node.interface_name);
-  return fmt::format("type = \"segment\"\nsegment = {:?}\nmac_address = {:?}", to_string(group.segment.endpoint),
-                     to_string(node.mac_address));
+  return fmt::format("type = \"segment\"\nsegment = {:?}\nmac_address = {:?}\ntransport = {:?}",
+                     to_string(group.segment.endpoint), to_string(node.mac_address),
+                     get_transport_name(plan.settings.transport));
 }
 
 std::string format_peer_tables(const ClusterPlan& plan, const GroupPlan& group, const RelayPlan& relay) {

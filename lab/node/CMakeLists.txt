@@ -1,1 +1,1 @@
-pomona_add_library(lab_node lab_scenario)
+pomona_add_library(lab_node lab_scenario pomona_port)

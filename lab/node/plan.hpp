@@ -11,6 +11,7 @@
 
 #include "common/virtual_endpoint_space.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "port/port_config.hpp"
 
 namespace pomona::lab {
 
@@ -25,6 +26,7 @@ struct LabSettings {
   // Replaces the scenario file's seed.
   std::uint64_t seed = 1;
   NetworkType network = NetworkType::segment;
+  port::SegmentTransport transport = port::SegmentTransport::udp;
   // One address per machine. A lab on one machine has a loopback address of its own.
   std::vector<Ipv4Address> hosts;
   // Per machine.

@@ -160,9 +160,11 @@ void Monitor::start_measurement() {
 
 ClusterStatistics Monitor::get_statistics(const std::vector<AppliedFault>& faults) const {
   const double elapsed_s = to_seconds(Clock::now() - measurement_start_);
-  ClusterStatistics statistics{.relay_rss_mib = active_rss_mib_,
-                               .unplanned_takeovers = count_unplanned(takeovers_, faults),
-                               .unplanned_repins = count_unplanned(repins_, faults)};
+  ClusterStatistics statistics{
+      .transport = plan_.settings.network == NetworkType::xdp ? "xdp" : get_transport_name(plan_.settings.transport),
+      .relay_rss_mib = active_rss_mib_,
+      .unplanned_takeovers = count_unplanned(takeovers_, faults),
+      .unplanned_repins = count_unplanned(repins_, faults)};
   for (const Group& group : groups_) {
     statistics.relay_cpu_cores = std::max(statistics.relay_cpu_cores, group.active_cpu_time_s / elapsed_s);
     statistics.time_without_standby_ms =

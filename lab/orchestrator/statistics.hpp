@@ -13,6 +13,8 @@ struct ObservedFailover {
 };
 
 struct ClusterStatistics {
+  // What carried the frames: "shared_memory", "udp" or "xdp".
+  std::string_view transport;
   // Of the active relay of the busiest group.
   double relay_cpu_cores = 0;
   double relay_rss_mib = 0;

@@ -90,9 +90,9 @@ std::string format_figures(const Report& report, const ClusterStatistics& statis
              "\nCalls   {} at the peak, {} setups/s, {} refused; latency p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms\n",
              format_count(report.peak_calls), format_count(setups.acknowledged_per_s), format_count(setups.refused),
              setups.latency_ms.p50, setups.latency_ms.p99, setups.latency_ms.max) +
-         fmt::format("Media   {} packets/s forwarded, loss {:.2g}; latency p50 {:.2f} ms, p99.9 {:.2f} ms\n",
-                     format_count(media.forwarded_packets_per_s), media.loss_fraction, media.latency_ms.p50,
-                     media.latency_ms.p999) +
+         fmt::format("Media   {} packets/s forwarded over {}, loss {:.2g}; latency p50 {:.2f} ms, p99.9 {:.2f} ms\n",
+                     format_count(media.forwarded_packets_per_s), statistics.transport, media.loss_fraction,
+                     media.latency_ms.p50, media.latency_ms.p999) +
          fmt::format(
              "Relay   {:.2f} cores, {:.0f} MiB; {} unplanned takeovers, {} unplanned re-pins, {:.0f} ms without a "
              "standby\n",
@@ -115,6 +115,7 @@ std::string format_outcome(const Report& report) {
 
 json::object make_json_report(const Report& report, const ClusterStatistics& statistics) {
   json::object object = to_json(report);
+  object["transport"] = statistics.transport;
   object["relay"] = {{"cpu_cores", statistics.relay_cpu_cores}, {"rss_mib", statistics.relay_rss_mib}};
   object["unplanned_takeovers"] = statistics.unplanned_takeovers;
   object["unplanned_repins"] = statistics.unplanned_repins;

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "lab/segment/switch.hpp"
-#include "port/datagram_socket.hpp"
+#include "port/shared_link.hpp"
 #include "port/steering.hpp"
 
 namespace pomona::lab {
@@ -21,11 +21,17 @@ struct Attachment {
   // Bound to the segment's endpoint and connected to `remote`, so each queue has its own receive buffer.
   std::unique_ptr<port::DatagramSocket> socket;
   Endpoint remote;
+  // If set, it carries the frames, and `socket` only keepalives and wake-ups. Changes while every worker is locked.
+  std::unique_ptr<port::SharedLink> link;
   // Between two datagrams that one worker sends to the queue, unless the first is full.
   Duration min_send_interval{};
-  // Datagrams that precede everything in `socket`. Between a worker's rounds it is empty, or its first frame
+  // Datagrams that precede all unread ones. Between a worker's rounds it is empty, or its first frame
   // names an epoch that the guard has not learned.
   std::deque<DeferredDatagram> backlog;
+
+  std::optional<port::SharedFileAddress> get_link_address() const {
+    return link ? std::optional(link->get_address()) : std::nullopt;
+  }
 };
 
 // Indexed by get_attachment_index. Entries are only added, and only while every worker is locked.

@@ -15,6 +15,7 @@ std::vector<std::unique_ptr<port::Port>> open_node_ports(const ClusterPlan& plan
                                  .local_addresses = {{node.media_address, address_count}},
                                  .segment = plan.groups.at(group).segment.endpoint,
                                  .mac_address = node.mac_address,
+                                 .transport = plan.settings.transport,
                                  .interface_name = node.interface_name});
     ports.push_back(get_value_or_throw(std::move(port)));
     if (is_xdp) break;

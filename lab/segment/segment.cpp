@@ -59,14 +59,16 @@ SegmentCounters Segment::get_counters() {
     counters += worker.get_forwarder().get_counters();
   }
   std::vector<const port::DatagramSocket*> sockets = {&listener_};
+  port::PortCounters port_counters;
   for (const std::scoped_lock lock(workers_.back()); const auto& attachment : attachments_) {
-    if (attachment) sockets.push_back(attachment->socket.get());
+    if (!attachment) continue;
+    sockets.push_back(attachment->socket.get());
+    if (attachment->link) port_counters += attachment->link->get_counters();
   }
-  port::PortCounters socket_counters;
-  for (const port::DatagramSocket* socket : sockets) socket_counters += socket->get_counters();
+  for (const port::DatagramSocket* socket : sockets) port_counters += socket->get_counters();
   counters[SegmentCounter::rejected_datagrams] += rejected_datagram_count_;
-  counters[SegmentCounter::receive_overflow_datagrams] = socket_counters.receive_drop_count;
-  counters[SegmentCounter::unsent_datagrams] = socket_counters.transmit_drop_count;
+  counters[SegmentCounter::receive_overflow_datagrams] = port_counters.receive_drop_count;
+  counters[SegmentCounter::unsent_datagrams] = port_counters.transmit_drop_count;
   return counters;
 }
 
@@ -142,6 +144,7 @@ void Segment::run_listener(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     waiter.wait_until_readable(listener_.get_descriptor(), log_time - Clock::now());
     accept_datagrams(receiver);
+    replaced_links_.clear();
     attachment_log_.flush();
     if (Clock::now() < log_time) continue;
     log_time = Clock::now() + kDropLogInterval;
@@ -158,10 +161,11 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
   for (int batch_count = 1; !datagrams.empty(); ++batch_count) {
     for (const auto& [source, bytes, arrival_time] : datagrams) {
       const auto header = port::parse_datagram_header(bytes);
-      Attachment* input = header ? attach_queue(*header, source) : nullptr;
+      const auto link_address = port::parse_shared_file_address(bytes);
+      Attachment* input = header ? attach_queue(*header, source, link_address) : nullptr;
       if (input == nullptr) {
         ++rejected_datagram_count_;
-      } else if (bytes.size() > port::kDatagramHeaderSize) {
+      } else if (!link_address && bytes.size() > port::kDatagramHeaderSize) {
         input->backlog.push_back({{bytes.begin() + port::kDatagramHeaderSize, bytes.end()}, arrival_time});
       }
     }
@@ -177,9 +181,13 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
 
 void Segment::restore_attachments() {
   std::ifstream file(config_.attachment_file);
-  std::string local_text, remote_text, mac_text;
-  unsigned queue_index = 0, queue_count = 0;
-  while (file >> local_text >> remote_text >> mac_text >> queue_index >> queue_count) {
+  for (std::string line; std::getline(file, line);) {
+    std::string local_text, remote_text, mac_text;
+    unsigned queue_index = 0, queue_count = 0;
+    port::SharedFileAddress address;
+    const bool has_link =
+        static_cast<bool>(std::istringstream(line) >> local_text >> remote_text >> mac_text >> queue_index >>
+                          queue_count >> address.process_id >> address.descriptor >> address.token);
     const auto remote = parse_endpoint(remote_text);
     const auto mac_address = port::parse_mac_address(mac_text);
     if (local_text != to_string(get_endpoint()) || !remote || !mac_address || queue_index >= queue_count ||
@@ -187,29 +195,39 @@ void Segment::restore_attachments() {
       continue;
     }
     attach_queue({{*mac_address, static_cast<std::uint8_t>(queue_index)}, static_cast<std::uint8_t>(queue_count)},
-                 *remote);
+                 *remote, has_link ? std::optional(address) : std::nullopt);
   }
   attachment_log_.open(config_.attachment_file, std::ios::app);
 }
 
-Attachment* Segment::attach_queue(const port::DatagramHeader& header, Endpoint remote) {
+Attachment* Segment::attach_queue(const port::DatagramHeader& header, Endpoint remote,
+                                  const std::optional<port::SharedFileAddress>& link_address) {
   const std::optional<PortIndex> port = switch_.attach_port(header.queue.mac_address, header.queue_count);
   if (!port) return nullptr;
   const std::size_t index = get_attachment_index(*port, header.queue.index);
   attachments_.resize(std::max(attachments_.size(), index + 1));
   std::unique_ptr<Attachment>& attachment = attachments_[index];
-  if (attachment && attachment->remote == remote) return attachment.get();
+  if (attachment && attachment->remote == remote && attachment->get_link_address() == link_address) {
+    return attachment.get();
+  }
   try {
+    auto link = link_address ? std::make_unique<port::SharedLink>(*link_address) : nullptr;
     if (!attachment) attachment = create_attachment(*port, header);
     attachment->socket->connect_to(remote);
-  } catch (const std::system_error& error) {
+    replaced_links_.push_back(std::exchange(attachment->link, std::move(link)));
+  } catch (const std::runtime_error& error) {
     spdlog::error("event=queue_not_attached port={:?} error={:?}", header.port_name, std::string_view(error.what()));
     return nullptr;
   }
   attachment->remote = remote;
+  for (SegmentWorker& worker : workers_) worker.reset_output(index);
   ++attached_queue_count_;
-  attachment_log_ << fmt::format("{} {} {} {} {}\n", to_string(get_endpoint()), to_string(remote),
-                                 pomona::to_string(header.queue.mac_address), header.queue.index, header.queue_count);
+  const std::string link_text =
+      link_address ? fmt::format(" {} {} {}", link_address->process_id, link_address->descriptor, link_address->token)
+                   : "";
+  attachment_log_ << fmt::format("{} {} {} {} {}{}\n", to_string(get_endpoint()), to_string(remote),
+                                 pomona::to_string(header.queue.mac_address), header.queue.index, header.queue_count,
+                                 link_text);
   spdlog::info("event=queue_attached port={:?} mac={} queue={} remote={} thread={}", header.port_name,
                pomona::to_string(header.queue.mac_address), header.queue.index, to_string(remote),
                attachment->worker_index);
@@ -238,8 +256,8 @@ std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::Dat
     *least_load += (port_load == config_.port_loads.end() ? 1 : port_load->second) / header.queue_count;
     attachment->worker_index = least_load - worker_loads_.begin();
   }
-  workers_[attachment->worker_index].add_input(*attachment);
   attachment->socket->bind_to(get_endpoint());
+  workers_[attachment->worker_index].add_input(*attachment);
   if (is_relay) relay_attachments_.push_back(attachment.get());
   return attachment;
 }

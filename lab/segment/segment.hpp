@@ -55,7 +55,8 @@ class Segment {
   void resolve_backlogs();
   void restore_attachments();
   void accept_datagrams(port::DatagramReceiver& receiver);
-  Attachment* attach_queue(const port::DatagramHeader& header, Endpoint remote);
+  Attachment* attach_queue(const port::DatagramHeader& header, Endpoint remote,
+                           const std::optional<port::SharedFileAddress>& link_address);
   std::unique_ptr<Attachment> create_attachment(PortIndex port, port::DatagramHeader header);
 
   const SegmentConfig config_;
@@ -67,6 +68,8 @@ class Segment {
   AttachmentTable attachments_;
   std::ofstream attachment_log_;
   std::vector<Attachment*> relay_attachments_;
+  // Freeing their memory takes milliseconds, so it waits until the workers are unlocked.
+  std::vector<std::unique_ptr<port::SharedLink>> replaced_links_;
   std::deque<SegmentWorker> workers_;
   std::vector<double> worker_loads_;
   std::atomic<std::size_t> attached_queue_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include <ranges>
+
 namespace pomona::lab {
 namespace {
 
@@ -16,7 +18,10 @@ bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
   // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
   const auto header = port::parse_datagram_header(datagram.bytes);
   if (!header || datagram.source != input.remote) return false;
-  if (header->queue == input.header.queue) return true;
+  if (header->queue == input.header.queue &&
+      port::parse_shared_file_address(datagram.bytes) == input.get_link_address()) {
+    return true;
+  }
   // The queue has closed and another has its UDP port. Connect the socket to itself, so that the listener gets the
   // other queue's next datagram.
   input.remote = {};
@@ -39,20 +44,49 @@ void SegmentWorker::lock() {
 }
 
 void SegmentWorker::wait_for_input(TimePoint deadline) {
-  waiter_.wait_until_readable(epoll_.get(), deadline - Clock::now());
+  if (request_wakes()) waiter_.wait_until_readable(epoll_.get(), deadline - Clock::now());
+}
+
+// Returns false if a link has input.
+bool SegmentWorker::request_wakes() {
+  const std::scoped_lock lock(*this);
+  auto links = inputs_ | std::views::transform([](Attachment* input) { return input->link.get(); }) |
+               std::views::filter(std::identity());
+  // A request costs the sender a system call, so none is made unless all links look empty.
+  return std::ranges::none_of(links, [](port::SharedLink* link) { return link->get_reader().has_datagram(); }) &&
+         std::ranges::all_of(links, [](port::SharedLink* link) { return link->get_reader().request_wake(); });
+}
+
+void SegmentWorker::add_input(Attachment& input) {
+  port::add_to_epoll(epoll_, input.socket->get_descriptor(), &input);
+  inputs_.push_back(&input);
+}
+
+void SegmentWorker::reset_output(std::size_t index) {
+  if (index < outputs_.size()) outputs_[index].reset();
 }
 
 bool SegmentWorker::forward_inputs(TimePoint deadline) {
   std::array<epoll_event, 256> events;
   bool has_backlog = false;
   bool has_more_input = false;
+  const auto forward_input = [&](Attachment& input) {
+    has_more_input |= forward_batch(input);
+    has_backlog |= !input.backlog.empty();
+  };
   do {
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
     has_more_input = event_count == std::ssize(events);
     for (int index = 0; index < event_count; ++index) {
       Attachment& input = *static_cast<Attachment*>(events[index].data.ptr);
-      has_more_input |= forward_batch(input);
-      has_backlog |= !input.backlog.empty();
+      if (input.link) {
+        for (const auto& datagram : receiver_.receive_datagrams(*input.socket)) verify_sender(input, datagram);
+      } else {
+        forward_input(input);
+      }
+    }
+    for (Attachment* input : inputs_) {
+      if (input->link) forward_input(*input);
     }
   } while (has_more_input && !has_backlog && Clock::now() < deadline);
   const TimePoint now = Clock::now();
@@ -63,9 +97,10 @@ bool SegmentWorker::forward_inputs(TimePoint deadline) {
 
 bool SegmentWorker::forward_batch(Attachment& input) {
   if (!input.backlog.empty()) return false;
-  const auto datagrams = receiver_.receive_datagrams(*input.socket);
+  const auto datagrams =
+      input.link ? input.link->get_reader().read_datagrams() : receiver_.receive_datagrams(*input.socket);
   for (const port::ReceivedDatagram& datagram : datagrams) {
-    if (!verify_sender(input, datagram)) {
+    if (input.link ? datagram.bytes.size() < port::kDatagramHeaderSize : !verify_sender(input, datagram)) {
       ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
       continue;
     }
@@ -78,7 +113,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
     forward_datagram(input, datagram.bytes.subspan(port::kDatagramHeaderSize));
   }
   arrival_time_.reset();
-  return receiver_.is_batch_full();
+  return input.link ? input.link->get_reader().has_datagram() : receiver_.is_batch_full();
 }
 
 void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
@@ -132,7 +167,8 @@ bool SegmentWorker::create_output(std::size_t index) {
   if (index >= attachments_.size() || !attachments_[index]) return false;
   const Attachment& attachment = *attachments_[index];
   outputs_.resize(attachments_.size());
-  outputs_[index] = std::make_unique<Output>(Output{&attachment, {attachment.header, max_datagram_size_}});
+  const std::size_t datagram_size = attachment.link ? port::kMaxRingDatagramSize : max_datagram_size_;
+  outputs_[index] = std::make_unique<Output>(Output{&attachment, {attachment.header, datagram_size}});
   return true;
 }
 
@@ -157,8 +193,12 @@ TimePoint SegmentWorker::get_deadline() {
 }
 
 void SegmentWorker::send_datagram(Output& output) {
-  if (port::SocketClock::now() - output.oldest_arrival_time > max_transit_delay_) {
+  const port::SocketClock::time_point now = port::SocketClock::now();
+  if (now - output.oldest_arrival_time > max_transit_delay_) {
     ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
+  } else if (const auto& link = output.attachment->link) {
+    link->get_writer().write_datagram(output.cursor, output.writer.get_datagram(), now);
+    if (link->get_writer().take_wake_request()) output.attachment->socket->send_datagram({});
   } else {
     output.attachment->socket->send_datagram(output.writer.get_datagram());
   }

@@ -16,15 +16,17 @@ class SegmentWorker final : private FrameSink {
   void lock();
   void unlock() { mutex_.unlock(); }
 
-  // These two do not need the lock.
+  // The caller of these two does not hold the lock.
   void wait_for_input(TimePoint deadline);
   void wake() { waiter_.wake(); }
 
-  void add_input(Attachment& input) { port::add_to_epoll(epoll_, input.socket->get_descriptor(), &input); }
+  void add_input(Attachment& input);
+  // Call it after a flush when the link of `attachments[index]` changes.
+  void reset_output(std::size_t index);
 
   // Forwards from all inputs until they are empty or `deadline` passes. Returns whether one now has a backlog.
   bool forward_inputs(TimePoint deadline);
-  // Forwards one batch from the socket of `input`. A frame of a newer epoch, and all after it, go to the backlog.
+  // Forwards one batch from `input`. A frame of a newer epoch, and all after it, go to the backlog.
   // Returns whether another call may find more.
   bool forward_batch(Attachment& input);
   // Forwards or drops every frame of the backlog. Only this function lets the guard learn an epoch.
@@ -43,11 +45,13 @@ class SegmentWorker final : private FrameSink {
     port::DatagramWriter writer;
     port::SocketClock::time_point oldest_arrival_time = port::SocketClock::time_point::max();
     TimePoint next_send_time;
+    port::RingWriter::Cursor cursor;
   };
 
   void deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) override;
   void send_datagram(Output& output);
   bool create_output(std::size_t index);
+  bool request_wakes();
   void forward_datagram(Attachment& input, MutableBytes body);
 
   std::mutex waiter_mutex_;
@@ -56,6 +60,7 @@ class SegmentWorker final : private FrameSink {
   port::Waiter waiter_;
   port::DatagramReceiver receiver_;
   const AttachmentTable& attachments_;
+  std::vector<Attachment*> inputs_;
   std::size_t max_datagram_size_;
   Duration max_transit_delay_;
   // Indexed like `attachments_`.

@@ -39,7 +39,7 @@ void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function
     // Packets come before commands: a packet that is early for its session is held, but a late one is lost.
     poll(descriptors.data(), descriptors.size(), 0);
     for (std::size_t index = 0; index < transports_.size(); ++index) {
-      if (descriptors[index].revents == 0) continue;
+      if (descriptors[index].fd >= 0 && descriptors[index].revents == 0) continue;
       int batch_count = 0;
       while (batch_count < kMaxBatchesPerTick && plane_.receive_packets(*transports_[index], Clock::now()))
         ++batch_count;

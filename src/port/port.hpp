@@ -42,6 +42,7 @@ class Queue {
   virtual void wake() = 0;
 
   // Returns a descriptor that polls readable while frames are pending, for a thread that serves several ports.
+  // Returns -1 if receive_frames finds an empty queue without a system call.
   virtual int get_descriptor() const = 0;
 };
 

@@ -40,6 +40,9 @@ PortConfig read_port_config(const config::Table& table) {
   port.mac_address = table.get_parsed("mac_address", config::kRequired, parse_mac_address);
   port.max_datagram_size =
       table.get_integer<std::size_t>("max_datagram_size", port.max_datagram_size, {kMinDatagramSize, kMaxDatagramSize});
+  port.transport = table.get_choice<SegmentTransport>(
+      "transport", port.transport,
+      {{"udp", SegmentTransport::udp}, {"shared_memory", SegmentTransport::shared_memory}});
   return port;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/describe/enum.hpp>
+#include <boost/describe/enum_to_string.hpp>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,6 +12,12 @@
 namespace pomona::port {
 
 enum class PortType : std::uint8_t { segment, xdp };
+// How frames move between a segment port and its segment.
+BOOST_DEFINE_FIXED_ENUM_CLASS(SegmentTransport, std::uint8_t, udp, shared_memory)
+
+inline std::string_view get_transport_name(SegmentTransport transport) {
+  return boost::describe::enum_to_string(transport, "");
+}
 
 // Fits an MTU of 60,000 without fragmentation.
 inline constexpr std::size_t kDefaultDatagramSize = 59'900;
@@ -18,7 +26,7 @@ inline constexpr std::size_t kDefaultReceiveBufferSize = 32 << 20;
 
 struct PortConfig {
   PortType type = PortType::segment;
-  // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port.
+  // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port on UDP.
   std::size_t receive_buffer_size = kDefaultReceiveBufferSize;
 
   // The owner sets these four; read_port_config does not.
@@ -35,6 +43,9 @@ struct PortConfig {
   Endpoint segment;
   MacAddress mac_address{};
   std::size_t max_datagram_size = kDefaultDatagramSize;
+  // Shared memory saves the kernel's copies, but needs a segment on this machine that runs as the same user. The lab
+  // selects it whenever that holds. See journal/shared-memory.md.
+  SegmentTransport transport = SegmentTransport::udp;
 
   // For PortType::xdp. The interface needs at least `queue_count` queues, and supplies the MAC address.
   std::string interface_name;

@@ -4,8 +4,8 @@
 #include <set>
 #include <thread>
 
-#include "port/datagram_socket.hpp"
 #include "port/multi_queue_port.hpp"
+#include "port/shared_link.hpp"
 
 namespace pomona::port {
 namespace {
@@ -13,19 +13,33 @@ namespace {
 // A segment that starts late or restarts learns of a silent queue within two intervals.
 constexpr Duration kKeepaliveInterval = 200ms;
 
+std::unique_ptr<SharedLink> create_link(const PortConfig& config) {
+  if (config.transport == SegmentTransport::udp) return nullptr;
+  return std::make_unique<SharedLink>(config.receive_buffer_size);
+}
+
+std::vector<std::uint8_t> build_keepalive(const DatagramHeader& header, const SharedLink* link) {
+  const DatagramWriter writer(header, kMinDatagramSize);
+  std::vector<std::uint8_t> datagram(writer.get_datagram().begin(), writer.get_datagram().end());
+  if (link != nullptr) append_shared_file_address(datagram, link->get_address());
+  return datagram;
+}
+
 class SegmentQueue final : public Queue {
  public:
   SegmentQueue(const PortConfig& config, const DatagramHeader& header)
       : identity_(header.queue),
         socket_(config.receive_buffer_size),
-        writer_(header, config.max_datagram_size),
-        keepalive_(header, kMinDatagramSize) {
+        link_(create_link(config)),
+        writer_(header, link_ ? std::min(config.max_datagram_size, kMaxRingDatagramSize) : config.max_datagram_size),
+        keepalive_(build_keepalive(header, link_.get())) {
     socket_.connect_to(config.segment);
   }
 
   std::span<const MutableBytes> receive_frames() override {
     frames_.clear();
-    for (const ReceivedDatagram& datagram : receiver_.receive_datagrams(socket_)) {
+    const auto datagrams = link_ ? link_->get_reader().read_datagrams() : receiver_.receive_datagrams(socket_);
+    for (const ReceivedDatagram& datagram : datagrams) {
       if (!append_frames(datagram.bytes)) ++malformed_datagram_count_;
     }
     return frames_;
@@ -38,24 +52,35 @@ class SegmentQueue final : public Queue {
 
   void transmit_frames() override {
     if (!writer_.has_frames()) return;
-    socket_.send_datagram(writer_.get_datagram());
-    has_transmitted_.store(true, std::memory_order_relaxed);
+    if (link_) {
+      link_->get_writer().write_datagram(cursor_, writer_.get_datagram(), SocketClock::now());
+      if (link_->get_writer().take_wake_request()) socket_.send_datagram(keepalive_);
+    } else {
+      socket_.send_datagram(writer_.get_datagram());
+      has_transmitted_.store(true, std::memory_order_relaxed);
+    }
     discard_frames();
   }
 
   void discard_frames() override { writer_.clear_frames(); }
 
-  void wait_for_frames(Duration timeout) override { waiter_.wait_until_readable(get_descriptor(), timeout); }
+  void wait_for_frames(Duration timeout) override {
+    if (link_ && !link_->get_reader().request_wake()) return;
+    waiter_.wait_until_readable(socket_.get_descriptor(), timeout);
+    if (link_) discard_datagrams(socket_);
+  }
+
   void wake() override { waiter_.wake(); }
-  int get_descriptor() const override { return socket_.get_descriptor(); }
+  int get_descriptor() const override { return link_ ? -1 : socket_.get_descriptor(); }
 
   // These two may be called from any thread.
   void send_keepalive_if_silent() {
-    if (!has_transmitted_.exchange(false, std::memory_order_relaxed)) socket_.send_datagram(keepalive_.get_datagram());
+    if (!has_transmitted_.exchange(false, std::memory_order_relaxed)) socket_.send_datagram(keepalive_);
   }
 
   PortCounters get_counters() const {
-    return socket_.get_counters() += {.receive_drop_count = malformed_datagram_count_};
+    PortCounters counters = link_ ? link_->get_counters() : socket_.get_counters();
+    return counters += {.receive_drop_count = malformed_datagram_count_};
   }
 
  private:
@@ -72,11 +97,14 @@ class SegmentQueue final : public Queue {
 
   const QueueIdentity identity_;
   DatagramSocket socket_;
+  // If set, it carries the frames, and `socket_` only keepalives and wake-ups.
+  std::unique_ptr<SharedLink> link_;
+  RingWriter::Cursor cursor_;
   Waiter waiter_;
   DatagramReceiver receiver_;
   std::vector<MutableBytes> frames_;
   DatagramWriter writer_;
-  const DatagramWriter keepalive_;
+  const std::vector<std::uint8_t> keepalive_;
   std::atomic<bool> has_transmitted_ = false;
   std::atomic<std::uint64_t> malformed_datagram_count_ = 0;
 };

@@ -1,4 +1,4 @@
-// A port on the lab's segment: one connected UDP socket per queue, many frames per datagram.
+// A port on the lab's segment: many frames per datagram, over one UDP socket or one SharedLink per queue.
 #pragma once
 
 #include "port/port_config.hpp"

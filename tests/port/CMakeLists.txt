@@ -1,1 +1,2 @@
 pomona_add_test(port_test pomona_test_support)
+pomona_add_fuzzer(shared_ring_fuzzer pomona_port)

@@ -19,12 +19,14 @@ TEST(PortConfig, ReadsBothTypes) {
   const PortConfig segment = read_config("segment = '127.0.0.1:7300'\nmac_address = '02-00-00-00-00-1A'").value();
   EXPECT_EQ(segment.segment.port, 7300);
   EXPECT_EQ(segment.mac_address, make_mac_address(0x1a));
+  EXPECT_EQ(segment.transport, SegmentTransport::udp);
   EXPECT_EQ(read_config("type = 'xdp'\ninterface = 'media0'").value().interface_name, "media0");
 }
 
 TEST(PortConfig, NamesMistakes) {
   EXPECT_THAT(read_config("type = 'xdp'").error(), HasSubstr("interface"));
   EXPECT_THAT(read_config("max_datagram_size = 1000").error(), HasSubstr("max_datagram_size"));
+  EXPECT_THAT(read_config("transport = 'tcp'").error(), HasSubstr("shared_memory"));
   EXPECT_THAT(open_port({.queue_count = 65}).error(), HasSubstr("queue_count of 1 to 64, got 65"));
   for (const char* text : {"", "02:00:00:00:00", "02:00:00:00:00:1g", "01:00:00:00:00:01", "00:00:00:00:00:00"}) {
     EXPECT_FALSE(parse_mac_address(text)) << text;

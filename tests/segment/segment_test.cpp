@@ -19,7 +19,7 @@ packet::EthernetHeader make_broadcast_header(std::uint8_t source) {
 }
 
 // Ports 0 and 1 are relays with three queues each, on separate threads of the segment. Port 2 is a host.
-class SegmentTest : public testing::Test {
+class SegmentTest : public testing::TestWithParam<port::SegmentTransport> {
  protected:
   SegmentTest() {
     segment.emplace(config);
@@ -27,9 +27,12 @@ class SegmentTest : public testing::Test {
     wait_for_attachments(7);
   }
 
-  std::unique_ptr<port::Port> open_port(std::uint8_t index, std::size_t queue_count) const {
-    return port::open_port(
-               {.queue_count = queue_count, .segment = config.endpoint, .mac_address = make_mac_address(index)})
+  std::unique_ptr<port::Port> open_port(std::uint8_t index, std::size_t queue_count,
+                                        port::SegmentTransport transport = GetParam()) const {
+    return port::open_port({.queue_count = queue_count,
+                            .segment = config.endpoint,
+                            .mac_address = make_mac_address(index),
+                            .transport = transport})
         .value();
   }
 
@@ -60,7 +63,39 @@ class SegmentTest : public testing::Test {
   std::array<std::unique_ptr<port::Port>, 3> ports;
 };
 
-TEST_F(SegmentTest, SteersInOrderFromAPortThatHasJustRestarted) {
+constexpr std::array kTransports{port::SegmentTransport::udp, port::SegmentTransport::shared_memory};
+INSTANTIATE_TEST_SUITE_P(Transports, SegmentTest, testing::ValuesIn(kTransports),
+                         [](const auto& test) { return std::string(get_transport_name(test.param)); });
+
+TEST_P(SegmentTest, APortMayRestartWithEitherTransport) {
+  for (const port::SegmentTransport transport : {kTransports[0], kTransports[1], kTransports[0]}) {
+    ports[2].reset();
+    ports[2] = open_port(2, 1, transport);
+    const Frame frame = build_host_frame(make_broadcast_header(2));
+    send_frames(get_host_queue(), {frame});
+    EXPECT_THAT(receive_frames(ports[0]->get_queue(0), 1), ElementsAre(frame));
+    expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
+  }
+}
+
+TEST_P(SegmentTest, APortThatDoesNotReadDisturbsNoOther) {
+  // Broadcasts also go to port 1, and these exceed its receive buffer.
+  const std::vector<Frame> frames(200, build_host_frame(make_broadcast_header(0)));
+  for (int index = 0; index < 2'000; ++index) {
+    send_frames(ports[0]->get_queue(0), frames);
+    ASSERT_TRUE(receive_frames(get_host_queue(), frames.size()) == frames);
+  }
+  EXPECT_GT(ports[1]->get_counters().receive_drop_count, 0U);
+}
+
+TEST_P(SegmentTest, IdlePortsUseAlmostNoCpu) {
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
+  const std::clock_t start_time = std::clock();
+  EXPECT_TRUE(receive_frames(get_host_queue(), 1, 500ms).empty());
+  EXPECT_LT(std::clock() - start_time, CLOCKS_PER_SEC / 5);
+}
+
+TEST_P(SegmentTest, SteersInOrderFromAPortThatHasJustRestarted) {
   ports[2].reset();
   ports[2] = open_port(2, 1);
   std::array<std::vector<Frame>, 3> expected_frames;
@@ -75,14 +110,14 @@ TEST_F(SegmentTest, SteersInOrderFromAPortThatHasJustRestarted) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
 }
 
-TEST_F(SegmentTest, SilentPortsAttachToASegmentWithoutState) {
+TEST_P(SegmentTest, SilentPortsAttachToASegmentWithoutState) {
   config.attachment_file.clear();
   segment.emplace(config);
   wait_for_attachments(7);
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
 }
 
-TEST_F(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
+TEST_P(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 5));
   segment.emplace(config);
   EXPECT_EQ(segment->get_attached_queue_count(), 7U);
@@ -91,9 +126,9 @@ TEST_F(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
   EXPECT_EQ(segment->get_counters()[SegmentCounter::stale_epoch_frames], 1U);
 }
 
-TEST_F(SegmentTest, RefusesAnEndpointInUse) { EXPECT_THROW(Segment{config}, std::system_error); }
+TEST_P(SegmentTest, RefusesAnEndpointInUse) { EXPECT_THROW(Segment{config}, std::system_error); }
 
-TEST_F(SegmentTest, SwitchoverLosesNoFrameAcrossThreads) {
+TEST_P(SegmentTest, SwitchoverLosesNoFrameAcrossThreads) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 2));
   for (std::uint32_t epoch = 3; epoch < 300; ++epoch) {
     const std::uint8_t active = epoch % 2;
@@ -107,7 +142,7 @@ TEST_F(SegmentTest, SwitchoverLosesNoFrameAcrossThreads) {
   }
 }
 
-TEST_F(SegmentTest, NoFrameOfAZombieFollowsTheAnnouncement) {
+TEST_P(SegmentTest, NoFrameOfAZombieFollowsTheAnnouncement) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
   for (std::uint32_t epoch = 2; epoch < 200; ++epoch) {
     const Frame announcement = build_announcement(make_broadcast_header(0), epoch);

@@ -42,6 +42,7 @@ def running_lab(tmp_path: Path, start_process: Callable[..., subprocess.Popen[st
     ("run", "SCENARIO"),
     ("run {directory}/missing.toml", "missing.toml"),
     ("run {scenario} --network wifi", "wifi"),
+    ("run {scenario} --network xdp --transport udp", "--transport"),
     ("run {scenario} --seed -1", "--seed"),
     ("run {scenario} --report {directory}/missing/report.json", "--report"),
     ("run {scenario} --html {directory}/missing/report.html", "--html"),

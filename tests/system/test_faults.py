@@ -48,6 +48,15 @@ def test_audio_recovers_from_disruptive_fault(tmp_path: Path, fault: Table) -> N
     assert report["faults"][0]["worst_gap_ms"] > 10
 
 
+@pytest.mark.parametrize("transport", ["udp", "shared_memory"])
+def test_segment_transport_survives_restarts_of_both_sides(tmp_path: Path, transport: str) -> None:
+    faults = [make_fault(0.5, "restart", "engine:1", duration_s=0.5),
+              make_fault(2, "restart", "segment", duration_s=0.3, max_recovery_ms=800),
+              make_fault(4, "pause", "active", duration_s=1)]
+    report = run_scenario(write_scenario(tmp_path, duration_s=6, faults=faults), "--transport", transport)
+    assert report["transport"] == transport
+
+
 @pytest.mark.parametrize("fault", INAUDIBLE_FAULTS, ids=describe_fault)
 def test_inaudible_fault_refuses_no_call(tmp_path: Path, fault: Table) -> None:
     report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=[fault]))

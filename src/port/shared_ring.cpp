@@ -1,0 +1,182 @@
+#include "port/shared_ring.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+
+#include <boost/align/align_up.hpp>
+
+#include "common/prefetch.hpp"
+
+namespace pomona::port {
+namespace {
+
+constexpr std::size_t kTimestampSize = sizeof(SocketClock::time_point);
+// A cache line, so that the writer of a datagram does not disturb the reader of the previous one.
+constexpr std::size_t kRecordAlignment = 64;
+constexpr std::uint64_t kReservedChunk = std::numeric_limits<std::uint64_t>::max();
+
+std::uint16_t get_generation(std::uint64_t index) { return index / kRingDescriptorCount + 1; }
+
+std::optional<RingDescriptor> find_published_descriptor(const RingHeader& header, std::uint64_t index) {
+  const RingDescriptor descriptor = header.descriptors[index % kRingDescriptorCount];
+  return descriptor.generation == get_generation(index) ? std::optional(descriptor) : std::nullopt;
+}
+
+}  // namespace
+
+RingStorage::RingStorage(const Descriptor& file, std::size_t file_offset, std::size_t data_size)
+    : file_(file),
+      data_file_offset_(file_offset + sizeof(RingHeader)),
+      data_size_(data_size),
+      mapping_size_(sizeof(RingHeader) + std::min(data_size, kMaxMappedDataSize)),
+      mapping_(mmap(nullptr, mapping_size_, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), file_offset)) {
+  if (mapping_ == MAP_FAILED) throw fmt::system_error(errno, "cannot map {} bytes of shared memory", mapping_size_);
+}
+
+RingStorage::~RingStorage() { munmap(mapping_, mapping_size_); }
+
+std::uint8_t* RingStorage::find_mapped_data(std::size_t offset, std::size_t size) const {
+  offset += sizeof(RingHeader);
+  return offset + size <= mapping_size_ ? static_cast<std::uint8_t*>(mapping_) + offset : nullptr;
+}
+
+bool RingStorage::read_data(std::size_t offset, MutableBytes output) const {
+  return pread(file_.get(), output.data(), output.size(), data_file_offset_ + offset) == std::ssize(output);
+}
+
+bool RingStorage::write_data(std::size_t offset, Bytes prefix, Bytes body) const {
+  const std::size_t size = prefix.size() + body.size();
+  if (std::uint8_t* const output = find_mapped_data(offset, size)) {
+    std::memcpy(output, prefix.data(), prefix.size());
+    // A loop of ordinary stores would first fetch each line from the reader's cache, and take three times as long.
+    std::memcpy(output + prefix.size(), body.data(), body.size());
+    return true;
+  }
+  const std::array<iovec, 2> vectors{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
+                                      {const_cast<std::uint8_t*>(body.data()), body.size()}}};
+  return std::cmp_equal(pwritev(file_.get(), vectors.data(), vectors.size(), data_file_offset_ + offset), size);
+}
+
+RingWriter::RingWriter(const Descriptor& file, std::size_t file_offset, std::size_t data_size)
+    : storage_(file, file_offset, data_size), chunk_end_indexes_(data_size / kRingChunkSize) {
+  const RingHeader& header = storage_.get_header();
+  const std::uint64_t released_index = header.released_index;
+  for (std::size_t distance = 0; distance < kRingDescriptorCount; ++distance) {
+    const auto descriptor = find_published_descriptor(header, released_index + distance);
+    if (!descriptor) break;
+    if (descriptor->offset < data_size) {
+      chunk_end_indexes_[descriptor->offset / kRingChunkSize] = released_index + distance + 1;
+    }
+  }
+}
+
+void RingWriter::write_datagram(Cursor& cursor, Bytes datagram, SocketClock::time_point now) {
+  check_invariant(datagram.size() <= kMaxRingDatagramSize, "a datagram has at most kMaxRingDatagramSize bytes");
+  if (!append_record(cursor, datagram, now)) ++storage_.get_header().drop_count;
+}
+
+bool RingWriter::append_record(Cursor& cursor, Bytes datagram, SocketClock::time_point now) {
+  const std::size_t record_size = boost::alignment::align_up(kTimestampSize + datagram.size(), kRecordAlignment);
+  if ((!cursor.chunk_index || cursor.used_size + record_size > kRingChunkSize) && !replace_chunk(cursor)) return false;
+  const std::uint32_t offset = *cursor.chunk_index * kRingChunkSize + cursor.used_size;
+  if (!storage_.write_data(offset, std::bit_cast<std::array<std::uint8_t, kTimestampSize>>(now), datagram) ||
+      !publish_descriptor(cursor, {offset, static_cast<std::uint16_t>(datagram.size()), 0})) {
+    return false;
+  }
+  cursor.used_size += record_size;
+  return true;
+}
+
+bool RingWriter::replace_chunk(Cursor& cursor) {
+  if (cursor.chunk_index) chunk_end_indexes_[*cursor.chunk_index] = cursor.end_index;
+  cursor = {};
+  const std::uint64_t released_index = storage_.get_header().released_index;
+  for (std::size_t index = 0; index < chunk_end_indexes_.size(); ++index) {
+    std::uint64_t end_index = chunk_end_indexes_[index];
+    if (end_index <= released_index && chunk_end_indexes_[index].compare_exchange_strong(end_index, kReservedChunk)) {
+      cursor.chunk_index = index;
+      return true;
+    }
+  }
+  return false;
+}
+
+bool RingWriter::publish_descriptor(Cursor& cursor, RingDescriptor descriptor) {
+  RingHeader& header = storage_.get_header();
+  std::uint64_t index = write_index_hint_.load(std::memory_order_acquire);
+  for (std::size_t attempt = 0; attempt < kRingDescriptorCount; ++attempt, ++index) {
+    const std::uint64_t released_index = header.released_index;
+    index = std::max(index, released_index);
+    if (index - released_index >= kRingDescriptorCount) return false;
+    std::atomic<RingDescriptor>& entry = header.descriptors[index % kRingDescriptorCount];
+    RingDescriptor previous = entry;
+    descriptor.generation = previous.generation + 1;
+    // Either condition fails only if another thread has published at `index`.
+    if (descriptor.generation == get_generation(index) && entry.compare_exchange_strong(previous, descriptor)) {
+      cursor.end_index = index + 1;
+      write_index_hint_.store(cursor.end_index, std::memory_order_release);
+      return true;
+    }
+  }
+  return false;
+}
+
+bool RingWriter::take_wake_request() {
+  std::atomic<std::uint32_t>& has_request = storage_.get_header().has_wake_request;
+  return has_request != 0 && has_request.exchange(0) != 0;
+}
+
+RingReader::RingReader(const Descriptor& file, std::size_t file_offset, std::size_t data_size)
+    : storage_(file, file_offset, data_size), read_index_(storage_.get_header().read_index) {}
+
+std::span<const ReceivedDatagram> RingReader::read_datagrams() {
+  RingHeader& header = storage_.get_header();
+  // A poll of an idle ring writes nothing, and so leaves the header in the writer's cache.
+  if (header.released_index != read_index_) header.released_index.store(read_index_, std::memory_order_release);
+  if (header.has_wake_request != 0) header.has_wake_request = 0;
+  datagrams_.clear();
+  std::size_t batch_size = 0;
+  for (std::size_t count = 0; count < datagrams_.capacity(); ++count) {
+    const std::optional<RingDescriptor> descriptor = peek_descriptor();
+    if (!descriptor || batch_size + kTimestampSize + kMaxRingDatagramSize > kMaxBatchSize) break;
+    header.read_index.store(++read_index_, std::memory_order_relaxed);
+    const MutableBytes record = load_record(*descriptor, batch_size);
+    if (record.empty()) {
+      ++header.drop_count;
+      continue;
+    }
+    batch_size += record.size();
+    datagrams_.push_back({.bytes = record.subspan(kTimestampSize)});
+    std::memcpy(&datagrams_.back().arrival_time, record.data(), kTimestampSize);
+  }
+  return {datagrams_.data(), datagrams_.size()};
+}
+
+// Returns the timestamp and the datagram, or an empty span if `descriptor` is invalid.
+MutableBytes RingReader::load_record(RingDescriptor descriptor, std::size_t buffer_offset) {
+  const std::size_t size = kTimestampSize + descriptor.datagram_size;
+  if (descriptor.datagram_size > kMaxRingDatagramSize || descriptor.offset + size > storage_.get_data_size()) return {};
+  if (std::uint8_t* const record = storage_.find_mapped_data(descriptor.offset, size)) {
+    // Otherwise the walk from one frame's size to the next would take its cache misses one at a time.
+    prefetch_bytes(record, size);
+    return {record, size};
+  }
+  const MutableBytes record(&buffer_[buffer_offset], size);
+  return storage_.read_data(descriptor.offset, record) ? record : MutableBytes();
+}
+
+std::optional<RingDescriptor> RingReader::peek_descriptor() const {
+  return find_published_descriptor(storage_.get_header(), read_index_);
+}
+
+// The reader stores the request before it looks for a descriptor, and the writer stores the descriptor before it looks
+// for a request. All four accesses are sequentially consistent, so at least one side sees the other's store.
+bool RingReader::request_wake() {
+  if (has_datagram()) return false;
+  std::atomic<std::uint32_t>& has_request = storage_.get_header().has_wake_request;
+  if (has_request == 0) has_request = 1;
+  return !has_datagram();
+}
+
+}  // namespace pomona::port
