@@ -88,8 +88,8 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   if (!mapping_) {
     // The output starts with the first source's own values.
     hot_.highest_sequence = header.sequence_number - 1U;
-    hot_.set_audio_position(header.timestamp - to_ticks(StreamTime{parameters_.ptime_ms}, parameters_.clock_rate),
-                            context.now);
+    set_audio_position(header.timestamp - to_ticks(StreamTime{parameters_.ptime_ms}, parameters_.clock_rate),
+                       context.now);
   } else if (local_.is_position_inherited) {
     // Earlier actives' octet count is not replicated, so estimate it.
     hot_.octet_count =
@@ -141,8 +141,8 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
   if (!admit_to_band(sequence, timestamp, now)) return Verdict::hold;
 
   header.marker |= std::exchange(local_.needs_marker, false);
-  hot_.set_audio_position(timestamp, now);
-  hot_.emit_packet(header, sequence, timestamp, payload_size);
+  set_audio_position(timestamp, now);
+  emit_packet(header, sequence, timestamp, payload_size);
   if (mapping_->is_provisional() && !local_.proposal) {
     Mapping mapping = *mapping_;
     mapping.band = Band::full;

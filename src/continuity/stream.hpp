@@ -53,44 +53,9 @@ struct SourceView {
 
 class Stream {
  public:
-  // All that a packet of a steady stream touches. The owner stores it, next to its own hot state, but does not access
-  // it.
-  struct HotState {
-    Ssrc source_ssrc{};
-    std::uint32_t timestamp_offset = 0;
-    std::uint32_t clock_rate = 0;
-    // The timestamp at which a checkpoint falls due, at group time 0.
-    std::uint32_t timestamp_limit_origin = 0;
-    std::uint32_t highest_sequence = 0;
-    // The latest audio packet's timestamp, and the low 32 bits of its time.
-    std::uint32_t highest_timestamp = 0;
-    std::uint32_t audio_time = 0;
-    std::uint32_t octet_count = 0;
-    std::uint16_t sequence_offset = 0;
-    // The last sequence number that needs no further check. Equal to highest_sequence if every packet needs one.
-    std::uint16_t sequence_limit = 0;
-    std::uint16_t epoch = 0;
-    std::uint8_t event_payload_type = 0;
-    bool has_unsent_proposal = false;
-
-    void set_audio_position(std::uint32_t timestamp, StreamTime time) {
-      highest_timestamp = timestamp;
-      audio_time = truncate_time(time);
-    }
-
-    void emit_packet(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
-                     std::size_t payload_size) {
-      highest_sequence = sequence;
-      octet_count += payload_size;
-      header.sequence_number = static_cast<std::uint16_t>(sequence);
-      header.timestamp = timestamp;
-    }
-  };
-
+  // translate_packet() touches only this many leading bytes for a packet of a steady stream.
+  static constexpr std::size_t kHotSize = 40;
   static constexpr StreamTime kProposalRetryInterval = 1s;
-
-  // `hot` must be newly constructed, and outlive this object.
-  explicit Stream(HotState& hot) : hot_(hot) {}
 
   // A new pin token cancels the pending proposal.
   void set_parameters(const StreamParameters& parameters);
@@ -99,28 +64,21 @@ class Stream {
 
   // On Verdict::forward, `header` has the output's sequence number, timestamp and marker, and counts as sent.
   Verdict translate_packet(packet::RtpHeader& header, Bytes payload, const Context& context) {
-    if (translate_steady_packet(hot_, header, payload.size(), context)) return Verdict::forward;
-    return translate_irregular_packet(header, payload, context);
-  }
-
-  // The fast path of translate_packet(). Returns true for Verdict::forward; false if it changed nothing.
-  [[gnu::always_inline]] static bool translate_steady_packet(HotState& hot, packet::RtpHeader& header,
-                                                             std::size_t payload_size, const Context& context) {
-    const std::uint16_t sequence_step = header.sequence_number + hot.sequence_offset - hot.highest_sequence;
-    const std::uint16_t sequence_window = hot.sequence_limit - hot.highest_sequence;
-    const std::uint32_t timestamp = header.timestamp + hot.timestamp_offset;
-    const std::int32_t timestamp_step = subtract_serial(timestamp, hot.highest_timestamp);
-    const std::uint32_t timestamp_limit = hot.timestamp_limit_origin + to_ticks(context.now, hot.clock_rate);
+    const std::uint16_t sequence_step = header.sequence_number + hot_.sequence_offset - hot_.highest_sequence;
+    const std::uint16_t sequence_window = hot_.sequence_limit - hot_.highest_sequence;
+    const std::uint32_t timestamp = header.timestamp + hot_.timestamp_offset;
+    const std::int32_t timestamp_step = subtract_serial(timestamp, hot_.highest_timestamp);
+    const std::uint32_t timestamp_limit = hot_.timestamp_limit_origin + to_ticks(context.now, hot_.clock_rate);
     // The last comparison is unsigned: it passes timestamps from 250 ms below the limit up to the limit.
-    if (header.ssrc != hot.source_ssrc || header.payload_type == hot.event_payload_type ||
-        static_cast<std::uint16_t>(context.epoch) != hot.epoch || sequence_step == 0 ||
-        sequence_step > sequence_window || timestamp_step <= 0 || timestamp_limit - timestamp > hot.clock_rate / 4)
+    if (header.ssrc != hot_.source_ssrc || header.payload_type == hot_.event_payload_type ||
+        static_cast<std::uint16_t>(context.epoch) != hot_.epoch || sequence_step == 0 ||
+        sequence_step > sequence_window || timestamp_step <= 0 || timestamp_limit - timestamp > hot_.clock_rate / 4)
         [[unlikely]] {
-      return false;
+      return translate_irregular_packet(header, payload, context);
     }
-    hot.set_audio_position(timestamp, context.now);
-    hot.emit_packet(header, hot.highest_sequence + sequence_step, timestamp, payload_size);
-    return true;
+    set_audio_position(timestamp, context.now);
+    emit_packet(header, hot_.highest_sequence + sequence_step, timestamp, payload.size());
+    return Verdict::forward;
   }
 
   // Proposes a checkpoint for a stream that has fallen behind its band, and repeats an unanswered proposal. The active
@@ -147,6 +105,26 @@ class Stream {
   std::optional<SourceView> find_source(const Context& context);
 
  private:
+  struct HotState {
+    Ssrc source_ssrc{};
+    std::uint32_t timestamp_offset = 0;
+    std::uint32_t clock_rate = 0;
+    // The timestamp at which a checkpoint falls due, at group time 0.
+    std::uint32_t timestamp_limit_origin = 0;
+    std::uint32_t highest_sequence = 0;
+    // The latest audio packet's timestamp, and the low 32 bits of its time.
+    std::uint32_t highest_timestamp = 0;
+    std::uint32_t audio_time = 0;
+    std::uint32_t octet_count = 0;
+    std::uint16_t sequence_offset = 0;
+    // The last sequence number that needs no further check. Equal to highest_sequence if every packet needs one.
+    std::uint16_t sequence_limit = 0;
+    std::uint16_t epoch = 0;
+    std::uint8_t event_payload_type = 0;
+    bool has_unsent_proposal = false;
+  };
+  static_assert(sizeof(HotState) == kHotSize);
+
   // The latest RFC 4733 packet sent.
   struct SentDigit {
     DigitAnchor anchor;
@@ -203,6 +181,19 @@ class Stream {
     return StreamTime{subtract_serial(truncate_time(now), truncated_time)};
   }
 
+  void set_audio_position(std::uint32_t timestamp, StreamTime time) {
+    hot_.highest_timestamp = timestamp;
+    hot_.audio_time = truncate_time(time);
+  }
+
+  void emit_packet(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
+                   std::size_t payload_size) {
+    hot_.highest_sequence = sequence;
+    hot_.octet_count += payload_size;
+    header.sequence_number = static_cast<std::uint16_t>(sequence);
+    header.timestamp = timestamp;
+  }
+
   // stream.cpp: sources and anchors.
   Verdict translate_irregular_packet(packet::RtpHeader& header, Bytes payload, const Context& context);
   Verdict translate_audio(packet::RtpHeader& header, std::size_t payload_size, StreamTime now);
@@ -242,7 +233,7 @@ class Stream {
   bool has_reserved_sequence() const;
   Verdict propose_digit(const DigitAnchor& digit, bool ends_anchor, StreamTime now);
 
-  HotState& hot_;
+  HotState hot_;
   StreamParameters parameters_;
   std::optional<Mapping> mapping_;
   LocalState local_;

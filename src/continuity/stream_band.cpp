@@ -32,7 +32,7 @@ void Stream::enter_epoch(const Context& context) {
   hot_.sequence_offset = mapping_->anchor.sequence_offset;
   hot_.highest_sequence = mapping_->checkpoint.predict_sequence(latest_send_time) + mapping_->get_sequence_band();
   local_.digit_sequence = hot_.highest_sequence;
-  hot_.set_audio_position(mapping_->checkpoint.predict_timestamp(band_time), band_time);
+  set_audio_position(mapping_->checkpoint.predict_timestamp(band_time), band_time);
 }
 
 // Replaces an inherited position with the one just before a packet of the anchored source. Returns false if the packet
@@ -48,7 +48,7 @@ bool Stream::resume_position(std::uint32_t sequence, std::uint32_t timestamp, St
   local_.is_position_inherited = false;
   local_.digit_sequence = sequence;
   hot_.highest_sequence = sequence - 1;
-  hot_.set_audio_position(timestamp - 1, now + lead);
+  set_audio_position(timestamp - 1, now + lead);
   return true;
 }
 

@@ -73,7 +73,7 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
   if (local_.digit && local_.digit->anchor.output_timestamp == *timestamp) header.marker = false;
   local_.digit = SentDigit{digit, truncate_time(context.now), *event, header.sequence_number};
   local_.digit_sequence = sequence;
-  hot_.emit_packet(header, sequence, *timestamp, payload.size());
+  emit_packet(header, sequence, *timestamp, payload.size());
   return Verdict::forward;
 }
 

@@ -11,8 +11,7 @@ Leg& FlowTable::find_or_add_leg(LegSlot slot) {
   if (free_entry_numbers_.empty()) free_entry_numbers_.push_back(++entry_count_);
   get_entry_number(slot) = free_entry_numbers_.back();
   free_entry_numbers_.pop_back();
-  Flows& flows = *new (find_flows(slot)) Flows{};
-  return *new (find_leg(slot)) Leg{.inbound = flows.inbound, .outbound = flows.outbound, .slot = slot};
+  return *new (find_leg(slot)) Leg{.slot = slot};
 }
 
 void FlowTable::remove_leg(Leg& leg) {

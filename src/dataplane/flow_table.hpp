@@ -24,7 +24,7 @@ struct InboundFlow {
   ReceptionStatistics statistics;
 };
 
-// All that an RTP packet from the engine touches.
+// With the first Stream::kHotSize bytes of Leg::stream, all that an RTP packet from the engine touches.
 struct OutboundFlow {
   PinToken pin_token = PinToken::none;
   Ipv4Address remote_address{};
@@ -35,21 +35,12 @@ struct OutboundFlow {
   EngineIndex engine{};
   // Since the last sweep.
   std::uint16_t sent_packet_count = 0;
-  continuity::Stream::HotState stream_state;
 };
 
-// The hot part of a leg. It has an array of its own, which spans a quarter as many pages. See journal/packet-rate.md.
-struct Flows {
+struct alignas(kCacheLineSize) Leg {
   InboundFlow inbound;
   OutboundFlow outbound;
-};
-
-static_assert(sizeof(InboundFlow) == kCacheLineSize && sizeof(OutboundFlow) == kCacheLineSize);
-
-struct Leg {
-  InboundFlow& inbound;
-  OutboundFlow& outbound;
-  continuity::Stream stream{outbound.stream_state};
+  continuity::Stream stream;
 
   // Empty while this entry is free.
   std::optional<LegSlot> slot;
@@ -67,6 +58,11 @@ struct Leg {
   TimePoint activity_time;
 };
 
+// An odd number of lines spreads the hot ones over all cache sets.
+static_assert(sizeof(Leg) == 7 * kCacheLineSize);
+static_assert(sizeof(InboundFlow) == kCacheLineSize);
+static_assert(sizeof(OutboundFlow) + continuity::Stream::kHotSize == kCacheLineSize);
+
 // Slots are allocated first-in first-out, so in time all are used. Legs are therefore stored densely, behind an index
 // of 4 bytes per slot, and memory follows the peak number of legs.
 class FlowTable {
@@ -74,7 +70,6 @@ class FlowTable {
   explicit FlowTable(std::uint32_t slot_count)
       : slot_count_(slot_count),
         entry_numbers_(slot_count * sizeof(std::uint32_t)),
-        flows_(slot_count * sizeof(Flows)),
         entries_(slot_count * sizeof(Leg)) {
     free_entry_numbers_.reserve(slot_count);
   }
@@ -84,8 +79,10 @@ class FlowTable {
   // The rest require contains(slot).
   void prefetch_index(LegSlot slot) const { __builtin_prefetch(&get_entry_number(slot)); }
 
-  Flows* find_flows(LegSlot slot) const { return find_entry<Flows>(flows_, slot); }
-  Leg* find_leg(LegSlot slot) const { return find_entry<Leg>(entries_, slot); }
+  Leg* find_leg(LegSlot slot) const {
+    const std::uint32_t entry_number = get_entry_number(slot);
+    return entry_number != 0 ? entries_.get_pointer<Leg>() + (entry_number - 1) : nullptr;
+  }
 
   Leg& find_or_add_leg(LegSlot slot);
   void remove_leg(Leg& leg);
@@ -99,17 +96,9 @@ class FlowTable {
     return entry_numbers_.get_pointer<std::uint32_t>()[to_underlying(slot)];
   }
 
-  template <typename Entry>
-  Entry* find_entry(const MemoryRegion& region, LegSlot slot) const {
-    const std::uint32_t entry_number = get_entry_number(slot);
-    return entry_number != 0 ? region.get_pointer<Entry>() + (entry_number - 1) : nullptr;
-  }
-
   std::uint32_t slot_count_;
   std::uint32_t entry_count_ = 0;
   MemoryRegion entry_numbers_;
-  // Parallel arrays.
-  MemoryRegion flows_;
   MemoryRegion entries_;
   std::vector<std::uint32_t> free_entry_numbers_;
 };

@@ -42,8 +42,7 @@ void LegManager::set_leg(const SetLeg& command) {
                   .remote_port = command.sends_rtp_to_remote ? remote.port : std::uint16_t{0},
                   .next_hop = neighbors_.acquire_next_hop(remote.address),
                   .engine = engine,
-                  .sent_packet_count = leg.outbound.sent_packet_count,
-                  .stream_state = leg.outbound.stream_state};
+                  .sent_packet_count = leg.outbound.sent_packet_count};
   leg.rtcp_mux = command.rtcp_mux;
   leg.remote_rtcp = command.rtcp_mux || !remote.is_specified() ? remote : command.remote_rtcp;
   leg.rtcp_next_hop = neighbors_.acquire_next_hop(leg.remote_rtcp.address);

@@ -16,6 +16,12 @@ constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 // The first packet of each engine stream in an epoch reads most of its leg. This covers the usual ptimes.
 constexpr Duration kWarmUpDuration = 80ms;
 
+[[gnu::always_inline]] inline void prefetch_leg(const Leg& leg) {
+  for (std::size_t offset = 0; offset < sizeof(Leg); offset += kCacheLineSize) {
+    __builtin_prefetch(reinterpret_cast<const std::uint8_t*>(&leg) + offset);
+  }
+}
+
 }  // namespace
 
 // Returns nullptr if the frame was dropped or held.
@@ -47,31 +53,31 @@ constexpr Duration kWarmUpDuration = 80ms;
 
 [[gnu::always_inline]] inline void MediaForwarder::send_rtp_to_remote(const MediaFrame& frame, OutboundFlow& flow,
                                                                       const MacAddress& next_hop,
-                                                                      packet::RtpHeader header) {
+                                                                      const packet::RtpHeader& header) {
   std::uint8_t* output = transmitter_.allocate_udp(Fencing::required, frame.media.size());
   ++flow.sent_packet_count;
   WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
   output = transmitter_.write_udp_header(output, next_hop, context_.config.endpoint_space.get_endpoint(frame.slot),
                                          {flow.remote_address, flow.remote_port}, frame.media.size());
   std::memcpy(output, frame.media.data(), frame.media.size());
-  header.ssrc = flow.ssrc;
   packet::rewrite_rtp_header(output, header);
   transmitter_.finish_udp();
 }
 
-[[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, InboundFlow& flow) {
+[[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, Leg& leg) {
+  InboundFlow& flow = leg.inbound;
   const bool is_rtcp_port = frame.kind == MediaKind::remote_rtcp_port;
-  const Endpoint remote = is_rtcp_port ? get_leg(frame).remote_rtcp : Endpoint{flow.remote_address, flow.remote_port};
+  const Endpoint remote = is_rtcp_port ? leg.remote_rtcp : Endpoint{flow.remote_address, flow.remote_port};
   if (frame.source != remote || !remote.is_specified()) [[unlikely]] {
     return context_.count_drop(DropReason::wrong_source);
   }
   // Keepalives that are not RTP (RFC 6263) count as activity too.
   flow.has_received = true;
   if (flow.confirmed_epoch != context_.role.epoch && !has_confirmed_next_hop_) [[unlikely]] {
-    confirm_next_hop(frame, get_leg(frame));
+    confirm_next_hop(frame, leg);
   }
   if (is_rtcp_port || packet::is_rtcp(frame.media)) [[unlikely]] {
-    return forward_rtcp_from_remote(frame, get_leg(frame));
+    return forward_rtcp_from_remote(frame, leg);
   }
   const auto rtp = packet::parse_rtp(frame.media);
   if (!rtp) [[unlikely]] {
@@ -85,7 +91,8 @@ constexpr Duration kWarmUpDuration = 80ms;
   send_to_engine(frame, flow, *next_hop, packet::TunnelType::rtp, frame.media);
 }
 
-[[gnu::always_inline]] inline void MediaForwarder::forward_from_engine(const MediaFrame& frame, OutboundFlow& flow) {
+[[gnu::always_inline]] inline void MediaForwarder::forward_from_engine(const MediaFrame& frame, Leg& leg) {
+  OutboundFlow& flow = leg.outbound;
   if (frame.pin_token != flow.pin_token || flow.pin_token == PinToken::none) [[unlikely]] {
     return context_.count_drop(DropReason::stale_pin);
   }
@@ -93,7 +100,7 @@ constexpr Duration kWarmUpDuration = 80ms;
     return context_.count_drop(DropReason::wrong_source);
   }
   if (frame.kind == MediaKind::engine_rtcp || packet::is_rtcp(frame.media)) [[unlikely]] {
-    return forward_rtcp_from_engine(frame, get_leg(frame));
+    return forward_rtcp_from_engine(frame, leg);
   }
   const auto rtp = packet::parse_rtp(frame.media);
   if (!rtp || flow.remote_port == 0) [[unlikely]] {
@@ -103,10 +110,14 @@ constexpr Duration kWarmUpDuration = 80ms;
   if (next_hop == nullptr) return;
 
   packet::RtpHeader header = rtp->header;
-  if (!continuity::Stream::translate_steady_packet(flow.stream_state, header, rtp->payload.size(),
-                                                   context_.stream_context)) [[unlikely]] {
-    return forward_irregular_rtp(frame, get_leg(frame), *next_hop);
+  const Verdict verdict = leg.stream.translate_packet(header, rtp->payload, context_.stream_context);
+  if (leg.stream.has_unsent_proposal()) [[unlikely]] {
+    legs_.queue_proposal(leg);
   }
+  if (verdict != Verdict::forward) [[unlikely]] {
+    return reject_rtp(frame, leg, verdict);
+  }
+  header.ssrc = flow.ssrc;
   send_rtp_to_remote(frame, flow, *next_hop, header);
 }
 
@@ -114,21 +125,21 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
   has_confirmed_next_hop_ = false;
   const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
-  const auto find_and_prefetch_flows = [&](MediaFrame& frame) {
-    frame.flows = table_.find_flows(frame.slot);
-    if (frame.flows == nullptr) return;
-    prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.flows->outbound) : &frame.flows->inbound);
+  const auto find_and_prefetch_leg = [&](MediaFrame& frame) {
+    frame.leg = table_.find_leg(frame.slot);
+    if (frame.leg == nullptr) return;
+    prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
     if (is_warming_up && frame.is_from_engine()) [[unlikely]] {
-      prefetch_bytes(&get_leg(frame).stream, sizeof(continuity::Stream));
+      prefetch_leg(*frame.leg);
     }
   };
-  process_with_prefetch(frames, find_and_prefetch_flows, [&](const MediaFrame& frame) {
-    if (frame.flows == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
-      context_.count_drop(frame.flows == nullptr ? DropReason::unknown_leg : DropReason::oversized);
+  process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {
+    if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
+      context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
     } else if (frame.is_from_engine()) {
-      forward_from_engine(frame, frame.flows->outbound);
+      forward_from_engine(frame, *frame.leg);
     } else {
-      forward_from_remote(frame, frame.flows->inbound);
+      forward_from_remote(frame, *frame.leg);
     }
   });
 }
@@ -137,15 +148,6 @@ bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {
   const Leg* const leg = table_.find_leg(slot);
   const auto rtp = packet::parse_rtp(media);
   return leg != nullptr && rtp && leg->stream.is_late_or_duplicate(rtp->header, context_.stream_context.epoch);
-}
-
-[[gnu::noinline]] void MediaForwarder::forward_irregular_rtp(const MediaFrame& frame, Leg& leg,
-                                                             const MacAddress& next_hop) {
-  auto [header, payload] = *packet::parse_rtp(frame.media);
-  const Verdict verdict = leg.stream.translate_packet(header, payload, context_.stream_context);
-  if (leg.stream.has_unsent_proposal()) legs_.queue_proposal(leg);
-  if (verdict != Verdict::forward) return reject_rtp(frame, leg, verdict);
-  send_rtp_to_remote(frame, leg.outbound, next_hop, header);
 }
 
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {

@@ -18,7 +18,7 @@ struct MediaFrame {
   // From the tunnel header of an engine's frame.
   PinToken pin_token = PinToken::none;
   // Set by MediaForwarder.
-  Flows* flows = nullptr;
+  Leg* leg = nullptr;
 
   bool is_from_engine() const { return kind >= MediaKind::engine_rtp; }
 };
@@ -46,10 +46,8 @@ class MediaForwarder {
   bool is_late_or_duplicate(LegSlot slot, Bytes media) const;
 
  private:
-  Leg& get_leg(const MediaFrame& frame) const { return *table_.find_leg(frame.slot); }
-  void forward_from_remote(const MediaFrame& frame, InboundFlow& flow);
-  void forward_from_engine(const MediaFrame& frame, OutboundFlow& flow);
-  void forward_irregular_rtp(const MediaFrame& frame, Leg& leg, const MacAddress& next_hop);
+  void forward_from_remote(const MediaFrame& frame, Leg& leg);
+  void forward_from_engine(const MediaFrame& frame, Leg& leg);
   void forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg);
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);
@@ -58,7 +56,7 @@ class MediaForwarder {
   void send_to_engine(const MediaFrame& frame, const InboundFlow& flow, const MacAddress& next_hop,
                       packet::TunnelType type, const Bytes& media);
   void send_rtp_to_remote(const MediaFrame& frame, OutboundFlow& flow, const MacAddress& next_hop,
-                          packet::RtpHeader header);
+                          const packet::RtpHeader& header);
 
   WorkerContext& context_;
   FlowTable& table_;

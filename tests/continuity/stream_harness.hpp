@@ -85,7 +85,7 @@ class StreamHarness {
     if (has_pending_proposal) replicate_proposal();
     proposal.reset();
     held_packets_.clear();
-    std::construct_at(&stream, hot_state = {});
+    stream = {};
     stream.set_parameters(parameters);
     if (replicated_mapping_) stream.install_mapping(*replicated_mapping_);
     context = {context.now, Epoch{to_underlying(context.epoch) + 1}, context.now};
@@ -130,8 +130,7 @@ class StreamHarness {
 
   StreamParameters parameters{.pin_token = PinToken{1}, .dtmf_payload_type = kEventPayloadType};
   Context context{10s, Epoch{1}, 0s};
-  Stream::HotState hot_state;
-  Stream stream{hot_state};
+  Stream stream;
   bool commits_at_once = true;
   std::optional<Mapping> proposal;
   int commit_count = 0;
