@@ -16,6 +16,7 @@ Monitor::Monitor(const ClusterPlan& plan, LabClient& client)
       client_(client),
       groups_(plan.groups.size(), {std::vector<RelayStatus>(plan.scenario.cluster.relays)}),
       border_progress_(plan.borders.size()),
+      border_progress_times_(plan.borders.size(), Clock::now()),
       relay_timer_(client.get_loop(), [this] { poll_relays(); }),
       process_timer_(client.get_loop(), [this] { poll_processes(); }) {
   relay_timer_.schedule_every(kRelayPollInterval);
@@ -90,6 +91,7 @@ void Monitor::poll_processes() {
   for (const BorderPlan& border : plan_.borders) {
     client_.poll_server(border.control_endpoint, Command::get_progress, [this, &border](const std::string& result) {
       border_progress_[border.index] = decode_json<Progress>(result);
+      border_progress_times_[border.index] = Clock::now();
     });
   }
   for (std::uint32_t host_index = 0; host_index < plan_.settings.hosts.size(); ++host_index) {

@@ -1,6 +1,7 @@
 // Polls the relays, arbiters, borders and supervisors, and keeps their last answers.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "lab/channel/messages.hpp"
@@ -26,6 +27,8 @@ class Monitor {
   }
   const ArbiterPlan& get_arbiter_leader() const { return plan_.arbiters[leader_index_]; }
   const std::vector<Progress>& get_border_progress() const { return border_progress_; }
+  // Returns the age of the oldest entry of get_border_progress().
+  Duration get_border_progress_age() const { return Clock::now() - std::ranges::min(border_progress_times_); }
   const std::map<std::string, ProcessStatus>& get_processes() const { return processes_; }
   std::uint64_t get_engine_load(const EnginePlan& engine) const;
 
@@ -55,6 +58,7 @@ class Monitor {
   LabClient& client_;
   std::vector<Group> groups_;
   std::vector<Progress> border_progress_;
+  std::vector<TimePoint> border_progress_times_;
   std::map<std::string, ProcessStatus> processes_;
   std::set<const NodePlan*> pending_polls_;
   std::uint32_t leader_index_ = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kHostTimeout = 90s;
 constexpr Duration kReadinessTimeout = 30s;
 constexpr Duration kSetupStallTimeout = 15s;
+constexpr Duration kMaxProgressAge = 2s;
 constexpr Duration kRequestDrainTimeout = 10s;
 constexpr Duration kCommandTimeout = 10s;
 // Time for every node to learn t = 0 before it passes.
@@ -137,11 +138,19 @@ void Orchestrator::establish_calls() {
   while (!client_.wait_until(Clock::now() + kSetupStallTimeout,
                              [&] { return std::ranges::all_of(borders, &Progress::is_established); })) {
     std::uint64_t count = 0;
-    for (const Progress& progress : borders) count += progress.acknowledged_setup_count;
-    if (std::exchange(previous_count, count) == count) {
-      throw_error(ExitCode::failure, "only {} of {} initial calls were established; check cluster.engine_capacity",
-                  count, plan_.scenario.traffic.calls);
+    std::uint64_t refused_count = 0;
+    for (const Progress& progress : borders) {
+      count += progress.acknowledged_setup_count;
+      refused_count += progress.refused_setup_count;
     }
+    if (std::exchange(previous_count, count) != count) continue;
+    if (const Duration age = monitor_.get_border_progress_age(); age > kMaxProgressAge) {
+      throw_error(ExitCode::insufficient_machine,
+                  "an SBC has not answered the lab for {:.1f} s during start-up: a machine is overloaded or unreachable",
+                  to_seconds(age));
+    }
+    throw_error(ExitCode::failure, "only {} of {} initial calls were established, and {} were refused{}", count,
+                plan_.scenario.traffic.calls, refused_count, refused_count > 0 ? "; check cluster.engine_capacity" : "");
   }
 }
 
