@@ -217,10 +217,15 @@ void Controller::update_dataplane_role(TimePoint now) {
   }
 }
 
+Duration Controller::get_probe_interval() const {
+  const auto engine_count = std::ranges::count_if(state_.get_table().get_engines(), &rules::Engine::is_present);
+  return config_.engine_health.compute_probe_interval(engine_count);
+}
+
 Duration Controller::get_round_interval() const {
   if (assignment_.role != Role::active) return kStandbyProbeInterval;
   const bool is_idle = state_.get_table().get_call_count() == 0 && waiting_requests_.empty();
-  return std::max(config_.engine_health.probe_interval, is_idle ? kIdleProbeInterval : Duration{});
+  return std::max(get_probe_interval(), is_idle ? kIdleProbeInterval : Duration{});
 }
 
 void Controller::run_round(TimePoint now) {
@@ -232,7 +237,7 @@ void Controller::run_round(TimePoint now) {
   if (dataplane_role_.is_active) {
     // Otherwise a call that is moved in the entry that creates it never reaches the engine that its response names.
     engine_links_.encode_session_changes();
-    const Duration probe_interval = config_.engine_health.probe_interval;
+    const Duration probe_interval = get_probe_interval();
     if (!replica_.is_backlogged()) executor_->engines.finish_round(probe_interval, now);
 
     const rules::RuleTable& table = state_.get_table();

@@ -55,6 +55,7 @@ class Controller {
   void step_down();
   void update_executor();
   void update_dataplane_role(TimePoint now);
+  Duration get_probe_interval() const;
   Duration get_round_interval() const;
   void run_round(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);

@@ -14,8 +14,20 @@ constexpr Duration kFlapInterval = 10s;
 constexpr std::uint32_t kHeardRoundCount = 2;
 // For this long after an engine goes down, the others are starting its sessions.
 constexpr Duration kRepinDuration = 50ms;
+// Limits a relay to 20,000 probes/s, unless min_timeout would then last fewer than kMinRoundsPerTimeout.
+constexpr Duration kMinIntervalPerEngine = 50us;
+// Two rounds to suspect an engine, and two for it to answer on its control connection.
+constexpr std::int64_t kMinRoundsPerTimeout = 4;
 
 }  // namespace
+
+Duration HealthConfig::compute_probe_interval(std::size_t engine_count) const {
+  const Duration min_interval = kMinIntervalPerEngine * static_cast<std::int64_t>(engine_count);
+  if (min_interval <= probe_interval) return probe_interval;
+  // Silence is counted in whole rounds, so an interval that divides min_timeout does not lengthen it.
+  const std::int64_t round_count = std::max(min_timeout / min_interval, kMinRoundsPerTimeout);
+  return std::max(probe_interval, (min_timeout + Duration(round_count - 1)) / round_count);
+}
 
 HealthMonitor::HealthMonitor(const HealthConfig& config)
     : config_(config),

@@ -19,6 +19,8 @@ struct HealthConfig {
   Duration min_recovery_time = 100ms;
   Duration max_recovery_time = 3200ms;
 
+  // Returns `probe_interval`, lengthened to limit the total probe rate of a group with many engines.
+  Duration compute_probe_interval(std::size_t engine_count) const;
   // The silence from which an engine is suspect.
   Duration get_suspicion_threshold() const { return min_timeout / 2; }
 };

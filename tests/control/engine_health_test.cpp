@@ -29,6 +29,21 @@ class EngineHealthTest : public ClusterTest {
   const HostIndex engine_host = environment.topology.get_engine_host(0);
 };
 
+class ManyEnginesTest : public ClusterTest {
+ protected:
+  ManyEnginesTest() : ClusterTest({.engine_capacities = std::vector<std::uint32_t>(100, 10)}) {}
+};
+
+TEST_F(ManyEnginesTest, FewerProbesDelayDetectionByAtMostOneRound) {
+  ASSERT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
+  scheduler.advance_time(100ms);
+  cluster.kill_process(environment.topology.get_engine_host(0));
+  scheduler.advance_time(20ms);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+  scheduler.advance_time(14ms);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 1U);
+}
+
 TEST_F(EngineHealthTest, FlappingEngineCausesNoRefusal) {
   // With one engine down, 10 calls are admissible.
   start_calls(12);

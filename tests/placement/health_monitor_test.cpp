@@ -42,6 +42,17 @@ class HealthMonitorTest : public testing::Test {
   TimePoint now;
 };
 
+TEST(HealthConfigTest, ProbeRateIsLimitedWithoutLengtheningTheTimeout) {
+  const HealthConfig config;
+  EXPECT_EQ(config.compute_probe_interval(20), config.probe_interval);
+  for (int engine_count = 1; engine_count <= 120; ++engine_count) {
+    const Duration interval = config.compute_probe_interval(engine_count);
+    EXPECT_LE(engine_count * 1s / interval, 20'000);
+    EXPECT_LE((config.min_timeout + 1us) % interval, 1us);
+  }
+  EXPECT_EQ(config.compute_probe_interval(kMaxEngineCount), config.min_timeout / 4);
+}
+
 TEST_F(HealthMonitorTest, SilentEngineIsDownAfterTheTimeout) {
   EXPECT_EQ(run_rounds("+++-", 24ms), "UUUU");
   EXPECT_EQ(run_rounds("+++-", 3ms), "UUUD");
