@@ -69,7 +69,7 @@ void apply_patch(const Patch& patch, const control::Response& current, PendingRe
          fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, record.version)});
   }
   Backend& backend = pending.get_context().backend;
-  backend.submit_request(control::UpdateCall{std::move(*call), record.version},
+  backend.submit_request(control::UpdateCall{*call, record.version},
                          std::move(pending).make_handler(format_call_response<format_call>));
 }
 
@@ -92,7 +92,7 @@ Result<control::ListCalls> parse_page_parameters(const boost::urls::url_view& ur
 void put_call(Exchange& exchange) {
   Result<proto::Call> call = parse_call(exchange.path_parameter, exchange.request.body());
   if (!call) return exchange.send_response(make_invalid_response(call.error()));
-  forward_request(exchange, control::CreateCall{std::move(*call)}, format_call_response<format_call_summary>);
+  forward_request(exchange, control::CreateCall{*call}, format_call_response<format_call_summary>);
 }
 
 void update_call(Exchange& exchange) {

@@ -17,16 +17,22 @@ Response make_not_found(std::string_view id) {
   return make_failure(Outcome::not_found, "call {:?} does not exist", id);
 }
 
-Response make_no_capacity(const proto::Call& call) {
-  return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost());
+Response make_no_capacity(const rules::CallDescription& call) {
+  return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost);
 }
 
 std::uint64_t get_refusal_key(Fingerprint fingerprint) { return ~to_underlying(fingerprint); }
 
-bool restarts_service(const rules::Rule& rule, const proto::Service& service) {
-  proto::Call previous;
-  previous.ParseFromString(rule.description);
-  return previous.service().type() != service.type() || previous.service().prompt() != service.prompt();
+proto::Service parse_service(const rules::SerializedCall& serialized) {
+  proto::Call call;
+  call.ParseFromArray(serialized.get_bytes().data(), static_cast<int>(serialized.get_bytes().size()));
+  return call.service();
+}
+
+bool restarts_service(const rules::Rule& rule, const rules::CallDescription& call) {
+  const proto::Service previous = parse_service(rule.call);
+  const proto::Service service = parse_service(call.serialized);
+  return previous.type() != service.type() || previous.prompt() != service.prompt();
 }
 
 }  // namespace
@@ -58,18 +64,18 @@ void CallService::record_refusal(const Request& request) {
 }
 
 PendingResponse CallService::execute(const CreateCall& request) {
-  const proto::Call& call = request.call;
-  const rules::Rule* rule = table_.find_rule(call.id());
+  const rules::CallDescription& call = request.call;
+  const rules::Rule* rule = table_.find_rule(call.get_id());
   if (is_duplicate(request.fingerprint)) return describe_result(Outcome::duplicate, rule);
   if (request.fingerprint != Fingerprint::none && table_.has_tombstone(get_refusal_key(request.fingerprint))) {
-    return {.response = make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.id())};
+    return {.response = make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id())};
   }
   if (rule != nullptr) {
-    if (rule->description == call.SerializeAsString()) return describe_result(Outcome::ok, rule);
-    return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.id())};
+    if (rule->call.get_bytes() == call.serialized.get_bytes()) return describe_result(Outcome::ok, rule);
+    return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.get_id())};
   }
-  if (request.fingerprint == Fingerprint::none && table_.has_tombstone(rules::compute_tombstone_key(call.id()))) {
-    return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.id(),
+  if (request.fingerprint == Fingerprint::none && table_.has_tombstone(rules::compute_tombstone_key(call.get_id()))) {
+    return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.get_id(),
                                      config_.tombstone_lifetime.count())};
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
@@ -78,7 +84,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (!pin) return {.response = make_no_capacity(call)};
 
   proto::PutRule state;
-  for (int index = 0; index < call.legs_size(); ++index) {
+  for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
     const std::optional<LegSlot> slot = table_.get_slots().find_free_slot(index, state_.get_time());
     if (!slot) return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
     proto::LegState& leg = *state.add_legs();
@@ -92,26 +98,26 @@ PendingResponse CallService::execute(const CreateCall& request) {
 }
 
 PendingResponse CallService::execute(const UpdateCall& request) {
-  const proto::Call& call = request.call;
-  const rules::Rule* rule = table_.find_rule(call.id());
+  const rules::CallDescription& call = request.call;
+  const rules::Rule* rule = table_.find_rule(call.get_id());
   if (is_duplicate(request.fingerprint)) {
     // The original may have changed an endpoint, and may still be draining.
     PendingResponse result = describe_result(Outcome::duplicate, rule);
     result.waits_for_drain = true;
     return result;
   }
-  if (rule == nullptr) return {.response = make_not_found(call.id())};
+  if (rule == nullptr) return {.response = make_not_found(call.get_id())};
   if (rule->version != request.expected_version) {
-    return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.id(),
+    return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.get_id(),
                                      rule->version, request.expected_version)};
   }
-  if (call.has_request_order() && call.request_order() < rule->request_order) {
+  if (call.request_order && call.request_order < rule->request_order) {
     return {.response = make_failure(Outcome::conflict, "request_order: {} is lower than the call's, which is {}",
-                                     call.request_order(), rule->request_order.value_or(0))};
+                                     *call.request_order, rule->request_order.value_or(0))};
   }
-  if (std::ssize(rule->legs) != call.legs_size()) {
+  if (rule->legs.size() != call.legs.size()) {
     return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
-                                     rule->legs.size(), call.legs_size())};
+                                     rule->legs.size(), call.legs.size())};
   }
   if (auto failure = check_endpoints(call, rule)) return {.response = std::move(*failure)};
   const std::optional<rules::Pin> pin = admit_call(call, rule);
@@ -120,15 +126,15 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   proto::PutRule state;
   rules::encode_rule(*rule, state);
   bool releases_endpoint = false;
-  for (int index = 0; index < call.legs_size(); ++index) {
+  for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
     const rules::Leg& leg = rule->legs[index];
-    const bool keeps_remote = to_endpoint(call.legs(index).remote()) == leg.remote;
-    if (keeps_remote && rules::decode_rtcp_endpoint(call.legs(index)) == leg.remote_rtcp) continue;
+    const bool keeps_remote = call.legs[index].remote == leg.remote;
+    if (keeps_remote && call.legs[index].remote_rtcp == leg.remote_rtcp) continue;
     state.mutable_legs(index)->set_is_detached(leg.is_detached && keeps_remote);
     state.mutable_legs(index)->set_is_rtcp_detached(false);
     releases_endpoint |= leg.holds_endpoint();
   }
-  if (restarts_service(*rule, call.service())) state.set_service_start_time_us(state_.get_time().count());
+  if (restarts_service(*rule, call)) state.set_service_start_time_us(state_.get_time().count());
   PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
   result.waits_for_drain |= releases_endpoint;
   return result;
@@ -201,19 +207,19 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
     return;
   }
   state_.get_transaction().events.push_back(
-      {{.type = Event::Type::call_reaped, .subject = rule->id, .cause = "idle_timeout", .call_count = 1}});
-  add_tombstone(rules::compute_tombstone_key(rule->id));
+      {{.type = Event::Type::call_reaped, .subject = std::string(rule->get_id()), .cause = "idle_timeout", .call_count = 1}});
+  add_tombstone(rules::compute_tombstone_key(rule->get_id()));
   erase_rule(*rule);
 }
 
-std::optional<Response> CallService::check_endpoints(const proto::Call& call, const rules::Rule* rule) const {
+std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call, const rules::Rule* rule) const {
   // An update that repeats the call's request_order says nothing about when it was sent.
-  const bool is_ordered = call.has_request_order() && (rule == nullptr || rule->request_order != call.request_order());
-  for (int index = 0; index < call.legs_size(); ++index) {
-    const proto::Leg& leg = call.legs(index);
-    const Endpoint remote = to_endpoint(leg.remote());
+  const bool is_ordered = call.request_order && (rule == nullptr || rule->request_order != call.request_order);
+  for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
+    const rules::LegDescription& leg = call.legs[index];
+    const Endpoint remote = leg.remote;
     if (!remote.is_specified()) continue;
-    for (const Endpoint endpoint : {remote, leg.has_remote_rtcp() ? to_endpoint(leg.remote_rtcp()) : remote}) {
+    for (const Endpoint endpoint : {remote, leg.remote_rtcp}) {
       if (config_.virtual_endpoints.contains(endpoint.address)) {
         return make_failure(Outcome::invalid, "legs[{}].remote: {} is a virtual endpoint", index, to_string(endpoint));
       }
@@ -225,31 +231,31 @@ std::optional<Response> CallService::check_endpoints(const proto::Call& call, co
       response.owner_group = owner;
       return response;
     }
-    if (index > 0 && remote == to_endpoint(call.legs(0).remote()) &&
-        !(leg.shares_endpoint() && call.legs(0).shares_endpoint())) {
+    if (index > 0 && remote == call.legs[0].remote &&
+        !(leg.shares_endpoint && call.legs[0].shares_endpoint)) {
       return make_failure(Outcome::invalid, "legs[{}].remote: {} is also the first leg's", index, to_string(remote));
     }
     if (!is_ordered) continue;
-    for (const Endpoint endpoint : {remote, rules::decode_rtcp_endpoint(leg)}) {
+    for (const Endpoint endpoint : {remote, leg.remote_rtcp}) {
       if (rule != nullptr && (endpoint == rule->legs[index].remote || endpoint == rule->legs[index].remote_rtcp))
         continue;
       if (const rules::Rule* holder = find_newer_holder(call, leg, endpoint)) {
         return make_failure(Outcome::conflict, "legs[{}].remote: {} belongs to the newer call {:?}", index,
-                            to_string(endpoint), holder->id);
+                            to_string(endpoint), holder->get_id());
       }
     }
   }
   return std::nullopt;
 }
 
-const rules::Rule* CallService::find_newer_holder(const proto::Call& call, const proto::Leg& leg,
+const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
                                                   Endpoint endpoint) const {
-  if (rules::is_default_rtcp_endpoint(endpoint, to_endpoint(leg.remote()))) return nullptr;
+  if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return nullptr;
   for (const LegSlot slot : table_.find_endpoint_holders(endpoint)) {
     const rules::Rule& holder = *table_.find_rule(slot);
     const rules::Leg& other = holder.get_leg(slot);
-    if (leg.shares_endpoint() && other.shares_endpoint) break;
-    if (holder.id != call.id() && holder.request_order > call.request_order() &&
+    if (leg.shares_endpoint && other.shares_endpoint) break;
+    if (holder.get_id() != call.get_id() && holder.request_order > call.request_order &&
         !rules::is_default_rtcp_endpoint(endpoint, other.remote)) {
       return &holder;
     }
@@ -273,24 +279,24 @@ void CallService::claim_endpoint(const rules::Rule& rule, const rules::Leg& leg,
     }
     if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
     state_.get_transaction().events.push_back(
-        {{.type = Event::Type::call_detached, .subject = holder.id, .cause = "endpoint_reused", .call_count = 1}});
+        {{.type = Event::Type::call_detached, .subject = std::string(holder.get_id()), .cause = "endpoint_reused", .call_count = 1}});
     state_.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
   }
 }
 
-std::optional<rules::Pin> CallService::admit_call(const proto::Call& call, const rules::Rule* rule) {
+std::optional<rules::Pin> CallService::admit_call(const rules::CallDescription& call, const rules::Rule* rule) {
   if (rule != nullptr) {
-    if (!rule->pin.is_set() || call.cost() <= rule->cost) return rule->pin;
+    if (!rule->pin.is_set() || call.cost <= rule->cost) return rule->pin;
     allowance_.cost = 0;
     const rules::Engine& engine = table_.get_engine(rule->pin.engine);
-    if (engine.calls.load - rule->cost + call.cost() <= engine.record.quota()) return rule->pin;
+    if (engine.calls.load - rule->cost + call.cost <= engine.record.quota()) return rule->pin;
   }
-  if (call.cost() > allowance_.cost || allowance_.placement_version != table_.get_placement_version() ||
+  if (call.cost > allowance_.cost || allowance_.placement_version != table_.get_placement_version() ||
       state_.get_time() >= allowance_.expiry_time) {
     // Like an emergency call, a call in progress may use the reserve.
-    if (!renew_allowance(call.cost(), /*may_use_reserve=*/rule != nullptr || call.is_emergency())) return std::nullopt;
+    if (!renew_allowance(call.cost, /*may_use_reserve=*/rule != nullptr || call.is_emergency)) return std::nullopt;
   }
-  allowance_.cost -= call.cost();
+  allowance_.cost -= call.cost;
   return rules::Pin{allowance_.engine, tokens_.generate_pin_token()};
 }
 
@@ -313,14 +319,13 @@ bool CallService::renew_allowance(std::uint32_t cost, bool may_use_reserve) {
   return true;
 }
 
-PendingResponse CallService::put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin,
+PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
                                       Fingerprint fingerprint) {
   const LegSlot first_slot{state.legs(0).slot()};
-  call.SerializeToString(state.mutable_call());
   state.set_version(state.version() + 1);
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
-  state_.execute_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
+  state_.put_rule(std::move(state), call);
   if (fingerprint != Fingerprint::none) add_tombstone(to_underlying(fingerprint));
   const rules::Rule& rule = *table_.find_rule(first_slot);
   for (const rules::Leg& leg : rule.legs) {
@@ -353,8 +358,8 @@ PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule*
 }
 
 CallRecord CallService::describe_call(const rules::Rule& rule) const {
-  CallRecord record{.description = rule.description,
-                    .id = rule.id,
+  CallRecord record{.description = std::string(rule.call.get_bytes()),
+                    .id = std::string(rule.get_id()),
                     .version = rule.version,
                     .age = std::max(state_.get_time() - rule.creation_time, GroupTime{})};
   if (rule.pin.is_set()) record.engine_name = table_.get_engine(rule.pin.engine).record.name();

@@ -39,16 +39,16 @@ class CallService {
   PendingResponse execute(const SetEngineDraining& request);
 
   // Returns the response to `call` if it names an endpoint that it cannot have. `rule` is its present state, if any.
-  std::optional<Response> check_endpoints(const proto::Call& call, const rules::Rule* rule) const;
+  std::optional<Response> check_endpoints(const rules::CallDescription& call, const rules::Rule* rule) const;
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
-  const rules::Rule* find_newer_holder(const proto::Call& call, const proto::Leg& leg, Endpoint endpoint) const;
+  const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg, Endpoint endpoint) const;
   // Takes `endpoint`, which `leg` of `rule` holds, from the legs of other calls.
   void claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
-  std::optional<rules::Pin> admit_call(const proto::Call& call, const rules::Rule* rule);
+  std::optional<rules::Pin> admit_call(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns false if a call of `cost` cannot be admitted.
   bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
-  PendingResponse put_rule(proto::PutRule state, const proto::Call& call, rules::Pin pin, Fingerprint fingerprint);
+  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin, Fingerprint fingerprint);
   void erase_rule(const rules::Rule& rule);
   void add_tombstone(std::uint64_t key);
 

@@ -39,7 +39,7 @@ Result<> validate_registration(const proto::Register& registration, GroupId grou
 
 void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
   session.set_pin_token(to_underlying(rule.pin.token));
-  session.set_call(rule.description);
+  session.mutable_call()->assign(rule.call.get_bytes());
   session.set_version(rule.version);
   for (const rules::Leg& leg : rule.legs) session.add_leg_slots(to_underlying(leg.slot));
   session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
@@ -53,13 +53,11 @@ std::size_t append_sessions(std::span<const rules::Rule* const> rules, GroupTime
   proto::Session& session = *message.mutable_session_batch()->add_sessions();
   constexpr std::size_t kSessionOverhead = 48;
   payload.reserve(payload.size() +
-                  std::min(rules.size() * (rules[0]->description.size() + kSessionOverhead), kMaxSessionBatchSize));
+                  std::min(rules.size() * (rules[0]->call.get_bytes().size() + kSessionOverhead), kMaxSessionBatchSize));
   std::size_t index = 0;
   for (; index < rules.size() && (index == 0 || payload.size() < kMaxSessionBatchSize); ++index) {
     if (index + 2 * kPrefetchDistance < rules.size()) {
       prefetch_bytes(rules[index + 2 * kPrefetchDistance], sizeof(rules::Rule));
-      const std::string& description = rules[index + kPrefetchDistance]->description;
-      prefetch_bytes(description.data(), description.size());
     }
     session.Clear();
     encode_session(*rules[index], now, session);

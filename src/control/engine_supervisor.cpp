@@ -144,7 +144,7 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
     } else if (!std::exchange(history.is_reported, true)) {
       state_.get_transaction().events.push_back(
-          {{.type = Event::Type::call_failed, .subject = rule->id, .cause = failure.reason, .call_count = 1}});
+          {{.type = Event::Type::call_failed, .subject = std::string(rule->get_id()), .cause = failure.reason, .call_count = 1}});
     }
   }
   for (const auto& [name, moves] : moves_by_engine_name) {
@@ -204,7 +204,7 @@ std::size_t EngineSupervisor::execute_moves(std::span<const placement::Move> mov
         ++pinned_count;
       } else {
         state_.get_transaction().events.push_back(
-            {{.type = Event::Type::call_unpinned, .subject = move.rule->id, .cause = "no_capacity", .call_count = 1}});
+            {{.type = Event::Type::call_unpinned, .subject = std::string(move.rule->get_id()), .cause = "no_capacity", .call_count = 1}});
       }
     }
   });

@@ -5,13 +5,11 @@
 namespace pomona::control {
 namespace {
 
-void prefetch_setup(const rules::RuleTable& table, const proto::Call& call) {
-  table.prefetch_id(call.id());
-  for (const proto::Leg& leg : call.legs()) {
-    Endpoint remote = to_endpoint(leg.remote());
-    table.prefetch_endpoint(remote);
-    ++remote.port;
-    table.prefetch_endpoint(remote);
+void prefetch_setup(const rules::RuleTable& table, const rules::CallDescription& call) {
+  table.prefetch_id(call.get_id());
+  for (const rules::LegDescription& leg : call.legs) {
+    table.prefetch_endpoint(leg.remote);
+    table.prefetch_endpoint(leg.remote_rtcp);
   }
 }
 
@@ -21,7 +19,6 @@ void prefetch_teardown(const rules::RuleTable& table, const std::string& id, int
   if (depth == 1) return table.prefetch_rule(id);
   const rules::Rule* rule = table.find_rule(id);
   if (rule == nullptr) return;
-  prefetch_bytes(rule->description.data(), rule->description.size());
   if (rule->pin.is_set()) __builtin_prefetch(&table.get_engine(rule->pin.engine).calls.rules[rule->call_set_index]);
   for (const rules::Leg& leg : rule->legs) {
     table.prefetch_slot(leg.slot);

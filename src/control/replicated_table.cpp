@@ -31,6 +31,12 @@ void ReplicatedTable::advance_time(GroupTime now) {
   if (command_count_ == 0) time_ = now;
 }
 
+void ReplicatedTable::put_rule(proto::PutRule state, const rules::CallDescription& call) {
+  state.mutable_call()->assign(call.serialized.get_bytes());
+  table_->put_rule(state, call, *this);
+  append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
+}
+
 std::string ReplicatedTable::take_entry() {
   batch_.Clear();
   if (std::exchange(command_count_, 0) == 0) batch_.add_commands();

@@ -23,14 +23,13 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   // Applies the command that `fill_command` fills in, and adds it to the next log entry.
   template <typename Function>
   void execute_command(Function fill_command) {
-    batch_.Clear();
-    proto::Command& command = *batch_.add_commands();
-    fill_command(command);
-    table_->apply_command(command, time_, *this);
-    // Concatenated messages parse as one, whose repeated fields are concatenated.
-    batch_.AppendToString(&entry_);
-    ++command_count_;
+    append_command([&](proto::Command& command) {
+      fill_command(command);
+      table_->apply_command(command, time_, *this);
+    });
   }
+  // Like execute_command, for a PutRule. It sets the call of `state` to `call`.
+  void put_rule(proto::PutRule state, const rules::CallDescription& call);
 
   std::size_t get_command_count() const { return command_count_; }
   // Returns the log entry for the commands executed since the previous call. It is never empty.
@@ -43,6 +42,15 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void finish_restore() override {}
 
  private:
+  template <typename Function>
+  void append_command(Function fill_command) {
+    batch_.Clear();
+    fill_command(*batch_.add_commands());
+    // Concatenated messages parse as one, whose repeated fields are concatenated.
+    batch_.AppendToString(&entry_);
+    ++command_count_;
+  }
+
   void handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) override;
   void handle_rule_erasure(const rules::Rule& rule) override;
   void handle_mapping_change(const rules::Leg& leg) override;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "control/dataplane_messages.hpp"
-#include "proto/call.pb.h"
+#include "rules/call_description.hpp"
 
 namespace pomona::control {
 
@@ -19,13 +19,13 @@ enum class Fingerprint : std::uint64_t { none = 0 };
 // `call` has passed the front end's validation: 1 or 2 legs, and a non-zero cost, clock rate and ptime.
 // Repeating it for an existing call with the same description yields Outcome::ok; another description, conflict.
 struct CreateCall {
-  proto::Call call;
+  rules::CallDescription call;
   Fingerprint fingerprint = Fingerprint::none;
 };
 
 // Replaces the description of a call. Its leg count, virtual endpoints and SSRCs do not change.
 struct UpdateCall {
-  proto::Call call;
+  rules::CallDescription call;
   std::uint32_t expected_version = 0;
   Fingerprint fingerprint = Fingerprint::none;
 };
@@ -64,7 +64,7 @@ using Request = std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCa
 // Under overload these are refused first: no call in progress and no emergency call depends on them.
 inline bool is_ordinary_setup(const Request& request) {
   const auto* setup = std::get_if<CreateCall>(&request);
-  return setup != nullptr && !setup->call.is_emergency();
+  return setup != nullptr && !setup->call.is_emergency;
 }
 
 enum class Outcome : std::uint8_t {

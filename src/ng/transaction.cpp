@@ -101,8 +101,8 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   Result<proto::Call> call = std::move(session).build_call(command_);
   if (!call) return make_error_reply(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
-  if (record == nullptr) return control::CreateCall{std::move(*call), fingerprint_};
-  return control::UpdateCall{std::move(*call), record->version, fingerprint_};
+  if (record == nullptr) return control::CreateCall{*call, fingerprint_};
+  return control::UpdateCall{*call, record->version, fingerprint_};
 }
 
 Transaction::Step Transaction::delete_call(Reply reply) {

@@ -1,5 +1,7 @@
 #include "relay/request_queue.hpp"
 
+#include "common/prefetch.hpp"
+
 namespace pomona::relay {
 
 void RequestQueue::submit_request(control::Request request, api::ResponseHandler handler, TimePoint now) {
@@ -7,17 +9,13 @@ void RequestQueue::submit_request(control::Request request, api::ResponseHandler
     ++overflow_count_;
     return handler({.outcome = control::Outcome::overloaded, .message = "the request queue is full"});
   }
-  auto* setup = std::get_if<control::CreateCall>(&request);
-  const bool is_setup = setup != nullptr;
-  const std::string call = is_setup ? std::exchange(setup->call, {}).SerializeAsString() : "";
+  const bool is_setup = std::holds_alternative<control::CreateCall>(request);
   const auto* teardown = std::get_if<control::DeleteCall>(&request);
   const bool is_urgent = teardown == nullptr || !teardown->waits_for_drain;
 
   std::unique_lock lock(mutex_);
   ++queued_count_;
-  auto& [submissions, calls] = submitted_requests_;
-  submissions.push_back({std::move(request), {std::move(handler), now, is_setup}, calls.size(), call.size()});
-  calls += call;
+  submitted_requests_.push_back({{std::move(handler), now, is_setup}, std::move(request)});
   const bool needs_wake = is_urgent && due_time_.load() != TimePoint::min();
   due_time_ = is_urgent ? TimePoint::min() : std::min(due_time_.load(), now + kTeardownDelay);
   lock.unlock();
@@ -33,32 +31,26 @@ bool RequestQueue::is_overloaded_for(const control::Request& request, TimePoint 
 
 bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& batch) {
   batch.clear();
-  std::vector<Submission>& submissions = backlog_.submissions;
-  if (submissions.empty() && now >= due_time_.load()) {
+  if (backlog_.empty() && now >= due_time_.load()) {
     const std::lock_guard lock(mutex_);
     std::swap(backlog_, submitted_requests_);
     due_time_ = TimePoint::max();
   }
-  if (submissions.empty()) return false;
-  for (; batch.size() < max_count && backlog_index_ < submissions.size(); ++backlog_index_) {
-    auto& [request, requester, call_offset, call_size] = submissions[backlog_index_];
-    if (auto* setup = std::get_if<control::CreateCall>(&request)) {
-      check_invariant(setup->call.ParseFromArray(&backlog_.calls[call_offset], static_cast<int>(call_size)),
-                      "a validated call parses");
+  if (backlog_.empty()) return false;
+  for (; batch.size() < max_count && backlog_index_ < backlog_.size(); ++backlog_index_) {
+    if (const std::size_t index = backlog_index_ + kPrefetchDistance; index < backlog_.size()) {
+      prefetch_bytes(&backlog_[index], sizeof(Submission));
     }
+    auto& [requester, request] = backlog_[backlog_index_];
     batch.emplace_back(control::RequestId{requesters_.insert_value(std::move(requester))}, std::move(request));
   }
-  if (backlog_index_ == submissions.size()) {
-    submissions.clear();
-    backlog_.calls.clear();
-    if (std::exchange(backlog_index_, 0) > limits_.burst_size) {
-      submissions.shrink_to_fit();
-      backlog_.calls.shrink_to_fit();
-    }
+  if (backlog_index_ == backlog_.size()) {
+    backlog_.clear();
+    if (std::exchange(backlog_index_, 0) > limits_.burst_size) backlog_.shrink_to_fit();
   }
-  backlog_start_time_ = submissions.empty() ? TimePoint::max() : submissions[backlog_index_].requester.submission_time;
+  backlog_start_time_ = backlog_.empty() ? TimePoint::max() : backlog_[backlog_index_].requester.submission_time;
   queued_count_ -= batch.size();
-  return !submissions.empty() || now >= due_time_.load();
+  return !backlog_.empty() || now >= due_time_.load();
 }
 
 void RequestQueue::queue_response(control::RequestId id, control::Response response) {

@@ -61,17 +61,8 @@ class RequestQueue {
   };
 
   struct Submission {
-    control::Request request;
     Requester requester;
-    // Of a setup's call in Queue::calls.
-    std::size_t call_offset = 0;
-    std::size_t call_size = 0;
-  };
-
-  // A call crosses threads serialized: parsing it again costs less than moving its dozen allocations between cores.
-  struct Queue {
-    std::vector<Submission> submissions;
-    std::string calls;
+    control::Request request;
   };
 
   bool is_overloaded_for(const control::Request& request, TimePoint now) const;
@@ -80,7 +71,7 @@ class RequestQueue {
   const std::function<void()> wake_consumer_;
 
   std::mutex mutex_;
-  Queue submitted_requests_;
+  std::vector<Submission> submitted_requests_;
   // When the consumer should take submitted_requests_. Written under mutex_.
   std::atomic<TimePoint> due_time_ = TimePoint::max();
   // Of submitted_requests_ and backlog_ together.
@@ -89,7 +80,7 @@ class RequestQueue {
   std::atomic<std::uint64_t> overflow_count_ = 0;
 
   // Taken from submitted_requests_ all at once, so that producers rarely wait for mutex_.
-  Queue backlog_;
+  std::vector<Submission> backlog_;
   std::size_t backlog_index_ = 0;
   Slab<Requester> requesters_;
   std::vector<std::pair<api::ResponseHandler, control::Response>> responses_;

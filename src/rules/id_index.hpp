@@ -12,12 +12,12 @@ namespace pomona::rules {
 class IdIndex {
  public:
   void insert_rule(const Rule& rule) {
-    const Entry entry = make_entry(rule.id, &rule);
+    const Entry entry = make_entry(rule.get_id(), &rule);
     entries_.get_shard(entry).insert(entry);
   }
 
   void erase_rule(const Rule& rule) {
-    const Entry entry = make_entry(rule.id, &rule);
+    const Entry entry = make_entry(rule.get_id(), &rule);
     entries_.get_shard(entry).erase(entry);
   }
 
@@ -52,7 +52,7 @@ class IdIndex {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     bool operator()(const Entry& left, const Entry& right) const { return left.rule == right.rule; }
     bool operator()(const Entry& entry, const Query& query) const {
-      return entry.hash == query.hash && (!query.id || entry.rule->id == *query.id);
+      return entry.hash == query.hash && (!query.id || entry.rule->get_id() == *query.id);
     }
   };
 

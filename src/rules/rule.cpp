@@ -3,30 +3,15 @@
 namespace pomona::rules {
 namespace {
 
-void decode_leg(const proto::LegState& state, const proto::Leg& description, Leg& leg) {
+void decode_leg(const proto::LegState& state, const LegDescription& description, Leg& leg) {
+  static_cast<LegDescription&>(leg) = description;
   leg.slot = LegSlot{state.slot()};
   leg.ssrc = Ssrc{state.ssrc()};
   leg.is_detached = state.is_detached();
   leg.is_rtcp_detached = state.is_rtcp_detached();
-  leg.shares_endpoint = description.shares_endpoint();
-  leg.rtcp_mux = description.rtcp_mux();
-  leg.dtmf_payload_type = description.dtmf_payload_type();
-  leg.ptime_ms = description.ptime_ms();
-  leg.clock_rate = description.codec().clock_rate();
-  leg.direction = description.direction();
-  leg.remote = to_endpoint(description.remote());
-  leg.remote_rtcp = decode_rtcp_endpoint(description);
 }
 
 }  // namespace
-
-Endpoint decode_rtcp_endpoint(const proto::Leg& leg) {
-  Endpoint endpoint = to_endpoint(leg.remote());
-  if (leg.rtcp_mux()) return endpoint;
-  if (leg.has_remote_rtcp()) return to_endpoint(leg.remote_rtcp());
-  ++endpoint.port;
-  return endpoint;
-}
 
 LegEndpoints Leg::list_held_endpoints() const {
   if (!holds_endpoint()) return {};
@@ -48,24 +33,23 @@ void CallSet::remove_rule(const Rule& rule) {
   load -= rule.cost;
 }
 
-void decode_rule(const proto::PutRule& command, const proto::Call& call, Rule& rule) {
+void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule) {
   rule.pin = {static_cast<EngineIndex>(command.engine()), PinToken{command.pin_token()}};
-  rule.cost = call.cost();
-  rule.is_emergency = call.is_emergency();
+  rule.cost = call.cost;
+  rule.is_emergency = call.is_emergency;
   rule.version = command.version();
   rule.creation_time = GroupTime(command.creation_time_us());
   rule.service_start_time = GroupTime(command.service_start_time_us());
-  rule.request_order = call.has_request_order() ? std::optional(call.request_order()) : std::nullopt;
-  rule.id = call.id();
-  rule.description = command.call();
+  rule.request_order = call.request_order;
+  rule.call = call.serialized;
   rule.legs.resize(command.legs_size());
   for (int index = 0; index < command.legs_size(); ++index) {
-    decode_leg(command.legs(index), call.legs(index), rule.legs[index]);
+    decode_leg(command.legs(index), call.legs[index], rule.legs[index]);
   }
 }
 
 void encode_rule(const Rule& rule, proto::PutRule& command) {
-  command.set_call(rule.description);
+  command.mutable_call()->assign(rule.call.get_bytes());
   command.set_version(rule.version);
   command.set_creation_time_us(rule.creation_time.count());
   command.set_service_start_time_us(rule.service_start_time.count());

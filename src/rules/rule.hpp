@@ -14,6 +14,7 @@
 #include "proto/rules.pb.h"
 
 #include "common/endpoint_proto.hpp"
+#include "rules/call_description.hpp"
 
 namespace pomona::rules {
 
@@ -28,23 +29,13 @@ struct Pin {
 // An RTP endpoint, and the RTCP endpoint if it is another one.
 using LegEndpoints = absl::InlinedVector<Endpoint, 2>;
 
-struct Leg {
-  LegSlot slot{};
-  Ssrc ssrc{};
+// Its description repeats that in Rule::call, so that a re-pin parses nothing.
+struct Leg : LegDescription {
   // Another call has taken the RTP endpoint, which ends all media; or only the RTCP endpoint.
   bool is_detached = false;
   bool is_rtcp_detached = false;
-
-  // Decoded from Rule::description, so that a re-pin parses nothing.
-  bool shares_endpoint = false;
-  bool rtcp_mux = false;
-  std::uint8_t dtmf_payload_type = 0;
-  std::uint16_t ptime_ms = 0;
-  std::uint32_t clock_rate = 0;
-  proto::Direction direction = proto::SENDRECV;
-  Endpoint remote;
-  Endpoint remote_rtcp;
-
+  LegSlot slot{};
+  Ssrc ssrc{};
   EncodedMapping mapping;
 
   bool holds_endpoint() const { return remote.is_specified() && !is_detached; }
@@ -62,11 +53,10 @@ struct Rule {
   GroupTime creation_time{};
   GroupTime service_start_time{};
   std::optional<std::uint64_t> request_order;
-  std::string id;
-  // A serialized proto::Call.
-  std::string description;
   absl::InlinedVector<Leg, 1> legs;
+  SerializedCall call;
 
+  std::string_view get_id() const { return call.get_id(); }
   // The slot that names the rule in commands.
   LegSlot get_first_slot() const { return legs[0].slot; }
   const Leg& get_leg(LegSlot slot) const { return legs[slot == legs[0].slot ? 0 : 1]; }
@@ -93,8 +83,6 @@ struct Engine {
   bool accepts_calls() const { return record.is_up() && !is_emptying(); }
 };
 
-Endpoint decode_rtcp_endpoint(const proto::Leg& leg);
-
 // RTCP defaults to the port after RTP's, even for an SBC that gives that port to another call. So such an endpoint
 // never takes precedence over an RTP endpoint.
 inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
@@ -102,7 +90,7 @@ inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
 }
 
 // Sets every field of `rule` except call_set_index and the mappings. `call` is `command.call()`, parsed.
-void decode_rule(const proto::PutRule& command, const proto::Call& call, Rule& rule);
+void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule);
 void encode_rule(const Rule& rule, proto::PutRule& command);
 void encode_mapping(LegSlot slot, const EncodedMapping& mapping, proto::SetMapping& command);
 

@@ -33,7 +33,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
   expire_tombstones(now);
   switch (command.body_case()) {
     case proto::Command::kPutRule:
-      return put_rule(command.put_rule(), observer);
+      return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), observer);
     case proto::Command::kEraseRule:
       return erase_rule(LegSlot{command.erase_rule()}, now, observer);
     case proto::Command::kSetPins:
@@ -80,8 +80,7 @@ std::span<const LegSlot> RuleTable::find_endpoint_holders(Endpoint remote) const
   return entry->second;
 }
 
-void RuleTable::put_rule(const proto::PutRule& command, TableObserver& observer) {
-  check_invariant(parsed_call_.ParseFromString(command.call()), "PutRule holds a serialized Call");
+void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer) {
   const LegSlot first_slot{command.legs(0).slot()};
   std::array<LegEndpoints, kMaxLegCount> previous_endpoints;
   if (find_rule(first_slot) == nullptr) {
@@ -103,7 +102,7 @@ void RuleTable::put_rule(const proto::PutRule& command, TableObserver& observer)
 
   Rule& rule = *rules_by_slot_[to_underlying(first_slot)];
   const Pin previous_pin = rule.pin;
-  decode_rule(command, parsed_call_, rule);
+  decode_rule(command, call, rule);
   add_to_indexes(rule);
   observer.handle_rule_change(rule, previous_pin);
   for (std::size_t index = 0; index < rule.legs.size(); ++index) {

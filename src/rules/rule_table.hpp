@@ -52,6 +52,8 @@ class RuleTable {
   ~RuleTable();
 
   void apply_command(const proto::Command& command, GroupTime now, TableObserver& observer);
+  // Applies `command` without parsing its call, which `call` describes.
+  void put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer);
 
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
@@ -82,7 +84,6 @@ class RuleTable {
  private:
   friend class Snapshot;
 
-  void put_rule(const proto::PutRule& command, TableObserver& observer);
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
   void set_pins(const proto::SetPins& command, TableObserver& observer);
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);
@@ -112,8 +113,6 @@ class RuleTable {
   CallSet unpinned_calls_;
   std::uint64_t placement_version_ = 0;
   std::vector<Snapshot*> snapshots_;
-  // Reused by put_rule, so that parsing allocates less.
-  proto::Call parsed_call_;
 };
 
 }  // namespace pomona::rules

@@ -16,11 +16,11 @@ struct FakeGroup {
   control::Response execute_request(const control::Request& request) {
     const std::scoped_lock lock(mutex);
     if (const auto* setup = std::get_if<control::CreateCall>(&request)) {
-      const std::string& id = setup->call.id();
+      const std::string id(setup->call.get_id());
       if (is_full) return {Outcome::no_capacity};
       if (has_tombstones && deleted_ids.contains(id)) return {Outcome::deleted};
       ssrcs.emplace(id, Ssrc{++setup_count});
-      remote_ports.insert(setup->call.legs(0).remote().port());
+      remote_ports.insert(setup->call.legs[0].remote.port);
       return describe_call(id);
     }
     if (const auto* teardown = std::get_if<control::DeleteCall>(&request)) {

@@ -43,7 +43,7 @@ TEST(RequestQueue, RefusesOnlyOrdinarySetupsWhileTheBacklogIsOld) {
   EXPECT_TRUE(is_refused(control::CreateCall{}, 101ms));
 
   control::CreateCall emergency_setup;
-  emergency_setup.call.set_is_emergency(true);
+  emergency_setup.call.is_emergency = true;
   EXPECT_FALSE(is_refused(emergency_setup, 101ms));
   EXPECT_FALSE(is_refused(control::DeleteCall{"a"}, 101ms));
   while (queue.take_requests(1, TimePoint{102ms}, batch)) continue;

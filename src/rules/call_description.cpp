@@ -1,0 +1,56 @@
+#include "rules/call_description.hpp"
+
+#include "common/endpoint_proto.hpp"
+#include "common/stack_message.hpp"
+
+namespace pomona::rules {
+namespace {
+
+Endpoint decode_rtcp_endpoint(const proto::Leg& leg) {
+  Endpoint endpoint = to_endpoint(leg.remote());
+  if (leg.rtcp_mux()) return endpoint;
+  if (leg.has_remote_rtcp()) return to_endpoint(leg.remote_rtcp());
+  ++endpoint.port;
+  return endpoint;
+}
+
+LegDescription decode_leg(const proto::Leg& leg) {
+  return {.remote = to_endpoint(leg.remote()),
+          .remote_rtcp = decode_rtcp_endpoint(leg),
+          .clock_rate = leg.codec().clock_rate(),
+          .direction = leg.direction(),
+          .ptime_ms = static_cast<std::uint16_t>(leg.ptime_ms()),
+          .dtmf_payload_type = static_cast<std::uint8_t>(leg.dtmf_payload_type()),
+          .shares_endpoint = leg.shares_endpoint(),
+          .rtcp_mux = leg.rtcp_mux()};
+}
+
+}  // namespace
+
+SerializedCall::SerializedCall(const proto::Call& call) : bytes_(call.ByteSizeLong()) {
+  call.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes_.data()));
+  locate_id(call.id());
+}
+
+SerializedCall::SerializedCall(std::string_view bytes, std::string_view id) : bytes_(bytes.begin(), bytes.end()) {
+  locate_id(id);
+}
+
+void SerializedCall::locate_id(std::string_view id) {
+  id_offset_ = get_bytes().find(id);
+  id_size_ = id.size();
+}
+
+CallDescription::CallDescription(const proto::Call& call, SerializedCall serialized_call)
+    : cost(call.cost()), is_emergency(call.is_emergency()), serialized(std::move(serialized_call)) {
+  if (call.has_request_order()) request_order = call.request_order();
+  for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
+}
+
+CallDescription parse_call_description(std::string_view bytes) {
+  StackMessage<proto::Call> call;
+  check_invariant(call->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "bytes is a serialized Call");
+  return {*call, SerializedCall(bytes, call->id())};
+}
+
+}  // namespace pomona::rules

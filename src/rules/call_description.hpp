@@ -1,0 +1,69 @@
+// A proto::Call in the form that the relay works with. A front end converts it, so the control thread parses nothing,
+// and a typical call crosses threads without an allocation.
+#pragma once
+
+
+
+#include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
+#include <optional>
+#include <string_view>
+
+#include "common/address.hpp"
+#include "proto/call.pb.h"
+
+namespace pomona::rules {
+
+class SerializedCall {
+ public:
+  SerializedCall() = default;
+  explicit SerializedCall(const proto::Call& call);
+  // `id` is the identifier of the call in `bytes`.
+  SerializedCall(std::string_view bytes, std::string_view id);
+
+  std::string_view get_bytes() const { return {bytes_.data(), bytes_.size()}; }
+  std::string_view get_id() const { return {bytes_.data() + id_offset_, id_size_}; }
+
+ private:
+  // Holds a call of the HTTP API with two legs and an identifier of 100 bytes. The rules of all such calls have one
+  // size, so a new one reuses the memory of an old one even if identifiers get longer (journal/memory-growth.md).
+  static constexpr std::size_t kInlineSize = 176;
+
+  void locate_id(std::string_view id);
+
+  std::uint32_t id_offset_ = 0;
+  std::uint32_t id_size_ = 0;
+  boost::container::small_vector<char, kInlineSize> bytes_;
+};
+
+struct LegDescription {
+  Endpoint remote;
+  // With the default applied.
+  Endpoint remote_rtcp;
+  std::uint32_t clock_rate = 0;
+  proto::Direction direction = proto::SENDRECV;
+  std::uint16_t ptime_ms = 0;
+  std::uint8_t dtmf_payload_type = 0;
+  bool shares_endpoint = false;
+  bool rtcp_mux = false;
+};
+
+struct CallDescription {
+  CallDescription() = default;
+  // `call` has at most kMaxLegCount legs.
+  CallDescription(const proto::Call& call) : CallDescription(call, SerializedCall(call)) {}
+  CallDescription(const proto::Call& call, SerializedCall serialized_call);
+
+  std::string_view get_id() const { return serialized.get_id(); }
+
+  std::uint32_t cost = 0;
+  bool is_emergency = false;
+  std::optional<std::uint64_t> request_order;
+  boost::container::static_vector<LegDescription, kMaxLegCount> legs;
+  SerializedCall serialized;
+};
+
+// `bytes` must be a serialized proto::Call.
+CallDescription parse_call_description(std::string_view bytes);
+
+}  // namespace pomona::rules
