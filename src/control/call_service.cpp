@@ -67,14 +67,15 @@ PendingResponse CallService::execute(const CreateCall& request) {
   const rules::CallDescription& call = request.call;
   const rules::Rule* rule = table_.find_rule(call.get_id());
   if (is_duplicate(request.fingerprint)) return describe_result(Outcome::duplicate, rule);
-  if (request.fingerprint != Fingerprint::none && table_.has_tombstone(get_refusal_key(request.fingerprint))) {
-    return {.response = make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id())};
+  if (request.fingerprint != Fingerprint::none && has_tombstone(get_refusal_key(request.fingerprint))) {
+    return {.response =
+                make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id())};
   }
   if (rule != nullptr) {
     if (rule->call.get_bytes() == call.serialized.get_bytes()) return describe_result(Outcome::ok, rule);
     return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.get_id())};
   }
-  if (request.fingerprint == Fingerprint::none && table_.has_tombstone(rules::compute_tombstone_key(call.get_id()))) {
+  if (request.fingerprint == Fingerprint::none && has_tombstone(rules::compute_tombstone_key(call.get_id()))) {
     return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.get_id(),
                                      config_.tombstone_lifetime.count())};
   }
@@ -206,13 +207,16 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
       })) {
     return;
   }
-  state_.get_transaction().events.push_back(
-      {{.type = Event::Type::call_reaped, .subject = std::string(rule->get_id()), .cause = "idle_timeout", .call_count = 1}});
+  state_.get_transaction().events.push_back({{.type = Event::Type::call_reaped,
+                                              .subject = std::string(rule->get_id()),
+                                              .cause = "idle_timeout",
+                                              .call_count = 1}});
   add_tombstone(rules::compute_tombstone_key(rule->get_id()));
   erase_rule(*rule);
 }
 
-std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call, const rules::Rule* rule) const {
+std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call,
+                                                     const rules::Rule* rule) const {
   // An update that repeats the call's request_order says nothing about when it was sent.
   const bool is_ordered = call.request_order && (rule == nullptr || rule->request_order != call.request_order);
   for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
@@ -231,8 +235,7 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
       response.owner_group = owner;
       return response;
     }
-    if (index > 0 && remote == call.legs[0].remote &&
-        !(leg.shares_endpoint && call.legs[0].shares_endpoint)) {
+    if (index > 0 && remote == call.legs[0].remote && !(leg.shares_endpoint && call.legs[0].shares_endpoint)) {
       return make_failure(Outcome::invalid, "legs[{}].remote: {} is also the first leg's", index, to_string(remote));
     }
     if (!is_ordered) continue;
@@ -278,8 +281,10 @@ void CallService::claim_endpoint(const rules::Rule& rule, const rules::Leg& leg,
       continue;
     }
     if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
-    state_.get_transaction().events.push_back(
-        {{.type = Event::Type::call_detached, .subject = std::string(holder.get_id()), .cause = "endpoint_reused", .call_count = 1}});
+    state_.get_transaction().events.push_back({{.type = Event::Type::call_detached,
+                                                .subject = std::string(holder.get_id()),
+                                                .cause = "endpoint_reused",
+                                                .call_count = 1}});
     state_.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
   }
 }
@@ -344,7 +349,7 @@ void CallService::add_tombstone(std::uint64_t key) {
 }
 
 bool CallService::is_duplicate(Fingerprint fingerprint) const {
-  return fingerprint != Fingerprint::none && table_.has_tombstone(to_underlying(fingerprint));
+  return fingerprint != Fingerprint::none && has_tombstone(to_underlying(fingerprint));
 }
 
 PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule* rule) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control/engine_links.hpp"
 #include "control/token_generator.hpp"
 
@@ -41,17 +43,20 @@ class CallService {
   // Returns the response to `call` if it names an endpoint that it cannot have. `rule` is its present state, if any.
   std::optional<Response> check_endpoints(const rules::CallDescription& call, const rules::Rule* rule) const;
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
-  const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg, Endpoint endpoint) const;
+  const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
+                                       Endpoint endpoint) const;
   // Takes `endpoint`, which `leg` of `rule` holds, from the legs of other calls.
   void claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns false if a call of `cost` cannot be admitted.
   bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
-  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin, Fingerprint fingerprint);
+  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
+                           Fingerprint fingerprint);
   void erase_rule(const rules::Rule& rule);
   void add_tombstone(std::uint64_t key);
 
+  bool has_tombstone(std::uint64_t key) const { return table_.has_tombstone(key, state_.get_time()); }
   bool is_duplicate(Fingerprint fingerprint) const;
   // Describes `rule`, if there is one.
   PendingResponse describe_result(Outcome outcome, const rules::Rule* rule) const;

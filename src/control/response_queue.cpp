@@ -53,10 +53,8 @@ void ResponseQueue::handle_statistics(const dataplane::LegStatisticsReply& reply
 void ResponseQueue::send_drained_responses(TimePoint now) {
   while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now) {
     Drain& drain = drains_.front();
-    for (const Endpoint remote : drain.endpoints) {
-      const auto entry = draining_endpoints_.find(remote);
-      if (--entry->second == 0) draining_endpoints_.erase(entry);
-    }
+    for (const Endpoint remote : drain.endpoints) drain_counts_.prefetch_value(remote);
+    for (const Endpoint remote : drain.endpoints) drain_counts_.set_value(remote, drain_counts_.get_value(remote) - 1);
     draining_response_count_ -= drain.responses.size();
     for (PendingResponse& pending : drain.responses) send_response(std::move(pending));
     drains_.pop_front();

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <map>
 
 #include "control/config.hpp"
 #include "control/transaction.hpp"
+#include "rules/endpoint_map.hpp"
 
 namespace pomona::control {
 
@@ -17,8 +16,8 @@ class ResponseQueue {
   ResponseQueue(const Config& config, Effects& effects) : config_(config), effects_(effects) {}
 
   // `remote` is draining from now until the drain of the transaction that released it ends.
-  void mark_draining(Endpoint remote) { ++draining_endpoints_[remote]; }
-  bool is_draining(Endpoint remote) const { return draining_endpoints_.contains(remote); }
+  void mark_draining(Endpoint remote) { drain_counts_.set_value(remote, drain_counts_.get_value(remote) + 1); }
+  bool is_draining(Endpoint remote) const { return drain_counts_.get_value(remote) > 0; }
 
   // Takes the responses and released endpoints of a transaction whose data plane commands have been sent.
   void add_transaction(Transaction& transaction);
@@ -58,7 +57,7 @@ class ResponseQueue {
   // Number of drains at the front whose barrier has been reached.
   std::size_t started_drain_count_ = 0;
   std::size_t draining_response_count_ = 0;
-  absl::flat_hash_map<Endpoint, std::uint32_t> draining_endpoints_;
+  rules::EndpointMap<std::uint32_t, 0, 16> drain_counts_;
   std::map<RequestId, Response> responses_without_statistics_;
 };
 

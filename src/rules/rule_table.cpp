@@ -30,7 +30,8 @@ RuleTable::RuleTable(const TableConfig& config)
 RuleTable::~RuleTable() { check_invariant(snapshots_.empty(), "a rule table outlives its snapshots"); }
 
 void RuleTable::apply_command(const proto::Command& command, GroupTime now, TableObserver& observer) {
-  expire_tombstones(now);
+  // A command adds at most one tombstone, so this keeps up.
+  tombstones_.erase_expired_keys(now, /*max_count=*/2);
   switch (command.body_case()) {
     case proto::Command::kPutRule:
       return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), observer);
@@ -60,8 +61,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kRestoreFreeSlots:
       return slots_.released_slots.restore_values(command.restore_free_slots());
     case proto::Command::kRestoreTombstones:
-      for (const std::uint64_t key : command.restore_tombstones().values()) tombstones_.get_shard(key).insert(key);
-      return tombstone_queue_.restore_values(command.restore_tombstones());
+      return tombstones_.restore_keys(command.restore_tombstones());
     case proto::Command::BODY_NOT_SET:
       return;
   }
@@ -69,15 +69,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
 
 void RuleTable::prefetch_id(std::string_view id) const {
   rules_by_id_.prefetch_entry(id);
-  const std::uint64_t key = compute_tombstone_key(id);
-  tombstones_.get_shard(key).prefetch(key);
-}
-
-std::span<const LegSlot> RuleTable::find_endpoint_holders(Endpoint remote) const {
-  const auto& shard = endpoint_holders_.get_shard(remote);
-  const auto entry = shard.find(remote);
-  if (entry == shard.end()) return {};
-  return entry->second;
+  tombstones_.prefetch_key(compute_tombstone_key(id));
 }
 
 void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer) {
@@ -114,7 +106,7 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
 
 void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer) {
   remove_from_indexes(modify_rule(first_slot));
-  const std::shared_ptr<const Rule> rule = rules_by_slot_[to_underlying(first_slot)];
+  const std::shared_ptr<const Rule> rule = std::move(rules_by_slot_[to_underlying(first_slot)]);
   observer.handle_rule_erasure(*rule);
   for (const Leg& leg : rule->legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
@@ -153,23 +145,13 @@ void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observe
   leg.*flag = true;
   observer.handle_rule_change(rule, rule.pin);
   for (const Endpoint endpoint : list_released_endpoints(previous_endpoints, leg)) {
-    remove_endpoint_holder(endpoint, slot);
+    endpoint_holders_.remove_holder(endpoint, slot);
     observer.handle_endpoint_release(endpoint);
   }
 }
 
 void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {
-  if (tombstones_.get_shard(key).insert(key).second) tombstone_queue_.push_value(key, now + config_.tombstone_lifetime);
-}
-
-void RuleTable::expire_tombstones(GroupTime now) {
-  // A command adds at most one tombstone, so a bounded amount of work per command keeps up.
-  constexpr int kMaxExpiryCount = 64;
-  for (int count = 0; count < kMaxExpiryCount && tombstone_queue_.is_due(0, now); ++count) {
-    const std::uint64_t key = tombstone_queue_.get_value(0);
-    tombstones_.get_shard(key).erase(key);
-    tombstone_queue_.pop_value();
-  }
+  if (!tombstones_.contains(key, now)) tombstones_.insert_key(key, now + config_.tombstone_lifetime);
 }
 
 void RuleTable::put_engine(const proto::EngineRecord& record, TableObserver& observer) {
@@ -196,7 +178,7 @@ void RuleTable::add_to_indexes(Rule& rule) {
   get_call_set(rule.pin).add_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) {
-      endpoint_holders_.get_shard(endpoint)[endpoint].push_back(leg.slot);
+      endpoint_holders_.add_holder(endpoint, leg.slot);
     }
   }
 }
@@ -205,15 +187,8 @@ void RuleTable::remove_from_indexes(const Rule& rule) {
   rules_by_id_.erase_rule(rule);
   get_call_set(rule.pin).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
-    for (const Endpoint endpoint : leg.list_held_endpoints()) remove_endpoint_holder(endpoint, leg.slot);
+    for (const Endpoint endpoint : leg.list_held_endpoints()) endpoint_holders_.remove_holder(endpoint, leg.slot);
   }
-}
-
-void RuleTable::remove_endpoint_holder(Endpoint endpoint, LegSlot slot) {
-  auto& shard = endpoint_holders_.get_shard(endpoint);
-  const auto entry = shard.find(endpoint);
-  entry->second.erase(std::ranges::find(entry->second, slot));
-  if (entry->second.empty()) shard.erase(entry);
 }
 
 CallSet& RuleTable::get_call_set(Pin pin) {

@@ -1,18 +1,16 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "common/prefetch.hpp"
+#include "rules/endpoint_index.hpp"
 #include "rules/id_index.hpp"
 #include "rules/rule.hpp"
-#include "rules/sharded.hpp"
 #include "rules/slot_allocator.hpp"
+#include "rules/tombstone_set.hpp"
 
 namespace pomona::rules {
 
@@ -60,13 +58,15 @@ class RuleTable {
   const Rule* find_rule(std::string_view id) const { return rules_by_id_.find_rule(id); }
   // Returns the legs that send RTP or RTCP to `remote`, in the order of their last PutRule: more than one only if all
   // of them share it.
-  std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const;
-  bool has_tombstone(std::uint64_t key) const { return tombstones_.get_shard(key).contains(key); }
+  std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const {
+    return endpoint_holders_.find_holders(remote);
+  }
+  bool has_tombstone(std::uint64_t key, GroupTime now) const { return tombstones_.contains(key, now); }
 
   // Each starts to load what the corresponding lookup reads.
   void prefetch_id(std::string_view id) const;
   void prefetch_rule(std::string_view id) const { rules_by_id_.prefetch_rule(id); }
-  void prefetch_endpoint(Endpoint remote) const { endpoint_holders_.get_shard(remote).prefetch(remote); }
+  void prefetch_endpoint(Endpoint remote) const { endpoint_holders_.prefetch_entry(remote); }
   void prefetch_slot(LegSlot slot) const { __builtin_prefetch(&rules_by_slot_.at(to_underlying(slot))); }
   void prefetch_rule(LegSlot slot) const {
     if (const auto& rule = rules_by_slot_.at(to_underlying(slot))) prefetch_bytes(rule.get(), sizeof(Rule));
@@ -90,25 +90,22 @@ class RuleTable {
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
   void add_tombstone(std::uint64_t key, GroupTime now);
-  void expire_tombstones(GroupTime now);
   void put_engine(const proto::EngineRecord& record, TableObserver& observer);
 
   // Lets running snapshots save the rule in `slot`, and returns it for modification.
   Rule& modify_rule(LegSlot slot);
   void add_to_indexes(Rule& rule);
   void remove_from_indexes(const Rule& rule);
-  void remove_endpoint_holder(Endpoint endpoint, LegSlot slot);
   CallSet& get_call_set(Pin pin);
 
   TableConfig config_;
   // Both legs of a call point to the same rule.
   std::vector<std::shared_ptr<Rule>> rules_by_slot_;
   IdIndex rules_by_id_;
-  Sharded<absl::flat_hash_map<Endpoint, absl::InlinedVector<LegSlot, 1>>> endpoint_holders_;
+  EndpointIndex endpoint_holders_;
   std::size_t call_count_ = 0;
   SlotAllocator slots_;
-  Sharded<absl::flat_hash_set<std::uint64_t>> tombstones_;
-  TimedQueue<std::uint64_t> tombstone_queue_;
+  TombstoneSet tombstones_;
   std::vector<Engine> engines_;
   CallSet unpinned_calls_;
   std::uint64_t placement_version_ = 0;

@@ -14,7 +14,7 @@ constexpr std::size_t kValuesPerChunk = 4096;
 Snapshot::Snapshot(RuleTable& table)
     : table_(table),
       released_slots_(table.slots_.released_slots),
-      tombstones_(table.tombstone_queue_),
+      tombstones_(table.tombstones_.get_queue()),
       is_slot_saved_(table.slots_.first_unused_slot) {
   proto::CommandBatch batch;
   batch.add_commands()->set_restore_first_unused_slot(table.slots_.first_unused_slot);

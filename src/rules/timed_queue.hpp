@@ -10,6 +10,8 @@
 
 namespace pomona::rules {
 
+using QueueDeadline = std::chrono::duration<std::uint32_t>;
+
 // A first-in first-out queue of values with deadlines. A copy shares its blocks with the original, which makes it
 // cheap for snapshots; only the original may be pushed to.
 template <typename Value>
@@ -31,10 +33,9 @@ class TimedQueue {
 
   std::size_t get_size() const { return size_; }
   Value get_value(std::size_t index) const { return get_entry(index).value; }
+  QueueDeadline get_deadline(std::size_t index) const { return QueueDeadline(get_entry(index).deadline_s); }
 
-  bool is_due(std::size_t index, GroupTime now) const {
-    return index < size_ && std::chrono::seconds(get_entry(index).deadline_s) <= now;
-  }
+  bool is_due(std::size_t index, GroupTime now) const { return index < size_ && get_deadline(index) <= now; }
 
   // Moves at most `max_count` entries from the front to `output`.
   void extract_values(std::size_t max_count, proto::TimedValues& output) {

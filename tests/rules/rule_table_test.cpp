@@ -107,9 +107,9 @@ TEST(RuleTable, TombstoneLastsForItsLifetime) {
   command.set_add_tombstone(7);
   table.apply_command(command, 1s, observer);
   table.apply_command({}, 32999ms, observer);
-  EXPECT_TRUE(table.has_tombstone(7));
+  EXPECT_TRUE(table.has_tombstone(7, 32999ms));
   table.apply_command({}, 33s, observer);
-  EXPECT_FALSE(table.has_tombstone(7));
+  EXPECT_FALSE(table.has_tombstone(7, 33s));
 }
 
 TEST(Snapshot, HoldsTheStateAtItsStartWhileTheTableChanges) {
