@@ -137,6 +137,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   }
   if (restarts_service(*rule, call)) state.set_service_start_time_us(state_.get_time().count());
   PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
+  result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint;
   return result;
 }
@@ -149,8 +150,9 @@ PendingResponse CallService::execute(const DeleteCall& request) {
   } else {
     add_tombstone(request.fingerprint == Fingerprint::none ? rules::compute_tombstone_key(request.id)
                                                            : to_underlying(request.fingerprint));
-    result.response = rule == nullptr ? make_not_found(request.id) : Response{.calls = {describe_call(*rule)}};
-    if (rule != nullptr) {
+    if (rule == nullptr) {
+      result.response = make_not_found(request.id);
+    } else {
       erase_rule(*rule);
       ++counters_.deleted_call_count;
     }
@@ -355,7 +357,7 @@ bool CallService::is_duplicate(Fingerprint fingerprint) const {
 PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule* rule) const {
   PendingResponse result{.response = {.outcome = outcome}};
   if (rule == nullptr) return result;
-  result.response.calls.push_back(describe_call(*rule));
+  result.response.calls.push_back(summarize_call(*rule));
   result.waits_for_drain = std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) {
     return responses_.is_draining(leg.remote) || responses_.is_draining(leg.remote_rtcp);
   });
@@ -363,8 +365,13 @@ PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule*
 }
 
 CallRecord CallService::describe_call(const rules::Rule& rule) const {
-  CallRecord record{.description = std::string(rule.call.get_bytes()),
-                    .id = std::string(rule.get_id()),
+  CallRecord record = summarize_call(rule);
+  record.description = rule.call.get_bytes();
+  return record;
+}
+
+CallRecord CallService::summarize_call(const rules::Rule& rule) const {
+  CallRecord record{.id = std::string(rule.get_id()),
                     .version = rule.version,
                     .age = std::max(state_.get_time() - rule.creation_time, GroupTime{})};
   if (rule.pin.is_set()) record.engine_name = table_.get_engine(rule.pin.engine).record.name();

@@ -61,6 +61,8 @@ class CallService {
   // Describes `rule`, if there is one.
   PendingResponse describe_result(Outcome outcome, const rules::Rule* rule) const;
   CallRecord describe_call(const rules::Rule& rule) const;
+  // Omits the description.
+  CallRecord summarize_call(const rules::Rule& rule) const;
 
   const Config& config_;
   ReplicatedTable& state_;

@@ -100,6 +100,7 @@ struct LegRecord {
 
 struct CallRecord {
   // A serialized proto::Call. The front end parses it, off the control thread, if it needs the description.
+  // Empty in the response to CreateCall, and with Outcome::duplicate.
   std::string description;
   std::string id;
   // Starts at 1 and increases with every UpdateCall.
