@@ -1,29 +1,27 @@
 #include "control/prefetch.hpp"
 
-#include "common/prefetch.hpp"
-
 namespace pomona::control {
 namespace {
 
-void prefetch_setup(const rules::RuleTable& table, const rules::CallDescription& call) {
-  table.prefetch_id(call.get_id());
-  for (const rules::LegDescription& leg : call.legs) {
-    table.prefetch_endpoint(leg.remote);
-    table.prefetch_endpoint(leg.remote_rtcp);
-  }
+void prefetch_tombstone(const rules::RuleTable& table, std::string_view id, Fingerprint fingerprint) {
+  table.prefetch_tombstone(fingerprint == Fingerprint::none ? rules::compute_tombstone_key(id)
+                                                            : to_underlying(fingerprint));
+}
+
+void prefetch_setup(const rules::RuleTable& table, const CreateCall& setup) {
+  prefetch_tombstone(table, setup.call.get_id(), setup.fingerprint);
+  table.prefetch_insertion(setup.call);
 }
 
 // Each depth reads what the previous one has loaded.
-void prefetch_teardown(const rules::RuleTable& table, const std::string& id, int depth) {
-  if (depth == 0) return table.prefetch_id(id);
-  if (depth == 1) return table.prefetch_rule(id);
-  const rules::Rule* rule = table.find_rule(id);
-  if (rule == nullptr) return;
-  if (rule->pin.is_set()) __builtin_prefetch(&table.get_engine(rule->pin.engine).calls.rules[rule->call_set_index]);
-  for (const rules::Leg& leg : rule->legs) {
-    table.prefetch_slot(leg.slot);
-    table.prefetch_endpoint(leg.remote);
-    table.prefetch_endpoint(leg.remote_rtcp);
+void prefetch_teardown(const rules::RuleTable& table, const DeleteCall& teardown, int depth) {
+  if (depth == 0) {
+    prefetch_tombstone(table, teardown.id, teardown.fingerprint);
+    table.prefetch_id(teardown.id);
+  } else if (depth == 1) {
+    table.prefetch_rule(teardown.id);
+  } else if (const rules::Rule* rule = table.find_rule(teardown.id)) {
+    table.prefetch_erasure(*rule);
   }
 }
 
@@ -33,8 +31,8 @@ void prefetch_requests(const rules::RuleTable& table, std::span<const std::pair<
   for (int depth = 0; depth < 3; ++depth) {
     for (const auto& [id, request] : requests) {
       const auto* setup = std::get_if<CreateCall>(&request);
-      if (setup != nullptr && depth == 0) prefetch_setup(table, setup->call);
-      if (const auto* teardown = std::get_if<DeleteCall>(&request)) prefetch_teardown(table, teardown->id, depth);
+      if (setup != nullptr && depth == 0) prefetch_setup(table, *setup);
+      if (const auto* teardown = std::get_if<DeleteCall>(&request)) prefetch_teardown(table, *teardown, depth);
     }
   }
 }

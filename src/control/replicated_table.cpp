@@ -68,13 +68,7 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
   if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
     return make_error("{} bytes are not a CommandBatch", chunk.size());
   }
-  for (const proto::Command& command : batch.commands()) {
-    if (command.has_set_mapping()) table_->prefetch_rule(LegSlot{command.set_mapping().slot()});
-    if (command.has_erase_rule()) table_->prefetch_rule(LegSlot{command.erase_rule()});
-  }
-  for (const proto::Command& command : batch.commands()) {
-    table_->apply_command(command, GroupTime(batch.group_time_us()), *this);
-  }
+  table_->apply_batch(batch, *this);
   return {};
 }
 

@@ -1,5 +1,7 @@
 #include "rules/rule.hpp"
 
+#include "common/prefetch.hpp"
+
 namespace pomona::rules {
 namespace {
 
@@ -31,6 +33,7 @@ void CallSet::remove_rule(const Rule& rule) {
   rules[index]->call_set_index = index;
   rules.pop_back();
   load -= rule.cost;
+  if (!rules.empty()) prefetch_line(&rules.back()->call_set_index);
 }
 
 void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule) {

@@ -1,6 +1,7 @@
 #include "rules/rule_table.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/keyed_hash.hpp"
 #include "rules/snapshot.hpp"
@@ -67,9 +68,51 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
   }
 }
 
-void RuleTable::prefetch_id(std::string_view id) const {
-  rules_by_id_.prefetch_entry(id);
-  tombstones_.prefetch_key(compute_tombstone_key(id));
+void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& observer) {
+  constexpr int kGroupSize = 48;
+  for (auto start = batch.commands().begin(); start != batch.commands().end();) {
+    const std::ranges::subrange commands(start, std::ranges::next(start, kGroupSize, batch.commands().end()));
+    start = commands.end();
+    boost::container::static_vector<CallDescription, kGroupSize> calls;
+    for (const proto::Command& command : commands) prefetch_command(command, 0);
+    for (const proto::Command& command : commands) {
+      if (command.has_put_rule()) calls.push_back(parse_call_description(command.put_rule().call()));
+    }
+    for (const proto::Command& command : commands) prefetch_command(command, 1);
+    for (const CallDescription& call : calls) prefetch_insertion(call);
+    for (const proto::Command& command : commands) prefetch_command(command, 2);
+    for (auto call = calls.begin(); const proto::Command& command : commands) {
+      if (command.has_put_rule()) {
+        put_rule(command.put_rule(), *call++, observer);
+      } else {
+        apply_command(command, GroupTime(batch.group_time_us()), observer);
+      }
+    }
+  }
+}
+
+void RuleTable::prefetch_command(const proto::Command& command, int depth) const {
+  if (depth == 0 && command.has_add_tombstone()) prefetch_tombstone(command.add_tombstone());
+  if (depth == 0 && command.has_put_rule()) prefetch_slot(LegSlot{command.put_rule().legs(0).slot()});
+  if (!command.has_erase_rule() && !command.has_set_mapping()) return;
+  const LegSlot slot{command.has_erase_rule() ? command.erase_rule() : command.set_mapping().slot()};
+  if (depth == 0) prefetch_slot(slot);
+  if (depth == 1) prefetch_rule(slot);
+  if (depth == 2 && command.has_erase_rule() && find_rule(slot) != nullptr) prefetch_erasure(*find_rule(slot));
+}
+
+void RuleTable::prefetch_insertion(const CallDescription& call) const {
+  prefetch_id(call.get_id());
+  for (const LegDescription& leg : call.legs) endpoint_holders_.prefetch_entry(leg.remote);
+}
+
+void RuleTable::prefetch_erasure(const Rule& rule) const {
+  prefetch_id(rule.get_id());
+  if (rule.pin.is_set()) prefetch_line(&get_engine(rule.pin.engine).calls.rules[rule.call_set_index]);
+  for (const Leg& leg : rule.legs) {
+    prefetch_slot(leg.slot);
+    endpoint_holders_.prefetch_entry(leg.remote);
+  }
 }
 
 void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer) {

@@ -50,6 +50,8 @@ class RuleTable {
   ~RuleTable();
 
   void apply_command(const proto::Command& command, GroupTime now, TableObserver& observer);
+  // Like apply_command for each command, but their cache misses overlap.
+  void apply_batch(const proto::CommandBatch& batch, TableObserver& observer);
   // Applies `command` without parsing its call, which `call` describes.
   void put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer);
 
@@ -64,13 +66,16 @@ class RuleTable {
   bool has_tombstone(std::uint64_t key, GroupTime now) const { return tombstones_.contains(key, now); }
 
   // Each starts to load what the corresponding lookup reads.
-  void prefetch_id(std::string_view id) const;
+  void prefetch_id(std::string_view id) const { rules_by_id_.prefetch_entry(id); }
+  void prefetch_tombstone(std::uint64_t key) const { tombstones_.prefetch_key(key); }
   void prefetch_rule(std::string_view id) const { rules_by_id_.prefetch_rule(id); }
-  void prefetch_endpoint(Endpoint remote) const { endpoint_holders_.prefetch_entry(remote); }
-  void prefetch_slot(LegSlot slot) const { __builtin_prefetch(&rules_by_slot_.at(to_underlying(slot))); }
+  void prefetch_slot(LegSlot slot) const { prefetch_line(&rules_by_slot_.at(to_underlying(slot))); }
   void prefetch_rule(LegSlot slot) const {
     if (const auto& rule = rules_by_slot_.at(to_underlying(slot))) prefetch_bytes(rule.get(), sizeof(Rule));
   }
+  // These start to load the index entries that inserting or erasing a rule changes.
+  void prefetch_insertion(const CallDescription& call) const;
+  void prefetch_erasure(const Rule& rule) const;
 
   std::size_t get_call_count() const { return call_count_; }
   // Changes whenever an engine's record changes or calls are re-pinned. It is local to this replica.
@@ -84,6 +89,8 @@ class RuleTable {
  private:
   friend class Snapshot;
 
+  // Each `depth`, from 0 to 2, reads what the previous one has loaded.
+  void prefetch_command(const proto::Command& command, int depth) const;
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
   void set_pins(const proto::SetPins& command, TableObserver& observer);
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);

@@ -35,7 +35,12 @@ std::optional<std::string> Snapshot::read_chunk() {
     return batch.SerializeAsString();
   }
 
-  while (rule_chunks_.size() < 2 && next_slot_ < is_slot_saved_.size()) save_slot(LegSlot{next_slot_++});
+  while (rule_chunks_.size() < 2 && next_slot_ < is_slot_saved_.size()) {
+    if (const std::uint32_t slot = next_slot_ + kPrefetchDistance; slot < is_slot_saved_.size()) {
+      table_.prefetch_rule(LegSlot{slot});
+    }
+    save_slot(LegSlot{next_slot_++});
+  }
   if (rule_chunks_.empty()) return std::nullopt;
   std::string chunk = std::move(rule_chunks_.front());
   rule_chunks_.pop_front();
