@@ -1,0 +1,1 @@
+pomona_add_program(wakeup_chain_benchmark pomona_common)
