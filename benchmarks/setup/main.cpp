@@ -1,7 +1,7 @@
 // Measures the controllers' time per call and per snapshot, without sockets or other threads.
 #include <benchmark/benchmark.h>
 
-#include "tests/control/call_churn.hpp"
+#include "tests/memory/call_churn.hpp"
 
 namespace pomona::test {
 namespace {

@@ -4,9 +4,23 @@
 
 namespace pomona::replication {
 
+std::shared_ptr<const std::string> Log::store_payload(std::string payload) {
+  // With the string's terminator, a power of two.
+  constexpr std::size_t kBlockSize = (256 << 10) - 1;
+  if (payload.size() > kBlockSize / 4) return std::make_shared<std::string>(std::move(payload));
+  if (!open_block_ || open_block_->size() + payload.size() > kBlockSize) {
+    open_block_ = std::make_shared<std::string>();
+    open_block_->reserve(kBlockSize);
+  }
+  open_block_->append(payload);
+  return open_block_;
+}
+
 void Log::append_entry(Term term, std::string payload, failover::RunningTime now) {
-  const std::uint64_t end_offset = get_offset(get_last_index()) + sizeof(Entry) + payload.size();
-  entries_.push_back({std::move(payload), now, end_offset});
+  const std::size_t size = payload.size();
+  const std::uint64_t end_offset = get_offset(get_last_index()) + sizeof(Entry) + size;
+  const std::shared_ptr<const std::string> block = store_payload(std::move(payload));
+  entries_.push_back({std::string_view(*block).substr(block->size() - size), block, now, end_offset});
   if (term_ends_.back().term != term) {
     term_ends_.push_back({.term = term});
   }

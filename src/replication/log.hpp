@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,7 +29,9 @@ struct EntryId {
 class Log {
  public:
   struct Entry {
-    std::string payload;
+    std::string_view payload;
+    // Holds `payload`.
+    std::shared_ptr<const std::string> block;
     // When the entry reached this relay.
     failover::RunningTime appended_at;
     // The size of the log up to and including this entry.
@@ -57,6 +60,9 @@ class Log {
   std::optional<LogIndex> find_match(const std::vector<EntryId>& other_term_ends) const;
 
  private:
+  // Returns a block that ends with `payload`.
+  std::shared_ptr<const std::string> store_payload(std::string payload);
+
   std::uint64_t get_offset(LogIndex index) const {
     return index == base_index_ ? base_offset_ : get_entry(index).end_offset;
   }
@@ -64,6 +70,8 @@ class Log {
   LogIndex base_index_;
   std::uint64_t base_offset_ = 0;
   std::deque<Entry> entries_;
+  // Small payloads are appended to it. Allocated one by one, they fragment the heap (journal/memory-growth.md).
+  std::shared_ptr<std::string> open_block_;
   std::vector<EntryId> term_ends_;
 };
 

@@ -128,7 +128,7 @@ std::size_t LogSender::fill_append(Message::Append& append) {
   while (session_.sent_index < term_end.index &&
          (append.payloads().empty() ||
           unsent_size - log.get_size_after(session_.sent_index + 1) <= state_.config.message_size)) {
-    append.add_payloads(log.get_entry(++session_.sent_index).payload);
+    append.add_payloads()->assign(log.get_entry(++session_.sent_index).payload);
   }
   session_.sent_commit_index = std::min(state_.commit_index, session_.sent_index);
   append.set_commit_index(session_.sent_commit_index);

@@ -12,7 +12,7 @@ struct ReplicaState {
 
   void apply_entries(LogIndex last_index) {
     while (applied_index < last_index) {
-      if (const std::string& payload = log.get_entry(++applied_index).payload; !payload.empty()) {
+      if (const std::string_view payload = log.get_entry(++applied_index).payload; !payload.empty()) {
         state_machine.apply_entry(payload);
       }
     }

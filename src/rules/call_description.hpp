@@ -2,8 +2,6 @@
 // and a typical call crosses threads without an allocation.
 #pragma once
 
-
-
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <optional>
@@ -25,9 +23,9 @@ class SerializedCall {
   std::string_view get_id() const { return {bytes_.data() + id_offset_, id_size_}; }
 
  private:
-  // Holds a call of the HTTP API with two legs and an identifier of 100 bytes. The rules of all such calls have one
+  // Holds a call of the HTTP API with two legs and an identifier of 64 bytes. The rules of all such calls have one
   // size, so a new one reuses the memory of an old one even if identifiers get longer (journal/memory-growth.md).
-  static constexpr std::size_t kInlineSize = 176;
+  static constexpr std::size_t kInlineSize = 152;
 
   void locate_id(std::string_view id);
 
