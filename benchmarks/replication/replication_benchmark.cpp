@@ -33,6 +33,7 @@ void commit_entries(benchmark::State& state) {
         check_invariant(result.has_value(), "every message is accepted");
         ++message_count;
       }
+      replicas[source].apply_committed_entries();
     }
   };
   exchange_messages();  // opens the sessions

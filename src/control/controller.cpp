@@ -33,6 +33,7 @@ bool is_large(const Transaction& transaction) { return transaction.dataplane_com
 Controller::Controller(Config config, Effects& effects) : config_(std::move(config)), effects_(effects) {}
 
 void Controller::handle_assignment(const failover::Assignment& assignment, TimePoint now) {
+  replica_.apply_committed_entries();
   append_transaction(now);
   const failover::Assignment previous = std::exchange(assignment_, assignment);
   const bool changes_role = assignment.role != previous.role || assignment.epoch != previous.epoch;
@@ -110,6 +111,11 @@ Result<> Controller::handle_engine_message(ConnectionId connection, std::string_
 }
 
 TimePoint Controller::poll(TimePoint now) {
+  if (replica_.has_unapplied_entries()) {
+    send_peer_messages(now);
+    effects_.flush_peer_messages();
+    replica_.apply_committed_entries();
+  }
   state_.advance_time(assignment_.clock.to_group_time(now));
   update_dataplane_role(now);
   if (now >= next_round_time_ || !state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
@@ -135,6 +141,7 @@ TimePoint Controller::poll(TimePoint now) {
     progress_ = progress;
     effects_.report_progress(std::move(progress));
   }
+  if (replica_.has_sendable_chunk()) return now;
   return std::min(next_round_time_, switchover_confirmation_time_);
 }
 

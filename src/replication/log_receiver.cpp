@@ -69,8 +69,6 @@ Result<> LogReceiver::handle_append(Message::Append& append) {
     log.append_entry(decode_term(append.term()), std::move(payload), state_.clock.get_time());
   }
   state_.commit_index = std::max(state_.commit_index, append.commit_index());
-  state_.apply_entries(state_.commit_index);
-  log.discard_prefix(state_.commit_index, state_.config.retention_size);
   return {};
 }
 

@@ -78,7 +78,7 @@ std::vector<Message> LogSender::take_messages(bool defers_commit_notice) {
     messages.emplace_back().mutable_probe();
     messages.back().set_session(session_.id);
   }
-  while (has_unsent_data(defers_commit_notice) && session_.in_flight_size < state_.config.window_size) {
+  while (has_unsent_data(defers_commit_notice) && has_window_space()) {
     Message& message = messages.emplace_back();
     const std::size_t size =
         kMessageOverhead +

@@ -23,6 +23,7 @@ class LogSender {
   // The messages lack the fields that identify the group, epoch and incarnations.
   std::vector<Message> take_messages(bool defers_commit_notice);
 
+  bool has_sendable_chunk() const { return session_.phase == Phase::snapshot && has_window_space(); }
   bool is_required() const { return is_required_; }
   // The follower's log equals the active's up to this index.
   LogIndex get_match_index() const { return match_index_; }
@@ -56,6 +57,7 @@ class LogSender {
   // These two return the size that the message occupies in the window.
   std::size_t fill_snapshot_message(Message& message);
   std::size_t fill_append(Message::Append& append);
+  bool has_window_space() const { return session_.in_flight_size < state_.config.window_size; }
   bool has_unsent_data(bool defers_commit_notice) const;
   Duration compute_lag() const;
 

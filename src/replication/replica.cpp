@@ -16,6 +16,7 @@ Replica::Replica(const Config& config, StateMachine& state_machine) : state_(con
 
 void Replica::handle_assignment(const failover::Assignment& assignment, TimePoint now) {
   state_.clock.advance_to(now);
+  apply_committed_entries();
   const bool is_new_epoch = assignment.epoch != assignment_.epoch || assignment.active != assignment_.active ||
                             (assignment.role == failover::Role::active) != is_active();
   if (is_new_epoch || assignment.switchover_phase != assignment_.switchover_phase) {
@@ -99,6 +100,7 @@ Result<> Replica::handle_message(std::string_view message, TimePoint now) {
   }
   const Incarnation source{decoded.sender_incarnation()};
   if (receiver_ && assignment_.active->incarnation == source) {
+    if (!decoded.has_append() || decoded.append().previous_index() < state_.commit_index) apply_committed_entries();
     return receiver_->handle_message(decoded);
   }
   for (auto& [member, sender] : senders_) {
@@ -143,6 +145,16 @@ std::vector<OutgoingMessage> Replica::take_messages(bool defers_commit_notice) {
     messages.push_back(encode_message(*reply, *assignment_.active));
   }
   return messages;
+}
+
+bool Replica::has_sendable_chunk() const {
+  return std::ranges::any_of(senders_, [](const auto& entry) { return entry.second.has_sendable_chunk(); });
+}
+
+void Replica::apply_committed_entries() {
+  if (!has_unapplied_entries()) return;
+  state_.apply_entries(state_.commit_index);
+  state_.log.discard_prefix(state_.commit_index, state_.config.retention_size);
 }
 
 OutgoingMessage Replica::encode_message(Message& message, failover::Member destination) const {

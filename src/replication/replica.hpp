@@ -21,7 +21,7 @@ struct OutgoingMessage {
 };
 
 // After each batch of inputs, and at least every 10 ms: release the effects of entries up to get_commit_index, send
-// take_messages, and pass get_progress to the coordinator if it has changed.
+// take_messages, call apply_committed_entries, and pass get_progress to the coordinator if it has changed.
 class Replica {
  public:
   Replica(const Config& config, StateMachine& state_machine);
@@ -48,6 +48,11 @@ class Replica {
   // Returns what the windows allow, with at most one snapshot chunk per follower, so that a call is short.
   // With `defers_commit_notice`, a new commit index is sent only together with an entry.
   std::vector<OutgoingMessage> take_messages(bool defers_commit_notice = false);
+  // True if take_messages would return another snapshot chunk.
+  bool has_sendable_chunk() const;
+  // A follower applies entries here instead of on receipt, so that its confirmation need not wait for them.
+  void apply_committed_entries();
+  bool has_unapplied_entries() const { return state_.applied_index < state_.commit_index; }
   failover::Progress get_progress(TimePoint now);
 
   LogIndex get_last_index() const;

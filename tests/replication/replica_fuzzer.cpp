@@ -27,6 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         replica.append_entry(machine.values.emplace_back("entry"), {});
       }
       replica.take_messages();
+      replica.apply_committed_entries();
       replica.get_progress({});
       check_invariant(replica.get_commit_index() <= replica.get_last_index(), "the commit index is within the log");
     }

@@ -53,6 +53,7 @@ class ReplicaTest : public testing::Test {
   // Returns the messages, including those that were dropped because they go to `unreachable`.
   std::vector<OutgoingMessage> send_messages(int source, int unreachable = -1) {
     std::vector<OutgoingMessage> messages = nodes[source].replica.take_messages();
+    nodes[source].replica.apply_committed_entries();
     deliver_messages(messages, unreachable);
     return messages;
   }
