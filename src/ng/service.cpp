@@ -1,14 +1,20 @@
 #include "ng/service.hpp"
 
-#include "api/front_end_loop.hpp"
+#include "common/slab.hpp"
 #include "common/text.hpp"
 #include "ng/front_end.hpp"
+#include "ng/shard_queue.hpp"
 
 namespace pomona::ng {
 
 namespace {
 
 constexpr std::size_t kShardCount = 3;
+// With more requests than this in flight in one shard, batches are large enough to be worth a wake-up.
+constexpr std::size_t kMaxInlineRequestCount = 8;
+// Each shard takes at most 1 / kInlineTimeDivisor of its caller's time, averaged over kInlineTimeWindow.
+constexpr int kInlineTimeDivisor = 5;
+constexpr Duration kInlineTimeWindow = 3ms;
 
 // Finds the call-id of a bencode request without decoding the request; other requests yield an empty string. A wrong
 // result is harmless: it only selects a thread, and every write is conditional on the call's version.
@@ -27,36 +33,75 @@ std::string_view find_shard_key(std::string_view payload) {
 class Service::Shard : private api::CallBackend {
  public:
   Shard(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram)
-      : backend_(backend), front_end_(config, *this, send_datagram) {
-    loop_.start_thread("ng");
-  }
+      : backend_(backend), front_end_(config, *this, send_datagram) {}
 
-  ~Shard() override { loop_.stop_thread(); }
+  ~Shard() override { inbox_->queue.close(); }
 
   // Checks the source first, so that other hosts cannot fill the queue.
   void receive_datagram(dataplane::ControlDatagram datagram) {
-    if (!front_end_.is_allowed_source(datagram.remote.address) || !datagrams_.push(std::move(datagram))) {
-      front_end_.count_dropped_datagram();
+    if (!front_end_.is_allowed_source(datagram.remote.address) || queued_datagram_count_ >= kMaxPendingCount) {
+      return front_end_.count_dropped_datagram();
     }
+    ++queued_datagram_count_;
+    inbox_->push_input(std::move(datagram));
   }
 
   Counters get_counters() const { return front_end_.get_counters(); }
 
  private:
+  struct Completion {
+    std::uint64_t handler_id = 0;
+    control::Response response;
+  };
+
+  using Input = std::variant<dataplane::ControlDatagram, Completion>;
+
+  // Shared with the backend's handlers, which may outlive the shard.
+  struct Inbox {
+    explicit Inbox(Shard* shard) : queue(std::bind_front(&Shard::process_inputs, shard)) {}
+
+    void push_input(Input input) {
+      const TimePoint start_time = Clock::now();
+      if (queue.push_item(std::move(input),
+                          request_count <= kMaxInlineRequestCount && start_time >= budget_time.load())) {
+        budget_time = std::max(budget_time.load(), start_time - kInlineTimeWindow) +
+                      (Clock::now() - start_time) * kInlineTimeDivisor;
+      }
+    }
+
+    // Submitted to the backend and not yet processed.
+    std::atomic<std::size_t> request_count = 0;
+    // A token bucket: work on the caller's thread moves this time forward, and it may not pass the present.
+    std::atomic<TimePoint> budget_time;
+    ShardQueue<Input> queue;
+  };
+
   void submit_request(control::Request request, api::ResponseHandler handler) override {
-    backend_.submit_request(std::move(request), loop_.bind_handler(std::move(handler)));
+    ++inbox_->request_count;
+    const std::uint64_t handler_id = handlers_.insert_value(std::move(handler));
+    backend_.submit_request(std::move(request), [inbox = inbox_, handler_id](control::Response response) {
+      inbox->push_input(Completion{handler_id, std::move(response)});
+    });
   }
 
-  void process_datagrams(const std::vector<dataplane::ControlDatagram>& datagrams) {
+  void process_inputs(std::vector<Input>& inputs) {
     const WallTime now = std::chrono::system_clock::now();
-    for (const dataplane::ControlDatagram& datagram : datagrams) front_end_.receive_datagram(datagram, now);
+    for (Input& input : inputs) {
+      if (auto* completion = std::get_if<Completion>(&input)) {
+        --inbox_->request_count;
+        handlers_.extract_value(completion->handler_id)(std::move(completion->response));
+      } else {
+        --queued_datagram_count_;
+        front_end_.receive_datagram(std::get<dataplane::ControlDatagram>(input), now);
+      }
+    }
   }
 
   api::CallBackend& backend_;
-  api::FrontEndLoop loop_;
   FrontEnd front_end_;
-  api::BatchQueue<dataplane::ControlDatagram> datagrams_{loop_.get_context(), kMaxPendingCount,
-                                                         std::bind_front(&Shard::process_datagrams, this)};
+  Slab<api::ResponseHandler> handlers_;
+  std::atomic<std::size_t> queued_datagram_count_ = 0;
+  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(this);
 };
 
 Service::Service(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram) {

@@ -1,4 +1,5 @@
-// Runs the ng front end on its own threads. The call-id selects the thread.
+// Runs the ng front end on its own threads. The call-id selects the thread. While few commands are in flight, the
+// caller's thread does the work instead, because that takes less time than a wake-up (journal/setup-latency.md).
 #pragma once
 
 #include <functional>
@@ -27,12 +28,12 @@ using DatagramSender = std::function<void(dataplane::ControlDatagram)>;
 
 class Service {
  public:
-  // `send_datagram` is called on the service's threads, concurrently.
+  // `send_datagram` is called on the service's threads and on its callers', concurrently.
   Service(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram);
   // Stops the threads. `backend` may still call or destroy the handlers that it holds.
   ~Service();
 
-  // Thread-safe; only enqueues `datagram`.
+  // Thread-safe, and never waits.
   void receive_datagram(dataplane::ControlDatagram datagram);
   Counters get_counters() const;
 

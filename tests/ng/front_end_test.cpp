@@ -174,7 +174,7 @@ TEST_F(FrontEnd, QueryReportsDialogAndTotals) {
   EXPECT_EQ(reply.at_pointer("/totals/RTCP/errors"), 0);
 }
 
-TEST_F(FrontEnd, ServiceRepliesFromItsOwnThread) {
+TEST_F(FrontEnd, ServiceRepliesOnlyToAllowedSources) {
   std::promise<std::string> reply;
   ng::Service service(make_ng_config(), backend,
                       [&](const dataplane::ControlDatagram& datagram) { reply.set_value(datagram.payload); });
