@@ -3,13 +3,23 @@
 #include <pthread.h>
 
 #include <boost/asio/executor_work_guard.hpp>
+#include <deque>
+
+#include "common/prefetch.hpp"
 
 namespace pomona::api {
 
-// The queue needs no capacity of its own: the front ends bound their requests in flight.
-FrontEndLoop::FrontEndLoop()
-    : completions_(std::make_shared<BatchQueue<Completion>>(context_, SIZE_MAX,
-                                                            std::bind_front(&FrontEndLoop::run_handlers, this))) {}
+FrontEndLoop::FrontEndLoop() : completions_(&create_queue()) {}
+
+// Queues last until the process ends, because handlers may outlive their loop. With a shared_ptr instead, each handler
+// would need an allocation and a reference count, both of which move between cores.
+BatchQueue<FrontEndLoop::Completion>& FrontEndLoop::create_queue() {
+  static std::mutex mutex;
+  static std::deque<BatchQueue<Completion>> queues;
+  const std::lock_guard lock(mutex);
+  // The queue needs no capacity of its own: the front ends bound their requests in flight.
+  return queues.emplace_back(context_, SIZE_MAX, std::bind_front(&FrontEndLoop::run_handlers, this));
+}
 
 FrontEndLoop::~FrontEndLoop() { stop_thread(); }
 
@@ -36,6 +46,11 @@ ResponseHandler FrontEndLoop::bind_handler(ResponseHandler handler) {
 }
 
 void FrontEndLoop::run_handlers(std::vector<Completion>& completions) {
+  for (const Completion& completion : completions) {
+    handlers_.prefetch_value(completion.handler_id);
+    const auto& calls = completion.response.calls;
+    if (!calls.empty()) prefetch_bytes(calls.data(), sizeof(control::CallRecord));
+  }
   for (Completion& completion : completions) {
     handlers_.extract_value(completion.handler_id)(std::move(completion.response));
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
-#include <memory>
 #include <thread>
 
 #include "api/backend.hpp"
@@ -32,10 +31,11 @@ class FrontEndLoop {
     control::Response response;
   };
 
+  BatchQueue<Completion>& create_queue();
   void run_handlers(std::vector<Completion>& completions);
 
   boost::asio::io_context context_{1};
-  std::shared_ptr<BatchQueue<Completion>> completions_;
+  BatchQueue<Completion>* completions_;
   Slab<ResponseHandler> handlers_;
   std::thread thread_;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/prefetch.hpp"
 #include "common/result.hpp"
 
 namespace pomona {
@@ -31,6 +32,8 @@ class Slab {
     free_indexes_.push_back(key % kCapacity);
     return std::exchange(value, {});
   }
+
+  void prefetch_value(std::uint64_t key) const { prefetch_line(&entries_[key % kCapacity]); }
 
  private:
   static constexpr std::uint64_t kCapacity = 1 << 23;
