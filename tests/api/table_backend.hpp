@@ -5,6 +5,7 @@
 #include "api/backend.hpp"
 #include "api/call_record.hpp"
 #include "control/call_service.hpp"
+#include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {
 
@@ -26,6 +27,8 @@ class TableBackend : public api::Backend, private control::Effects {
       engine.set_quota(kEngineCapacity);
       engine.set_is_up(true);
     });
+    links_.activate_links(Epoch{});
+    connect_engine();
     status_.control = {.is_serving = true, .engines = {{"engine-0", "rack-1", {}, true, true, false, 100, 80, 20, 20}}};
   }
 
@@ -71,6 +74,7 @@ class TableBackend : public api::Backend, private control::Effects {
     const std::lock_guard lock(mutex_);
     state_.take_entry();
     state_.advance_time(state_.get_time() + duration);
+    connect_engine();
   }
 
   // Requests take effect, but their responses wait for release_responses.
@@ -118,6 +122,16 @@ class TableBackend : public api::Backend, private control::Effects {
                                   .port_count = port_count},
             .group_prefixes = {{*parse_ipv4_prefix("198.18.0.0/15"), GroupId{0}},
                                {*parse_ipv4_prefix("198.19.0.0/16"), GroupId{1}}}};
+  }
+
+  // Admission requires a recent answer from the engine.
+  void connect_engine() {
+    proto::EngineMessage message;
+    *message.mutable_registration() = make_registration(0, kEngineCapacity);
+    links_.handle_disconnection({});
+    get_value_or_throw(links_.handle_message({}, message.SerializeAsString()));
+    message.mutable_demand_receipt();
+    get_value_or_throw(links_.handle_message({}, message.SerializeAsString()));
   }
 
   control::Response execute_request(const control::Request& request) {

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "control/engine_links.hpp"
+#include "tests/support/engine_registration.hpp"
 
 namespace pomona::control {
 namespace {
@@ -26,13 +27,7 @@ void handle_messages(const std::string& input) {
 
   // Connection 0 starts registered; connection 1 takes over after each error.
   proto::EngineMessage message;
-  proto::Register& registration = *message.mutable_registration();
-  registration.set_protocol_version(1);
-  registration.set_name("engine");
-  registration.set_incarnation(1);
-  registration.set_run_id(1);
-  registration.set_media_address(1);
-  registration.set_capacity(100);
+  *message.mutable_registration() = test::make_registration(0, 100);
   ConnectionId connection{0};
   check_invariant(links.handle_message(connection, message.SerializeAsString()).has_value(), "the engine registers");
   for (const auto payload : absl::StrSplit(input, '\n')) {

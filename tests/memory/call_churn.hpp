@@ -3,9 +3,9 @@
 
 #include <random>
 
-#include "common/engine_protocol.hpp"
 #include "control/controller.hpp"
 #include "control/prefetch.hpp"
+#include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {
 
@@ -25,13 +25,7 @@ class ChurnRelay final : private control::Effects {
   void register_engines(std::uint32_t capacity, TimePoint now) {
     for (std::uint32_t index = 0; index < kEngineCount; ++index) {
       proto::EngineMessage message;
-      proto::Register& registration = *message.mutable_registration();
-      registration.set_protocol_version(kEngineProtocolVersion);
-      registration.set_name(fmt::format("engine-{}", index));
-      registration.set_incarnation(index + 1);
-      registration.set_run_id(index + 1);
-      registration.set_media_address(index + 1);
-      registration.set_capacity(capacity);
+      *message.mutable_registration() = make_registration(index, capacity);
       receive_from_engine(index, message, now);
       message.mutable_inventory();
       receive_from_engine(index, message, now);

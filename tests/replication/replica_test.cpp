@@ -53,7 +53,6 @@ class ReplicaTest : public testing::Test {
   // Returns the messages, including those that were dropped because they go to `unreachable`.
   std::vector<OutgoingMessage> send_messages(int source, int unreachable = -1) {
     std::vector<OutgoingMessage> messages = nodes[source].replica.take_messages();
-    nodes[source].replica.apply_committed_entries();
     deliver_messages(messages, unreachable);
     return messages;
   }
@@ -62,6 +61,7 @@ class ReplicaTest : public testing::Test {
     for (const auto& [destination, payload] : messages) {
       if (to_underlying(destination) != unreachable) {
         EXPECT_TRUE(nodes[to_underlying(destination)].replica.handle_message(payload, now));
+        nodes[to_underlying(destination)].replica.apply_committed_entries();
       }
     }
   }
