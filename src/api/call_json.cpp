@@ -6,6 +6,7 @@
 
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
+#include "common/text.hpp"
 #include "sdp/codecs.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -145,7 +146,8 @@ Result<proto::Call> patch_call(proto::Call call, std::string_view body) {
   std::array<unsigned char, 2048> buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
   json::error_code syntax_error;
-  const json::value document = json::parse(body, syntax_error, &memory, {.max_depth = kMaxJsonDepth});
+  const json::value document =
+      json::parse(skip_byte_order_mark(body), syntax_error, &memory, {.max_depth = kMaxJsonDepth});
   if (syntax_error) return make_error("body: invalid JSON: {}", syntax_error.message());
   std::string error;
   read_call(Field(document, error), call);

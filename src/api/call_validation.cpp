@@ -34,7 +34,7 @@ Result<> validate_service(const proto::Service& service, int leg_count) {
   const std::string& prompt = service.prompt();
   if (service.type() != proto::Service::TYPE_PROMPT) {
     if (!prompt.empty()) return make_error("service.prompt: {:?} requires service.type prompt", prompt);
-  } else if (prompt.empty() || prompt.starts_with('.') || prompt.find('/') != std::string::npos ||
+  } else if (prompt.starts_with('.') || prompt.find('/') != std::string::npos ||
              std::ranges::any_of(prompt, absl::ascii_iscntrl)) {
     return make_error("service.prompt: {:?} is not the name of a file in the engines' prompt directory", prompt);
   }

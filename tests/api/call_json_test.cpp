@@ -22,6 +22,17 @@ TEST(CallJson, AppliesDefaults) {
             R"(dtmf_payload_type: 101 ptime_ms: 20 } service { } cost: 1)");
 }
 
+TEST(CallJson, SkipsAByteOrderMark) {
+  const std::string body = test::make_echo_call_body();
+  EXPECT_EQ(parse_call("a", "\xEF\xBB\xBF" + body + "\r\n").value().ShortDebugString(),
+            parse_call("a", body).value().ShortDebugString());
+}
+
+TEST(CallJson, PromptNeedsNoFileName) {
+  const proto::Call call = parse_call("a", make_body("", R"("service": {"type": "prompt"})")).value();
+  EXPECT_EQ(call.service().ShortDebugString(), "type: TYPE_PROMPT");
+}
+
 TEST(CallJson, ReadsEveryField) {
   const proto::Call call = parse_call("a", R"({
       "legs": [{"payload_type": 99, "codec": "OPUS", "remote": "1.0.0.0:2", "remote_rtcp": "1.0.0.1:9", "ptime_ms": 40,
@@ -66,7 +77,6 @@ TEST(CallJson, ErrorsNameFieldAndValue) {
       {make_body("", R"("request_order": 18446744073709551616)"), "request_order: "},
       {make_body("", R"("priority": "high")"), R"(priority: "high" is not one of normal, emergency)"},
       {make_body("", R"("service": {"type": "bridge"})"), "legs: the leg count is 1"},
-      {make_body("", R"("service": {"type": "prompt"})"), R"(service.prompt: "" is not)"},
       {make_body("", R"("service": {"type": "prompt", "prompt": "../a.wav"})"), R"(service.prompt: "../a.wav")"},
       {make_body("", R"("service": {"type": "echo", "prompt": "a.wav"})"), "requires service.type prompt"},
   };
