@@ -43,6 +43,8 @@ struct Patch {
   std::string body;
   // Absent for "If-Match: *".
   std::optional<std::uint32_t> expected_version;
+  // A write fails if another one came after its read. That may be a copy of this request, so it reads again.
+  int remaining_attempt_count = 8;
 };
 
 Result<std::optional<std::uint32_t>> parse_if_match(std::string_view text) {
@@ -53,24 +55,50 @@ Result<std::optional<std::uint32_t>> parse_if_match(std::string_view text) {
   return make_error("If-Match: {:?} is not * or the ETag of a call", text);
 }
 
-void apply_patch(const Patch& patch, const control::Response& current, PendingResponse pending) {
+void start_patch(const std::string& id, Patch patch, PendingResponse pending);
+
+void apply_patch(Patch patch, const control::Response& current, PendingResponse pending) {
   if (current.outcome != control::Outcome::ok) return pending.send_failure(current);
   const control::CallRecord& record = current.calls.at(0);
   Result<proto::Call> call = patch_call(parse_description(record), patch.body);
   if (!call) return pending.send_response(make_invalid_response(call.error()));
 
   // A retry whose first attempt took effect succeeds (RFC 9110, section 13.1.1).
-  const bool is_retry = record.version > 1 && patch.expected_version == record.version - 1 &&
+  const bool is_retry = record.version > 1 &&
+                        patch.expected_version.value_or(record.version - 1) == record.version - 1 &&
                         call->SerializeAsString() == record.description;
-  if (is_retry) return pending.send_response(format_call_response<format_call>(current));
+  const HandlerContext& context = pending.get_context();
+  if (is_retry) {
+    auto handler = [pending = std::move(pending), current](const control::Response& result) {
+      if (result.outcome != control::Outcome::ok) return pending.send_failure(result);
+      pending.send_response(format_call_response<format_call>(current));
+    };
+    return context.backend.submit_request(control::GetCall{.id = record.id, .waits_for_drain = true},
+                                          context.loop.bind_handler(std::move(handler)));
+  }
   if (patch.expected_version.value_or(record.version) != record.version) {
     return pending.send_failure(
         {control::Outcome::version_mismatch,
          fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, record.version)});
   }
-  Backend& backend = pending.get_context().backend;
-  backend.submit_request(control::UpdateCall{*call, record.version},
-                         std::move(pending).make_handler(format_call_response<format_call>));
+  auto handler = [id = record.id, patch = std::move(patch),
+                  pending = std::move(pending)](const control::Response& result) mutable {
+    if (result.outcome == control::Outcome::version_mismatch && --patch.remaining_attempt_count > 0) {
+      return start_patch(id, std::move(patch), std::move(pending));
+    }
+    if (result.outcome != control::Outcome::ok) return pending.send_failure(result);
+    pending.send_response(format_call_response<format_call>(result));
+  };
+  context.backend.submit_request(control::UpdateCall{*call, record.version},
+                                 context.loop.bind_handler(std::move(handler)));
+}
+
+void start_patch(const std::string& id, Patch patch, PendingResponse pending) {
+  const HandlerContext& context = pending.get_context();
+  auto handler = [patch = std::move(patch), pending = std::move(pending)](const control::Response& current) mutable {
+    apply_patch(std::move(patch), current, std::move(pending));
+  };
+  context.backend.submit_request(control::GetCall{id}, context.loop.bind_handler(std::move(handler)));
 }
 
 Result<control::ListCalls> parse_page_parameters(const boost::urls::url_view& url) {
@@ -103,10 +131,7 @@ void update_call(Exchange& exchange) {
   }
   const auto expected_version = parse_if_match(if_match);
   if (!expected_version) return exchange.send_response(make_invalid_response(expected_version.error()));
-  auto handler = [patch = Patch{exchange.request.body(), *expected_version}, pending = PendingResponse(exchange)](
-                     const control::Response& current) mutable { apply_patch(patch, current, std::move(pending)); };
-  exchange.context.backend.submit_request(control::GetCall{exchange.path_parameter},
-                                          exchange.context.loop.bind_handler(std::move(handler)));
+  start_patch(exchange.path_parameter, {exchange.request.body(), *expected_version}, PendingResponse(exchange));
 }
 
 void get_call(Exchange& exchange) {

@@ -165,7 +165,9 @@ PendingResponse CallService::execute(const DeleteCall& request) {
 PendingResponse CallService::execute(const GetCall& request) const {
   const rules::Rule* rule = table_.find_rule(request.id);
   if (rule == nullptr) return {.response = make_not_found(request.id)};
-  return {.response = {.calls = {describe_call(*rule)}}, .includes_statistics = request.includes_statistics};
+  return {.response = {.calls = {describe_call(*rule)}},
+          .waits_for_drain = request.waits_for_drain,
+          .includes_statistics = request.includes_statistics};
 }
 
 PendingResponse CallService::execute(const ListCalls& request) const {

@@ -43,6 +43,8 @@ struct GetCall {
   bool includes_statistics = false;
   // The response does not wait for a commit, so it may be stale or uncommitted. It is only for preparing a write.
   bool is_speculative = false;
+  // The response cannot overtake a packet that was sent under an earlier version of the call.
+  bool waits_for_drain = false;
 };
 
 // The largest ListCalls::limit.

@@ -43,6 +43,21 @@ TEST_F(Operations, PatchIsConditionalAndSafeToRetry) {
   EXPECT_EQ(send_request("PATCH /v1/calls/b", R"({"cost": 3})", make_if_match("*")).result_int(), 404);
 }
 
+TEST_F(Operations, OverlappingCopiesOfAPatchBothSucceed) {
+  send_request("PUT /v1/calls/a", make_echo_call_body());
+  for (const auto& [version, body] : {std::pair{R"("1")", R"({"cost": 2})"}, {"*", R"({"cost": 3})"}}) {
+    backend.hold_responses();
+    std::deque<PipeliningClient> clients;
+    while (clients.size() < 2) {
+      clients.emplace_back(server->get_port())
+          .write_text(format_request("PATCH /v1/calls/a", body, make_if_match(version)));
+    }
+    ASSERT_TRUE(wait_until([&] { return backend.get_held_count() == 2; }));
+    backend.release_responses();
+    for (PipeliningClient& client : clients) EXPECT_EQ(client.read_response().result_int(), 200) << version;
+  }
+}
+
 TEST_F(Operations, ListsEveryCallOnce) {
   std::multiset<std::string> expected_ids;
   for (int index = 0; index < 25; ++index) {

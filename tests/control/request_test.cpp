@@ -126,6 +126,7 @@ TEST_F(RtcpEndpointTest, ChangeIsAcknowledgedAfterTheDrainInterval) {
   execute_request(CreateCall{call});
   call.mutable_legs(0)->mutable_remote_rtcp()->set_port(6000);
   EXPECT_TRUE(waits_for_drain(UpdateCall{call, 1}));
+  EXPECT_TRUE(waits_for_drain(control::GetCall{.id = call.id(), .waits_for_drain = true}));
 }
 
 TEST_F(RequestTest, EndpointIsSharedOnlyWhileAllLegsOptIn) {
