@@ -10,7 +10,7 @@ void FramePool::hold_frame(FrameList& list, Bytes frame, Duration timeout, std::
   const auto offset = list.frame_count < max_frame_count ? allocate_cell(frame.size()) : std::nullopt;
   if (!offset) return context_.count_drop(DropReason::hold_overflow);
   get_cell(*offset) = {context_.now + timeout, 0, static_cast<std::uint32_t>(frame.size())};
-  std::ranges::copy(frame, region_.get_pointer<std::uint8_t>(*offset + sizeof(Cell)));
+  std::memcpy(region_.get_pointer<std::uint8_t>(*offset + sizeof(Cell)), frame.data(), frame.size());
   (list.is_empty() ? list.first_offset : get_cell(list.last_offset).next_offset) = *offset;
   list.last_offset = *offset;
   ++list.frame_count;

@@ -9,6 +9,8 @@ namespace {
 
 // Long enough to empty a full receive queue.
 constexpr Duration kMaxDiscardDuration = 100ms;
+// A longer poll includes a further stall, which must not end the discarding.
+constexpr Duration kMaxDiscardTimePerPoll = 250us;
 constexpr Duration kTimerInterval = 1ms;
 // For conditions whose end wakes no worker: a missing lease and a full event queue.
 constexpr Duration kRetryInterval = 500us;
@@ -21,7 +23,9 @@ Duration Worker::poll_queues() {
   const Epoch fenced_epoch = shared.fenced_epoch;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
   if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) fence_time_ = context_.now;
-  if (context_.now - previous_poll_time > kMaxStallDelay) discard_deadline_ = context_.now + kMaxDiscardDuration;
+  const Duration poll_interval = context_.now - previous_poll_time;
+  remaining_discard_time_ -= std::min({poll_interval, kMaxDiscardTimePerPoll, remaining_discard_time_});
+  if (poll_interval > kMaxStallDelay) remaining_discard_time_ = kMaxDiscardDuration;
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
   const bool has_applied_commands = apply_commands();
@@ -93,7 +97,7 @@ void Worker::apply_command(const SetRole& command) {
   if (!is_replaced()) return;
   // The successor has already forwarded later packets than those that are waiting here.
   pool_.drop_frames(backlog_, DropReason::not_active);
-  discard_deadline_ = context_.now + kMaxDiscardDuration;
+  remaining_discard_time_ = kMaxDiscardDuration;
 }
 
 // Each poll ends with an empty transmit batch, and received frames that are held are looked up again when released. So

@@ -87,8 +87,8 @@ class Worker {
   Epoch fenced_epoch_{};
   TimePoint fence_time_;
   TimePoint next_timer_time_ = context_.now;
-  // Until this time, or until the port's queue is empty, received frames date from a stall.
-  TimePoint discard_deadline_ = TimePoint::min();
+  // For this much running time, or until the port's queue is empty, received frames date from a stall.
+  Duration remaining_discard_time_{};
   // The port's latest batch, until it is handled.
   std::span<const MutableBytes> unhandled_frames_;
   std::size_t last_batch_size_ = 0;

@@ -145,14 +145,14 @@ void Worker::receive_frames(Disposition disposition) {
   for (last_batch_size_ = 0; last_batch_size_ < kFramesPerPoll;) {
     if (unhandled_frames_.empty()) {
       unhandled_frames_ = queue.receive_frames();
-      if (unhandled_frames_.empty()) discard_deadline_ = TimePoint::min();
+      if (unhandled_frames_.empty()) remaining_discard_time_ = {};
       // A call's first packet must not overtake its SetLeg, so the next poll applies the commands first.
       if (unhandled_frames_.empty() || (commands.read_available() > 0 && !has_command_backlog)) return;
     }
     last_batch_size_ += unhandled_frames_.size();
     WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());
     disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
-    if (context_.now < discard_deadline_) disposition_ = Disposition::discard;
+    if (remaining_discard_time_ > Duration::zero()) disposition_ = Disposition::discard;
     handle_frames(std::exchange(unhandled_frames_, {}));
   }
 }
@@ -225,7 +225,7 @@ void Worker::divert_frame(Bytes frame) {
     return pool_.hold_frame(returned_frames_, frame, kRoleHoldTimeout);
   }
   std::uint8_t* const output = transmitter_.allocate_frame(frame.size(), Fencing::exempt);
-  std::ranges::copy(frame, output);
+  std::memcpy(output, frame.data(), frame.size());
   packet::set_mac_addresses(output, successor_mac, context_.mac);
   WorkerContext::add_count(context_.channel.counters.to_successor_frame_count);
 }

@@ -244,6 +244,19 @@ TEST_F(FencingTest, DropsMediaThatQueuedDuringALongStall) {
   EXPECT_EQ(get_drop_count(DropReason::queued_during_stall), 499U);
 }
 
+TEST_F(FencingTest, KeepsDroppingQueuedMediaAfterASecondShorterStall) {
+  activate_relay();
+  receive_media(0);
+  for (std::uint16_t index = 1; index <= 5000; ++index) inject_frame(make_remote_frame(leg, make_rtp(index)));
+  now += 10s;
+  for (std::size_t index = 0; index < dataplane.get_worker_count(); ++index) dataplane.poll_worker(index);
+  ASSERT_TRUE(port.has_pending_frames());
+  now += 150ms;
+  run_until_idle();
+  EXPECT_EQ(sent.to_engine.size(), 1U);
+  EXPECT_EQ(get_drop_count(DropReason::queued_during_stall), 5000U);
+}
+
 TEST_F(FencingTest, ProposesAgainAfterACanceledSwitchover) {
   activate_relay();
   commits_at_once = false;
