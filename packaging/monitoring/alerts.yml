@@ -37,6 +37,10 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} calls of group {{ $labels.group }} have no engine"}
+      - alert: PomonaCallsFailed
+        expr: increase(pomona_failed_calls_total[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "No engine of group {{ $labels.group }} could serve some calls"}
       - alert: PomonaCallsRefused
         expr: sum by (group, outcome) (rate(pomona_requests_total{outcome=~"no_.*|overloaded"}[1m])) > 0
         for: 1m

@@ -10,6 +10,9 @@
 namespace pomona::port {
 namespace {
 
+// A frame waits for at most two marks. That must be well below the relay's drain interval.
+constexpr Duration kMaxMarkAge = 20ms;
+
 void check_libxdp_result(int result, std::string_view operation) {
   if (result != 0) throw fmt::system_error(-result, "cannot {}", operation);
 }
@@ -110,6 +113,7 @@ std::uint8_t* XdpTransmitter::allocate_frame(std::size_t size) {
 }
 
 void XdpTransmitter::transmit_frames() {
+  if (is_marked_frame_unsent() && Clock::now() - mark_time_ > kMaxMarkAge) erase_unsent_frames();
   xsk_ring_prod& ring = socket_.transmit_ring_;
   std::uint32_t ring_index = 0;
   if (xsk_ring_prod__reserve(&ring, batch_.size(), &ring_index) != batch_.size()) {
@@ -121,6 +125,9 @@ void XdpTransmitter::transmit_frames() {
   batch_.clear();
   run_driver();
   reclaim_chunks();
+  if (is_marked_frame_unsent()) return;
+  marked_index_ = ring.cached_prod;
+  if (get_unsent_count() > 0) mark_time_ = Clock::now();
 }
 
 void XdpTransmitter::discard_frames() {
@@ -142,6 +149,10 @@ std::uint32_t XdpTransmitter::get_unsent_count() {
   return kTransmitChunkCount - xsk_prod_nb_free(&socket_.transmit_ring_, kTransmitChunkCount);
 }
 
+bool XdpTransmitter::is_marked_frame_unsent() {
+  return get_unsent_count() > socket_.transmit_ring_.cached_prod - marked_index_;
+}
+
 // In copy mode frames leave only inside the system call, at most 32 at a time.
 void XdpTransmitter::run_driver() {
   std::uint32_t unsent_count = get_unsent_count();
@@ -155,11 +166,14 @@ void XdpTransmitter::run_driver() {
   }
 }
 
-// Submitted frames cannot be withdrawn, and would leave when the interface comes up, perhaps after their call has
-// ended. No switch forwards a frame of zeros.
+// Submitted frames cannot be withdrawn, and would leave when the link comes up or unblocks, perhaps after their call
+// has ended. No switch forwards a frame of zeros.
 void XdpTransmitter::erase_unsent_frames() {
   xsk_ring_prod& ring = socket_.transmit_ring_;
-  for (std::uint32_t distance = get_unsent_count(); distance > 0; --distance) {
+  const std::uint32_t frame_count = std::min(get_unsent_count(), ring.cached_prod - erased_index_);
+  erased_index_ = ring.cached_prod;
+  drop_count_ += frame_count;
+  for (std::uint32_t distance = frame_count; distance > 0; --distance) {
     const xdp_desc& entry = *xsk_ring_prod__tx_desc(&ring, ring.cached_prod - distance);
     std::memset(socket_.umem_->get_data(entry.addr), 0, entry.len);
   }

@@ -80,10 +80,16 @@ class XdpTransmitter {
   void run_driver();
   void erase_unsent_frames();
   std::uint32_t get_unsent_count();
+  bool is_marked_frame_unsent();
 
   XdpSocket& socket_;
   std::vector<std::uint64_t> free_offsets_;
   std::vector<xdp_desc> batch_;
+  // The ring's producer index at `mark_time_`. One mark at a time measures how long frames wait in the ring.
+  std::uint32_t marked_index_ = 0;
+  TimePoint mark_time_;
+  // The producer index at the last erase_unsent_frames.
+  std::uint32_t erased_index_ = 0;
   // Takes the frames that are dropped because the driver holds every chunk.
   std::array<std::uint8_t, kMaxFrameSize> overflow_buffer_{};
   std::atomic<std::uint64_t> drop_count_ = 0;

@@ -106,6 +106,17 @@ TEST_F(XdpPortTest, DoesNotSendLaterWhatWasTransmittedWhileTheInterfaceWasDown) 
   EXPECT_EQ(frames.at(0), build_relay_frame(to_host, 2));
 }
 
+TEST_F(XdpPortTest, DoesNotSendLaterWhatWaitedBehindAStalledLink) {
+  const packet::EthernetHeader to_host{to_relay.source, to_relay.destination};
+  // The queued frames count against the socket's send buffer, so the others stay in its ring.
+  bridge.run_command("tc qdisc add dev host-port root tbf rate 1kbit burst 2000 limit 100mb");
+  send_frames(relay->get_queue(2), std::vector(2000, build_relay_frame(to_host, 1)));
+  bridge.run_command("tc qdisc delete dev host-port root");
+  receive_frames(host->get_queue(0), 2000, 100ms);
+  send_frames(relay->get_queue(2), {build_relay_frame(to_host, 2)});
+  EXPECT_EQ(receive_frames(host->get_queue(0), 1).at(0), build_relay_frame(to_host, 2));
+}
+
 TEST_F(XdpPortTest, ReopensAtOnce) {
   relay.reset();
   relay = bridge.open_port("relay", kVirtualAddress);

@@ -159,3 +159,8 @@ def test_active_corrects_an_announcement_from_the_previous_active(cluster: Clust
                    "the client's cache has accepted the announcement")
     wait_until(lambda: get_cached_mac(cluster, address) == active_mac, "the cache names the active", timeout_s=0.2)
     assert endpoint.is_heard_by(endpoint)
+
+
+def test_scenario_that_veth_cannot_carry_is_scaled(start_cluster: Callable[..., Cluster]) -> None:
+    scenario = "[cluster]\nengines = 4\nengine_capacity = 50000\n[traffic]\ncalls = 100000\nsetups_per_s = 0\n"
+    assert start_cluster(scenario, network="xdp").get_status()["call_count"] == 500
