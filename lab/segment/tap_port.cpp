@@ -15,6 +15,12 @@ namespace {
 // Identifies the port. The switch learns the host's own address from its frames.
 constexpr MacAddress kTapPortMac = {0x02, 't', 'a', 'p', 0, 0};
 constexpr int kBatchSize = 64;
+// With the segment's kMaxTransitDelay, this adds up to the relays' drain interval. An older frame could reach a port
+// that the host has given to another call.
+constexpr Duration kMaxQueueDelay = 40ms;
+// For frames from the host, which would otherwise be replayed after a stall of any length.
+constexpr Duration kMaxDeviceDelay = 300ms;
+constexpr Duration kIdlePollInterval = 4ms;
 
 }  // namespace
 
@@ -30,6 +36,7 @@ TapPort::TapPort(const std::string& interface_name, Endpoint segment)
 }
 
 void TapPort::copy_frames(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "segment-tap");
   port::Queue& queue = port_->get_queue(0);
   const port::Descriptor epoll = port::create_epoll();
   port::add_to_epoll(epoll, device_.get());
@@ -39,14 +46,27 @@ void TapPort::copy_frames(const std::stop_token& stop) {
   std::array<std::uint8_t, port::kMaxFrameSize> buffer{};
   static_assert(kBatchSize * port::kMaxFrameSize < 2 * port::kDefaultDatagramSize, "a batch fits the transmit batch");
 
+  // Every frame in the port's queue, or in the device's, has arrived after these times.
+  TimePoint empty_time = Clock::now();
+  TimePoint device_empty_time = empty_time;
   while (!stop.stop_requested()) {
-    waiter.wait_until_readable(epoll.get(), 1s);
-    // A write fails while the interface is down, which drops the frame as a real link does.
-    for (const Bytes frame : queue.receive_frames()) std::ignore = write(device_.get(), frame.data(), frame.size());
+    const TimePoint receive_time = Clock::now();
+    const auto frames = queue.receive_frames();
+    for (const Bytes frame : frames) {
+      if (Clock::now() - empty_time > kMaxQueueDelay) break;
+      // A write fails while the interface is down, which drops the frame as a real link does.
+      std::ignore = write(device_.get(), frame.data(), frame.size());
+    }
+    if (frames.empty()) {
+      empty_time = receive_time;
+      waiter.wait_until_readable(epoll.get(), kIdlePollInterval);
+    }
     for (int frame_count = 0; frame_count < kBatchSize; ++frame_count) {
       const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
       if (size < 0 && errno == EBADFD) return;  // The interface was deleted.
+      if (size < 0) device_empty_time = receive_time;
       if (size <= 0 || size > std::ssize(buffer)) break;
+      if (Clock::now() - device_empty_time > kMaxDeviceDelay) continue;
       std::memcpy(queue.allocate_frame(size), buffer.data(), size);
     }
     queue.transmit_frames();
