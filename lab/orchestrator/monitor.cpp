@@ -137,9 +137,14 @@ Result<> Monitor::check_readiness() const {
     const std::size_t standby_count = plan_.scenario.cluster.relays - 1;
     if (status.standbys.size() < standby_count)
       return make_error("group {} has {} of {} standbys", group, status.standbys.size(), standby_count);
+    std::size_t usable_count = 0;
     for (const auto& [name, engine] : status.engines) {
-      if (engine.is_usable) usable_engines.insert(name);
+      if (!engine.is_usable) continue;
+      usable_engines.insert(name);
+      ++usable_count;
     }
+    if (plan_.groups.size() > 1 && usable_count < std::min<std::size_t>(plan_.engines.size(), 2))
+      return make_error("group {} has only {} engines", group, usable_count);
     if (!status.is_serving) return make_error("the active relay of group {} is not serving", group);
   }
   for (const EnginePlan& engine : plan_.engines) {

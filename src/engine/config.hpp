@@ -20,7 +20,8 @@ struct Config {
   std::uint32_t capacity = 0;
   std::string failure_domain;
   GroupTable groups;
-  // The engine offers quota to at most this many groups, and is connected to at most kExtraGroupCount more.
+  // The engine offers quota to at most this many groups, and is connected to at most kExtraGroupCount more. It
+  // exceeds the limit if a group would otherwise have fewer than two engines.
   std::uint32_t max_served_group_count = 3;
   // How long the engine waits for a group to move its calls elsewhere before it drops them.
   Duration leave_timeout = 30s;

@@ -150,7 +150,9 @@ bool ControlPlane::is_finished(const Group& group, TimePoint now) const {
 
 // Returns a configured group that the engine could start to serve, cycling through them in random order.
 std::optional<GroupId> ControlPlane::select_next_candidate() {
-  const bool can_connect = groups_.size() < config_.max_served_group_count + kExtraGroupCount;
+  const bool can_connect =
+      groups_.size() <
+      std::max<std::size_t>(config_.max_served_group_count, count_groups(Phase::serving)) + kExtraGroupCount;
   for (std::size_t attempt = 0; attempt < 2 * config_.groups.size(); ++attempt) {
     if (candidates_.empty()) {
       for (const auto& [id, relays] : config_.groups) candidates_.push_back(id);
@@ -164,6 +166,10 @@ std::optional<GroupId> ControlPlane::select_next_candidate() {
 }
 
 void ControlPlane::start_visit(TimePoint now, Effects& effects) {
+  if (count_groups(Phase::serving) > config_.max_served_group_count) {
+    const ServedGroups served = list_served_groups();
+    if (const auto index = select_surplus_group(served.demands)) served.groups[*index]->phase = Phase::retiring;
+  }
   const std::optional<GroupId> id = select_next_candidate();
   if (!id) return;
   if (groups_.contains(*id)) {
@@ -178,6 +184,10 @@ void ControlPlane::evaluate_candidate(GroupId id, Group& candidate, Effects& eff
   const std::optional<GroupDemand>& demand = candidate.membership.get_demand();
   if (!demand || !candidate.membership.has_active_relay() || is_drained()) return;
   const ServedGroups served = list_served_groups();
+  if (is_needed_for_failover(*demand, served.demands)) {
+    mean_visit_interval_ = kMinVisitInterval;
+    return start_serving(id, effects);
+  }
   if (!should_serve_group(*demand, served.demands, config_.capacity)) return;
   if (count_groups(Phase::serving) >= config_.max_served_group_count) {
     const std::optional<std::size_t> retired_index = select_group_to_retire(*demand, served.demands);

@@ -10,6 +10,7 @@ constexpr double kJoinHeadroomRatio = 0.8;
 constexpr double kRetireHeadroomRatio = 0.5;
 // Even an idle group gets this many engines, so that its first calls find quota and survive an engine failure.
 constexpr std::uint32_t kMinEngineCount = 8;
+constexpr std::uint32_t kFailoverEngineCount = 2;
 
 double sum_requirements(std::span<const GroupDemand> groups) {
   double sum = 0;
@@ -65,6 +66,17 @@ std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, 
     return std::nullopt;
   }
   return best - served.begin();
+}
+
+bool is_needed_for_failover(const GroupDemand& candidate, std::span<const GroupDemand> served) {
+  // A group that reports no engine has not counted this one yet, and so says nothing about the pool's size.
+  return candidate.engine_count < kFailoverEngineCount && std::ranges::all_of(served, [](const GroupDemand& group) {
+           return group.engine_count > 0 && group.engine_count <= kFailoverEngineCount;
+         });
+}
+
+std::optional<std::size_t> select_surplus_group(std::span<const GroupDemand> served) {
+  return select_group_to_retire({.engine_count = kMinEngineCount}, served);
 }
 
 }  // namespace pomona::engine

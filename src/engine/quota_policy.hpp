@@ -34,4 +34,10 @@ bool should_serve_group(const GroupDemand& candidate, std::span<const GroupDeman
 // Returns the index in `served` of the group to give up in favor of `candidate`, if one can spare this engine.
 std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, std::span<const GroupDemand> served);
 
+// Returns whether `candidate` has no engine to fail over to, in a pool so small that no `served` group can spare one.
+bool is_needed_for_failover(const GroupDemand& candidate, std::span<const GroupDemand> served);
+
+// For an engine above its limit of groups: returns the index in `served` of one that has engines to spare.
+std::optional<std::size_t> select_surplus_group(std::span<const GroupDemand> served);
+
 }  // namespace pomona::engine

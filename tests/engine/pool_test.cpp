@@ -78,6 +78,23 @@ TEST_F(PoolTest, OtherGroupsGrowWhileAPartitionedGroupKeepsItsQuota) {
   EXPECT_EQ(pool.groups[1].get_demand().quota(), quota);
 }
 
+TEST(SmallPool, GivesEachGroupTwoEngines) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    const std::size_t group_count = 4 + seed % 5;
+    PoolModel pool{group_count, 2 + seed % 3, kCapacity, seed};
+    EXPECT_LE(pool.run_ramp(std::vector(group_count, 100.0), 10s).peak_granted_quota, kCapacity);
+    for (const GroupModel& group : pool.groups) EXPECT_GE(group.get_demand().engine_count(), 2U) << "seed " << seed;
+  }
+}
+
+TEST(QuotaPolicy, OnlyAGroupWithManyEnginesIsSurplus) {
+  std::vector<engine::GroupDemand> groups(4,
+                                          {.required_quota = 1, .total_quota = 90, .own_quota = 10, .engine_count = 8});
+  EXPECT_EQ(engine::select_surplus_group(groups), std::nullopt);
+  ++groups[2].engine_count;
+  EXPECT_EQ(engine::select_surplus_group(groups), 2U);
+}
+
 TEST(QuotaPolicy, GroupWithoutQuotaGetsSomeWhileAnotherIsShort) {
   const std::vector<engine::GroupDemand> groups{{.required_quota = 37, .total_quota = 28, .own_quota = 24},
                                                 {.required_quota = 5}};
