@@ -39,7 +39,8 @@ Segment::Segment(SegmentConfig config)
   if (!config_.epoch_file.empty()) {
     epoch_writer_.emplace(config_.epoch_file, [this] { return switch_.get_guard().get_epochs(); });
   }
-  for (std::size_t index = 0; index < config_.thread_count; ++index) {
+  const std::size_t worker_count = config_.thread_count + (config_.port_loads.empty() ? 0 : 1);
+  for (std::size_t index = 0; index < worker_count; ++index) {
     workers_.emplace_back(switch_, attachments_, config_.max_datagram_size, config_.seed * config_.thread_count + index,
                           records_, config_.max_transit_delay);
   }
@@ -234,6 +235,18 @@ Attachment* Segment::attach_queue(const port::DatagramHeader& header, Endpoint r
   return attachment.get();
 }
 
+std::size_t Segment::assign_worker(const port::DatagramHeader& header, bool is_relay) {
+  // Only one relay is active, so equal queue indexes can share a thread.
+  if (is_relay) return header.queue.index % config_.relay_thread_count;
+  const auto port_load = config_.port_loads.find(header.queue.mac_address);
+  const bool is_listed = port_load != config_.port_loads.end();
+  if (!is_listed && !config_.port_loads.empty()) return config_.thread_count;
+  const auto least_load =
+      std::min_element(worker_loads_.begin() + config_.relay_thread_count % config_.thread_count, worker_loads_.end());
+  *least_load += (is_listed ? port_load->second : 1) / header.queue_count;
+  return least_load - worker_loads_.begin();
+}
+
 std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::DatagramHeader header) {
   header.port_name = {};
   auto attachment = std::make_unique<Attachment>(Attachment{.port = port, .header = header});
@@ -246,16 +259,7 @@ std::unique_ptr<Attachment> Segment::create_attachment(PortIndex port, port::Dat
   }
 
   const bool is_relay = switch_.get_topology()->ports[port].is_relay;
-  if (is_relay) {
-    // Only one relay is active, so equal queue indexes can share a thread.
-    attachment->worker_index = header.queue.index % config_.relay_thread_count;
-  } else {
-    const auto least_load =
-        std::min_element(worker_loads_.begin() + config_.relay_thread_count % workers_.size(), worker_loads_.end());
-    const auto port_load = config_.port_loads.find(header.queue.mac_address);
-    *least_load += (port_load == config_.port_loads.end() ? 1 : port_load->second) / header.queue_count;
-    attachment->worker_index = least_load - worker_loads_.begin();
-  }
+  attachment->worker_index = assign_worker(header, is_relay);
   attachment->socket->bind_to(get_endpoint());
   workers_[attachment->worker_index].add_input(*attachment);
   if (is_relay) relay_attachments_.push_back(attachment.get());

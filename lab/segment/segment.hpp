@@ -25,7 +25,7 @@ struct SegmentConfig {
   std::size_t thread_count = 1;
   // The first `relay_thread_count` threads receive from the relays. Other ports use the rest, if there are any.
   std::size_t relay_thread_count = 1;
-  // The relative traffic of each port, for spreading queues over threads. A port that is not listed counts as 1.
+  // The relative traffic of each port, for spreading queues over threads. If it is not empty, the ports that it does not list share one additional thread, so that their traffic delays no other input.
   std::map<MacAddress, double> port_loads;
   // A busy thread starts one round of receiving and sending per interval, or per two if it sends to many queues. See
   // journal/segment-transport.md.
@@ -57,6 +57,7 @@ class Segment {
   void accept_datagrams(port::DatagramReceiver& receiver);
   Attachment* attach_queue(const port::DatagramHeader& header, Endpoint remote,
                            const std::optional<port::SharedFileAddress>& link_address);
+  std::size_t assign_worker(const port::DatagramHeader& header, bool is_relay);
   std::unique_ptr<Attachment> create_attachment(PortIndex port, port::DatagramHeader header);
 
   const SegmentConfig config_;
