@@ -25,7 +25,8 @@ struct SegmentConfig {
   std::size_t thread_count = 1;
   // The first `relay_thread_count` threads receive from the relays. Other ports use the rest, if there are any.
   std::size_t relay_thread_count = 1;
-  // The relative traffic of each port, for spreading queues over threads. If it is not empty, the ports that it does not list share one additional thread, so that their traffic delays no other input.
+  // The relative traffic of each port, for spreading queues over threads. If it is not empty, the ports that it does
+  // not list share one additional thread, so that their traffic delays no other input.
   std::map<MacAddress, double> port_loads;
   // A busy thread starts one round of receiving and sending per interval, or per two if it sends to many queues. See
   // journal/segment-transport.md.

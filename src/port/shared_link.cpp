@@ -25,6 +25,13 @@ constexpr int kRequiredSeals = F_SEAL_SHRINK | F_SEAL_SEAL;
 // The name includes the version of the file's layout.
 std::string format_file_name(std::uint64_t token) { return fmt::format("pomona-link-1-{:016x}", token); }
 
+// Ring 0 leads to the port, and ring 1 to the segment. The segment maps all chunks, because system calls would make its
+// threads slowest when they are behind, and would make them wait for each other on the file's lock.
+RingLayout make_layout(std::size_t ring_index, std::size_t data_size, bool is_port) {
+  return {ring_index * (sizeof(RingHeader) + data_size), data_size,
+          is_port ? std::min(data_size, kMaxPortMappedSize) : data_size};
+}
+
 }  // namespace
 
 void append_shared_file_address(std::vector<std::uint8_t>& datagram, const SharedFileAddress& address) {
@@ -51,8 +58,8 @@ SharedLink::SharedLink(const SharedFileAddress& address) : SharedLink(open_file(
 SharedLink::SharedLink(File file, bool is_port)
     : address_(file.address),
       file_(std::move(file.descriptor)),
-      reader_(file_, is_port ? 0 : sizeof(RingHeader) + file.data_size, file.data_size),
-      writer_(file_, is_port ? sizeof(RingHeader) + file.data_size : 0, file.data_size) {}
+      reader_(file_, make_layout(is_port ? 0 : 1, file.data_size, is_port)),
+      writer_(file_, make_layout(is_port ? 1 : 0, file.data_size, is_port)) {}
 
 SharedLink::File SharedLink::create_file(std::size_t buffer_size) {
   const std::uint64_t token = generate_random_integer();

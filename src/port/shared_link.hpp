@@ -8,6 +8,10 @@
 
 namespace pomona::port {
 
+// Chunks beyond this size fill only while a reader is behind. A port does not map them, so that they belong to the
+// kernel like a socket's buffer, instead of staying in its resident set.
+inline constexpr std::size_t kMaxPortMappedSize = 2 << 20;
+
 struct SharedFileAddress {
   std::uint32_t process_id = 0;
   std::uint32_t descriptor = 0;

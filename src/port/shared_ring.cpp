@@ -25,12 +25,12 @@ std::optional<RingDescriptor> find_published_descriptor(const RingHeader& header
 
 }  // namespace
 
-RingStorage::RingStorage(const Descriptor& file, std::size_t file_offset, std::size_t data_size)
+RingStorage::RingStorage(const Descriptor& file, const RingLayout& layout)
     : file_(file),
-      data_file_offset_(file_offset + sizeof(RingHeader)),
-      data_size_(data_size),
-      mapping_size_(sizeof(RingHeader) + std::min(data_size, kMaxMappedDataSize)),
-      mapping_(mmap(nullptr, mapping_size_, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), file_offset)) {
+      data_file_offset_(layout.file_offset + sizeof(RingHeader)),
+      data_size_(layout.data_size),
+      mapping_size_(sizeof(RingHeader) + layout.mapped_size),
+      mapping_(mmap(nullptr, mapping_size_, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), layout.file_offset)) {
   if (mapping_ == MAP_FAILED) throw fmt::system_error(errno, "cannot map {} bytes of shared memory", mapping_size_);
 }
 
@@ -58,14 +58,14 @@ bool RingStorage::write_data(std::size_t offset, Bytes prefix, Bytes body) const
   return std::cmp_equal(pwritev(file_.get(), vectors.data(), vectors.size(), data_file_offset_ + offset), size);
 }
 
-RingWriter::RingWriter(const Descriptor& file, std::size_t file_offset, std::size_t data_size)
-    : storage_(file, file_offset, data_size), chunk_end_indexes_(data_size / kRingChunkSize) {
+RingWriter::RingWriter(const Descriptor& file, const RingLayout& layout)
+    : storage_(file, layout), chunk_end_indexes_(layout.data_size / kRingChunkSize) {
   const RingHeader& header = storage_.get_header();
   const std::uint64_t released_index = header.released_index;
   for (std::size_t distance = 0; distance < kRingDescriptorCount; ++distance) {
     const auto descriptor = find_published_descriptor(header, released_index + distance);
     if (!descriptor) break;
-    if (descriptor->offset < data_size) {
+    if (descriptor->offset < layout.data_size) {
       chunk_end_indexes_[descriptor->offset / kRingChunkSize] = released_index + distance + 1;
     }
   }
@@ -127,8 +127,8 @@ bool RingWriter::take_wake_request() {
   return has_request != 0 && has_request.exchange(0) != 0;
 }
 
-RingReader::RingReader(const Descriptor& file, std::size_t file_offset, std::size_t data_size)
-    : storage_(file, file_offset, data_size), read_index_(storage_.get_header().read_index) {}
+RingReader::RingReader(const Descriptor& file, const RingLayout& layout)
+    : storage_(file, layout), read_index_(storage_.get_header().read_index) {}
 
 std::span<const ReceivedDatagram> RingReader::read_datagrams() {
   RingHeader& header = storage_.get_header();

@@ -17,9 +17,6 @@ inline constexpr std::size_t kRingChunkSize = 64 << 10;
 inline constexpr std::size_t kRingDescriptorCount = 8192;
 // With its timestamp, a quarter of a chunk.
 inline constexpr std::size_t kMaxRingDatagramSize = kRingChunkSize / 4 - sizeof(SocketClock::time_point);
-// Chunks beyond this offset fill only while the reader is stalled. They are accessed by system calls, and so belong to
-// the kernel like a socket's buffer, instead of staying in the resident set.
-inline constexpr std::size_t kMaxMappedDataSize = 2 << 20;
 
 struct RingDescriptor {
   // Of the timestamp, which the datagram follows.
@@ -41,11 +38,19 @@ struct alignas(kRingChunkSize) RingHeader {
 };
 static_assert(std::atomic<RingDescriptor>::is_always_lock_free);
 
-// One ring's part of a file.
+// One ring's part of a file. All values are multiples of kRingChunkSize.
+struct RingLayout {
+  std::size_t file_offset = 0;
+  // Of all chunks.
+  std::size_t data_size = 0;
+  // Of the first chunks, which this process maps. It accesses the others by system calls.
+  std::size_t mapped_size = 0;
+};
+
 class RingStorage {
  public:
-  // `file` must outlive it. `file_offset` and `data_size` are multiples of kRingChunkSize. Throws std::system_error.
-  RingStorage(const Descriptor& file, std::size_t file_offset, std::size_t data_size);
+  // `file` must outlive it. Throws std::system_error.
+  RingStorage(const Descriptor& file, const RingLayout& layout);
   ~RingStorage();
   RingStorage(const RingStorage&) = delete;
 
@@ -76,7 +81,7 @@ class RingWriter {
   };
 
   // Continues after the datagrams of an earlier writer. The parameters are those of RingStorage.
-  RingWriter(const Descriptor& file, std::size_t file_offset, std::size_t data_size);
+  RingWriter(const Descriptor& file, const RingLayout& layout);
 
   // Drops `datagram` if the ring is full. It has at most kMaxRingDatagramSize bytes. Thread-safe.
   void write_datagram(Cursor& cursor, Bytes datagram, SocketClock::time_point now);
@@ -99,7 +104,7 @@ class RingWriter {
 class RingReader {
  public:
   // Continues after the datagrams that an earlier reader took. The parameters are those of RingStorage.
-  RingReader(const Descriptor& file, std::size_t file_offset, std::size_t data_size);
+  RingReader(const Descriptor& file, const RingLayout& layout);
 
   // The datagrams are valid and writable until the next call. Their `arrival_time` is the writer's `now`.
   std::span<const ReceivedDatagram> read_datagrams();

@@ -41,7 +41,7 @@ std::vector<std::uint32_t> read_serial_numbers(SharedLink& link) {
 
 class SharedLinkTest : public testing::Test {
  protected:
-  static constexpr std::size_t kBufferSize = 2 * kMaxMappedDataSize;
+  static constexpr std::size_t kBufferSize = 2 * kMaxPortMappedSize;
 
   SharedLink port{kBufferSize};
   std::unique_ptr<SharedLink> segment = std::make_unique<SharedLink>(port.get_address());

@@ -7,17 +7,17 @@ using namespace pomona;
 using namespace pomona::port;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  constexpr std::size_t kDataSize = 2 * kMaxMappedDataSize;
+  constexpr RingLayout kLayout{.data_size = 2 * kMaxPortMappedSize, .mapped_size = kMaxPortMappedSize};
   const Bytes input(data, std::min(size, kMaxRingDatagramSize));
   parse_shared_file_address(input);
   const Descriptor file(memfd_create("fuzzer", 0));
-  check_system_call(ftruncate(file.get(), sizeof(RingHeader) + kDataSize), "resize the file");
-  const RingStorage storage(file, 0, kDataSize);
+  check_system_call(ftruncate(file.get(), sizeof(RingHeader) + kLayout.data_size), "resize the file");
+  const RingStorage storage(file, kLayout);
   std::ranges::copy(input, reinterpret_cast<std::uint8_t*>(&storage.get_header()));
 
   RingWriter::Cursor cursor;
-  RingWriter(file, 0, kDataSize).write_datagram(cursor, input, {});
-  RingReader reader(file, 0, kDataSize);
+  RingWriter(file, kLayout).write_datagram(cursor, input, {});
+  RingReader reader(file, kLayout);
   for (const ReceivedDatagram& datagram : reader.read_datagrams()) std::ranges::fill(datagram.bytes, 0);
   return 0;
 }
