@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #include <boost/align/align_up.hpp>
 
@@ -21,6 +24,25 @@ std::uint16_t get_generation(std::uint64_t index) { return index / kRingDescript
 std::optional<RingDescriptor> find_published_descriptor(const RingHeader& header, std::uint64_t index) {
   const RingDescriptor descriptor = header.descriptors[index % kRingDescriptorCount];
   return descriptor.generation == get_generation(index) ? std::optional(descriptor) : std::nullopt;
+}
+
+// Ordinary stores first fetch each cache line from the core that read it last. Non-temporal stores do not, and they
+// keep the writer's own tables in its cache.
+void copy_for_other_core(Bytes input, std::uint8_t* output) {
+  std::size_t offset = 0;
+#ifdef __SSE2__
+  offset = std::min(input.size(), -reinterpret_cast<std::uintptr_t>(output) % kRecordAlignment);
+  std::memcpy(output, input.data(), offset);
+  const std::size_t end_offset = input.size() - (input.size() - offset) % kRecordAlignment;
+  for (; offset < end_offset; offset += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(output + offset),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&input[offset])));
+  }
+#endif
+  std::memcpy(output + offset, input.data() + offset, input.size() - offset);
+#ifdef __SSE2__
+  _mm_sfence();
+#endif
 }
 
 }  // namespace
@@ -49,8 +71,7 @@ bool RingStorage::write_data(std::size_t offset, Bytes prefix, Bytes body) const
   const std::size_t size = prefix.size() + body.size();
   if (std::uint8_t* const output = find_mapped_data(offset, size)) {
     std::memcpy(output, prefix.data(), prefix.size());
-    // A loop of ordinary stores would first fetch each line from the reader's cache, and take three times as long.
-    std::memcpy(output + prefix.size(), body.data(), body.size());
+    copy_for_other_core(body, output + prefix.size());
     return true;
   }
   const std::array<iovec, 2> vectors{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
