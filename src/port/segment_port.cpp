@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "common/prefetch.hpp"
 #include "port/multi_queue_port.hpp"
 #include "port/shared_link.hpp"
 
@@ -12,6 +13,9 @@ namespace {
 
 // A segment that starts late or restarts learns of a silent queue within two intervals.
 constexpr Duration kKeepaliveInterval = 200ms;
+// In bytes, about eight G.711 frames and one.
+constexpr std::size_t kPrefetchOffset = 2048;
+constexpr std::size_t kPrefetchSize = 256;
 
 std::unique_ptr<SharedLink> create_link(const PortConfig& config) {
   if (config.transport == SegmentTransport::udp) return nullptr;
@@ -90,6 +94,8 @@ class SegmentQueue final : public Queue {
     if (!header || header->queue != identity_) return false;
     MutableBytes body = datagram.subspan(kDatagramHeaderSize);
     for (MutableBytes frame = take_frame(body); !frame.empty(); frame = take_frame(body)) {
+      // Each size prefix locates the next, so their L1 misses would not overlap otherwise.
+      if (body.size() >= kPrefetchOffset + kPrefetchSize) prefetch_bytes(&body[kPrefetchOffset], kPrefetchSize);
       frames_.emplace_back(frame.data(), frame.size());
     }
     return body.empty();
