@@ -1,6 +1,5 @@
 """Runs the example Kamailio configuration in a lab's client namespace."""
 
-import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -20,9 +19,6 @@ def make_rtpengine_scenario(engine_count: int, engine_capacity: int, relay_threa
 @contextmanager
 def run_client_process(cluster: Cluster, name: str, *command: str | Path) -> Iterator[subprocess.Popen[bytes]]:
     """Runs `command` in the client namespace and the state directory, with its output in logs/NAME.log."""
-    # The client stands for another machine, so the lab's real-time threads must not starve it.
-    if os.sched_getscheduler(cluster.description["borders"][0]["pid"]) == os.SCHED_RR:
-        command = ("chrt", "--rr", "1", *command)
     with (cluster.state_directory / f"logs/{name}.log").open("w") as log, subprocess.Popen(
             cluster.make_client_command(*command), cwd=cluster.state_directory, stdin=subprocess.DEVNULL, stdout=log,
             stderr=log) as process:

@@ -11,7 +11,8 @@ import tempfile
 import time
 import uuid
 from collections import Counter
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from kamailio import PROXY_PORT, make_rtpengine_scenario, run_client_process, run_kamailio, wait_until_bound
@@ -24,9 +25,22 @@ SETUPS_PER_S = 250
 CALLS_PER_ENGINE = 125
 CALLS_PER_RELAY_THREAD = 250
 MAX_CALL_COUNT = 2500
+MIN_DIVIDED_CPU_COUNT = 16
 FAULT_INTERVAL_S = 1.5
 # From the last setup to the first teardown. It covers the faults.
 STEADY_DURATION_S = 11
+
+
+@contextmanager
+def use_own_cpus(is_client: bool) -> Iterator[None]:
+    """Confines new processes to the client's quarter of the CPUs, or to the lab's remainder. See journal/ng.md."""
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) >= MIN_DIVIDED_CPU_COUNT:
+        os.sched_setaffinity(0, cpus[:len(cpus) // 4] if is_client else cpus[len(cpus) // 4:])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cpus)
 
 
 def make_sipp_command(cluster: Cluster, role: str, call_count: int, call_duration_s: float) -> list[str]:
@@ -77,7 +91,7 @@ def apply_fault(cluster: Cluster, fault: Fault) -> None:
 
 def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter[str]:
     call_duration_s = call_count / SETUPS_PER_S + STEADY_DURATION_S
-    with ExitStack() as stack:
+    with use_own_cpus(is_client=True), ExitStack() as stack:
         stack.enter_context(run_kamailio(cluster))
         start_capture(cluster, stack)
         processes = []
@@ -108,8 +122,9 @@ def run_load(call_count: int, state_directory: Path) -> tuple[Counter[str], list
     scenario_path.write_text(make_rtpengine_scenario(
         engine_count, math.ceil(1.1 * call_count / (engine_count - 1)), math.ceil(call_count / CALLS_PER_RELAY_THREAD)))
     namespace = f"pomona-sip-{uuid.uuid4().hex[:8]}"
-    result = run_lab("up", scenario_path, "--state-dir", state_directory, "--network", "xdp", "--direct-links",
-                     "--client-namespace", namespace)
+    with use_own_cpus(is_client=False):
+        result = run_lab("up", scenario_path, "--state-dir", state_directory, "--network", "xdp", "--direct-links",
+                         "--client-namespace", namespace)
     assert result.returncode == 0, result.stderr
     try:
         return run_calls(Cluster(state_directory, namespace), call_count, faults), faults
@@ -119,7 +134,7 @@ def run_load(call_count: int, state_directory: Path) -> tuple[Counter[str], list
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--calls", type=int, default=1000, help="default: 1000, which needs about 16 cores")
+    parser.add_argument("--calls", type=int, default=1000, help="default: 1000, which needs about 24 cores")
     parser.add_argument("--state-dir", type=Path, help="a new directory that keeps the logs and the capture")
     arguments = parser.parse_args()
     # Unwinding the stack removes the processes and namespaces.
