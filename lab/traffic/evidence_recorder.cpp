@@ -2,7 +2,7 @@
 
 namespace pomona::lab {
 
-void EvidenceRecorder::record_gap(const GapRecord& record, Duration interval) {
+bool EvidenceRecorder::record_gap(const GapRecord& record, Duration interval) {
   const auto& [stream, previous, next] = record;
   const auto index_step = static_cast<std::int16_t>(next.packet_index - previous.packet_index);
   const bool has_same_sender = next.sender == previous.sender && index_step > 0;
@@ -13,12 +13,13 @@ void EvidenceRecorder::record_gap(const GapRecord& record, Duration interval) {
   if (limit_time < next.arrival_time) {
     limit_time = std::max(limit_time, next.arrival_time - kMaxGapBurstCount * kMeanGapSpacing) + kMeanGapSpacing;
     writer_.append_record(record);
-    return;
+    return false;
   }
   SampleRecord& sample = get_sample(next.arrival_time);
   ++sample.unrecorded_gap_count;
   sample.unrecorded_loss_count += loss_count;
   sample.worst_unrecorded_gap = std::max(sample.worst_unrecorded_gap, gap);
+  return loss_count > 0;
 }
 
 void EvidenceRecorder::record_anomaly(const AnomalyRecord& record) {

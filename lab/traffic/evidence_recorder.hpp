@@ -23,7 +23,8 @@ class EvidenceRecorder {
   }
 
   // `interval` is the stream's packet interval. Beyond the rate limit, a gap is only added to the sample.
-  void record_gap(const GapRecord& record, Duration interval);
+  // Returns whether the gap has lost packets and no record.
+  bool record_gap(const GapRecord& record, Duration interval);
   [[gnu::cold]] void record_anomaly(const AnomalyRecord& record);
   // Extends the previous stall if the two overlap.
   void record_stall(const StallRecord& record);

@@ -137,7 +137,7 @@ bool StreamChecker::check_discontinuity(const Reception& reception, const CallPr
     const Duration silence = StreamSchedule(profile, stream_).measure_silence({last_.send_time, reception.send_time});
     if (arrival_step < interval + profile.get_ptime() + silence + GapRecord::kMinDelay) return true;
   }
-  recorder.record_gap({stream_, last_, reception}, interval);
+  has_unrecorded_loss_ |= recorder.record_gap({stream_, last_, reception}, interval);
   return true;
 }
 

@@ -28,6 +28,7 @@ class StreamChecker {
   const Reception& get_first_reception() const { return first_; }
   const Reception& get_last_reception() const { return last_; }
   std::uint32_t get_digit_count() const { return digit_count_; }
+  bool has_unrecorded_loss() const { return has_unrecorded_loss_; }
 
  private:
   void check_audio(const packet::RtpPacket& rtp, const ReceivedPacket& packet, const CallProfile& profile,
@@ -51,6 +52,7 @@ class StreamChecker {
   bool has_ssrc_ = false;
   bool has_sequence_number_ = false;
   bool is_full_rate_ = false;
+  bool has_unrecorded_loss_ = false;
 
   Reception first_;
   TimePoint digit_start_time_ = TimePoint::min();

@@ -114,7 +114,8 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
     legs.push_back({&process, leg.checker.get_stream(), leg.sender.get_profile().cost,
                     TimeRange{leg.start_time, leg.end_time}, leg.sender.get_first_send_time(),
                     leg.sender.get_last_digit_time(), leg.checker.get_first_reception(),
-                    leg.checker.get_last_reception(), leg.sender.get_digit_count(), leg.checker.get_digit_count()});
+                    leg.checker.get_last_reception(), leg.sender.get_digit_count(), leg.checker.get_digit_count(),
+                    leg.checker.has_unrecorded_loss()});
   });
   process.end_time = find_kill_time(log, records.node, start_time);
   for (LegEvidence& leg : std::span(legs).subspan(first_leg_index)) {

@@ -36,6 +36,8 @@ struct LegEvidence {
   Reception last_reception;
   std::uint32_t sent_digit_count = 0;
   std::uint32_t received_digit_count = 0;
+  // Audio was lost in a gap beyond the limit on GapRecords.
+  bool has_unrecorded_loss = false;
 
   bool is_at_engine() const { return get_direction(received_stream) == Direction::to_engine; }
 };

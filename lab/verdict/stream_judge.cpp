@@ -160,7 +160,10 @@ class StreamJudge {
       const TimeRange final_range{end_time - kMaxUnaffectedGap - call_.profile.get_ptime(), sender.last_digit_time};
       required_count -= std::ssize(StreamSchedule(call_.profile, stream).list_digits(final_range));
     }
-    for (const LegEvidence& receiver : call_.find_receivers(stream)) received_count += receiver.received_digit_count;
+    for (const LegEvidence& receiver : call_.find_receivers(stream)) {
+      received_count += receiver.received_digit_count;
+      is_lossless &= !receiver.has_unrecorded_loss;
+    }
     report_.media.received_digits += received_count;
     if (!is_lossless || call_.find_sessions().size() > 1 || received_count >= required_count) return;
     judgment_.add_violation(&Violations::dtmf_violations, end_time, stream, [&] {

@@ -51,6 +51,24 @@ TEST_F(GapCheck, JudgesGapsBeyondTheRecordLimitStrictly) {
   EXPECT_NEAR(report.media.loss_fraction, 2.0 / 4.2 / 2, 0.005);
 }
 
+TEST_F(GapCheck, RequiresDigitsOnlyOfLosslessStreamsBeyondTheRecordLimit) {
+  for (int count = 0; count < 2000; ++count) start_call({.codec_index = 3, .cost = 0});
+  const FakeCall* lossy_call = &start_call({.codec_index = 3, .dtmf_per_minute = 120});
+  const FakeCall* lossless_call = &start_call({.codec_index = 3, .dtmf_per_minute = 120});
+  for (int index = 0; index < 250; ++index) {
+    advance_time(20ms, [&](FakePacket& packet) {
+      if (!packet.is_to_border) return;
+      if (packet.is_digit()) {
+        packet.is_dropped = index >= 200;
+      } else if (packet.call != lossless_call) {
+        packet.is_dropped = index % 2 == 1 && (packet.call != lossy_call || index >= 235);
+      }
+    });
+  }
+  advance_time(200ms);
+  EXPECT_EQ(count_violations().dtmf_violations, 1U);
+}
+
 TEST_F(GapCheck, CountsAStreamThatStartsLate) {
   start_call();
   interrupt_media(200ms);
