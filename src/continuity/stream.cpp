@@ -118,12 +118,13 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
   const std::uint32_t timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
   const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
   const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(timestamp, now);
-  if (!local_.is_position_inherited) {
+  // However long a backlog is, its dropped packets are no jump of the sequence numbers.
+  if (!local_.is_position_inherited && !(is_dropping_stale_audio() && is_stale(timestamp, now))) {
     if (step <= 0 && step > -kMaxMisorder && std::chrono::abs(lead) <= kMaxReorderDelay) {
       return Verdict::late_or_duplicate;
     }
     if (step <= 0 || step > kMaxSequenceStep) return restart_if_confirmed();
-    if (timestamp == hot_.highest_timestamp || subtract_serial(timestamp, get_highest_timestamp(now)) < 0) {
+    if (subtract_serial(timestamp, hot_.highest_timestamp) <= 0) {
       // The next sequence number shows that this is no stray packet.
       return step == 1 ? propose_anchor(header, now) : restart_if_confirmed();
     }
@@ -137,6 +138,7 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
     return step == 1 || lead <= kMaxTimestampLead ? propose_anchor(header, now) : restart_if_confirmed();
   }
   if (!resume_position(sequence, timestamp, now)) return restart_if_confirmed();
+  if (subtract_serial(timestamp, get_highest_timestamp(now)) < 0) return propose_anchor(header, now);
   if (lead >= kTimestampThreshold) advance_checkpoint(sequence, timestamp, now);
   if (!admit_to_band(sequence, timestamp, now)) return Verdict::hold;
 
@@ -180,13 +182,18 @@ bool Stream::is_stale(std::uint32_t timestamp, StreamTime now) const {
   return lags_mapping(mapping_) || lags_mapping(local_.proposal);
 }
 
+bool Stream::is_dropping_stale_audio() const {
+  return local_.stale_audio && (local_.is_position_inherited ||
+                                local_.stale_audio->audio_time == static_cast<std::uint16_t>(hot_.audio_time));
+}
+
 // Returns whether the lag of the stale audio persists. That of a backlog shrinks with each packet; that of a source
 // whose clock stood still, or whose path has become longer, does not.
 bool Stream::confirm_lag(StreamTime lead, StreamTime now) {
   const StaleAudio current{static_cast<std::uint16_t>(lead.count()), static_cast<std::uint16_t>(now.count()),
-                           static_cast<std::uint16_t>(local_.is_position_inherited ? 0 : hot_.audio_time)};
+                           static_cast<std::uint16_t>(hot_.audio_time)};
   const auto& previous = local_.stale_audio;
-  if (previous && previous->audio_time == current.audio_time &&
+  if (is_dropping_stale_audio() &&
       StreamTime{static_cast<std::int16_t>(current.lead - previous->lead)} <= kLagTolerance) {
     return StreamTime{static_cast<std::uint16_t>(current.time - previous->time)} >= kMinLagDuration;
   }

@@ -202,6 +202,7 @@ class Stream {
   bool is_previous_source(Ssrc ssrc) const;
   bool confirm_source(const packet::RtpHeader& header);
   bool is_stale(std::uint32_t timestamp, StreamTime now) const;
+  bool is_dropping_stale_audio() const;
   bool confirm_lag(StreamTime lead, StreamTime now);
   std::uint32_t map_sequence(const packet::RtpHeader& header) const;
   std::uint32_t get_next_timestamp(StreamTime now) const;

@@ -16,6 +16,8 @@ namespace {
 constexpr std::uint16_t kSequenceReservation = 64;
 // Bound on the error of a start time that is computed from a packet's arrival time and duration.
 constexpr StreamTime kStartTimeTolerance = 150ms;
+// Two digits are at least this far apart.
+constexpr StreamTime kMinDigitPause = 40ms;
 // A source sends at most this many audio packets between two packets of one digit.
 constexpr std::int32_t kMaxInterleavedPacketCount = 10;
 // The packet with the marker reports at most this duration, or one ptime, unless a new source continues the digit.
@@ -29,7 +31,7 @@ bool continues_event(packet::TelephoneEvent previous, StreamTime elapsed_time, c
     return event.is_end && event.duration == previous.duration && !header.marker && elapsed_time < kStartTimeTolerance;
   }
   const bool is_later = event.duration > previous.duration || event.is_end;
-  return elapsed_time < duration + (is_later ? kStartTimeTolerance : 0ms);
+  return elapsed_time < duration + (is_later ? kStartTimeTolerance : kMinDigitPause);
 }
 
 bool matches_digit(const DigitAnchor& digit, const packet::RtpHeader& header) {
@@ -115,7 +117,7 @@ std::optional<std::uint32_t> Stream::map_digit_timestamp(const packet::RtpHeader
   if (local_.is_position_inherited) return timestamp;
   // Audio that is sent during a digit may be ahead of its start; another digit may not.
   const std::uint32_t highest_timestamp = get_highest_timestamp(now);
-  const std::uint32_t allowance = highest_timestamp == hot_.highest_timestamp && !header.marker
+  const std::uint32_t allowance = highest_timestamp == hot_.highest_timestamp
                                       ? event.duration + to_ticks(kStartTimeTolerance, parameters_.clock_rate)
                                       : 0;
   return subtract_serial(timestamp + allowance, highest_timestamp) > 0 ? std::optional(timestamp) : std::nullopt;

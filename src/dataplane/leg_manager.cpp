@@ -129,7 +129,10 @@ void LegManager::send_proposals() {
 
 void LegManager::sweep_legs() {
   const Duration interval = context_.now - std::exchange(sweep_time_, context_.now);
-  if (interval > kMaxReceptionGap || !context_.shared.is_media_link_up) reception_start_time_ = context_.now;
+  // Only worker 0 answers ARP and checks the link, so while it is stalled media may not reach this worker either.
+  const Duration first_worker_delay = context_.now - context_.shared.channels[0].progress_time.load();
+  if (std::max(interval, first_worker_delay) > kMaxReceptionGap || !context_.shared.is_media_link_up)
+    reception_start_time_ = context_.now;
   reception_start_time_ = std::max(reception_start_time_, context_.activation_time);
 
   const std::span<Leg> entries = table_.get_entries();

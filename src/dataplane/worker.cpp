@@ -20,7 +20,8 @@ constexpr Duration kRetryInterval = 500us;
 Duration Worker::poll_queues() {
   SharedState& shared = context_.shared;
   WorkerChannel& channel = context_.channel;
-  const Epoch fenced_epoch = shared.fenced_epoch;
+  // Read before the clock. Without a guard, earlier leases have expired by the activation.
+  const Epoch fenced_epoch = context_.config.is_behind_guard ? shared.fenced_epoch.load() : active_epoch_;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
   if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) fence_time_ = context_.now;
   const Duration poll_interval = context_.now - previous_poll_time;
@@ -124,8 +125,7 @@ void Worker::begin_forwarding() {
     return std::chrono::floor<continuity::StreamTime>(group_clock_.to_group_time(time));
   };
   const Epoch epoch = context_.role.epoch;
-  TimePoint predecessor_end_time = context_.activation_time;
-  if (context_.config.is_behind_guard) predecessor_end_time = fenced_epoch_ == epoch ? fence_time_ : context_.now;
+  const TimePoint predecessor_end_time = fenced_epoch_ == epoch ? fence_time_ : context_.now;
   context_.stream_context = {to_stream_time(context_.now), epoch, to_stream_time(predecessor_end_time)};
   legs_.apply_media_outages();
   if (std::exchange(announced_epoch_, epoch) == epoch) return;

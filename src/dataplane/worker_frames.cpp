@@ -148,6 +148,8 @@ void Worker::receive_frames(Disposition disposition) {
       if (unhandled_frames_.empty()) remaining_discard_time_ = {};
       // A call's first packet must not overtake its SetLeg, so the next poll applies the commands first.
       if (unhandled_frames_.empty() || (commands.read_available() > 0 && !has_command_backlog)) return;
+      // An earlier active may have sent packets since this poll read the clock, but not since these frames arrived.
+      if (disposition == Disposition::forward && fenced_epoch_ != active_epoch_) return;
     }
     last_batch_size_ += unhandled_frames_.size();
     WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());

@@ -73,6 +73,19 @@ TEST_P(SecondSsrcTest, MergesDigitsIntoTheAudioStream) {
 
 INSTANTIATE_TEST_SUITE_P(EveryInstant, SecondSsrcTest, testing::Range(kNever, 2 * kDigitPacketCount));
 
+TEST(Event, FirstPacketThatArrivesAfterTheNextSourceIsNoNewDigit) {
+  StreamHarness harness;
+  Source first{Ssrc{1}, 5, 6};
+  Source second{Ssrc{2}, 500, 60'000};
+  harness.send_audio(first, 10);
+  const StreamTime start_time = harness.context.now + 20ms;
+  harness.advance_time(40ms);
+  harness.send_packet(second.make_event(9, start_time, 1));
+  harness.advance_time(21ms);
+  harness.send_packet(first.make_event(9, start_time, 0));
+  EXPECT_EQ(harness.count_digits(), 1);
+}
+
 TEST(Event, MayBeTheFirstPacketOfAStream) {
   StreamHarness harness;
   Source source{Ssrc{1}, 5, 6};

@@ -55,6 +55,14 @@ class StreamHarness {
     }
   }
 
+  // The packets arrive together, `delay` after the last of them was due.
+  void send_delayed_audio(Source& source, int packet_count, StreamTime delay) {
+    const StreamTime start_time = context.now;
+    const StreamTime ptime{parameters.ptime_ms};
+    advance_time(packet_count * ptime + delay);
+    for (int index = 1; index <= packet_count; ++index) send_packet(source.make_audio(start_time + index * ptime));
+  }
+
   void advance_time(StreamTime duration) {
     collect_proposals();
     const StreamTime end_time = context.now + duration;
@@ -109,6 +117,8 @@ class StreamHarness {
       const std::uint16_t step = index > 0 ? get_sequence_step(index) : 1;
       if (step == 0 || step >= 3000) return fmt::format("packet {} has sequence step {}", index, step);
       if (packet.event) continue;
+      if (index > 0 && get_timestamp_step(index) < 0)
+        return fmt::format("packet {} has a negative timestamp step", index);
       if (const TestPacket* previous = std::exchange(previous_audio, &packet)) {
         const std::int32_t ticks = subtract_serial(packet.header.timestamp, previous->header.timestamp);
         const StreamTime error = to_stream_time(ticks, parameters.clock_rate) - (packet.time - previous->time);

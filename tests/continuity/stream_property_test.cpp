@@ -20,6 +20,9 @@ enum class Action : std::uint8_t {
   repin_call,
   take_over,
   delay_commits,
+  send_late_packet,
+  send_backlog,
+  shift_clock,
   count
 };
 
@@ -54,6 +57,15 @@ class RandomCall : public StreamHarness {
       case Action::restart_counters:
         source = make_source(source.ssrc, value);
         return;
+      case Action::send_late_packet:
+        return send_delayed_audio(source, 1, 1ms * (value % 700));
+      case Action::send_backlog:
+        return send_delayed_audio(source, value % 200, 0ms);
+      case Action::shift_clock:
+        // The clock loses up to the elapsed time, or gains as much.
+        advance_time(600ms);
+        source.timestamp_origin += value % 9600 - 4800;
+        return send_audio(source, value % 4);
       case Action::take_over:
         return fail_relay(value % 2 == 0);
       default:

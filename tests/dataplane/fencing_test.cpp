@@ -1,12 +1,15 @@
 // The lease, epochs, probes and role changes.
 #include <gtest/gtest.h>
 
+#include "continuity/mapping.hpp"
 #include "tests/dataplane/relay_harness.hpp"
 
 namespace pomona::dataplane {
 namespace {
 
 constexpr Epoch kNextEpoch{to_underlying(kEpoch) + 1};
+// Both counters are 0 at group time 0.
+constexpr continuity::Mapping kSteadyMapping{.checkpoint = {0ms, 0, 0, 50'000, 8000}};
 
 class FencingTest : public testing::Test, protected RelayHarness {
  protected:
@@ -257,6 +260,19 @@ TEST_F(FencingTest, KeepsDroppingQueuedMediaAfterASecondShorterStall) {
   EXPECT_EQ(get_drop_count(DropReason::queued_during_stall), 5000U);
 }
 
+TEST_F(FencingTest, DoesNotDateATakeoverByAClockReadingFromBeforeAStall) {
+  submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
+  dataplane.set_lease(kEpoch, TimePoint::max());
+  dataplane.submit_command(SetRole{true, kEpoch});
+  inject_frame(make_engine_frame(leg, make_rtp(1)));
+  clock_step = 90ms;
+  dataplane.poll_worker(1);
+  clock_step = {};
+  run_until_idle();
+  EXPECT_GT(sent.to_remote.at(0).get_rtp_header().timestamp,
+            continuity::to_ticks(90ms + continuity::kTimestampBand, 8000));
+}
+
 TEST_F(FencingTest, ProposesAgainAfterACanceledSwitchover) {
   activate_relay();
   commits_at_once = false;
@@ -286,6 +302,17 @@ TEST_F(GuardedTest, ForwardsWithoutALeaseWhileEnginesNameItsEpoch) {
   receive_frame(probe_engine(kNextEpoch));
   receive_media(2);
   EXPECT_EQ(count_sent_media(), 2U);
+}
+
+// The previous active forwards 50 packets/s until the guard learns the new epoch, 20 s after the activation.
+TEST_F(GuardedTest, StartsASourceAboveAllThatPassedTheGuardAfterItsActivation) {
+  submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
+  now += 20s;
+  receive_frame(probe_engine(kEpoch));
+  receive_media(1);
+  EXPECT_GT(sent.to_remote.at(0).get_rtp_header().sequence_number, 20 * 50);
+  EXPECT_GT(sent.to_remote.at(0).get_rtp_header().timestamp,
+            continuity::to_ticks(20s + continuity::kTimestampBand, 8000));
 }
 
 TEST_F(GuardedTest, DoesNotTrustAReplyThatWasQueuedDuringAPause) {

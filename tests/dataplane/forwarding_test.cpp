@@ -158,6 +158,12 @@ TEST_F(ForwardingTest, RestartsIdleTimersAfterATakeoverOrAPause) {
   EXPECT_TRUE(get_events<LegIdle>().empty());
 }
 
+TEST_F(ForwardingTest, ReportsNoIdleLegWhileTheFirstWorkerIsStalled) {
+  for (const TimePoint end_time = now + 70s; now < end_time; now += 5ms) dataplane.poll_worker(1);
+  run_until_idle();
+  EXPECT_TRUE(get_events<LegIdle>().empty());
+}
+
 TEST_F(ForwardingTest, HoldsEveryFirstPacketOfARepinThatExceedsTheQueues) {
   constexpr std::uint32_t kLegCount = 40'000;
   for (std::uint32_t slot = 0; slot < kLegCount; ++slot) dataplane.submit_command(make_leg(slot));

@@ -107,6 +107,20 @@ TEST_F(MediaPlaneTest, SendsToTheTunnelPortOfTheSlot) {
             (packet::TunnelHeader{packet::TunnelType::rtp, 0, kGroup, Epoch{1}, kSlot, PinToken{1}}));
 }
 
+TEST_F(MediaPlaneTest, SuspendsMediaWithoutAnActiveAndReportsTheOutage) {
+  now += engine::MediaPlane::kReturnPathTimeout - 1ms;
+  EXPECT_THAT(send_datagram(make_media(1)), SizeIs(1));
+  now += 1ms;
+  send_probe(1, 2, kSecondRelayMac, /*is_active=*/false);
+  EXPECT_THAT(send_datagram(make_media(1)), IsEmpty());
+  now += 100s;
+  EXPECT_EQ(send_probe(2, 3, kSecondRelayMac).media_outage_s, 100);
+  EXPECT_THAT(send_datagram(make_media(1, 2)), IsEmpty());
+  now += engine::MediaPlane::kResumeDelay;
+  EXPECT_EQ(send_probe(2, 4, kSecondRelayMac).media_outage_s, 0);
+  EXPECT_EQ(find_return_mac(2), kSecondRelayMac);
+}
+
 TEST_F(MediaPlaneTest, FollowsATakeoverAndFencesThePreviousActive) {
   send_probe(2, 1, kSecondRelayMac);
   EXPECT_EQ(send_probe(1, 99).epoch, Epoch{2});
