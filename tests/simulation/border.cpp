@@ -35,6 +35,7 @@ proto::Call Border::describe_call(std::size_t leg_count) {
     leg.mutable_remote()->set_port(free_ports_.back());
     leg.mutable_codec()->set_clock_rate(1s / kTimestampUnit);
     leg.set_ptime_ms(kPtime / 1ms);
+    leg.set_dtmf_payload_type(kEventPayloadType);
   }
   return call;
 }
@@ -152,17 +153,21 @@ void Border::send_media(CallNumber number) {
   if (!virtual_address_mac_)
     return send_arp(packet::ArpOperation::request, kBroadcastMac, call.record.legs[0].local.address);
   for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) {
-    const packet::UdpFrameHeader header{
+    packet::UdpFrameHeader header{
         {*virtual_address_mac_, get_host_mac(host_)}, call.remotes[leg], call.record.legs[leg].local};
     environment_.send_frame(host_,
-                            packet::build_udp_frame(header, call.streams[leg].create_packet(scheduler_.get_time())));
+                            packet::build_udp_frame(header, call.streams[leg].create_audio(scheduler_.get_time())));
+    if (!environment_.topology.has_mixed_media || !scheduler_.draw_event(kReportProbability)) continue;
+    ++header.source.port;
+    ++header.destination.port;
+    environment_.send_frame(host_,
+                            packet::build_udp_frame(header, call.streams[leg].create_report(scheduler_.get_time())));
   }
 }
 
 void Border::receive_frame(const Frame& frame) {
   if (const auto udp = packet::parse_udp_frame(frame)) {
-    return environment_.checker.check_border_packet(udp->header.source, udp->header.destination,
-                                                    packet::parse_rtp(udp->payload).value());
+    return environment_.checker.check_border_packet(udp->header.source, udp->header.destination, udp->payload);
   }
   const auto arp = packet::parse_arp(packet::parse_ethernet(frame).value().payload);
   check_promise(arp.has_value(), "protocol: a border received a frame that is neither valid UDP nor ARP");

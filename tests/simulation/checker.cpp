@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "packet/rtcp.hpp"
+
 namespace pomona::simulation {
 namespace {
 
-Tag get_tag(const packet::RtpPacket& packet) {
+Tag get_tag(Bytes packet) {
   const std::optional<Tag> tag = read_tag(packet);
-  check_promise(tag.has_value(), "P2: a payload of {} bytes was never sent", packet.payload.size());
+  check_promise(tag.has_value(), "P2: a packet of {} bytes was never sent", packet.size());
   return *tag;
 }
 
@@ -52,25 +54,17 @@ void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
   highest_epoch = epoch;
 }
 
-void Checker::check_continuity(const packet::RtpPacket& packet) {
+void Checker::check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send_time) {
   const Tag tag = get_tag(packet);
-  Leg& leg = calls_[tag.call].legs.at(tag.leg);
-  const Duration elapsed = scheduler_.get_time() - std::exchange(leg.last_header_time, scheduler_.get_time());
-  const std::optional<packet::RtpHeader> previous = std::exchange(leg.last_header, packet.header);
-  if (!previous) return;
-  const std::uint16_t sequence_step = packet.header.sequence_number - previous->sequence_number;
-  const Duration timestamp_step =
-      static_cast<std::int32_t>(packet.header.timestamp - previous->timestamp) * kTimestampUnit;
-  check_promise(packet.header.ssrc == previous->ssrc, "P4: call {} changed its SSRC", tag.call);
-  check_promise(sequence_step >= 1 && sequence_step < 3000, "P4: call {} has a sequence step of {}", tag.call,
-                static_cast<std::int16_t>(sequence_step));
-  check_promise(timestamp_step > 0s && std::chrono::abs(timestamp_step - elapsed) <= 500ms,
-                "P4: call {} has a timestamp step of {} ms after {} ms", tag.call, to_milliseconds(timestamp_step),
-                to_milliseconds(elapsed));
+  calls_[tag.call].legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time);
 }
 
-void Checker::check_border_packet(Endpoint source, Endpoint destination, const packet::RtpPacket& packet) {
+void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet) {
   const Tag tag = get_tag(packet);
+  const bool is_rtcp = packet::is_rtcp(packet);
+  // RTCP uses the port after that of RTP, on both sides.
+  source.port -= is_rtcp;
+  destination.port -= is_rtcp;
   Call& call = calls_[tag.call];
   check_promise(!call.is_deleted, "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
   // Media may overtake the acknowledgment of its own setup.
@@ -80,15 +74,17 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, const p
   check_promise(owner_call == tag.call && owner_leg == tag.leg && source == leg.record.local,
                 "P2: a packet of call {} leg {} from {} reached call {} leg {}", tag.call, tag.leg, to_string(source),
                 owner_call, owner_leg);
-  check_promise(packet.header.ssrc == leg.record.ssrc, "P4: call {} does not have its acknowledged SSRC", tag.call);
+  if (is_rtcp) return;
+  check_promise(packet::parse_rtp(packet).value().header.ssrc == leg.record.ssrc,
+                "P4: call {} does not have its acknowledged SSRC", tag.call);
   record_arrival(tag, leg.to_border, "border");
 }
 
-void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, const packet::RtpPacket& packet) {
+void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet) {
   const Tag tag = get_tag(packet);
   check_promise(tag.call == session_call && tag.leg == leg, "P2: a packet of call {} leg {} reached session {} leg {}",
                 tag.call, tag.leg, session_call, leg);
-  record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
+  if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 
 void Checker::check_running_gaps() const {

@@ -3,22 +3,11 @@
 
 #include <optional>
 #include <set>
-#include <stdexcept>
 
 #include "control/requests.hpp"
-#include "tests/simulation/tagged_stream.hpp"
+#include "tests/simulation/continuity_checker.hpp"
 
 namespace pomona::simulation {
-
-// A broken promise. The text starts with its name.
-struct Violation : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
-template <typename... Arguments>
-void check_promise(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  if (!holds) throw Violation(fmt::format(format, std::forward<Arguments>(arguments)...));
-}
 
 // What the present faults leave of the liveness promises. The safety promises always apply.
 struct Expectations {
@@ -43,10 +32,10 @@ class Checker {
 
   // A frame from a virtual IP of `group` has passed the guard.
   void check_epoch(std::size_t group, std::uint16_t epoch);
-  // RTP toward an SBC has passed the guard; the network may still lose, duplicate or reorder it.
-  void check_continuity(const packet::RtpPacket& packet);
-  void check_border_packet(Endpoint source, Endpoint destination, const packet::RtpPacket& packet);
-  void check_engine_packet(CallNumber session_call, std::size_t leg, const packet::RtpPacket& packet);
+  // RTP or RTCP toward an SBC has passed the guard; the network may still lose, duplicate or reorder it.
+  void check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send_time);
+  void check_border_packet(Endpoint source, Endpoint destination, Bytes packet);
+  void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
   // Checks the gaps that no packet has ended yet.
   void check_running_gaps() const;
 
@@ -64,8 +53,7 @@ class Checker {
     control::LegRecord record;
     Stream to_border;
     Stream to_engine;
-    std::optional<packet::RtpHeader> last_header;
-    TimePoint last_header_time;
+    ContinuityChecker continuity;
   };
 
   struct Call {

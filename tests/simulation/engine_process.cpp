@@ -68,6 +68,7 @@ Duration EngineProcess::poll_thread() {
   }
   const bool has_received = media_plane_.receive_packets(transport_, now);
   media_plane_.handle_tick(now);
+  thread_.reach_preemption_point();
   transport_.transmit_datagrams();
   for (Frame& frame : port_.take_transmitted_frames()) environment_.send_frame(host, std::move(frame));
 
@@ -140,21 +141,44 @@ void EngineProcess::handle_packets(std::span<const engine::MediaPacket> packets,
                                    engine::MediaOutput& /*output*/) {
   if (!is_healthy(now)) return;
   for (const auto& [index, tunnel] : packets) {
-    environment_.checker.check_engine_packet(sessions_.at(index).call, tunnel.header.leg_index,
-                                             packet::parse_rtp(tunnel.payload).value());
+    environment_.checker.check_engine_packet(sessions_.at(index).call, tunnel.header.leg_index, tunnel.payload);
   }
 }
 
 void EngineProcess::handle_tick(TimePoint now, engine::MediaOutput& output) {
   for (auto& [index, session] : sessions_) {
-    if (now < session.next_send_time) continue;
+    const Duration delay = now - session.next_send_time;
+    if (delay < 0s) continue;
     session.next_send_time = now + kPtime;
     if (!is_healthy(now)) continue;
     for (std::size_t leg = 0; leg < session.streams.size(); ++leg) {
-      if (scheduler.draw_event(kSourceChangeProbability)) session.streams[leg].restart_source(scheduler);
-      output.send_packet(session.description.address.make_header(leg, packet::TunnelType::rtp),
-                         session.streams[leg].create_packet(scheduler.get_time()));
+      if (stall_recovery_ == StallRecovery::pauses_clock) session.streams[leg].pause_clock(delay);
+      const std::int64_t backlog_count = stall_recovery_ == StallRecovery::sends_backlog ? delay / kPtime : 0;
+      for (std::int64_t age = backlog_count; age >= 0; --age) {
+        send_packets(session, leg, now - clock_offset - age * kPtime, output);
+      }
     }
+  }
+}
+
+void EngineProcess::send_packets(Session& session, std::size_t leg, TimePoint media_time, engine::MediaOutput& output) {
+  TaggedStream& stream = session.streams[leg];
+  const auto send_packet = [&](packet::TunnelType type, const Packet& packet) {
+    output.send_packet(session.description.address.make_header(leg, type), packet);
+  };
+  std::optional<DigitUpdate> update;
+  if (environment_.topology.has_mixed_media) {
+    update =
+        environment_.digit_sources.try_emplace({session.call, leg}, scheduler).first->second.take_update(media_time);
+    if (scheduler.draw_event(kReportProbability))
+      send_packet(packet::TunnelType::rtcp, stream.create_report(media_time));
+  }
+  // One call in three keeps its source, so that some sources outlast the longest faults.
+  const bool may_change_source = session.call % 3 != 0 && (!update || environment_.changes_source_during_digits);
+  if (may_change_source && scheduler.draw_event(kSourceChangeProbability)) stream.restart_source(scheduler);
+  if (update) send_packet(packet::TunnelType::rtp, stream.create_event(*update));
+  if (media_time >= silent_until && (!update || update->mode != DigitMode::replaces_audio)) {
+    send_packet(packet::TunnelType::rtp, stream.create_audio(media_time));
   }
 }
 

@@ -19,11 +19,17 @@ class EngineProcess final : public Process, private engine::Application {
   std::size_t get_session_count() const { return sessions_.size(); }
   const proto::Call* find_session(CallNumber call) const;
   std::uint32_t get_load() const;
+  void preempt_thread(Duration duration) { thread_.preempt_thread(duration); }
 
   // While set, the engine answers control requests and probes, but neither sends nor consumes RTP.
   TimePoint media_stalled_until;
+  // Until then, the sessions suppress their audio.
+  TimePoint silent_until;
 
  private:
+  // What a session does about the packets that fell due while the engine was stalled.
+  enum class StallRecovery : std::uint8_t { skips_packets, sends_backlog, pauses_clock };
+
   struct Session {
     engine::SessionDescription description;
     CallNumber call = 0;
@@ -35,6 +41,7 @@ class EngineProcess final : public Process, private engine::Application {
   void perform_effects();
   void dial_relay(engine::RelayAddress address, RelayProcess& relay);
   void check_capacity() const;
+  void send_packets(Session& session, std::size_t leg, TimePoint media_time, engine::MediaOutput& output);
 
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
@@ -54,6 +61,7 @@ class EngineProcess final : public Process, private engine::Application {
   Environment& environment_;
   const RelayProcess::RelayTable& relays_;
   std::uint32_t capacity_;
+  StallRecovery stall_recovery_ = static_cast<StallRecovery>(scheduler.draw_index(3));
   port::MemoryPort port_{get_host_mac(host)};
   engine::FrameTransport transport_{port_, 0, get_host_address(host)};
   engine::MediaPlane media_plane_{get_host_address(host), kClusterSecret, *this};

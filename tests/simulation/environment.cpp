@@ -23,9 +23,9 @@ Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topol
       stored_views(topology.group_count),
       guard_(list_guarded_groups(topology)) {}
 
-void Environment::send_frame(HostIndex source, Frame frame) {
+void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_delay) {
   if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) return;
-  if (topology.is_relay(source) && !admit_relay_frame(source / topology.relay_count, frame)) return;
+  if (topology.is_relay(source) && !admit_relay_frame(source / topology.relay_count, frame, transmit_delay)) return;
   const bool is_broadcast = frame[0] == 0xff;
   learned_hosts_[frame[11]] = source;
   const HostIndex unicast_host = learned_hosts_[frame[5]].value_or(frame[5]);
@@ -52,7 +52,7 @@ void Environment::send_store_request(HostIndex source, std::size_t group, const 
   });
 }
 
-bool Environment::admit_relay_frame(std::size_t group, const Frame& frame) {
+bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay) {
   const auto udp = packet::parse_udp_frame(frame);
   const bool is_toward_border =
       udp && udp->header.destination.address == get_host_address(topology.get_border_host(group));
@@ -63,7 +63,8 @@ bool Environment::admit_relay_frame(std::size_t group, const Frame& frame) {
   if (udp && topology.get_endpoint_space(group).contains(udp->header.source.address)) {
     checker.check_epoch(group, udp->header.identification);
   }
-  if (is_toward_border) checker.check_continuity(packet::parse_rtp(udp->payload).value());
+  if (is_toward_border)
+    checker.check_continuity(udp->payload, udp->header.identification, scheduler.get_time() - transmit_delay);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include "failover/view_store.hpp"
 #include "guard/epoch_filter.hpp"
 #include "tests/simulation/checker.hpp"
+#include "tests/simulation/digit_source.hpp"
 #include "tests/simulation/network.hpp"
 #include "tests/simulation/topology.hpp"
 
@@ -24,7 +25,8 @@ class Environment {
  public:
   Environment(Scheduler& simulation_scheduler, Topology cluster_topology);
 
-  void send_frame(HostIndex source, Frame frame);
+  // `transmit_delay` has passed since a relay's last check of the frame. Like network delay, it is beyond its control.
+  void send_frame(HostIndex source, Frame frame, Duration transmit_delay = {});
   // `handle_result` runs at most once. As with etcd, a request whose outcome is unknown may still take effect later.
   void send_store_request(HostIndex source, std::size_t group, const failover::StoreRequest& request,
                           const std::function<void(failover::StoreResult)>& handle_result);
@@ -37,6 +39,9 @@ class Environment {
   std::vector<std::function<void(const Frame&)>> frame_receivers;
   // By group.
   std::vector<StoredView> stored_views;
+  // By call and leg.
+  std::map<std::pair<CallNumber, std::size_t>, DigitSource> digit_sources;
+  bool changes_source_during_digits = true;
   std::function<void(std::size_t group)> handle_view_change;
   Duration max_store_delay = 3ms;
   // RTP that the guard has dropped.
@@ -44,7 +49,7 @@ class Environment {
 
  private:
   // Returns whether a relay's `frame` passes the guard, and if so shows it to the checker.
-  bool admit_relay_frame(std::size_t group, const Frame& frame);
+  bool admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay);
   failover::StoreResult execute_store_request(std::size_t group, const failover::StoreRequest& request);
 
   guard::EpochFilter guard_;

@@ -86,7 +86,7 @@ void FaultInjector::inject_random_fault() {
   const HostIndex other_host =
       scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_store_host() + 1);
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
-  switch (scheduler_.draw_index(16)) {
+  switch (scheduler_.draw_index(21)) {
     case 0:
       cut_link({plane, other_host, process_host}, duration);
       [[fallthrough]];
@@ -110,9 +110,48 @@ void FaultInjector::inject_random_fault() {
     case 9:
       scheduler_.add_trace("reset the connections of host {}", process_host);
       return cluster_.reset_connections(process_host);
+    case 10:
+      return silence_engines(duration);
+    case 11:
+      return preempt_next_active(group, duration);
+    case 12:
+    case 13:
+    case 14:
+      return preempt_host(process_host, duration);
     default:
       return crash_host(process_host, duration);
   }
+}
+
+void FaultInjector::preempt_host(HostIndex host, Duration duration) {
+  const Topology& topology = environment_.topology;
+  std::size_t thread_index = 0;
+  if (topology.is_relay(host)) {
+    thread_index = cluster_.get_relay(host).preempt_random_thread(duration);
+  } else {
+    cluster_.get_engine(host - topology.get_engine_host(0)).preempt_thread(duration);
+  }
+  scheduler_.add_trace("preempt thread {} of host {} for {} ms", thread_index, host, to_milliseconds(duration));
+  schedule_end(duration, [] {});
+}
+
+// Behind a guard, the previous active goes on forwarding until the next one has announced its epoch.
+void FaultInjector::preempt_next_active(std::size_t group, Duration duration) {
+  scheduler_.add_trace("preempt a worker of the next active of group {} for {} ms", group, to_milliseconds(duration));
+  for (const HostIndex host : cluster_.list_standby_hosts(group)) {
+    RelayProcess& relay = cluster_.get_relay(host);
+    relay.role_change_preemption = duration;
+    schedule_end(duration, [&relay] { relay.role_change_preemption.reset(); });
+  }
+  isolate_host(cluster_.get_active_host(group), Plane::control, 2 * duration);
+}
+
+void FaultInjector::silence_engines(Duration duration) {
+  scheduler_.add_trace("suppress all audio of the engines for {} ms", to_milliseconds(duration));
+  for (std::size_t index = 0; index < environment_.topology.engine_capacities.size(); ++index) {
+    cluster_.get_engine(index).silent_until = scheduler_.get_time() + duration;
+  }
+  schedule_end(duration, [] {});
 }
 
 void FaultInjector::impair_host(HostIndex host, Duration duration) {
@@ -140,6 +179,7 @@ void FaultInjector::schedule_end(Duration duration, Task end_fault) {
 }
 
 Duration FaultInjector::draw_fault_duration() {
+  if (scheduler_.draw_event(0.1)) return scheduler_.draw_duration(scheduler_.draw_event(0.07) ? 90s : 8s);
   constexpr std::array<Duration, 4> kMaxima{40ms, 200ms, 600ms, 1500ms};
   return scheduler_.draw_duration(kMaxima[scheduler_.draw_index(kMaxima.size())]);
 }

@@ -30,9 +30,12 @@ class FaultInjector {
 
  private:
   void impair_host(HostIndex host, Duration duration);
+  void preempt_host(HostIndex host, Duration duration);
+  void preempt_next_active(std::size_t group, Duration duration);
+  void silence_engines(Duration duration);
   void slow_store(Duration duration);
   void schedule_end(Duration duration, Task end_fault);
-  // Favors durations near the timeouts.
+  // Favors durations near the timeouts. One in ten may last seconds, and a few of those over a minute.
   Duration draw_fault_duration();
 
   Cluster& cluster_;

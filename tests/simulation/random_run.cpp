@@ -12,12 +12,16 @@ constexpr Duration kEngineDeadline = 300ms;
 constexpr Duration kJitter = 3ms;
 constexpr Duration kUnaffectedGap = 100ms;
 constexpr Duration kRecoveryTimeout = 5s;
+// No promise covers a request that is retried for longer.
+constexpr Duration kMaxRequestAge = 32s;
 
 Topology draw_topology(Scheduler& scheduler, bool is_capacity_short) {
   Topology topology{.group_count = scheduler.draw_event(0.15) ? 2 + scheduler.draw_index(2) : 1,
                     .relay_count = scheduler.draw_event(0.25) ? 2U : 3U,
                     .worker_count = scheduler.draw_event(0.25) ? 2U : 1U,
-                    .has_guard = scheduler.draw_event(0.7)};
+                    .has_guard = scheduler.draw_event(0.7),
+                    .virtual_port_count = 8192,
+                    .has_mixed_media = true};
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
     topology.group_count = 4;
@@ -51,6 +55,7 @@ class RandomRun {
     }
     for (int episode = 0; episode < kEpisodeCount; ++episode) {
       expect_service(kJitter, true, true);
+      cluster_.environment.changes_source_during_digits = true;
       scheduler_.advance_time(100ms + scheduler_.draw_duration(100ms));
       const std::size_t group = scheduler_.draw_index(topology_.group_count);
       scheduler_.draw_event(0.5) ? start_timed_episode(group) : start_chaotic_episode();
@@ -79,7 +84,9 @@ class RandomRun {
       call.set_cost(1 + scheduler_.draw_index(2));
       call.set_is_emergency(scheduler_.draw_event(0.2));
       const bool must_succeed = checker_.get_expectations().forbids_refusals;
-      border.start_call(call, [this, must_succeed, id = call.id()](const control::Response& response) {
+      border.start_call(call, [this, must_succeed, id = call.id(),
+                               start_time = scheduler_.get_time()](const control::Response& response) {
+        if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
         const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals;
         if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome))) return;
         cluster_.trace_status();
@@ -124,6 +131,8 @@ class RandomRun {
         return faults_.restore_store(group);
       case 5:
         expect_service(kPtime, true, true);
+        // If both relay and source change during a digit, its rest is dropped so that it is heard once.
+        cluster_.environment.changes_source_during_digits = false;
         return cluster_.get_relay(active).request_switchover();
       case 6:
         expect_service(kEngineDeadline, false, true);
@@ -139,11 +148,13 @@ class RandomRun {
   void start_chaotic_episode() {
     scheduler_.add_trace("chaotic episode");
     checker_.set_expectations({});
+    // As tasks, the faults also begin while a thread is preempted.
+    Duration delay{};
     for (std::size_t count = 2 + scheduler_.draw_index(7); count > 0; --count) {
-      faults_.inject_random_fault();
-      scheduler_.advance_time(scheduler_.draw_event(0.5) ? scheduler_.draw_duration(50ms)
-                                                         : scheduler_.draw_scaled_duration(500ms));
+      scheduler_.schedule_task(delay, [this] { faults_.inject_random_fault(); });
+      delay += scheduler_.draw_event(0.5) ? scheduler_.draw_duration(50ms) : scheduler_.draw_scaled_duration(500ms);
     }
+    scheduler_.advance_time(delay);
   }
 
   void wait_until_settled() {

@@ -64,7 +64,7 @@ RelayProcess::RelayProcess(Environment& environment, const RelayTable& relays, s
       member_{static_cast<RelayId>(relay_index), Incarnation{scheduler.draw_number() | 1}},
       port_(get_host_mac(host), environment.topology.worker_count),
       dataplane_(
-          make_dataplane_config(environment.topology, group, member_), port_, [this] { return read_clock(); },
+          make_dataplane_config(environment.topology, group, member_), port_, [this] { return read_worker_clock(); },
           [this] { control_thread_.wake_thread(); }),
       coordinator_(make_failover_config(environment.topology, group, member_), read_clock()),
       controller_(make_control_config(environment.topology, group, member_), *this),
@@ -83,6 +83,12 @@ RelayProcess::RelayProcess(Environment& environment, const RelayTable& relays, s
 std::size_t RelayProcess::stall_random_thread(Duration duration) {
   const std::size_t index = scheduler.draw_index(threads_.size());
   threads_[index].stall_thread(duration);
+  return index;
+}
+
+std::size_t RelayProcess::preempt_random_thread(Duration duration) {
+  const std::size_t index = scheduler.draw_index(threads_.size());
+  threads_[index].preempt_thread(duration);
   return index;
 }
 
@@ -168,9 +174,26 @@ Duration RelayProcess::poll_control_thread() {
 }
 
 Duration RelayProcess::poll_worker(std::size_t worker_index) {
+  is_starting_poll_ = true;
   const Duration sleep_duration = dataplane_.poll_worker(worker_index);
-  for (Frame& frame : port_.take_transmitted_frames()) environment_.send_frame(host, std::move(frame));
+  send_transmitted_frames();
   return sleep_duration;
+}
+
+// A worker samples the clock at the start of a poll, and before each transmission. Only a guard can stop the frames of
+// a worker that is preempted between that check and the transmission, so without one it is not preempted there.
+TimePoint RelayProcess::read_worker_clock() {
+  if (running_thread == nullptr) return read_clock();
+  send_transmitted_frames();
+  const bool is_preemptible = std::exchange(is_starting_poll_, false) || environment_.topology.has_guard;
+  if (!is_preemptible) running_thread->reach_preemption_point();
+  const TimePoint time = is_preemptible ? read_clock() : scheduler.get_time() + clock_offset;
+  transmit_delay_ = scheduler.get_time() + clock_offset - time;
+  return time;
+}
+
+void RelayProcess::send_transmitted_frames() {
+  for (Frame& frame : port_.take_transmitted_frames()) environment_.send_frame(host, std::move(frame), transmit_delay_);
 }
 
 void RelayProcess::wake_workers() {
@@ -192,6 +215,10 @@ void RelayProcess::send_to_engine(control::ConnectionId connection, std::string 
 }
 
 void RelayProcess::send_to_dataplane(dataplane::Command command) {
+  if (role_change_preemption && std::holds_alternative<dataplane::SetRole>(command)) {
+    threads_[kFirstWorkerThread + scheduler.draw_index(environment_.topology.worker_count)].preempt_thread(
+        *std::exchange(role_change_preemption, {}));
+  }
   dataplane_.submit_command(command);
   wake_workers();
 }

@@ -25,6 +25,8 @@ class RelayProcess final : public Process, private control::Effects {
   const std::vector<control::Event>& get_events() const { return events_; }
   // Returns the index of the stalled thread.
   std::size_t stall_random_thread(Duration duration);
+  // The same in the middle of a poll.
+  std::size_t preempt_random_thread(Duration duration);
 
   void submit_request(const control::Request& request, const ResponseHandler& handle_response);
   void request_switchover();
@@ -33,10 +35,15 @@ class RelayProcess final : public Process, private control::Effects {
   std::shared_ptr<Connection> connect_to_peer(RelayProcess& peer);
   std::shared_ptr<Connection> accept_engine(Connection::End engine_end);
 
+  // A worker is preempted for this long around the time at which it applies the next change of role.
+  std::optional<Duration> role_change_preemption;
+
  private:
   Duration poll_heartbeat_thread();
   Duration poll_control_thread();
   Duration poll_worker(std::size_t worker_index);
+  TimePoint read_worker_clock();
+  void send_transmitted_frames();
   void wake_workers();
   void receive_heartbeat(const std::string& payload);
 
@@ -51,6 +58,9 @@ class RelayProcess final : public Process, private control::Effects {
   const RelayTable& relays_;
   std::size_t group_;
   failover::Member member_;
+  // For how long the running worker was preempted after its latest clock sample.
+  Duration transmit_delay_{};
+  bool is_starting_poll_ = false;
   port::MemoryPort port_;
   dataplane::Dataplane dataplane_;
   failover::Coordinator coordinator_;

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace pomona::simulation {
+namespace {
+
+// Unwinds a thread whose process was killed while the thread was preempted.
+struct ProcessKilled : std::exception {};
+
+}  // namespace
 
 void Scheduler::repeat_task(const std::function<Duration()>& task) {
   schedule_task(task(), [this, task] { repeat_task(task); });
@@ -15,7 +21,7 @@ void Scheduler::advance_time(Duration duration) {
     now_ = task.key();
     task.mapped()();
   }
-  now_ = end;
+  now_ = std::max(now_, end);
 }
 
 bool Scheduler::wait_until(const std::function<bool()>& condition, Duration timeout) {
@@ -23,6 +29,13 @@ bool Scheduler::wait_until(const std::function<bool()>& condition, Duration time
     if (condition()) return true;
   }
   return condition();
+}
+
+TimePoint Process::read_clock() const {
+  if (running_thread != nullptr) running_thread->reach_preemption_point();
+  const TimePoint time = scheduler.get_time() + clock_offset;
+  if (running_thread != nullptr) running_thread->reach_preemption_point();
+  return time;
 }
 
 Thread::Thread(Process& process, std::function<Duration()> poll) : process_(process), poll_(std::move(poll)) {
@@ -37,6 +50,26 @@ void Thread::post_task(Task task) {
 
 void Thread::wake_thread() { schedule_run(process_.scheduler.draw_duration(100us)); }
 
+void Thread::preempt_thread(Duration duration) {
+  preemption_duration_ = duration;
+  preemption_countdown_ = 1 + process_.scheduler.draw_index(8);
+}
+
+void Thread::reach_preemption_point() {
+  if (preemption_countdown_ == 0 || --preemption_countdown_ > 0) return;
+  Scheduler& scheduler = process_.scheduler;
+  is_preempted_ = true;
+  process_.running_thread = nullptr;
+  scheduler.advance_time(preemption_duration_);
+  while (scheduler.get_time() < process_.paused_until)
+    scheduler.advance_time(process_.paused_until - scheduler.get_time());
+  if (!process_.is_alive) throw ProcessKilled{};
+  scheduler.add_trace("a preempted thread of host {} resumes", process_.host);
+  is_preempted_ = false;
+  process_.running_thread = this;
+  wake_thread();
+}
+
 void Thread::schedule_run(Duration delay) {
   Scheduler& scheduler = process_.scheduler;
   const TimePoint run_time = std::max({scheduler.get_time() + delay, stalled_until_, process_.paused_until});
@@ -49,9 +82,16 @@ void Thread::schedule_run(Duration delay) {
 
 void Thread::run_tasks() {
   next_run_time_ = TimePoint::max();
+  if (is_preempted_) return;
   if (!process_.is_running() || process_.scheduler.get_time() < stalled_until_) return wake_thread();
-  for (; !inbox_.empty(); inbox_.pop_front()) inbox_.front()();
-  schedule_run(std::clamp<Duration>(poll_(), 1us, 1s));
+  process_.running_thread = this;
+  try {
+    for (; !inbox_.empty(); inbox_.pop_front()) inbox_.front()();
+    schedule_run(std::clamp<Duration>(poll_(), 1us, 1s));
+  } catch (const ProcessKilled&) {
+    inbox_.clear();
+  }
+  process_.running_thread = nullptr;
 }
 
 }  // namespace pomona::simulation

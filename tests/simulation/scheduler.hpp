@@ -23,6 +23,7 @@ class Scheduler {
   void schedule_task(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
   // Runs `task` now, and again after each delay that it returns.
   void repeat_task(const std::function<Duration()>& task);
+  // A task may call it too. The enclosing call then returns no earlier than the nested one.
   void advance_time(Duration duration);
   // Returns whether `condition` came to hold within `timeout`.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
@@ -50,13 +51,15 @@ class Scheduler {
 };
 
 using HostIndex = std::size_t;
+class Thread;
 
 // One run of a program on a host. Killed processes stay allocated, so tasks may refer to them.
 struct Process {
   Process(Scheduler& process_scheduler, HostIndex process_host)
       : scheduler(process_scheduler), host(process_host), clock_offset(1h + scheduler.draw_duration(1000h)) {}
 
-  TimePoint read_clock() const { return scheduler.get_time() + clock_offset; }
+  // The running thread may be preempted just before and just after it samples the clock.
+  TimePoint read_clock() const;
   bool is_running() const { return is_alive && scheduler.get_time() >= paused_until; }
 
   Scheduler& scheduler;
@@ -64,6 +67,7 @@ struct Process {
   Duration clock_offset;
   bool is_alive = true;
   TimePoint paused_until;
+  Thread* running_thread = nullptr;
 };
 
 // Runs its posted tasks and then `poll`, which returns how long the thread may sleep.
@@ -77,6 +81,10 @@ class Thread {
   void post_task(Task task);
   void wake_thread();
   void stall_thread(Duration duration) { stalled_until_ = process_.scheduler.get_time() + duration; }
+  // Stalls the thread in the middle of a poll: at one of its next few preemption points.
+  void preempt_thread(Duration duration);
+  // If the thread is preempted here, runs the rest of the simulation until it resumes.
+  void reach_preemption_point();
 
  private:
   void schedule_run(Duration delay);
@@ -86,6 +94,10 @@ class Thread {
   std::function<Duration()> poll_;
   std::deque<Task> inbox_;
   TimePoint stalled_until_;
+  Duration preemption_duration_{};
+  // Preemption points until the stall, that one included; 0 if none is due.
+  std::size_t preemption_countdown_ = 0;
+  bool is_preempted_ = false;
   TimePoint next_run_time_ = TimePoint::max();
 };
 

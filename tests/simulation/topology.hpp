@@ -21,6 +21,8 @@ struct Topology {
   std::uint32_t virtual_port_count = 1024;
   // With more groups than this, each engine chooses which to serve.
   std::uint32_t max_served_group_count = 3;
+  // Streams carry DTMF and RTCP besides audio.
+  bool has_mixed_media = false;
 
   HostIndex get_relay_host(std::size_t group, std::size_t relay) const { return group * relay_count + relay; }
   HostIndex get_engine_host(std::size_t engine) const { return group_count * relay_count + engine; }

@@ -1,0 +1,23 @@
+// Takeovers that take long. The checker fails a test if a stream steps back or too far.
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class SlowTakeoverTest : public ClusterTest {
+ protected:
+  SlowTakeoverTest() : ClusterTest({.worker_count = 2}) {}
+};
+
+TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
+  for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
+  scheduler.advance_time(100ms);
+  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 70s);
+  faults.restart_host(cluster.get_active_host(), 70s);
+  scheduler.advance_time(70s);
+  EXPECT_GT(environment.checker.get_longest_silence(), 69s);
+  EXPECT_TRUE(wait_until_settled());
+}
+
+}  // namespace
+}  // namespace pomona::simulation

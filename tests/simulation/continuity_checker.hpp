@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "tests/simulation/tagged_stream.hpp"
+#include "tests/simulation/violation.hpp"
+
+namespace pomona::simulation {
+
+// Checks P4 on all that the relays send to one leg, in the order in which it passes the guard.
+class ContinuityChecker {
+ public:
+  // `packet` is RTP or compound RTCP.
+  void check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time);
+
+ private:
+  struct SentPacket {
+    packet::RtpHeader header;
+    packet::TelephoneEvent event;
+    Tag tag;
+    std::uint16_t epoch = 0;
+    TimePoint time;
+  };
+
+  void check_rtcp(Bytes packet, const Tag& tag);
+  void check_ssrc(Ssrc ssrc, const Tag& tag);
+  void check_sequence_step(const SentPacket& previous, const SentPacket& packet) const;
+  void check_audio(const SentPacket& packet);
+  void check_event(const SentPacket& packet);
+  // Throws a Violation that lists the latest packets, unless `holds`.
+  void check_rule(bool holds, std::string_view description) const;
+
+  std::optional<Ssrc> ssrc_;
+  Packet source_description_;
+  boost::circular_buffer<SentPacket> history_{12};
+  std::optional<SentPacket> last_audio_;
+  std::optional<SentPacket> last_event_;
+};
+
+}  // namespace pomona::simulation

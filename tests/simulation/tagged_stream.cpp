@@ -1,0 +1,85 @@
+#include "tests/simulation/tagged_stream.hpp"
+
+#include <cstring>
+#include <utility>
+
+#include "packet/rtcp.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+constexpr std::size_t kRtpPacketSize = packet::kRtpHeaderSize + packet::kTelephoneEventSize + sizeof(Tag);
+
+void write_tag(Packet& packet, const Tag& tag) { std::memcpy(&packet[packet.size() - sizeof(Tag)], &tag, sizeof(Tag)); }
+
+}  // namespace
+
+std::optional<Tag> read_tag(Bytes packet) {
+  if (packet::is_rtcp(packet) ? packet.size() < sizeof(Tag) : packet.size() != kRtpPacketSize) return std::nullopt;
+  Tag tag;
+  std::memcpy(&tag, packet.last(sizeof(Tag)).data(), sizeof(Tag));
+  return tag;
+}
+
+TaggedStream::TaggedStream(CallNumber call, std::uint32_t leg, Scheduler& scheduler)
+    : tag_{call, leg, static_cast<std::uint32_t>(scheduler.draw_number())} {
+  restart_source(scheduler);
+}
+
+void TaggedStream::restart_source(Scheduler& scheduler) {
+  const std::uint64_t packets_to_wrap = scheduler.draw_event(0.5) ? scheduler.draw_index(50) : scheduler.draw_number();
+  ssrc_ = static_cast<Ssrc>(scheduler.draw_number());
+  digit_number_ = 0;
+  sequence_number_ = -packets_to_wrap;
+  timestamp_offset_ -= packets_to_wrap * (kPtime / kTimestampUnit) + get_timestamp(scheduler.get_time());
+}
+
+Packet TaggedStream::create_audio(TimePoint media_time) {
+  return create_rtp({false, 0, ++sequence_number_, get_timestamp(media_time), ssrc_}, {});
+}
+
+Packet TaggedStream::create_event(const DigitUpdate& update) {
+  if (std::exchange(digit_number_, update.digit_number) != update.digit_number) {
+    digit_timestamp_ = get_timestamp(update.start_time);
+  }
+  const bool has_second_ssrc = update.mode == DigitMode::second_ssrc;
+  return create_rtp(
+      {update.is_first, kEventPayloadType, ++(has_second_ssrc ? second_sequence_number_ : sequence_number_),
+       digit_timestamp_, has_second_ssrc ? Ssrc{~to_underlying(ssrc_)} : ssrc_},
+      update);
+}
+
+Packet TaggedStream::create_report(TimePoint media_time) const {
+  Packet compound;
+  const auto append_part = [&](packet::RtcpType type, std::uint8_t count, std::size_t content_size) {
+    const std::size_t offset = compound.size();
+    compound.resize(offset + packet::kRtcpHeaderSize + sizeof(Ssrc) + content_size);
+    std::uint8_t* const body = packet::write_rtcp_header(&compound[offset], type, count, sizeof(Ssrc) + content_size);
+    packet::store_big_endian(body, ssrc_);
+    return body + sizeof(Ssrc);
+  };
+  std::uint8_t* const sender_info = append_part(packet::RtcpType::sender_report, 0, packet::kRtcpSenderInfoSize);
+  packet::store_big_endian(sender_info + 8, get_timestamp(media_time));
+  fmt::format_to(append_part(packet::RtcpType::source_description, 1, 12), "\x01\x08{:08x}", to_underlying(ssrc_));
+  append_part(packet::RtcpType::goodbye, 1, 0);
+  append_part(packet::RtcpType::application, 0, sizeof(Tag));
+  write_tag(compound, tag_);
+  return compound;
+}
+
+std::uint32_t TaggedStream::get_timestamp(TimePoint time) const {
+  return timestamp_offset_ + time.time_since_epoch() / kTimestampUnit;
+}
+
+Packet TaggedStream::create_rtp(packet::RtpHeader header, const DigitUpdate& update) {
+  ++tag_.packet_number;
+  Tag tag = tag_;
+  tag.digit_number = update.digit_number;
+  tag.is_interleaved = update.mode != DigitMode::replaces_audio;
+  Packet bytes(kRtpPacketSize);
+  packet::write_telephone_event(packet::write_rtp_header(bytes.data(), header), update.event);
+  write_tag(bytes, tag);
+  return bytes;
+}
+
+}  // namespace pomona::simulation

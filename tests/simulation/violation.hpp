@@ -1,0 +1,19 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+namespace pomona::simulation {
+
+// A broken promise. The text starts with its name.
+struct Violation : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+template <typename... Arguments>
+void check_promise(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!holds) throw Violation(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace pomona::simulation
