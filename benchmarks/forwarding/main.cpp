@@ -51,7 +51,7 @@ class Benchmark {
   void measure_packets(std::string_view label, std::uint64_t packet_count) {
     busy_time_ = {};
     const TimePoint start_time = Clock::now();
-    if constexpr (std::is_same_v<Transport, SegmentTransport>) {
+    if constexpr (!std::is_same_v<Transport, BufferTransport>) {
       forward_in_three_threads(workload_.get_checked_count() + packet_count);
     } else {
       forward_in_one_thread(workload_.get_checked_count() + packet_count);
@@ -116,10 +116,12 @@ void compare_forwarders(const Options& options) {
 
 int main(int argument_count, char** arguments) {
   using namespace pomona::dataplane;
+  using enum pomona::port::SegmentTransport;
   Options options;
   CLI::App app{"Measures the packet rate of one data plane worker."};
   app.option_defaults()->always_capture_default();
-  app.add_option("--transport", options.transport)->check(CLI::IsMember({"segment", "memory"}));
+  app.add_option("--transport", options.transport, "The segment port over UDP or over shared memory, or no port")
+      ->check(CLI::IsMember({"segment", "shared_memory", "memory"}));
   app.add_option("--forwarder", options.forwarder, "The bare forwarder is the roofline; it ignores checksums")
       ->check(CLI::IsMember({"worker", "bare", "both"}));
   app.add_option("--legs", options.leg_count, "Legs, with two streams each")->check(CLI::Range(1000, 2'400'000));
@@ -127,7 +129,9 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--checksums", options.has_checksums, "Verify and emit UDP checksums, as on a real interface");
   CLI11_PARSE(app, argument_count, arguments);
   if (options.transport == "segment") {
-    compare_forwarders<SegmentTransport>(options);
+    compare_forwarders<SegmentTransport<udp>>(options);
+  } else if (options.transport == "shared_memory") {
+    compare_forwarders<SegmentTransport<shared_memory>>(options);
   } else {
     compare_forwarders<BufferTransport>(options);
   }

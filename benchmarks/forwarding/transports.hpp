@@ -4,6 +4,7 @@
 #include "benchmarks/forwarding/workload.hpp"
 #include "port/datagram_socket.hpp"
 #include "port/port_config.hpp"
+#include "port/shared_link.hpp"
 
 namespace pomona::dataplane {
 
@@ -57,41 +58,58 @@ class BufferTransport final : private port::Port, private port::Queue {
   std::vector<MutableBytes> received_frames_;
 };
 
-// The real segment port, with a loopback socket in place of the switch.
+// The real segment port, with a loopback socket or the other side of its rings in place of the switch.
+template <port::SegmentTransport Kind>
 class SegmentTransport {
  public:
   SegmentTransport() {
     socket_.bind_to({parse_ipv4_address("127.0.0.1").value(), 0});
-    port_ = port::open_port({.segment = socket_.get_local_endpoint(), .mac_address = kRelay.mac}).value();
+    port_ = port::open_port({.segment = socket_.get_local_endpoint(), .mac_address = kRelay.mac, .transport = Kind})
+                .value();
     std::span<const port::ReceivedDatagram> keepalives;
     while (keepalives.empty()) keepalives = receiver_.receive_datagrams(socket_);
     socket_.connect_to(keepalives[0].source);
+    if (!kIsUdp) link_.emplace(port::parse_shared_file_address(keepalives[0].bytes).value());
   }
 
   port::Port& get_port() { return *port_; }
 
-  // Returns how many packets may be in flight without overflowing a socket buffer.
-  std::uint64_t get_window_size() const { return std::min<std::size_t>(socket_.get_receive_buffer_size() / 512, 8000); }
+  // Returns how many packets may be in flight without overflowing a socket buffer or the mapped part of a ring.
+  std::uint64_t get_window_size() const {
+    return std::min<std::size_t>((kIsUdp ? socket_.get_receive_buffer_size() : port::kMaxPortMappedSize) / 512, 8000);
+  }
 
   void send_packets(Workload& workload, std::uint64_t end_count) {
     workload.write_packets(writer_, end_count);
-    socket_.send_datagram(writer_.get_datagram());
+    send_datagram();
   }
 
   void send_frame(Bytes frame) {
     writer_.clear_frames();
     std::ranges::copy(frame, writer_.allocate_frame(frame.size()));
-    socket_.send_datagram(writer_.get_datagram());
+    send_datagram();
   }
 
   void check_packets(Workload& workload) {
-    for (const auto& datagram : receiver_.receive_datagrams(socket_)) workload.check_packets(datagram.bytes);
+    for (const auto& datagram : link_ ? link_->get_reader().read_datagrams() : receiver_.receive_datagrams(socket_)) {
+      workload.check_packets(datagram.bytes);
+    }
   }
 
  private:
+  static constexpr bool kIsUdp = Kind == port::SegmentTransport::udp;
+
+  void send_datagram() {
+    if (link_) return link_->get_writer().write_datagram(cursor_, writer_.get_datagram(), {});
+    socket_.send_datagram(writer_.get_datagram());
+  }
+
   port::DatagramSocket socket_{port::kDefaultReceiveBufferSize};
   std::unique_ptr<port::Port> port_;
-  alignas(64) port::DatagramWriter writer_{{.queue = {kRelay.mac}}, port::kDefaultDatagramSize};
+  std::optional<port::SharedLink> link_;
+  alignas(64) port::DatagramWriter writer_{{.queue = {kRelay.mac}},
+                                           kIsUdp ? port::kDefaultDatagramSize : port::kMaxRingDatagramSize};
+  port::RingWriter::Cursor cursor_;
   alignas(64) port::DatagramReceiver receiver_;
 };
 
