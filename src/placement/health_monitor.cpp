@@ -12,6 +12,9 @@ constexpr Duration kSilenceMemory = 20s;
 constexpr Duration kFlapInterval = 10s;
 // Replies jitter across round boundaries, so an engine counts as heard for this many rounds after its progress.
 constexpr std::uint32_t kHeardRoundCount = 2;
+// A new active's first rounds are long, because it reconciles every engine's sessions. So the silence of an engine that
+// has never answered it counts by the clock, but over at least this many rounds in which most engines made progress.
+constexpr int kMinRoundCount = 3;
 // For this long after an engine goes down, the others are starting its sessions.
 constexpr Duration kRepinDuration = 50ms;
 // Limits a relay to 20,000 probes/s, unless min_timeout would then last fewer than kMinRoundsPerTimeout.
@@ -95,7 +98,7 @@ HealthMonitor::EngineHealth& HealthMonitor::get_health(const rules::Engine& engi
   if (engines_[index].incarnation != engine.record.incarnation()) {
     engines_[index] = {.incarnation = engine.record.incarnation(),
                        .has_timed_out = !engine.record.is_up(),
-                       .last_progress_time = now,
+                       .last_progress_time = now, .counted_time = now,
                        .last_timeout_time = now};
   }
   return engines_[index];
@@ -125,7 +128,7 @@ Duration HealthMonitor::weigh_round(const Round& round, const AdaptiveTimeout& t
   return round.interval * timeout.get_value().count() / config_.max_timeout.count();
 }
 
-void HealthMonitor::update_silence(EngineHealth& health, bool is_up, const Round& round) {
+void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round) {
   if (!health.is_connected) health.control_silence += round.interval;
   if (std::exchange(health.has_progressed, false)) {
     // A longer silence was an outage, which says nothing about scheduling noise or loss.
@@ -139,6 +142,10 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, const Round
     return;
   }
   ++health.silent_round_count;
+  if (!health.consumed_packet_count && round.quorum == Quorum::majority) {
+    const Duration elapsed_time = round.time - std::exchange(health.counted_time, round.time);
+    round.interval = std::clamp(elapsed_time, round.interval, std::max(round.interval, config_.min_timeout / kMinRoundCount));
+  }
   // A lost connection is evidence that does not depend on this relay's media link.
   health.media_silence += health.is_connected ? weigh_round(round, media_timeout_) : round.interval;
   // crash_silence stops at the timeout, so that one long stall lengthens the detection of a crash by only half.

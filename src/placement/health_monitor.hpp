@@ -114,6 +114,8 @@ class HealthMonitor {
     Duration crash_silence{};
     Duration recovery_time{};
     TimePoint last_progress_time;
+    // Before its first reply: up to when its silence has been counted.
+    TimePoint counted_time;
     TimePoint last_timeout_time;
     // Until then it may be busy starting the sessions of another engine.
     TimePoint repin_end_time = TimePoint::min();
@@ -126,7 +128,7 @@ class HealthMonitor {
   Round assess_round(std::span<const rules::Engine> engines, Duration probe_interval, TimePoint now);
   // Returns the silence that `round` counts toward `timeout`.
   Duration weigh_round(const Round& round, const AdaptiveTimeout& timeout) const;
-  void update_silence(EngineHealth& health, bool is_up, const Round& round);
+  void update_silence(EngineHealth& health, bool is_up, Round round);
   // Returns whether the engine should be up.
   bool judge_engine(EngineHealth& health, bool is_up, TimePoint now) const;
 

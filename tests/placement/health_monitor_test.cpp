@@ -15,7 +15,7 @@ class HealthMonitorTest : public testing::Test {
   // only on its control connection, and 'c' consumes media but has no control connection. Returns 'U' or 'D' per
   // engine, for up or down.
   std::string run_rounds(std::string_view behaviors, Duration duration) {
-    for (const TimePoint end = now + duration; now < end; now += config.probe_interval) {
+    for (const TimePoint end = now + duration; now < end; now += round_duration) {
       for (const rules::Engine& engine : engines) {
         const char behavior = behaviors[engine.record.index()];
         std::uint64_t& consumed_count = consumed_counts.at(engine.record.index());
@@ -39,6 +39,7 @@ class HealthMonitorTest : public testing::Test {
   std::vector<rules::Engine> engines = create_engines({1, 1, 1, 1});
   std::array<std::uint64_t, 4> consumed_counts{};
   bool has_capacity_shortage = false;
+  Duration round_duration = config.probe_interval;
   TimePoint now;
 };
 
@@ -137,6 +138,20 @@ TEST_F(HealthMonitorTest, EngineThatIsBusyWithARepinStaysUp) {
 TEST_F(HealthMonitorTest, EnginesThatCrashTogetherGetTheShortTimeout) {
   run_rounds("-+++", 6ms);
   EXPECT_EQ(run_rounds("--++", 27ms), "DDUU");
+}
+
+TEST_F(HealthMonitorTest, SlowRoundsOfANewActiveDoNotDelayTheDetection) {
+  monitor = HealthMonitor(config);
+  round_duration = 12ms;
+  // The first round has no replies, and the second only shows the counts from which progress is measured.
+  run_rounds("----", 12ms);
+  EXPECT_EQ(run_rounds("+++-", 36ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++-", 12ms), "UUUD");
+}
+
+TEST_F(HealthMonitorTest, SlowRoundsDoNotCountAgainstAnEngineThatHasAnswered) {
+  round_duration = 12ms;
+  EXPECT_EQ(run_rounds("+++-", 96ms), "UUUU");
 }
 
 }  // namespace
