@@ -97,6 +97,7 @@ class Stream {
   void repeat_proposal() { hot_.has_unsent_proposal = local_.proposal.has_value(); }
   // Returns whether packets wait for the pending proposal.
   bool is_blocked() const { return local_.is_blocked; }
+  bool has_anchor_of_earlier_pin() const { return mapping_ && mapping_->anchor.pin_token != parameters_.pin_token; }
   bool has_mapping() const { return mapping_.has_value(); }
 
   // Returns whether this relay, while active under `epoch`, sent this packet or a later one.

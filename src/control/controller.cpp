@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/prefetch.hpp"
+
 namespace pomona::control {
 namespace {
 
@@ -78,6 +80,7 @@ void Controller::handle_request(RequestId id, Request request, TimePoint now) {
 void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint now) {
   if (const auto* barrier = std::get_if<dataplane::BarrierReached>(&event)) {
     responses_.handle_barrier(barrier->sequence_number, now);
+    repin_window_.handle_barrier(barrier->sequence_number);
     if (switchover_barrier_ && barrier->sequence_number >= *switchover_barrier_) {
       switchover_barrier_.reset();
       switchover_confirmation_time_ = now + kSwitchoverFlightTime;
@@ -87,7 +90,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (!executor_) return;
 
   state_.advance_time(assignment_.clock.to_group_time(now));
-  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event)) {
+  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event); proposal != nullptr && !executor_->repin_anchors.offer_proposal(*proposal)) {
     executor_->deferred_proposals.push_back(*proposal);
     if (proposal->is_urgent) commit_deferred_mappings(now);
   }
@@ -126,8 +129,13 @@ TimePoint Controller::poll(TimePoint now) {
   }
 
   append_transaction(now);
-  while (!uncommitted_transactions_.empty() &&
-         uncommitted_transactions_.front().log_index <= replica_.get_commit_index()) {
+  const auto has_committed_transaction = [&] {
+    return !uncommitted_transactions_.empty() && uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
+  };
+  // A batch waits for one poll at most, so that the effects of a commit leave first.
+  is_repin_batch_deferred_ = !is_repin_batch_deferred_ && has_committed_transaction();
+  if (!is_repin_batch_deferred_ && now >= get_repin_batch_time()) append_repin_batch(now);
+  while (has_committed_transaction()) {
     // The standbys then apply a re-pin while the engines start its sessions, not while its anchors wait for them.
     if (is_large(uncommitted_transactions_.front())) commit_notice_time_ = now;
     release_transaction(uncommitted_transactions_.front(), now);
@@ -142,7 +150,7 @@ TimePoint Controller::poll(TimePoint now) {
     effects_.report_progress(std::move(progress));
   }
   if (replica_.has_sendable_chunk()) return now;
-  return std::min(next_round_time_, switchover_confirmation_time_);
+  return std::min({next_round_time_, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
 }
 
 Status Controller::get_status() const {
@@ -182,6 +190,7 @@ void Controller::step_down() {
     follow_transaction(std::move(transaction));
   }
   uncommitted_response_count_ = 0;
+  repin_window_ = {};
   if (assignment_.role != Role::active) {
     report_event({.type = Event::Type::step_down, .cause = std::string(to_string(assignment_.cause))});
   }
@@ -265,6 +274,23 @@ void Controller::run_round(TimePoint now) {
   retry_waiting_requests(now);
 }
 
+TimePoint Controller::get_repin_batch_time() const {
+  const bool has_work = executor_ && (executor_->engines.has_planned_moves() || !executor_->repin_anchors.is_empty());
+  return has_work && !replica_.is_backlogged() ? repin_window_.get_next_batch_time() : TimePoint::max();
+}
+
+void Controller::append_repin_batch(TimePoint now) {
+  const std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize) +
+                           executor_->repin_anchors.take_proposals(RepinWindow::kBatchSize, executor_->deferred_proposals);
+  commit_deferred_mappings(now);
+  // Every move and anchor may have become obsolete.
+  if (state_.get_command_count() > 0) {
+    repin_window_.record_batch(size, now);
+    state_.get_transaction().repin_batch_size = size;
+  }
+  append_transaction(now);
+}
+
 void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
   const rules::Rule* rule = state_.get_table().find_rule(proposal.slot);
   if (proposal.epoch != assignment_.epoch || rule == nullptr || rule->pin.token != proposal.pin_token ||
@@ -279,10 +305,11 @@ void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
 
 void Controller::commit_deferred_mappings(TimePoint now) {
   if (!executor_) return;
-  for (const dataplane::MappingProposal& proposal : executor_->deferred_proposals) {
+  const auto prefetch_rule = [&](const dataplane::MappingProposal& proposal) { state_.get_table().prefetch_rule(proposal.slot); };
+  process_with_prefetch(std::span(executor_->deferred_proposals), prefetch_rule, [&](const auto& proposal) {
     commit_mapping(proposal);
     if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
-  }
+  });
   executor_->deferred_proposals.clear();
 }
 
@@ -382,6 +409,9 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
     engine_outbox_.send_message(std::move(message), now);
   uncommitted_response_count_ -= transaction.responses.size();
   responses_.add_transaction(transaction);
+  if (transaction.repin_batch_size > 0) {
+    repin_window_.record_commit(transaction.repin_batch_size, responses_.send_barrier(/*is_urgent=*/true));
+  }
   for (auto& [event, start_time] : transaction.events) {
     if (start_time) event.duration = now - *start_time;
     report_event(std::move(event));

@@ -4,7 +4,9 @@
 #include <deque>
 #include <optional>
 
+#include "control/anchor_queue.hpp"
 #include "control/call_service.hpp"
+#include "control/repin_window.hpp"
 #include "control/engine_outbox.hpp"
 #include "control/engine_supervisor.hpp"
 #include "replication/replica.hpp"
@@ -50,6 +52,7 @@ class Controller {
     CallService calls;
     EngineSupervisor engines;
     std::vector<dataplane::MappingProposal> deferred_proposals;
+    AnchorQueue repin_anchors;
   };
 
   void step_down();
@@ -58,6 +61,8 @@ class Controller {
   Duration get_probe_interval() const;
   Duration get_round_interval() const;
   void run_round(TimePoint now);
+  TimePoint get_repin_batch_time() const;
+  void append_repin_batch(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);
   void commit_deferred_mappings(TimePoint now);
 
@@ -82,6 +87,8 @@ class Controller {
   replication::Replica replica_{config_.replication, state_};
   EngineLinks engine_links_{config_, state_, effects_};
   EngineOutbox engine_outbox_{effects_};
+  RepinWindow repin_window_;
+  bool is_repin_batch_deferred_ = false;
   std::optional<TokenGenerator> tokens_;
   std::unique_ptr<Executor> executor_;
 

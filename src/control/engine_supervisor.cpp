@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/prefetch.hpp"
+
 namespace pomona::control {
 namespace {
 
@@ -11,10 +13,8 @@ namespace {
 constexpr Duration kRepinRetryInterval = 30ms;
 // A call that fits nowhere keeps its pin while the engine has been silent for less than this, in case it returns.
 constexpr Duration kUnpinDelay = 1s;
-// Limits the moves per kRepinRetryInterval, because the anchors of other calls wait behind them. See
-// journal/random-schedules.md.
-constexpr std::size_t kMaxLegsPerInterval = 14'000;
-// A call that has had no engine for this long has missed its deadline for lack of capacity, and gets a lower limit.
+// A call that has had no engine for this long has missed its deadline for lack of capacity. Such calls move slowly,
+// which leaves CPU time to the others. See journal/random-schedules.md.
 constexpr Duration kRepinDeadline = 300ms;
 constexpr std::size_t kMaxOverdueLegsPerInterval = 3000;
 // An engine that is down stays in the table, for operators to see, for this long or until it has restarted.
@@ -23,6 +23,7 @@ constexpr Duration kDownEngineRetention = 10min;
 constexpr Duration kDrainedEngineRetention = 24h;
 // A drain moves few calls per round, so that each has its new session and anchor well within one ptime.
 constexpr std::size_t kDrainBatchSize = 32;
+constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
 
 }  // namespace
 
@@ -36,12 +37,12 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
 }
 
 void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
-  const bool is_repin_due = now >= next_repin_time_;
-  if (is_repin_due) moved_leg_count_ = 0;
+  const bool is_repin_due = now >= next_repin_time_ && planned_moves_.empty();
+  if (is_repin_due) overdue_leg_count_ = 0;
   if (update_health(probe_interval, now) || is_repin_due) {
-    if (moved_leg_count_ == 0) next_repin_time_ = now + kRepinRetryInterval;
+    if (overdue_leg_count_ == 0) next_repin_time_ = now + kRepinRetryInterval;
     erase_unused_engines(now);
-    repin_displaced_calls(now);
+    plan_repin(now);
   }
   move_refused_calls(now);
   drain_engines();
@@ -88,7 +89,7 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   if (!has_down_engine) return_deadline_ = TimePoint::min();
 }
 
-void EngineSupervisor::repin_displaced_calls(TimePoint now) {
+void EngineSupervisor::plan_repin(TimePoint now) {
   const rules::RuleTable& table = state_.get_table();
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> calls;
@@ -109,19 +110,59 @@ void EngineSupervisor::repin_displaced_calls(TimePoint now) {
     const Duration silence =
         pin.is_set() ? now - health_.get_last_progress_time(table.get_engine(pin.engine)) : Duration::max();
     if (!move.engine && (!pin.is_set() || silence < kUnpinDelay)) return true;
-    if (moved_leg_count_ >= (silence > kRepinDeadline ? kMaxOverdueLegsPerInterval : kMaxLegsPerInterval)) {
-      return true;
-    }
-    moved_leg_count_ += move.rule->legs.size();
+    if (silence <= kRepinDeadline) return false;
+    if (overdue_leg_count_ >= kMaxOverdueLegsPerInterval) return true;
+    overdue_leg_count_ += move.rule->legs.size();
     return false;
   });
-  if (const std::size_t call_count = execute_moves(moves); call_count > 0) {
-    state_.get_transaction().events.push_back({{.type = Event::Type::repin,
-                                                .subject = absl::StrJoin(engine_names, ","),
-                                                .cause = engine_names.empty() ? "capacity_available" : "engine_down",
-                                                .call_count = call_count},
-                                               failure_time});
+  // Each batch then needs a message to only a few engines. Emergency calls stay first.
+  const auto is_emergency = [](const placement::Move& move) { return move.rule->is_emergency; };
+  std::ranges::stable_sort(std::ranges::partition_point(moves, is_emergency), moves.end(), std::greater<>(), &placement::Move::engine);
+
+  finish_repin();
+  repin_event_ = {{.type = Event::Type::repin, .subject = absl::StrJoin(engine_names, ","),
+                   .cause = engine_names.empty() ? "capacity_available" : "engine_down"}, failure_time};
+  const auto prefetch_legs = [](const placement::Move& move) { prefetch_line(&move.rule->legs); };
+  process_with_prefetch(std::span(moves), prefetch_legs, [&](const placement::Move& move) {
+    planned_moves_.push_back({move.rule->pin, move.rule->get_first_slot(), move.engine});
+  });
+}
+
+std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count) {
+  if (planned_moves_.empty()) return 0;
+  const rules::RuleTable& table = state_.get_table();
+  std::vector<std::uint64_t> added_loads(table.get_engines().size());
+  std::vector<placement::Move> moves;
+  std::size_t leg_count = 0;
+  for (; !planned_moves_.empty() && leg_count < max_leg_count; planned_moves_.pop_front()) {
+    if (std::ssize(planned_moves_) > kSlotPrefetchDistance) {
+      table.prefetch_slot(planned_moves_[kSlotPrefetchDistance].slot);
+      table.prefetch_rule(planned_moves_[kPrefetchDistance].slot);
+    }
+    const auto& [previous_pin, slot, index] = planned_moves_.front();
+    const rules::Rule* rule = table.find_rule(slot);
+    if (rule == nullptr || rule->pin != previous_pin || rule->get_first_slot() != slot) continue;
+    if (index) {
+      // A new call or a lower quota may have taken the room since the plan. The next round then plans again.
+      const rules::Engine& engine = table.get_engine(*index);
+      std::uint64_t& added_load = added_loads[to_underlying(*index)];
+      if (!engine.accepts_calls() || engine.calls.load + added_load + rule->cost > engine.record.quota()) {
+        next_repin_time_ = TimePoint::min();
+        continue;
+      }
+      added_load += rule->cost;
+    }
+    moves.push_back({rule, index});
+    leg_count += rule->legs.size();
   }
+  repin_event_.event.call_count += execute_moves(moves);
+  if (planned_moves_.empty()) finish_repin();
+  return leg_count;
+}
+
+void EngineSupervisor::finish_repin() {
+  planned_moves_.clear();
+  if (repin_event_.event.call_count > 0) state_.get_transaction().events.push_back(std::exchange(repin_event_, {}));
 }
 
 // A call that no other engine can take stays where it is, and its engine keeps trying.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "control/engine_links.hpp"
 #include "control/refusal_history.hpp"
 #include "control/token_generator.hpp"
@@ -20,13 +22,27 @@ class EngineSupervisor {
   // only just gone down, or is recovering; such a recovery is shortened.
   bool request_capacity(TimePoint now);
 
+  bool has_planned_moves() const { return !planned_moves_.empty(); }
+  // Executes the next moves of a re-pin until they have `max_leg_count` legs. Returns their number of legs.
+  std::size_t execute_planned_moves(std::size_t max_leg_count);
+
  private:
+  // It names no Rule, because the call may end before its turn.
+  struct PlannedMove {
+    rules::Pin previous_pin;
+    LegSlot slot{};
+    std::optional<EngineIndex> engine;
+  };
+
   // Returns whether any engine changed.
   bool update_health(Duration probe_interval, TimePoint now);
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
-  void repin_displaced_calls(TimePoint now);
   void move_refused_calls(TimePoint now);
+  // Replaces planned_moves_.
+  void plan_repin(TimePoint now);
+  // Drops the remaining moves, and reports those that were executed.
+  void finish_repin();
   void drain_engines();
   void erase_unused_engines(TimePoint now);
   // Returns the number of calls that got an engine.
@@ -41,8 +57,11 @@ class EngineSupervisor {
   // Until then an engine that is down may be about to return.
   TimePoint return_deadline_ = TimePoint::min();
   TimePoint next_repin_time_;
-  // Of the displaced calls that have moved in the interval that ends then.
-  std::size_t moved_leg_count_ = 0;
+  // Of the overdue calls whose move was planned in the interval that ends then.
+  std::size_t overdue_leg_count_ = 0;
+  std::deque<PlannedMove> planned_moves_;
+  // Describes the re-pin of planned_moves_, and counts its calls.
+  PendingEvent repin_event_;
   // Hops through the calls of a draining engine, so that some that fit nowhere do not block the rest.
   std::size_t drain_offset_ = 0;
   std::map<EngineIndex, std::size_t> drained_call_counts_;

@@ -46,6 +46,8 @@ struct Transaction {
   std::vector<Endpoint> released_endpoints;
   std::vector<PendingResponse> responses;
   std::vector<PendingEvent> events;
+  // What the entry takes of the RepinWindow.
+  std::size_t repin_batch_size = 0;
 };
 
 }  // namespace pomona::control

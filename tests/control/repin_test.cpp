@@ -1,0 +1,96 @@
+// A large re-pin, and the calls that overtake it.
+#include "control/anchor_queue.hpp"
+#include "control/repin_window.hpp"
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+using control::RepinWindow;
+
+TEST(AnchorQueue, ProposalOvertakesOtherLegsButNotItsOwn) {
+  control::AnchorQueue queue;
+  for (const std::uint32_t slot : {1, 2, 3}) {
+    EXPECT_TRUE(queue.offer_proposal({.slot = LegSlot{slot}, .pin_token = PinToken{1}, .follows_repin = true}));
+  }
+  EXPECT_FALSE(queue.offer_proposal({.slot = LegSlot{4}}));
+  EXPECT_TRUE(queue.offer_proposal({.slot = LegSlot{2}, .pin_token = PinToken{2}}));
+
+  std::vector<dataplane::MappingProposal> proposals;
+  ASSERT_EQ(queue.take_proposals(2, proposals), 2U);
+  EXPECT_EQ(proposals[0].slot, LegSlot{1});
+  EXPECT_EQ(proposals[1].pin_token, PinToken{2});
+  EXPECT_FALSE(queue.offer_proposal({.slot = LegSlot{2}}));
+  EXPECT_EQ(queue.take_proposals(2, proposals), 1U);
+  EXPECT_TRUE(queue.is_empty());
+}
+
+// engine-0 has kCallCount calls without media, and engine-1 has room for them and one more.
+class LargeRepinTest : public ClusterTest {
+ protected:
+  static constexpr std::uint32_t kCallCount = 3 * RepinWindow::kWindowSize;
+
+  LargeRepinTest() : ClusterTest({.engine_capacities = {kCallCount, kCallCount + 1}, .virtual_port_count = 32768}) {}
+
+  void SetUp() override {
+    ClusterTest::SetUp();
+    execute_request(control::SetEngineDraining{"engine-1"});
+    for (std::size_t count = 0; count < kCallCount; ++count) {
+      border.send_request(control::CreateCall{border.describe_call(1)}, [](const Response&) {});
+    }
+    execute_request(control::SetEngineDraining{"engine-1", false});
+    ASSERT_EQ(count_calls("engine-0"), kCallCount);
+  }
+
+  std::uint32_t count_calls(std::string_view engine_name) {
+    const control::Status status = get_status();
+    return std::ranges::find(status.engines, engine_name, &control::EngineStatus::name)->call_count;
+  }
+
+  // Returns once the first calls have moved.
+  void start_repin(Duration standby_delay) {
+    environment.network.impairments[cluster.list_standby_hosts().front()] = {.delay = standby_delay};
+    cluster.kill_process(environment.topology.get_engine_host(0));
+    ASSERT_TRUE(scheduler.wait_until([&] { return count_calls("engine-0") < kCallCount; }, 100ms));
+  }
+
+  Outcome create_emergency_call(std::uint32_t cost) {
+    proto::Call call = border.describe_call(1);
+    call.set_is_emergency(true);
+    call.set_cost(cost);
+    return execute_request(control::CreateCall{call}).outcome;
+  }
+};
+
+TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
+  start_repin(2ms);
+  EXPECT_EQ(count_calls("engine-1"), RepinWindow::kWindowSize);
+  EXPECT_EQ(create_emergency_call(1), Outcome::ok);
+  EXPECT_GT(count_calls("engine-0"), 0U);
+
+  scheduler.advance_time(15ms);
+  const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
+  EXPECT_EQ(std::ranges::count(events, control::Event::Type::repin, &control::Event::type), 1);
+  EXPECT_EQ(get_status().counters.repinned_call_count, kCallCount);
+}
+
+TEST_F(LargeRepinTest, MovesDoNotUseRoomThatANewCallHasTaken) {
+  start_repin(2ms);
+  EXPECT_EQ(create_emergency_call(11), Outcome::ok);
+  scheduler.advance_time(100ms);
+  EXPECT_EQ(count_calls("engine-0"), 10U);
+}
+
+TEST(RepinWindow, FullWindowOpensWithABarrierOrAfterATimeout) {
+  RepinWindow window;
+  const TimePoint now{1s};
+  window.record_batch(RepinWindow::kWindowSize, now);
+  window.record_commit(RepinWindow::kWindowSize, 7);
+  window.handle_barrier(6);
+  EXPECT_EQ(window.get_next_batch_time(), now + 5ms);
+  window.handle_barrier(7);
+  EXPECT_LE(window.get_next_batch_time(), now);
+}
+
+}  // namespace
+}  // namespace pomona::simulation
