@@ -11,9 +11,8 @@ namespace pomona::control {
 // work therefore enters in batches, and only while little of it is on its way to the workers. See journal/repin.md.
 class RepinWindow {
  public:
-  // A batch has up to this many pins, and as many anchors.
+  // Both count legs.
   static constexpr std::size_t kBatchSize = 1024;
-  // Of pins and anchors together.
   static constexpr std::size_t kWindowSize = 4 * kBatchSize;
 
   // Returns the earliest time at which another batch may enter.
