@@ -116,8 +116,9 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now
     load_ -= node.mapped().cost;
     effects.media_commands.push_back({group_, DeleteSession{node.key()}});
   }
+  const TimePoint encoding_time = now - std::chrono::microseconds(std::min(batch.delay_us(), kMaxElapsedUs));
   for (const proto::Session& session : batch.sessions()) {
-    auto description = parse_session(group_, session, now);
+    auto description = parse_session(group_, session, encoding_time);
     if (!description) {
       spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
       continue;

@@ -100,5 +100,20 @@ TEST_F(EngineHealthTest, EngineThatDiedWhileTheRelaysWerePausedGetsNoNewCall) {
   EXPECT_THAT(start_calls(3), testing::Each(testing::Ne("engine-0")));
 }
 
+TEST_F(EngineHealthTest, ServiceKeepsItsStartTimeWhenARepinWaitsForItsCommit) {
+  const proto::Call call = border.describe_call(1);
+  const TimePoint start_time = scheduler.get_time();
+  start_call(call);
+  cluster.kill_process(environment.topology.get_engine_host(get_engine_index(call)));
+  faults.pause_host(cluster.list_standby_hosts().front(), 2s);
+  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 2s);
+  scheduler.advance_time(2500ms);
+
+  const EngineProcess& engine = cluster.get_engine(get_engine_index(call));
+  const engine::SessionDescription* session = engine.find_session(get_number(call));
+  ASSERT_NE(session, nullptr);
+  EXPECT_NEAR(to_milliseconds(engine.read_clock() - session->start_time), to_milliseconds(scheduler.get_time() - start_time), 10);
+}
+
 }  // namespace
 }  // namespace pomona::simulation

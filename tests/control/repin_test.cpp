@@ -68,7 +68,6 @@ TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
   EXPECT_EQ(create_emergency_call(1), Outcome::ok);
   EXPECT_GT(count_calls("engine-0"), 0U);
 
-for (int i=0;i<30;++i){ std::cout<<count_calls("engine-0")<<" "; scheduler.advance_time(1ms);} //DBG
   scheduler.advance_time(15ms);
   const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
   EXPECT_EQ(std::ranges::count(events, control::Event::Type::repin, &control::Event::type), 1);

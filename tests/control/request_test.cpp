@@ -151,7 +151,7 @@ TEST_F(RequestTest, UpdateReachesTheEngineEvenIfTheActiveDiesBeforeSendingIt) {
   EXPECT_EQ(execute_request(UpdateCall{call, 1}).calls.at(0).version, 2U);
   replace_active();
   ASSERT_NE(engine.find_session(get_number(call)), nullptr);
-  EXPECT_TRUE(engine.find_session(get_number(call))->service().record());
+  EXPECT_TRUE(engine.find_session(get_number(call))->call.service().record());
 }
 
 TEST_F(RequestTest, ListingContinuesAcrossATakeover) {

@@ -52,9 +52,9 @@ void EngineProcess::reset_connections(HostIndex reset_host) {
   }
 }
 
-const proto::Call* EngineProcess::find_session(CallNumber call) const {
+const engine::SessionDescription* EngineProcess::find_session(CallNumber call) const {
   for (const auto& [index, session] : sessions_) {
-    if (session.call == call) return &session.description.call;
+    if (session.call == call) return &session.description;
   }
   return nullptr;
 }

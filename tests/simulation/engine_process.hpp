@@ -17,7 +17,7 @@ class EngineProcess final : public Process, private engine::Application {
   // Resets the connections that have an end on `reset_host`.
   void reset_connections(HostIndex reset_host);
   std::size_t get_session_count() const { return sessions_.size(); }
-  const proto::Call* find_session(CallNumber call) const;
+  const engine::SessionDescription* find_session(CallNumber call) const;
   std::uint32_t get_load() const;
   void preempt_thread(Duration duration) { thread_.preempt_thread(duration); }
 
