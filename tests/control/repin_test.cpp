@@ -68,7 +68,8 @@ TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
   EXPECT_EQ(create_emergency_call(1), Outcome::ok);
   EXPECT_GT(count_calls("engine-0"), 0U);
 
-  scheduler.advance_time(15ms);
+  // The simulation's replication window is smaller than a batch, so each can take a round trip.
+  scheduler.advance_time(kCallCount / RepinWindow::kBatchSize * 5ms);
   const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
   EXPECT_EQ(std::ranges::count(events, control::Event::Type::repin, &control::Event::type), 1);
   EXPECT_EQ(get_status().counters.repinned_call_count, kCallCount);
