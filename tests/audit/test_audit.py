@@ -16,19 +16,22 @@ from checker import judge_record, print_violations
 from control_checks import is_virtual_ipv4, parse_epoch
 from history import History
 from media_checks import get_rtp_payload, is_digit
-from record import FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Fault, Frame, Record, Status, read_record
+from record import FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Fault, Frame, Pause, Record, Status, read_record
 
 INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs", "engine_address_conflict"]
 
 
-@pytest.fixture(scope="module")
-def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
+def record_audit(directory: Path, *options: str) -> Record:
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
         pytest.skip("the promise audit needs root with permission to create network namespaces")
-    directory = tmp_path_factory.mktemp("audit")
     subprocess.run([sys.executable, Path(__file__).with_name("audit.py"), directory, "--record-only", "--calls=24",
-                    "--background-calls=300", "--incidents", *INCIDENTS], check=True)
+                    "--background-calls=300", *options], check=True)
     return read_record(directory)
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
+    return record_audit(tmp_path_factory.mktemp("audit"), "--incidents", *INCIDENTS)
 
 
 class RecordEditor:
@@ -150,6 +153,15 @@ def test_every_promise_holds(record: Record) -> None:
     print_violations(record, verdict.violations)
     assert len(verdict.violations) == 0
     assert set(verdict.item_counts) == {check for check, _ in DEFECTS}
+
+
+def test_every_promise_holds_under_random_pauses(tmp_path: Path) -> None:
+    # This seed selects all relays, two engines, an etcd member and the segment, and pauses of up to 0.6 s.
+    record = record_audit(tmp_path, "--pauses", "--seed=4")
+    verdict = judge_record(record)
+    print_violations(record, verdict.violations)
+    assert len(verdict.violations) == 0
+    assert len({pause.node for pause in record.list_events(Pause)}) == 7
 
 
 @pytest.mark.parametrize("check, add_defect", DEFECTS, ids=[check for check, _ in DEFECTS])
