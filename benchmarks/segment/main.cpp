@@ -33,6 +33,7 @@ struct Options {
   std::size_t border_count = 4;
   int batch_interval_us = SegmentConfig{}.batch_interval / 1us;
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
+  std::string transport = "shared_memory";
 };
 
 struct Payload {
@@ -132,7 +133,9 @@ std::unique_ptr<port::Port> attach_port(Segment& segment, const Options& options
   auto port = port::open_port({.queue_count = queue_count,
                                .segment = segment.get_endpoint(),
                                .mac_address = mac_address,
-                               .max_datagram_size = options.max_datagram_size})
+                               .max_datagram_size = options.max_datagram_size,
+                               .transport = options.transport == "udp" ? port::SegmentTransport::udp
+                                                                       : port::SegmentTransport::shared_memory})
                   .value();
   while (segment.get_attached_queue_count() < expected_count) std::this_thread::sleep_for(1ms);
   const packet::EthernetHeader ethernet{mac_address, mac_address};
@@ -222,6 +225,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--batch-interval-us", options.batch_interval_us)->check(CLI::NonNegativeNumber);
   app.add_option("--datagram-size", options.max_datagram_size)
       ->check(CLI::Range(pomona::port::kMinDatagramSize, pomona::port::kMaxDatagramSize));
+  app.add_option("--transport", options.transport)->check(CLI::IsMember({"shared_memory", "udp"}));
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::warn);
   return pomona::lab::run_benchmark(options) ? 0 : 1;
