@@ -43,3 +43,29 @@ first had already changed the epoch.
 
 With the later ones returning at once, ten switchovers of ten lost no packet, and delayed audio by 11 to 24 ms. The fault was in the
 lab's switch, not in the relay. Takeovers pass through the same code; its share of their gap was not measured.
+
+## Replacing the 4 ms time slice
+
+A machine-wide `SCHED_RR` slice of 4 ms had given the best results in [random-schedules.md](random-schedules.md), but the lab
+must not change that setting. I tried what a process can do by itself, on 8 vCPUs of a shared machine (family 26, no steal time),
+over UDP. The load nearly saturates them: 4.3 M packets/s and 10,000 setups/s on 6.9 to 7.8 cores, for 4.5 s with an engine
+crash and a pause of the active. The first three variants alternated with each other, and then the last two.
+
+| Real-time priorities (others: 1; heartbeat: 10) | Passed | False re-pins | Engine gap, ms | Relay gap, ms | Engines' run-queue time, s/s |
+|---|---|---|---|---|---|
+| As before | 2 of 3 | 10 / 0 / 0 | 102 / 59 / 74 | 23 / 23 / 22 | 1.1 (two runs) |
+| As before, with `sched_yield` from a `SIGPROF` timer on every 4 ms tick | 1 of 3 | 3 / 2 / 0 | 88 / 54 / 50 | 26 / 23 / 24 | 0.9 to 1.1 (two runs) |
+| Media threads 2, fault proxy 3 (`e233b0c`) | 0 of 3 | 3 / 6 / 4 | 194 / 234 / 255 | 32 / 113 / 24 | 0.24 (one run) |
+| Media threads and the relays' control threads 2, fault proxy 3 | 3 of 3 | 0 | 46 / 100 / 48 | 22 / 41 / 24 | 0.14 to 0.28 (two runs) |
+| **Fault proxy 3** | 3 of 3 | 0 | 51 / 57 / 115 | 26 / 23 / 44 | 0.6 to 1.9 (two runs) |
+
+I expected "media first" to win. It was the worst, because audio waits for the control threads during a re-pin. Raising those too
+moves the wait to etcd, which a takeover needs, and to setups (median 1.3 to 9.2 ms instead of 1.0 to 2.1). The fault proxy carries
+the heartbeats, yet it had the same priority as everything else. Raising it is the only change that stayed. Three runs do not prove
+that it helps.
+
+The slice matters less than I thought. The kernel moves a waiting real-time thread to any CPU that becomes free, so a thread waits
+long only while all CPUs are busy. Beside three endless `SCHED_RR` loops on the 8 vCPUs, a lab of 3.4 cores had a maximum
+latency of 17 ms as before, 19 ms with media first, and 42 ms with the yields (one run each). The remedy for a saturated lab is a cheaper lab: see
+[shared-memory.md](shared-memory.md). The variants were not compared on 32 vCPUs. `sched_setattr` slices, which apply only to the
+default policy, were not tried.
