@@ -50,6 +50,15 @@ double select_scale(const LabOptions& options, const Scenario& scenario) {
   return scale;
 }
 
+// Writeback to a disk can stall the threads that record packets, so tmpfs is preferred. A container's /dev/shm has only
+// 64 MiB by default, which is less than one etcd member preallocates.
+std::filesystem::path select_scratch_parent() {
+  constexpr std::uintmax_t kMinAvailableSize = 768 << 20;
+  std::error_code error;
+  const std::uintmax_t available_size = std::filesystem::space("/dev/shm", error).available;
+  return !error && available_size >= kMinAvailableSize ? "/dev/shm" : std::filesystem::temp_directory_path();
+}
+
 LabSettings make_settings(const LabOptions& options, const Scenario& scenario, Ipv4Address local_address,
                           bool is_interactive) {
   LabSettings settings{.seed = options.seed.value_or(scenario.seed),
@@ -65,7 +74,7 @@ LabSettings make_settings(const LabOptions& options, const Scenario& scenario, I
   };
   settings.cluster_secret = derive_key("lab secret 0") + derive_key("lab secret 1");
   settings.scratch_directory =
-      fmt::format("/dev/shm/pomona-lab-{}-{}", derive_key("lab directory"), options.host_index);
+      select_scratch_parent() / fmt::format("pomona-lab-{}-{}", derive_key("lab directory"), options.host_index);
   settings.core_count = count_cores();
   settings.is_interactive = is_interactive;
   if (!options.client_namespace.empty())
