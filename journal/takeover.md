@@ -59,3 +59,10 @@ an unconfirmed follower, accepting stale progress, and dropping a follower whose
 noticed a missing entry when that relay took over. With the model's invariant added (every running member of the stored
 view holds every acknowledged entry, at all times), seeds 1, 91 and 77 catch them. Seeds 1 to 10,000, with 80 faults
 each, then passed.
+
+## A standby on a slow link
+
+Every timeout was extended by the measured round trip, so that a group works across a slow link. With 55 ms of delay each way on one
+of two standbys, that standby was evicted and then listed again, and each anchor waited for it: 848 gaps of 110 ms in 4 s, on calls
+that the fault should not touch. A fixed limit on the round trip would leave a group with only slow links without a standby. So the
+limit is relative: 60 ms more than another standby that is granting.

@@ -27,7 +27,8 @@ struct Timers {
   Duration suspicion_timeout = 12ms;
   // The lease is extended by the measured round trip to the standby, up to this limit.
   Duration max_round_trip = 200ms;
-  // The active evicts a standby that leaves a log entry unconfirmed for this long.
+  // The active evicts a standby that leaves a log entry unconfirmed for this long beyond its round trip, or whose round
+  // trip exceeds another standby's by this much.
   Duration log_lag_timeout = 60ms;
   // Applies instead when several standbys lag and none keeps up: the cause is then the load or the active itself.
   Duration common_lag_timeout = 250ms;

@@ -127,7 +127,21 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
   if (get_progress(follower.member).lag >= get_lag_timeout() + peer->get_round_trip() + delay) {
     return "log_lag";
   }
+  if (is_slower_than_a_standby(*peer)) {
+    return "slow_link";
+  }
   return std::nullopt;
+}
+
+bool FollowerSet::is_slower_than_a_standby(const Peer& peer) const {
+  return std::ranges::any_of(followers_, [&](const auto& entry) {
+    const FollowerState& other = entry.second;
+    // A current grant shows that the other standby's round trip is current too.
+    return other.stage == FollowerStage::listed && other.lease_deadline > state_.now &&
+           state_.is_reachable(other.member) &&
+           peer.get_round_trip() >
+               state_.find_peer(other.member)->get_round_trip() + state_.config.timers.log_lag_timeout;
+  });
 }
 
 Duration FollowerSet::get_lag_timeout() const {

@@ -38,6 +38,9 @@ class FollowerSet {
   void demote_follower(FollowerState& follower);
   // Returns why nothing may depend on `follower` any longer.
   std::optional<std::string_view> detect_failure(const FollowerState& follower);
+  // Every commit, and so each new source's audio, waits for the slowest standby. That is accepted only if there is no
+  // faster one.
+  bool is_slower_than_a_standby(const Peer& peer) const;
   Duration get_lag_timeout() const;
   bool can_require(const FollowerState& follower);
   FollowerProgress get_progress(Member member) const;

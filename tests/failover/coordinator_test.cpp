@@ -138,6 +138,16 @@ TEST_F(GroupTest, GroupSettlesWhenTheRoundTripExceedsTheLease) {
   EXPECT_EQ(wait_until([&] { return !is_settled(); }), Duration::max());
 }
 
+TEST_F(GroupTest, StandbyOnASlowLinkIsListedOnlyWithoutAFasterOne) {
+  links[0][1].delay = links[1][0].delay = 55ms;
+  advance_time(3s);
+  EXPECT_EQ(get_stored_view().standbys, std::vector{get_relay(2).member});
+  EXPECT_EQ(get_stored_view().sequence, initial_view.sequence + 1);
+  kill_relay(2);
+  advance_time(1s);
+  EXPECT_EQ(get_stored_view().standbys, std::vector{get_relay(1).member});
+}
+
 TEST_F(GroupTest, StandbyWhoseLogLagsIsEvicted) {
   links[0][1].is_stream_stalled = true;
   advance_time(1s);
