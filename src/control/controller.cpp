@@ -269,7 +269,7 @@ void Controller::run_round(TimePoint now) {
     demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
     demand.set_quota(plan.get_total_quota());
     demand.set_engine_count(plan.get_engine_count());
-    engine_links_.finish_round(demand, probe_interval);
+    engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
   }
   retry_waiting_requests(now);
 }

@@ -14,6 +14,9 @@ constexpr Duration kDemandInterval = 50ms;
 // TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Demand is
 // repeated at this interval, which also makes the engine repeat a lost receipt.
 constexpr Duration kDemandRepeatInterval = 12ms;
+// Covers each stream's first packet after a takeover. One that needs an anchor would otherwise wait behind the
+// inventories, and lengthen the gap. See journal/takeover-gap.md.
+constexpr Duration kActivationDelay = 26ms;
 constexpr std::size_t kActivationRoundCount = 12;
 // A shorter wait for a commit shifts a prompt by less than one packet.
 constexpr Duration kMinReportedDelay = 10ms;
@@ -54,8 +57,8 @@ std::size_t append_sessions(std::span<const rules::Rule* const> rules, GroupTime
   proto::RelayMessage message;
   proto::Session& session = *message.mutable_session_batch()->add_sessions();
   constexpr std::size_t kSessionOverhead = 48;
-  payload.reserve(payload.size() +
-                  std::min(rules.size() * (rules[0]->call.get_bytes().size() + kSessionOverhead), kMaxSessionBatchSize));
+  payload.reserve(payload.size() + std::min(rules.size() * (rules[0]->call.get_bytes().size() + kSessionOverhead),
+                                            kMaxSessionBatchSize));
   std::size_t index = 0;
   for (; index < rules.size() && (index == 0 || payload.size() < kMaxSessionBatchSize); ++index) {
     if (index + 2 * kPrefetchDistance < rules.size()) {
@@ -109,7 +112,10 @@ void EngineLinks::handle_disconnection(ConnectionId connection) {
   }
 }
 
-void EngineLinks::activate_links(Epoch epoch) { active_epoch_ = epoch; }
+void EngineLinks::activate_links(Epoch epoch) {
+  active_epoch_ = epoch;
+  activation_delay_ = state_.get_table().get_call_count() > 0 ? kActivationDelay : Duration{};
+}
 
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
@@ -144,7 +150,7 @@ void EngineLinks::encode_session_changes() {
     const auto connection = connections_by_incarnation_.find(table.get_engine(engine).record.incarnation());
     if (connection == connections_by_incarnation_.end()) continue;
     if (Link& link = links_.at(connection->second); !link.is_reconciled) {
-      activate_link(connection->second, link);
+      if (!changes.rules.empty() || activation_delay_ == 0s) activate_link(connection->second, link);
       continue;
     }
     proto::RelayMessage message = create_message();
@@ -161,11 +167,13 @@ void EngineLinks::encode_session_changes() {
   }
 }
 
-void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval) {
+void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {
+  activation_delay_ -= std::min(activation_delay_, probe_interval);
   // Staggers the engines' messages after a takeover or a stall.
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
   for (auto& [connection, link] : links_) {
+    if (activation_delay_ > 0s && !link.is_activated && !link.is_suspect && !has_waiting_requests) continue;
     if (!link.is_suspect && !link.silence && !is_confirmed(link)) {
       if (may_confirm()) {
         link.demand_delay = {};

@@ -35,8 +35,8 @@ class EngineLinks {
   Result<> handle_message(ConnectionId connection, std::string_view payload);
   void handle_disconnection(ConnectionId connection);
 
-  // Starts acting as the active of `epoch`. Engines are told over the next rounds, or when they have session changes:
-  // their inventories would otherwise delay the first commits, which the media waits for.
+  // Starts acting as the active of `epoch`. Engines are told after a delay and over several rounds, unless a call or
+  // a suspicion needs them sooner: their inventories would delay the commits that the media waits for.
   void activate_links(Epoch epoch);
   void deactivate_links();
 
@@ -44,7 +44,7 @@ class EngineLinks {
   void encode_session_changes();
 
   // Called once per probe round. Sends `demand` where it is due, and reports loads that fell toward a lowered quota.
-  void finish_round(const proto::Demand& demand, Duration probe_interval);
+  void finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests);
 
   bool is_connected(const rules::Engine& engine) const { return find_link(engine) != nullptr; }
   // Returns what has happened since the previous call, or nothing if the engine has no connection.
@@ -99,6 +99,8 @@ class EngineLinks {
   ReplicatedTable& state_;
   Effects& effects_;
   std::optional<Epoch> active_epoch_;
+  // Until engines are activated without need, counted in rounds.
+  Duration activation_delay_{};
   std::map<ConnectionId, Link> links_;
   std::map<LegSlot, SessionFailure> session_failures_;
   absl::flat_hash_map<std::uint64_t, ConnectionId> connections_by_incarnation_;

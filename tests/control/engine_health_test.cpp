@@ -58,6 +58,20 @@ TEST_F(EngineHealthTest, FlappingEngineCausesNoRefusal) {
   }
 }
 
+TEST_F(EngineHealthTest, SetupDoesNotWaitForTheActivationDelayOfATakeover) {
+  start_calls(3);
+  const HostIndex previous_host = cluster.get_active_host();
+  cluster.kill_process(previous_host);
+  ASSERT_TRUE(
+      scheduler.wait_until([&] { return cluster.get_active_host() != previous_host && get_status().is_serving; }, 1s));
+  std::optional<Outcome> outcome;
+  cluster.get_relay(cluster.get_active_host())
+      .submit_request(control::CreateCall{border.describe_call(1)},
+                      [&](const Response& response) { outcome = response.outcome; });
+  scheduler.advance_time(10ms);
+  EXPECT_EQ(outcome, Outcome::ok);
+}
+
 TEST_F(EngineHealthTest, CrashedEngineDoesNotOpenTheReserve) {
   start_calls(12);
   cluster.kill_process(engine_host);
