@@ -113,3 +113,68 @@ threads waited up to 14 s, and it failed checks of P1 to P4. Over 2,000 requests
 outcome, which fits the P1 and P2 reports that I read: calls that no response named, or that outlived an unanswered teardown. I did not
 trace them one by one. **Not explained:** after `relay_pause`, 6 timestamp violations, the first a step of -856, and 14 reports of a digit
 with two timestamps. A stall must not cause either, so they may be a continuity fault under extreme delay.
+
+## Unknown outcomes
+
+All P1 and P2 reports of that run were the checker's. It took an unanswered setup or move as refused, and an unanswered delete as applied.
+
+| Reports | Cause |
+|---|---|
+| 317 "ended call stays absent" | An unanswered setup had taken effect |
+| 26 of the same | An unanswered delete had not, or ng took a delete as the rejection of an unanswered re-INVITE, as documented |
+| 43 "rule is as acknowledged" | An unanswered move had not taken effect. Some of those legs were then detached, as the client had reused the port |
+| 91,368 "endpoint belongs to the call" | Packets of such calls, on ports that no newer call owned at that time |
+| 1 "payload is the peer's" | The peer had sent it, from the port of an unanswered request |
+
+Ignoring a call after its first unanswered request would have been sound, but blind to a call that is seen and then lost. So the checker keeps the
+set of possible states, and each response narrows it. With every request answered, that set has one element. The first version left 79 reports:
+RTCP for an ng offerer whose answer never got a reply, so that no response named its endpoint. The new tests also found a mistake that the record
+had not: a query cancelled the pending requests. The record now has no P1 or P2 report. Of its 607 refusals, 601 were unanswered setups counted twice.
+
+Promises that had no check, and now have one: no replayed or reordered audio behind rewritten counters, the quarantine of virtual endpoints, nothing
+but UDP from a virtual IP, two relays in turn, a crash during catch-up, missed announcements and an isolated engine. None of them failed. Still only in
+the lab's checker or in other tests: `impair`, codecs other than PCMU, several groups, a standby and etcd together, recordings, and the engine's side of P1 and P6.
+
+## Random pauses
+
+55 runs of `--pauses`, each on two or three vCPUs of a busy guest, with 45 calls of the audit and 600 of the lab, on code that changed between runs:
+16,275 pauses, 6,520 of them of one thread, 1,646 restarts and 11.6 M checked packets. 45 runs had idle priority, and in those the client was also
+suspended, for up to 67 s. Only 20 runs passed. Most of the others had gaps and unanswered requests at such a suspension or under starvation; those were not
+traced one by one. Of the ten at normal priority, nine passed, and one had fault 4. No run violated P5 or P6, or failed to regain its standbys and engines.
+
+| | Fault | Evidence |
+|---|---|---|
+| 1 | P4. `enter_epoch` closed the fast path and then moved the highest sequence number, which opened it again. A relay that had been active before then forwarded from an inherited position, and its next anchor started below what it had sent | One step of -261. It needs a low packet rate, a takeover, over 10 s without media and then a source change. A direct test of `Stream` gave -376 |
+| 2 | A `PATCH` was a read and then a write. A retry that overlapped its first copy got 412 although the change had been made; a later one was answered before the drain | Only when the API thread alone was paused. Two simultaneous copies: 20 of 20, and none after the fix |
+| 3 | After a stall, a worker discarded its queue for 100 ms by the clock. A second, short stall let the rest through | 4.5 s of audio, 17 s old |
+| 4 | A session's elapsed time left out its wait for the commit, and leaves out its wait in the socket of a paused engine | Prompts lagged by 1.4, 1.6 and 26.8 s, each the duration of the re-pin; and by 0.66 s after an engine's pause |
+| 5 | P2, in the lab. The TAP link had no limit on a frame's age | Pausing its thread: 53 misdelivered packets, and none with the limit. Three in a starved run fit this, but were not proven to be it |
+
+Fault 1 was at first thought to need only a long outage. An incident built on that guess passed: at 50 packets/s the silent stream gets a new
+checkpoint, which closes the fast path by accident. The incident was not kept.
+
+For 5, a limit of 90 ms would drop less, but a stall of the segment and one of the link could add up to more than the drain interval. It is 40 ms. Limiting only that
+direction gave 47 timestamp reports, from the client's own packets, which the link replayed.
+
+Reports that were not faults of the product:
+
+- The suspended client sent duplicates 48 s late, which outlived the tombstone; a packet whose timestamp was 24 s old; and the end of a digit after 47 s. It no longer does.
+- In three runs it was silent for 67 s, and the idle timeout removed its calls.
+- An engine whose disk thread is paused starts a new prompt late, from its first sample. In an outage, the checker now counts from the first packet.
+
+Not traced: four timestamp steps in one starved run, the first 511 ms above the elapsed time after a gap of 38 s.
+
+## Loss in planned work
+
+The earlier loss in `rolling_restart` did not recur, so its cause is still not known. On eight vCPUs with the default time slice and 120,000 background
+calls, two default audits and one run of only planned work judged 8,610 stream intervals, with no violation. One default audit passed. The other had two gaps of about
+110 ms while etcd restarted, when a thread waited 140 ms for a CPU.
+
+## Scenarios written from the interface alone
+
+34 small scenarios, 35 scenario files with unusual or bad input, and the HTTP API with curl gave these faults:
+
+- A standby behind 55 ms of delay was evicted and then admitted again. Every anchor waited for it: 848 gaps of about 110 ms in 4 s.
+- With four groups and two engines, groups ran on one engine, and one did not recover from its failure within 4 s.
+- `switchover standby` counted as an unplanned takeover.
+- The API refused a `prompt` without a file name, for which the engines have a tone, and a body with a byte order mark.
