@@ -86,10 +86,11 @@ std::optional<Digit> StreamSchedule::find_digit(TimeRange range) const {
   const TimePoint origin{-1h - scale_duration(kDigitPeriod, to_fraction(hash_index(digit_phase, 0)))};
   for (std::int64_t period = (range.start - origin + kDigitPeriod - 1ns) / kDigitPeriod;
        origin + period * kDigitPeriod <= range.end; ++period) {
-    const std::uint64_t hash = hash_index(digit_value, period);
-    if (to_fraction(hash) < digit_probability_) {
-      return Digit{origin + period * kDigitPeriod, static_cast<std::uint8_t>(hash & 15),
-                   static_cast<std::uint8_t>(hash >> 4 & 31)};
+    if (to_fraction(hash_index(digit_value, period)) < digit_probability_) {
+      // Code and volume identify a digit however late it arrives: with an odd stride they repeat after 512 periods.
+      const std::uint64_t value = hash_index(digit_phase, 1) + period * (hash_index(digit_phase, 2) | 1);
+      return Digit{origin + period * kDigitPeriod, static_cast<std::uint8_t>(value >> 5 & 15),
+                   static_cast<std::uint8_t>(value & 31)};
     }
   }
   return std::nullopt;

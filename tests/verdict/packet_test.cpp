@@ -242,6 +242,13 @@ TEST_F(DigitCheck, CountsADigitThatIsHeardTwice) {
   EXPECT_EQ(count_violations(), Violations{.dtmf_violations = 1});
 }
 
+TEST_F(DigitCheck, DoesNotTakeALateDigitForALaterOne) {
+  for (int count = 0; count < 50; ++count) start_call({.cost = 0, .dtmf_per_minute = 120});
+  advance_time(20s, [](FakePacket& packet) { packet.delay = 2s; });
+  advance_time(2s, drop_packet);
+  EXPECT_EQ(count_violations().dtmf_violations, 0U);
+}
+
 TEST_F(DigitCheck, CountsADigitThatIsNotHeard) {
   edit_digit(7, drop_packet);
   EXPECT_EQ(count_violations(), Violations{.dtmf_violations = 1});
