@@ -33,6 +33,7 @@ void Stream::enter_epoch(const Context& context) {
   hot_.highest_sequence = mapping_->checkpoint.predict_sequence(latest_send_time) + mapping_->get_sequence_band();
   local_.digit_sequence = hot_.highest_sequence;
   set_audio_position(mapping_->checkpoint.predict_timestamp(band_time), band_time);
+  disable_fast_path();
 }
 
 // Replaces an inherited position with the one just before a packet of the anchored source. Returns false if the packet

@@ -152,7 +152,9 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
     may_repeat = may_be_within_digit();
   }
   if (const auto timestamp = map_digit_timestamp(header, event, context.now)) return timestamp;
-  return may_repeat && !is_first_packet ? std::nullopt : std::optional(get_next_timestamp(context.now));
+  if (may_repeat && !is_first_packet) return std::nullopt;
+  // One tick less keeps it below the next audio packet of the anchored source.
+  return get_next_timestamp(context.now) - 1;
 }
 
 // Each inserted packet raises the anchored source's sequence offset by one, up to the committed offset. A new active

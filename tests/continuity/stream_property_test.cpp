@@ -19,6 +19,7 @@ enum class Action : std::uint8_t {
   restart_counters,
   repin_call,
   take_over,
+  return_to_active,
   delay_commits,
   send_late_packet,
   send_backlog,
@@ -68,6 +69,11 @@ class RandomCall : public StreamHarness {
         return send_audio(source, value % 4);
       case Action::take_over:
         return fail_relay(value % 2 == 0);
+      case Action::return_to_active:
+        advance_time(0ms);
+        // Unlike a standby, this relay still has the state of its earlier epoch.
+        context = {context.now + 30ms, Epoch{to_underlying(context.epoch) + 2}, context.now + 30ms};
+        return;
       default:
         commits_at_once = false;
         send_audio(source, value % 5);

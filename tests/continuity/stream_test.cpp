@@ -141,6 +141,16 @@ TEST_F(StreamTest, StartsAboveTheBandWhenRelayAndSourceChangeTogether) {
   EXPECT_LT(get_sequence_step(1000), 600);
 }
 
+TEST_F(StreamTest, TracksASourceThatResumesAboveTheBandOnARelayThatIsActiveAgain) {
+  send_audio(first, 600, 100ms);
+  context = {context.now, Epoch{3}, context.now};
+  first.sequence_number += 650;
+  advance_time(13s);
+  send_audio(first, 230);
+  send_audio(second, 1);
+  EXPECT_EQ(get_sequence_step(830), 1);
+}
+
 TEST_F(StreamTest, UsesAnAnchorThatThePreviousActiveCommittedButDidNotUse) {
   send_audio(first, 10);
   commits_at_once = false;
