@@ -42,7 +42,24 @@ lost none.
   interface and names the command.
 - Frames submitted while the interface is down stay in the ring and would leave when it comes up, perhaps after their
   call has ended. They cannot be withdrawn, so the port overwrites them with zeros.
+- The same held, unnoticed, for a link that is up but blocked: once the socket's send buffer is full, frames stay in the ring
+  without a time limit. A test with `tbf` on the bridge received them over 100 ms later, past the drain interval. Dropping at the first
+  full buffer would lose frames in every burst, so the port erases them once a marked frame has waited 20 ms.
 - Zero-copy mode has not been run: no available interface supports it.
+
+## Violations at the end of an impairment
+
+With binaries slowed by TSan, the end of an `impair` gave one misdelivered packet and about 1,380 sequence and timestamp violations. The
+guess was that new frames overtook the impairment's queue. That was half of it. Both causes were in the lab's bridge, and release builds show
+them (one run each, 200 setups/s):
+
+| Experiment | Before | Cause | Fix |
+|---|---|---|---|
+| An SBC's link has 50 ms of delay for 1 s | 521 sequence and 521 timestamp violations; none on the segment | The kernel forwarded directly again while user space still held frames | A link stays redirected for the rest of the run |
+| The bridge process pauses for 300 ms during an impairment | 68 misdelivered packets | Its 64 MiB socket buffer had no age limit, unlike the segment's queues | Frames older than 60 ms are dropped |
+
+Draining the queue and then switching back was rejected: it is never empty under load. Both experiments are now tests, and with the
+existing impairment test they passed twice under TSan.
 
 ## Scenario files on veth
 

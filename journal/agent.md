@@ -74,10 +74,26 @@ operators would lose the call identifiers in rtpengine's logs.
 
 ## Refused calls
 
-A call that rtpengine refused was silent, and only the agent's log said so. The agent now sends `SessionFailure`, and the
-relay emits `call_failed`. Re-pinning was rejected: the capacity check already excludes a lack of ports, and a missing
-codec is missing on every engine, so the call would circle the pool. The first version lost the event, because the
-controller did not commit a transaction that held only events; the test with a real relay showed it.
+A call that rtpengine refused was silent, and only the agent's log said so. The first fix only reported it, with `SessionFailure` and
+the event `call_failed`. Re-pinning was rejected, because the capacity check excludes a lack of ports and a missing codec is missing
+everywhere. Both reasons were wrong: the check runs only at start-up, and engines can differ.
+
+| Option | Assessment |
+|---|---|
+| Report the engine unhealthy | Interrupts its working calls. Not built |
+| Delete the call | Forgets an acknowledged call. Not built |
+| Move the call only | The engine that refuses calls is the least loaded, so every new call goes there first; and setups are acknowledged when all engines are full |
+| **Move the call, and lower the quota** | Built |
+
+The relay remembers the engines that refused a call, so it cannot circle the pool. That record is not replicated; the agent repeats its
+report instead, which also covers one lost in a takeover. The agent does not interpret rtpengine's error texts: it tries one plain call.
+
+In the system test another process takes all 14,500 RTP ports of one rtpengine. The relay moved each refused call within 3 ms of the
+refusal, and the quota was back 0.6 s after it fell, once the ports were free. rtpengine itself needed 100 to 250 ms per refusal, to try
+every port, and the agent's health check failed during one of them (one run, busy machine).
+
+A codec that no engine can transcode is still found only after the acknowledgment. Refusing it at setup needs engines to advertise
+their codecs, which was not built.
 
 ## Smaller decisions
 

@@ -51,6 +51,28 @@ behind the signaling. The script now waits for SIPp's audio threads. I did not f
 same limits but 125 instead of 250 setups per second, three runs on an idle machine passed. The rate has since been
 restored; see [promise-audit.md](promise-audit.md).
 
+## OpenSIPS, and flows that the first tests missed
+
+Neither Debian 12 nor conda-forge has OpenSIPS, so its `rtpengine` module was read instead. The version read omits `from-tag` from a
+`delete`, which Pomona took as "delete the whole call". So the `delete` for a losing fork or a rejected re-INVITE ended a live call. The
+sender is now inferred from `to-tag`, a pending re-INVITE or the party that all forks share. The module also fails on `via-branch=auto`,
+which the docs had recommended.
+
+Reading the front end against call flows with early dialogs found more:
+
+| Flow | Was | Now |
+|---|---|---|
+| 183, UPDATE from the callee, 200 with the 183's SDP | An error, so the proxy forwarded the callee's own address. A test asserted that error | Rewritten from the current leg |
+| A second fork answers after an UPDATE to the first | Negotiated against the UPDATE's offer | The first offer is kept |
+| Serial forking after early media, and the last target fails | Taken as a rejected re-INVITE, so the call stayed until its timeout | Deleted |
+| An answer without `a=rtpmap` for `telephone-event` | No digits | The offer's definition applies |
+| Opus transcoded to PCMU | The callee was offered events at 48 kHz only | Also at 8 kHz |
+| `rtpp-flags` | Ignored, with its codec and SRTP options | Read |
+| An answer in a PRACK | Not passed to the relay by the example configuration | Passed |
+
+Hold, one-sided rtcp-mux, unequal payload types, a 13 KB offer and retransmissions across takeovers passed unchanged, with audio, on
+both networks.
+
 ## Speed
 
 The target is 23,000 offer + answer + delete cycles per second. I guessed that one thread would nearly do it.
