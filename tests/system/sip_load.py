@@ -12,7 +12,7 @@ import time
 import uuid
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from kamailio import PROXY_PORT, make_rtpengine_scenario, run_client_process, run_kamailio, wait_until_bound
@@ -31,16 +31,36 @@ FAULT_INTERVAL_S = 1.5
 STEADY_DURATION_S = 11
 
 
-@contextmanager
-def use_own_cpus(is_client: bool) -> Iterator[None]:
-    """Confines new processes to the client's quarter of the CPUs, or to the lab's remainder. See journal/ng.md."""
+def select_cpus(first_eighth: int, end_eighth: int) -> list[int]:
+    """Returns a range of the CPUs, or all of them on a small machine."""
     cpus = sorted(os.sched_getaffinity(0))
-    if len(cpus) >= MIN_DIVIDED_CPU_COUNT:
-        os.sched_setaffinity(0, cpus[:len(cpus) // 4] if is_client else cpus[len(cpus) // 4:])
+    if len(cpus) < MIN_DIVIDED_CPU_COUNT:
+        return cpus
+    return cpus[first_eighth * len(cpus) // 8:end_eighth * len(cpus) // 8]
+
+
+# A pause of SIPp's audio threads would count as a gap, so they share no CPU with the rest. See journal/ng.md.
+CLIENT_CPUS, AUDIO_CPUS, LAB_CPUS = select_cpus(0, 1), select_cpus(1, 3), select_cpus(3, 8)
+
+
+@contextmanager
+def confine_new_processes(cpus: list[int]) -> Iterator[None]:
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
     try:
         yield
     finally:
-        os.sched_setaffinity(0, cpus)
+        os.sched_setaffinity(0, previous_cpus)
+
+
+def pin_audio_threads(pid: int, pinned_threads: set[int]) -> int:
+    """Moves SIPp's new threads, one per call, to AUDIO_CPUS at real-time priority. Returns the number moved so far."""
+    for thread_id in set(map(int, os.listdir(f"/proc/{pid}/task"))) - pinned_threads - {pid}:
+        os.sched_setaffinity(thread_id, [AUDIO_CPUS[len(pinned_threads) % len(AUDIO_CPUS)]])
+        with suppress(PermissionError):
+            os.sched_setscheduler(thread_id, os.SCHED_RR, os.sched_param(1))
+        pinned_threads.add(thread_id)
+    return len(pinned_threads)
 
 
 def make_sipp_command(cluster: Cluster, role: str, call_count: int, call_duration_s: float) -> list[str]:
@@ -91,7 +111,7 @@ def apply_fault(cluster: Cluster, fault: Fault) -> None:
 
 def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter[str]:
     call_duration_s = call_count / SETUPS_PER_S + STEADY_DURATION_S
-    with use_own_cpus(is_client=True), ExitStack() as stack:
+    with confine_new_processes(CLIENT_CPUS), ExitStack() as stack:
         stack.enter_context(run_kamailio(cluster))
         start_capture(cluster, stack)
         processes = []
@@ -99,8 +119,8 @@ def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter
             command = make_sipp_command(cluster, role, call_count, call_duration_s)
             processes.append(stack.enter_context(run_client_process(cluster, role, *command)))
             wait_until_bound(cluster, SIP_PORTS[role])
-        # SIPp plays each call's audio on a thread of its own.
-        wait_until(lambda: all(len(os.listdir(f"/proc/{process.pid}/task")) > call_count for process in processes),
+        pinned_threads: dict[int, set[int]] = {process.pid: set() for process in processes}
+        wait_until(lambda: min(pin_audio_threads(*item) for item in pinned_threads.items()) >= call_count,
                    "all calls send audio", call_duration_s)
         for fault in faults:
             apply_fault(cluster, fault)
@@ -122,7 +142,7 @@ def run_load(call_count: int, state_directory: Path) -> tuple[Counter[str], list
     scenario_path.write_text(make_rtpengine_scenario(
         engine_count, math.ceil(1.1 * call_count / (engine_count - 1)), math.ceil(call_count / CALLS_PER_RELAY_THREAD)))
     namespace = f"pomona-sip-{uuid.uuid4().hex[:8]}"
-    with use_own_cpus(is_client=False):
+    with confine_new_processes(LAB_CPUS):
         result = run_lab("up", scenario_path, "--state-dir", state_directory, "--network", "xdp", "--direct-links",
                          "--client-namespace", namespace)
     assert result.returncode == 0, result.stderr
