@@ -33,7 +33,7 @@ class Transport {
   virtual std::uint8_t* allocate_datagram(const PeerAddress& destination, std::uint16_t port, std::size_t size) = 0;
   virtual void transmit_datagrams() = 0;
 
-  // Returns a descriptor that polls readable while datagrams are pending.
+  // Returns a descriptor that polls readable while datagrams are pending, or -1 if receiving needs no system call.
   virtual int get_descriptor() const = 0;
 };
 

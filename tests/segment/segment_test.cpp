@@ -88,6 +88,14 @@ TEST_P(SegmentTest, APortThatDoesNotReadDisturbsNoOther) {
   EXPECT_GT(ports[1]->get_counters().receive_drop_count, 0U);
 }
 
+TEST_P(SegmentTest, ServesAPortWithoutAConfiguredLoad) {
+  config.port_loads[make_mac_address(9)] = 1;
+  segment.emplace(config);
+  const Frame frame = build_host_frame(make_broadcast_header(2), 2);
+  send_frames(get_host_queue(), {frame});
+  EXPECT_THAT(receive_frames(ports[0]->get_queue(1), 1), ElementsAre(frame));
+}
+
 TEST_P(SegmentTest, IdlePortsUseAlmostNoCpu) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
   const std::clock_t start_time = std::clock();
