@@ -23,6 +23,7 @@ class Slab {
     const std::uint64_t key = ++insertion_count_ * kCapacity + free_indexes_.back();
     entries_[free_indexes_.back()] = {key, std::move(value)};
     free_indexes_.pop_back();
+    if (free_indexes_.size() >= kPrefetchDistance) prefetch_value(free_indexes_.end()[-kPrefetchDistance]);
     return key;
   }
 
@@ -33,7 +34,7 @@ class Slab {
     return std::exchange(value, {});
   }
 
-  void prefetch_value(std::uint64_t key) const { prefetch_line(&entries_[key % kCapacity]); }
+  void prefetch_value(std::uint64_t key) const { prefetch_bytes(&entries_[key % kCapacity], sizeof(entries_[0])); }
 
  private:
   static constexpr std::uint64_t kCapacity = 1 << 23;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/prefetch.hpp"
+#include "control/prefetch.hpp"
 
 namespace pomona::control {
 namespace {
@@ -75,6 +76,11 @@ void Controller::handle_request(RequestId id, Request request, TimePoint now) {
   state_.advance_time(assignment_.clock.to_group_time(now));
   WaitingRequest waiting{id, std::move(request), now + config_.admission_timeout};
   if (!try_request(waiting, now)) waiting_requests_.push_back(std::move(waiting));
+}
+
+void Controller::handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now) {
+  prefetch_requests(state_.get_table(), responses_, requests);
+  for (auto& [id, request] : requests) handle_request(id, std::move(request), now);
 }
 
 void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint now) {

@@ -22,6 +22,8 @@ class Controller {
 
   void handle_assignment(const failover::Assignment& assignment, TimePoint now);
   void handle_request(RequestId id, Request request, TimePoint now);
+  // Like handle_request for each, but their cache misses overlap. It moves from `requests`.
+  void handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now);
   // Ignores ControlDatagram and HigherEpochSeen, which are for the ng front end and the coordinator.
   void handle_dataplane_event(const dataplane::Event& event, TimePoint now);
 

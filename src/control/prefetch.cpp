@@ -1,39 +1,65 @@
 #include "control/prefetch.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 namespace pomona::control {
 namespace {
 
-void prefetch_tombstone(const rules::RuleTable& table, std::string_view id, Fingerprint fingerprint) {
-  table.prefetch_tombstone(fingerprint == Fingerprint::none ? rules::compute_tombstone_key(id)
-                                                            : to_underlying(fingerprint));
+// What a request looks up.
+struct RequestKeys {
+  std::string_view id;
+  std::optional<std::uint64_t> tombstone_key;
+  const rules::CallDescription* new_call = nullptr;
+  bool erases_rule = false;
+};
+
+std::uint64_t get_tombstone_key(std::string_view id, Fingerprint fingerprint) {
+  return fingerprint == Fingerprint::none ? rules::compute_tombstone_key(id) : to_underlying(fingerprint);
 }
 
-void prefetch_setup(const rules::RuleTable& table, const CreateCall& setup) {
-  prefetch_tombstone(table, setup.call.get_id(), setup.fingerprint);
-  table.prefetch_insertion(setup.call);
-}
-
-// Each depth reads what the previous one has loaded.
-void prefetch_teardown(const rules::RuleTable& table, const DeleteCall& teardown, int depth) {
-  if (depth == 0) {
-    prefetch_tombstone(table, teardown.id, teardown.fingerprint);
-    table.prefetch_id(teardown.id);
-  } else if (depth == 1) {
-    table.prefetch_rule(teardown.id);
-  } else if (const rules::Rule* rule = table.find_rule(teardown.id)) {
-    table.prefetch_erasure(*rule);
+RequestKeys get_keys(const Request& request) {
+  if (const auto* setup = std::get_if<CreateCall>(&request)) {
+    return {setup->call.get_id(), get_tombstone_key(setup->call.get_id(), setup->fingerprint), &setup->call};
   }
+  if (const auto* teardown = std::get_if<DeleteCall>(&request)) {
+    return {teardown->id, get_tombstone_key(teardown->id, teardown->fingerprint), nullptr, true};
+  }
+  if (const auto* update = std::get_if<UpdateCall>(&request)) {
+    return {update->call.get_id(), to_underlying(update->fingerprint)};
+  }
+  const auto* read = std::get_if<GetCall>(&request);
+  return read != nullptr ? RequestKeys{read->id} : RequestKeys{};
 }
 
 }  // namespace
 
-void prefetch_requests(const rules::RuleTable& table, std::span<const std::pair<RequestId, Request>> requests) {
-  for (int depth = 0; depth < 3; ++depth) {
-    for (const auto& [id, request] : requests) {
-      const auto* setup = std::get_if<CreateCall>(&request);
-      if (setup != nullptr && depth == 0) prefetch_setup(table, *setup);
-      if (const auto* teardown = std::get_if<DeleteCall>(&request)) prefetch_teardown(table, *teardown, depth);
+// Each loop reads what an earlier one has loaded. They are short, because only adjacent prefetches walk the page table
+// in parallel.
+void prefetch_requests(const rules::RuleTable& table, const ResponseQueue& responses,
+                       std::span<const std::pair<RequestId, Request>> requests) {
+  absl::InlinedVector<RequestKeys, 64> batch;
+  for (const auto& [id, request] : requests) batch.push_back(get_keys(request));
+  for (const RequestKeys& keys : batch) {
+    if (keys.tombstone_key) table.prefetch_tombstone(*keys.tombstone_key);
+  }
+  for (const RequestKeys& keys : batch) {
+    keys.new_call != nullptr ? table.prefetch_insertion(*keys.new_call) : table.prefetch_id(keys.id);
+  }
+  for (std::uint32_t leg_count = 0; const RequestKeys& keys : batch) {
+    if (keys.new_call == nullptr) continue;
+    for (const rules::LegDescription& leg : keys.new_call->legs) {
+      responses.prefetch_endpoint(leg.remote);
+      if (const auto slot = table.get_slots().find_free_slot(leg_count++, GroupTime::max())) table.prefetch_slot(*slot);
     }
+  }
+  for (const RequestKeys& keys : batch) {
+    if (keys.new_call == nullptr) table.prefetch_rule(keys.id);
+  }
+  for (const RequestKeys& keys : batch) {
+    const rules::Rule* rule = keys.erases_rule ? table.find_rule(keys.id) : nullptr;
+    if (rule == nullptr) continue;
+    table.prefetch_erasure(*rule);
+    for (const rules::Leg& leg : rule->legs) responses.prefetch_endpoint(leg.remote);
   }
 }
 

@@ -3,12 +3,13 @@
 
 #include <span>
 
-#include "control/effects.hpp"
+#include "control/response_queue.hpp"
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
 
-void prefetch_requests(const rules::RuleTable& table, std::span<const std::pair<RequestId, Request>> requests);
+void prefetch_requests(const rules::RuleTable& table, const ResponseQueue& responses,
+                       std::span<const std::pair<RequestId, Request>> requests);
 void prefetch_events(const rules::RuleTable& table, std::span<const dataplane::Event> events);
 
 }  // namespace pomona::control

@@ -18,6 +18,7 @@ class ResponseQueue {
   // `remote` is draining from now until the drain of the transaction that released it ends.
   void mark_draining(Endpoint remote) { drain_counts_.set_value(remote, drain_counts_.get_value(remote) + 1); }
   bool is_draining(Endpoint remote) const { return drain_counts_.get_value(remote) > 0; }
+  void prefetch_endpoint(Endpoint remote) const { drain_counts_.prefetch_value(remote); }
 
   // Takes the responses and released endpoints of a transaction whose data plane commands have been sent.
   void add_transaction(Transaction& transaction);

@@ -68,13 +68,13 @@ TimePoint ControlLoop::run_iteration() {
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
-  control::prefetch_requests(controller_.get_table(), request_batch_);
-  for (auto& [id, request] : request_batch_) controller_.handle_request(id, std::move(request), now);
+  controller_.handle_requests(request_batch_, now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 
   // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
   // commands without a wake-up when a packet arrives, and an engine holds a packet that is ahead of its session.
   connections_.flush_peer_messages(now);
+  requests_.count_responses();
   publish_status(now);
   requests_.deliver_responses();
   dataplane_.flush_commands();

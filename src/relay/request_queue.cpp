@@ -54,19 +54,29 @@ bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& ba
 }
 
 void RequestQueue::queue_response(control::RequestId id, control::Response response) {
-  Requester requester = requesters_.extract_value(to_underlying(id));
-  ++counters_.outcome_counts.at(to_underlying(response.outcome));
-  if (requester.is_setup && response.outcome == control::Outcome::ok) {
-    const Duration duration = Clock::now() - requester.submission_time;
+  requesters_.prefetch_value(to_underlying(id));
+  responses_.push_back({id, std::move(response)});
+}
+
+void RequestQueue::count_responses() {
+  const TimePoint now = Clock::now();
+  for (const auto& [id, response] : std::span(responses_).subspan(handlers_.size())) {
+    Requester requester = requesters_.extract_value(to_underlying(id));
+    handlers_.push_back(std::move(requester.handler));
+    ++counters_.outcome_counts.at(to_underlying(response.outcome));
+    if (!requester.is_setup || response.outcome != control::Outcome::ok) continue;
+    const Duration duration = now - requester.submission_time;
     ++counters_.setup_counts[std::ranges::lower_bound(kSetupDurationBounds, duration) - kSetupDurationBounds.begin()];
     counters_.total_setup_duration += duration;
   }
-  responses_.emplace_back(std::move(requester.handler), std::move(response));
 }
 
 void RequestQueue::deliver_responses() {
-  for (auto& [handler, response] : responses_) handler(std::move(response));
+  count_responses();
+  for (std::size_t index = 0; index < responses_.size(); ++index)
+    handlers_[index](std::move(responses_[index].response));
   responses_.clear();
+  handlers_.clear();
 }
 
 RequestCounters RequestQueue::get_counters() const {

@@ -49,7 +49,9 @@ class RequestQueue {
   bool take_requests(std::size_t max_count, TimePoint now, Batch& batch);
   void queue_response(control::RequestId id, control::Response response);
   bool has_responses() const { return !responses_.empty(); }
-  // Calls the handlers of the queued responses.
+  // Adds the queued responses to the counters.
+  void count_responses();
+  // Counts the queued responses, unless that has been done, and calls their handlers.
   void deliver_responses();
   RequestCounters get_counters() const;
 
@@ -63,6 +65,11 @@ class RequestQueue {
   struct Submission {
     Requester requester;
     control::Request request;
+  };
+
+  struct Completion {
+    control::RequestId id{};
+    control::Response response;
   };
 
   bool is_overloaded_for(const control::Request& request, TimePoint now) const;
@@ -83,7 +90,9 @@ class RequestQueue {
   std::vector<Submission> backlog_;
   std::size_t backlog_index_ = 0;
   Slab<Requester> requesters_;
-  std::vector<std::pair<api::ResponseHandler, control::Response>> responses_;
+  std::vector<Completion> responses_;
+  // Of the responses that have been counted.
+  std::vector<api::ResponseHandler> handlers_;
   RequestCounters counters_;
 };
 

@@ -46,8 +46,7 @@ class ChurnRelay final : private control::Effects {
       if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event)) answer_demand(*reply, now);
     }
     events_.clear();
-    control::prefetch_requests(controller.get_table(), requests);
-    for (auto& [id, request] : requests) controller.handle_request(id, std::move(request), now);
+    controller.handle_requests(requests, now);
     requests.clear();
     controller.poll(now);
     busy_time += Clock::now() - start_time;
