@@ -15,6 +15,11 @@ constexpr std::size_t kMaxQueuedOutputSize = 64 << 10;
 constexpr std::size_t kMaxQueuedEventSize = 2 << 20;
 // Comments at this interval keep proxies from closing an idle event stream.
 constexpr Duration kEventKeepAliveInterval = 15s;
+// A request behind a pending DELETE cannot be answered before that one's drain interval ends. So it is read only at the
+// next multiple of this interval, when all such requests share their wake-ups (journal/setup-latency.md).
+constexpr Duration kTeardownReadInterval = 10ms;
+// With more requests in flight, they arrive in batches anyway, and larger ones would delay the setups.
+constexpr std::size_t kMaxRequestsInFlightToDefer = 256;
 
 }  // namespace
 
@@ -101,7 +106,9 @@ bool Connection::dispatch_request() {
   }
   concurrency_ = concurrency;
   const std::uint64_t sequence_number = first_sequence_number_ + slots_.size();
-  slots_.push_back({.keeps_alive = request->keep_alive(), .omits_body = request->method() == http::verb::head});
+  slots_.push_back({.keeps_alive = request->keep_alive(),
+                    .omits_body = request->method() == http::verb::head,
+                    .is_teardown = request->method() == http::verb::delete_});
   if (!slots_.back().keeps_alive) state_ = State::closing;
   const Access access = router_.route_request(
       *request, std::bind_front(&Connection::store_response, shared_from_this(), sequence_number));
@@ -128,9 +135,25 @@ void Connection::serialize_responses() {
   }
 }
 
+bool Connection::defer_read() {
+  if (std::exchange(is_read_due_, false) || slots_.empty() || !slots_.back().is_teardown ||
+      slots_.size() > kMaxRequestsInFlightToDefer) {
+    return false;
+  }
+  if (std::exchange(is_read_deferred_, true)) return true;
+  const TimePoint now = Clock::now();
+  read_timer_.expires_at(now + kTeardownReadInterval - now.time_since_epoch() % kTeardownReadInterval);
+  read_timer_.async_wait([self = shared_from_this()](ErrorCode /*error*/) {
+    self->is_read_deferred_ = false;
+    self->is_read_due_ = true;
+    self->advance_state();
+  });
+  return true;
+}
+
 // Reads only while no complete request is buffered, so TCP flow control holds back a client that is too fast.
 void Connection::start_read() {
-  if (is_reading_ || has_input_ended_ || reader_.get_request() != nullptr) return;
+  if (is_reading_ || has_input_ended_ || reader_.get_request() != nullptr || defer_read()) return;
   is_reading_ = true;
   auto handler = [this, self = shared_from_this()](ErrorCode error, std::size_t size) {
     is_reading_ = false;

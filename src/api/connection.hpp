@@ -2,6 +2,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <memory>
 
@@ -44,6 +45,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct ResponseSlot {
     bool keeps_alive = false;
     bool omits_body = false;
+    bool is_teardown = false;
     std::optional<HttpResponse> response;
   };
 
@@ -54,6 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool dispatch_request();
   void store_response(std::uint64_t sequence_number, HttpResponse response);
   void serialize_responses();
+  // Returns true if the next read must wait for read_timer_.
+  bool defer_read();
   void start_read();
   void start_write();
 
@@ -62,6 +66,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Router& router_;
   const ServerConfig& config_;
   RequestReader reader_;
+  boost::asio::steady_timer read_timer_{socket_.get_executor()};
   State state_ = State::serving;
 
   // One slot per request in flight; the first has first_sequence_number_.
@@ -75,6 +80,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool is_authenticated_ = false;
   bool is_reading_ = false;
+  bool is_read_deferred_ = false;
+  // read_timer_ has expired, and no read has started since.
+  bool is_read_due_ = false;
   bool has_input_ended_ = false;
   bool is_advance_pending_ = false;
   // When the connection was accepted, or last began to receive a request or to send responses.
