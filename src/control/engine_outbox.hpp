@@ -13,8 +13,6 @@ namespace pomona::control {
 // requests. The order of an engine's messages is kept.
 class EngineOutbox {
  public:
-  static constexpr Duration kMaxDelay = 25ms;
-
   explicit EngineOutbox(Effects& effects) : effects_(effects) {}
 
   void send_message(PendingEngineMessage message, TimePoint now);
