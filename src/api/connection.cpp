@@ -20,6 +20,7 @@ constexpr Duration kEventKeepAliveInterval = 15s;
 constexpr Duration kTeardownReadInterval = 10ms;
 // With more requests in flight, they arrive in batches anyway, and larger ones would delay the setups.
 constexpr std::size_t kMaxRequestsInFlightToDefer = 256;
+constexpr int kDeferredWakeupSize = 16 << 10;
 
 }  // namespace
 
@@ -135,15 +136,24 @@ void Connection::serialize_responses() {
   }
 }
 
+void Connection::set_wakeup_size(int size) {
+  ErrorCode ignored_error;
+  socket_.set_option(Socket::receive_low_watermark(size), ignored_error);
+}
+
 bool Connection::defer_read() {
+  if (is_read_deferred_) return true;
   if (std::exchange(is_read_due_, false) || slots_.empty() || !slots_.back().is_teardown ||
       slots_.size() > kMaxRequestsInFlightToDefer) {
     return false;
   }
-  if (std::exchange(is_read_deferred_, true)) return true;
+  is_read_deferred_ = true;
+  // Asio keeps the socket in its epoll set, so arrivals would wake this thread even without a read.
+  set_wakeup_size(kDeferredWakeupSize);
   const TimePoint now = Clock::now();
   read_timer_.expires_at(now + kTeardownReadInterval - now.time_since_epoch() % kTeardownReadInterval);
   read_timer_.async_wait([self = shared_from_this()](ErrorCode /*error*/) {
+    self->set_wakeup_size(1);
     self->is_read_deferred_ = false;
     self->is_read_due_ = true;
     self->advance_state();

@@ -56,6 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool dispatch_request();
   void store_response(std::uint64_t sequence_number, HttpResponse response);
   void serialize_responses();
+  // Sets the number of received bytes at which the socket becomes readable.
+  void set_wakeup_size(int size);
   // Returns true if the next read must wait for read_timer_.
   bool defer_read();
   void start_read();

@@ -137,6 +137,19 @@ TEST_F(Connection, ClosesEventStreamThatIsNotRead) {
   }));
 }
 
+TEST_F(Connection, ReadsRequestsBehindAPendingTeardownAndAfterIt) {
+  backend.hold_responses();
+  PipeliningClient client(server->get_port());
+  for (std::size_t count = 1; count <= 3; ++count) {
+    client.write_text(format_request("DELETE /v1/calls/a"));
+    ASSERT_TRUE(wait_until([&] { return backend.get_held_count() == count; }));
+  }
+  backend.release_responses();
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(client.read_response().result_int(), 404);
+  client.write_text(format_request("GET /healthz"));
+  EXPECT_EQ(client.read_response().result_int(), 200);
+}
+
 TEST_F(Connection, BackendMayRespondAfterServerIsDestroyed) {
   backend.hold_responses();
   PipeliningClient client(server->get_port());
