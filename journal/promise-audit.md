@@ -162,17 +162,20 @@ Reports that were not faults of the product:
 - In three runs it was silent for 67 s, and the idle timeout removed its calls.
 - An engine whose disk thread is paused starts a new prompt late, from its first sample. In an outage, the checker now counts from the first packet.
 
+Faults 1 to 3, 5 and the first half of 4 are fixed. Six later runs at idle priority all failed on gaps at suspensions of the client. Their only safety
+reports were for calls on which it had sent nothing for 67 s.
+
 Not traced: four timestamp steps in one starved run, the first 511 ms above the elapsed time after a gap of 38 s.
 
 ## Loss in planned work
 
 The earlier loss in `rolling_restart` did not recur, so its cause is still not known. On eight vCPUs with the default time slice and 120,000 background
-calls, two default audits and one run of only planned work judged 8,610 stream intervals, with no violation. One default audit passed. The other had two gaps of about
-110 ms while etcd restarted, when a thread waited 140 ms for a CPU.
+calls, three default audits and one run of only planned work judged 9,662 stream intervals, with no violation. Only one of the three passed as a whole. The
+others had gaps of about 110 ms while etcd restarted, and one also of up to 121 ms in `junk`. Threads waited 105 to 145 ms for a CPU at those times.
 
 ## Scenarios written from the interface alone
 
-34 small scenarios, 35 scenario files with unusual or bad input, and the HTTP API with curl gave these faults:
+34 small scenarios, 35 scenario files with unusual or bad input, and the HTTP API with curl gave these faults, all now fixed:
 
 - A standby behind 55 ms of delay was evicted and then admitted again. Every anchor waited for it: 848 gaps of about 110 ms in 4 s.
 - With four groups and two engines, groups ran on one engine, and one did not recover from its failure within 4 s.
