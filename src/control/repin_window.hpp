@@ -12,7 +12,7 @@ namespace pomona::control {
 class RepinWindow {
  public:
   // Both count legs.
-  static constexpr std::size_t kBatchSize = 1024;
+  static constexpr std::size_t kBatchSize = 2048;
   static constexpr std::size_t kWindowSize = 4 * kBatchSize;
 
   // Returns the earliest time at which another batch may enter.

@@ -25,18 +25,18 @@ TEST(AnchorQueue, ProposalOvertakesOtherLegsButNotItsOwn) {
   EXPECT_TRUE(queue.is_empty());
 }
 
-// engine-0 has kCallCount calls without media, and engine-1 has room for them and one more.
+// engine-0 has kCallCount calls of two legs, and engine-1 has room for them and one more.
 class LargeRepinTest : public ClusterTest {
  protected:
-  static constexpr std::uint32_t kCallCount = 3 * RepinWindow::kWindowSize;
+  static constexpr std::uint32_t kCallCount = 3 * RepinWindow::kWindowSize / 2;
 
-  LargeRepinTest() : ClusterTest({.engine_capacities = {kCallCount, kCallCount + 1}, .virtual_port_count = 32768}) {}
+  LargeRepinTest() : ClusterTest({.engine_capacities = {kCallCount, kCallCount + 1}, .virtual_port_count = 50000}) {}
 
   void SetUp() override {
     ClusterTest::SetUp();
     execute_request(control::SetEngineDraining{"engine-1"});
     for (std::size_t count = 0; count < kCallCount; ++count) {
-      border.send_request(control::CreateCall{border.describe_call(1)}, [](const Response&) {});
+      border.send_request(control::CreateCall{border.describe_call(2)}, [](const Response&) {});
     }
     execute_request(control::SetEngineDraining{"engine-1", false});
     ASSERT_EQ(count_calls("engine-0"), kCallCount);
@@ -64,12 +64,12 @@ class LargeRepinTest : public ClusterTest {
 
 TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
   start_repin(2ms);
-  EXPECT_EQ(count_calls("engine-1"), RepinWindow::kWindowSize);
+  EXPECT_EQ(count_calls("engine-1"), RepinWindow::kWindowSize / 2);
   EXPECT_EQ(create_emergency_call(1), Outcome::ok);
   EXPECT_GT(count_calls("engine-0"), 0U);
 
   // The simulation's replication window is smaller than a batch, so each can take a round trip.
-  scheduler.advance_time(kCallCount / RepinWindow::kBatchSize * 5ms);
+  scheduler.advance_time(2 * kCallCount / RepinWindow::kBatchSize * 5ms);
   const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
   EXPECT_EQ(std::ranges::count(events, control::Event::Type::repin, &control::Event::type), 1);
   EXPECT_EQ(get_status().counters.repinned_call_count, kCallCount);
