@@ -204,17 +204,18 @@ std::optional<placement::ControlState> EngineLinks::take_control_state(const rul
   return placement::ControlState{link->silence.value_or(0s), std::exchange(link->has_answered, false)};
 }
 
-void EngineLinks::set_suspect(const rules::Engine& engine, bool is_suspect) {
+void EngineLinks::set_health(const rules::Engine& engine, bool is_suspect, bool is_unstable) {
   Link* link = find_link(engine);
   if (link == nullptr) return;
   if (is_suspect && !link->is_suspect) link->demand_delay = {};
   link->is_suspect = is_suspect;
+  link->is_unstable = is_unstable;
 }
 
 Responsiveness EngineLinks::get_responsiveness(const rules::Engine& engine) const {
   const Link* link = find_link(engine);
   if (link == nullptr || !is_confirmed(*link)) return Responsiveness::unconfirmed;
-  const bool is_late = link->is_suspect || link->silence >= config_.engine_health.get_suspicion_threshold();
+  const bool is_late = link->is_suspect || link->is_unstable || link->silence >= config_.engine_health.get_suspicion_threshold();
   return is_late ? Responsiveness::late : Responsiveness::prompt;
 }
 

@@ -12,7 +12,7 @@ namespace pomona::control {
 enum class Responsiveness : std::uint8_t {
   // It has answered no recent message on its control connection, by the clock.
   unconfirmed,
-  // Its answer to a probe or to a control message is overdue.
+  // Its answer to a probe or to a control message is overdue, or it has only just recovered.
   late,
   prompt,
 };
@@ -50,7 +50,7 @@ class EngineLinks {
   // Returns what has happened since the previous call, or nothing if the engine has no connection.
   std::optional<placement::ControlState> take_control_state(const rules::Engine& engine);
   // A suspect engine gets a Demand at once and then frequently, because an answer shows that it has not crashed.
-  void set_suspect(const rules::Engine& engine, bool is_suspect);
+  void set_health(const rules::Engine& engine, bool is_suspect, bool is_unstable);
   Responsiveness get_responsiveness(const rules::Engine& engine) const;
   // Returns whether the disconnected engine of `record` has registered again, and `record` holds no drain that the new
   // incarnation has yet to inherit.
@@ -68,6 +68,7 @@ class EngineLinks {
     std::optional<Duration> silence;
     bool has_answered = false;
     bool is_suspect = false;
+    bool is_unstable = false;
     // Until the next Demand, counted in rounds.
     Duration demand_delay{};
     // When the oldest unanswered Activate or Demand was sent, and the latest one that has been answered.

@@ -82,7 +82,7 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   bool has_down_engine = false;
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
     if (!engine.is_present()) continue;
-    links_.set_suspect(engine, engine.record.is_up() && health_.is_suspect(engine));
+    links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine), health_.is_unstable(engine, now));
     has_down_engine |= !engine.record.is_up();
     if (has_new_failure || health_.is_recovering(engine)) return_deadline_ = now + config_.admission_timeout;
   }

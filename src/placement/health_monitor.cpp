@@ -92,6 +92,11 @@ bool HealthMonitor::is_recovering(const rules::Engine& engine) const {
   return !engine.record.is_up() && health.is_connected && !health.has_timed_out;
 }
 
+bool HealthMonitor::is_unstable(const rules::Engine& engine, TimePoint now) const {
+  const EngineHealth& health = engines_.at(engine.record.index());
+  return now - health.last_timeout_time < health.recovery_time;
+}
+
 HealthMonitor::EngineHealth& HealthMonitor::get_health(const rules::Engine& engine, TimePoint now) {
   const std::size_t index = engine.record.index();
   if (index >= engines_.size()) engines_.resize(index + 1);

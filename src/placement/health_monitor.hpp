@@ -72,6 +72,8 @@ class HealthMonitor {
   bool is_suspect(const rules::Engine& engine) const { return is_suspect(engines_.at(engine.record.index())); }
   // Returns whether the engine is down only because its recovery time has not passed.
   bool is_recovering(const rules::Engine& engine) const;
+  // Returns whether its full recovery time has yet to pass. Only a shortage of capacity brings such an engine up.
+  bool is_unstable(const rules::Engine& engine, TimePoint now) const;
 
  private:
   // Follows the longest silence that engines recently recovered from.

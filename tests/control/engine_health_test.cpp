@@ -52,7 +52,7 @@ TEST_F(EngineHealthTest, FlappingEngineCausesNoRefusal) {
     scheduler.advance_time(100ms);
     ASSERT_EQ(get_status().counters.engine_failure_count, count);
     const TimePoint start_time = scheduler.get_time();
-    start_calls(1);
+    EXPECT_THAT(start_calls(1), testing::Each(testing::Ne("engine-0")));
     EXPECT_LE(scheduler.get_time() - start_time, 140ms);
     scheduler.advance_time(10ms);
   }
