@@ -96,7 +96,8 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (!executor_) return;
 
   state_.advance_time(assignment_.clock.to_group_time(now));
-  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event); proposal != nullptr && !executor_->repin_anchors.offer_proposal(*proposal)) {
+  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event);
+      proposal != nullptr && !executor_->repin_anchors.offer_proposal(*proposal)) {
     executor_->deferred_proposals.push_back(*proposal);
     if (proposal->is_urgent) commit_deferred_mappings(now);
   }
@@ -136,7 +137,8 @@ TimePoint Controller::poll(TimePoint now) {
 
   append_transaction(now);
   const auto has_committed_transaction = [&] {
-    return !uncommitted_transactions_.empty() && uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
+    return !uncommitted_transactions_.empty() &&
+           uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
   };
   // A batch waits for one poll at most, so that the effects of a commit leave first.
   is_repin_batch_deferred_ = !is_repin_batch_deferred_ && has_committed_transaction();
@@ -275,6 +277,7 @@ void Controller::run_round(TimePoint now) {
     demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
     demand.set_quota(plan.get_total_quota());
     demand.set_engine_count(plan.get_engine_count());
+    if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
     engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
   }
   retry_waiting_requests(now);
@@ -312,7 +315,9 @@ void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
 
 void Controller::commit_deferred_mappings(TimePoint now) {
   if (!executor_) return;
-  const auto prefetch_rule = [&](const dataplane::MappingProposal& proposal) { state_.get_table().prefetch_rule(proposal.slot); };
+  const auto prefetch_rule = [&](const dataplane::MappingProposal& proposal) {
+    state_.get_table().prefetch_rule(proposal.slot);
+  };
   process_with_prefetch(std::span(executor_->deferred_proposals), prefetch_rule, [&](const auto& proposal) {
     commit_mapping(proposal);
     if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);

@@ -117,6 +117,8 @@ void EngineLinks::activate_links(Epoch epoch) {
   activation_delay_ = state_.get_table().get_call_count() > 0 ? kActivationDelay : Duration{};
 }
 
+void EngineLinks::defer_activation() { activation_delay_ = kActivationDelay; }
+
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
   for (auto& [connection, link] : links_) link = {.registration = link.registration};
@@ -215,7 +217,8 @@ void EngineLinks::set_health(const rules::Engine& engine, bool is_suspect, bool 
 Responsiveness EngineLinks::get_responsiveness(const rules::Engine& engine) const {
   const Link* link = find_link(engine);
   if (link == nullptr || !is_confirmed(*link)) return Responsiveness::unconfirmed;
-  const bool is_late = link->is_suspect || link->is_unstable || link->silence >= config_.engine_health.get_suspicion_threshold();
+  const bool is_late =
+      link->is_suspect || link->is_unstable || link->silence >= config_.engine_health.get_suspicion_threshold();
   return is_late ? Responsiveness::late : Responsiveness::prompt;
 }
 

@@ -38,6 +38,8 @@ class EngineLinks {
   // Starts acting as the active of `epoch`. Engines are told after a delay and over several rounds, unless a call or
   // a suspicion needs them sooner: their inventories would delay the commits that the media waits for.
   void activate_links(Epoch epoch);
+  // Keeps the inventories that nothing waits for from delaying a re-pin.
+  void defer_activation();
   void deactivate_links();
 
   // Turns the open transaction's session changes into one message per engine.
@@ -47,6 +49,10 @@ class EngineLinks {
   void finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests);
 
   bool is_connected(const rules::Engine& engine) const { return find_link(engine) != nullptr; }
+  bool is_reconciled(const rules::Engine& engine) const {
+    const Link* link = find_link(engine);
+    return link != nullptr && link->is_reconciled;
+  }
   // Returns what has happened since the previous call, or nothing if the engine has no connection.
   std::optional<placement::ControlState> take_control_state(const rules::Engine& engine);
   // A suspect engine gets a Demand at once and then frequently, because an answer shows that it has not crashed.

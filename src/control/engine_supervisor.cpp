@@ -90,6 +90,7 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
 }
 
 void EngineSupervisor::plan_repin(TimePoint now) {
+  finish_repin();
   const rules::RuleTable& table = state_.get_table();
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> calls;
@@ -103,8 +104,13 @@ void EngineSupervisor::plan_repin(TimePoint now) {
     engine_names.push_back(engine.record.name());
     failure_time = std::min(failure_time, health_.get_last_progress_time(engine));
   }
+  if (calls.empty()) return;
 
-  std::vector<placement::Move> moves = placement::plan_moves(calls, plan);
+  const std::vector<bool> is_target =
+      placement::select_repin_targets(table.get_engines(), plan.get_displaced_cost(),
+                                      [&](const rules::Engine& engine) { return links_.is_reconciled(engine); });
+  std::vector<placement::Move> moves =
+      placement::plan_moves(calls, plan, [&](EngineIndex engine) { return is_target[to_underlying(engine)]; });
   std::erase_if(moves, [&](const placement::Move& move) {
     const rules::Pin pin = move.rule->pin;
     const Duration silence =
@@ -117,11 +123,13 @@ void EngineSupervisor::plan_repin(TimePoint now) {
   });
   // Each batch then needs a message to only a few engines. Emergency calls stay first.
   const auto is_emergency = [](const placement::Move& move) { return move.rule->is_emergency; };
-  std::ranges::stable_sort(std::ranges::partition_point(moves, is_emergency), moves.end(), std::greater<>(), &placement::Move::engine);
+  std::ranges::stable_sort(std::ranges::partition_point(moves, is_emergency), moves.end(), std::greater<>(),
+                           &placement::Move::engine);
 
-  finish_repin();
-  repin_event_ = {{.type = Event::Type::repin, .subject = absl::StrJoin(engine_names, ","),
-                   .cause = engine_names.empty() ? "capacity_available" : "engine_down"}, failure_time};
+  repin_event_ = {{.type = Event::Type::repin,
+                   .subject = absl::StrJoin(engine_names, ","),
+                   .cause = engine_names.empty() ? "capacity_available" : "engine_down"},
+                  failure_time};
   const auto prefetch_legs = [](const placement::Move& move) { prefetch_line(&move.rule->legs); };
   process_with_prefetch(std::span(moves), prefetch_legs, [&](const placement::Move& move) {
     planned_moves_.push_back({move.rule->pin, move.rule->get_first_slot(), move.engine});
@@ -184,8 +192,10 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     if (allocation) {
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
     } else if (!std::exchange(history.is_reported, true)) {
-      state_.get_transaction().events.push_back(
-          {{.type = Event::Type::call_failed, .subject = std::string(rule->get_id()), .cause = failure.reason, .call_count = 1}});
+      state_.get_transaction().events.push_back({{.type = Event::Type::call_failed,
+                                                  .subject = std::string(rule->get_id()),
+                                                  .cause = failure.reason,
+                                                  .call_count = 1}});
     }
   }
   for (const auto& [name, moves] : moves_by_engine_name) {
@@ -244,8 +254,10 @@ std::size_t EngineSupervisor::execute_moves(std::span<const placement::Move> mov
       if (move.engine) {
         ++pinned_count;
       } else {
-        state_.get_transaction().events.push_back(
-            {{.type = Event::Type::call_unpinned, .subject = std::string(move.rule->get_id()), .cause = "no_capacity", .call_count = 1}});
+        state_.get_transaction().events.push_back({{.type = Event::Type::call_unpinned,
+                                                    .subject = std::string(move.rule->get_id()),
+                                                    .cause = "no_capacity",
+                                                    .call_count = 1}});
       }
     }
   });

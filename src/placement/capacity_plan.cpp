@@ -6,6 +6,14 @@
 #include <string_view>
 
 namespace pomona::placement {
+namespace {
+
+std::uint32_t compute_free_cost(const rules::Engine& engine) {
+  // The load exceeds the quota for a while after the engine has lowered it.
+  return engine.record.quota() - std::min<std::uint64_t>(engine.record.quota(), engine.calls.load);
+}
+
+}  // namespace
 
 std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy) {
   absl::flat_hash_map<std::string_view, std::uint64_t> domain_quotas;
@@ -33,8 +41,7 @@ CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
     } else if (quota == 0) {
       total_quota_ += engine.calls.load;
     } else {
-      // The load exceeds the quota for a while after the engine has lowered it.
-      const std::uint32_t free_cost = quota - std::min<std::uint64_t>(quota, engine.calls.load);
+      const std::uint32_t free_cost = compute_free_cost(engine);
       candidates_.push_back({engine.get_index(), free_cost, quota, 1.0F / static_cast<float>(quota)});
       total_quota_ += engine.calls.load + free_cost;
       free_cost_ += free_cost;
@@ -62,7 +69,8 @@ std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::ui
   return Allocation{best->engine, call_count};
 }
 
-std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan) {
+std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan,
+                             absl::FunctionRef<bool(EngineIndex)> is_preferred) {
   std::vector<std::pair<std::uint64_t, const rules::Rule*>> ranked_calls;
   ranked_calls.reserve(calls.size());
   for (const rules::Rule* rule : calls) {
@@ -75,12 +83,33 @@ std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, Capacity
   moves.reserve(calls.size());
   for (auto call = ranked_calls.begin(); call != ranked_calls.end();) {
     const auto rank_end = std::ranges::upper_bound(call, ranked_calls.end(), call->first, std::greater<>(), get_rank);
-    const std::optional<Allocation> allocation = plan.assign_calls(call->second->cost, rank_end - call);
+    std::optional<Allocation> allocation = plan.assign_calls(call->second->cost, rank_end - call, is_preferred);
+    if (!allocation) allocation = plan.assign_calls(call->second->cost, rank_end - call);
     for (const auto end = allocation ? call + allocation->call_count : rank_end; call != end; ++call) {
       moves.push_back({call->second, allocation ? std::optional(allocation->engine) : std::nullopt});
     }
   }
   return moves;
+}
+
+std::vector<bool> select_repin_targets(std::span<const rules::Engine> engines, std::uint64_t displaced_cost,
+                                       absl::FunctionRef<bool(const rules::Engine&)> is_reconciled) {
+  // Inventories of this total size take about 3 ms, which is worth spending on more engines that start sessions.
+  constexpr std::size_t kNegligibleCallCount = 20'000;
+  std::vector<bool> is_target(engines.size());
+  std::uint64_t free_cost = 0;
+  std::size_t unreconciled_call_count = 0;
+  for (const bool takes_reconciled : {true, false}) {
+    for (const rules::Engine& engine : engines) {
+      if (!engine.accepts_calls() || is_reconciled(engine) != takes_reconciled || compute_free_cost(engine) == 0)
+        continue;
+      if (!takes_reconciled) unreconciled_call_count += engine.calls.rules.size();
+      if (unreconciled_call_count > kNegligibleCallCount && free_cost >= displaced_cost * 3 / 2) return is_target;
+      is_target[engine.record.index()] = true;
+      free_cost += compute_free_cost(engine);
+    }
+  }
+  return is_target;
 }
 
 }  // namespace pomona::placement

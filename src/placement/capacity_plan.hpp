@@ -70,7 +70,15 @@ struct Move {
   std::optional<EngineIndex> engine;
 };
 
-// Assigns all `calls` at once: emergency calls first, then the most costly, which are the hardest to fit.
-std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan);
+// Assigns all `calls` at once: emergency calls first, then the most costly, which are the hardest to fit. Engines for
+// which `is_preferred` returns false get only the calls that fit on no other.
+std::vector<Move> plan_moves(
+    std::span<const rules::Rule* const> calls, CapacityPlan& plan,
+    absl::FunctionRef<bool(EngineIndex)> is_preferred = [](EngineIndex) { return true; });
+
+// After a takeover, an engine gets no session before its inventory is reconciled, which takes time for each of its
+// calls. Returns, by engine index, the reconciled engines and as few others as give the displaced calls ample room.
+std::vector<bool> select_repin_targets(std::span<const rules::Engine> engines, std::uint64_t displaced_cost,
+                                       absl::FunctionRef<bool(const rules::Engine&)> is_reconciled);
 
 }  // namespace pomona::placement

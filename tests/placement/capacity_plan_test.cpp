@@ -63,5 +63,23 @@ TEST(PlanMoves, PlacesEmergencyCallsFirstThenTheMostCostly) {
   EXPECT_TRUE(moves[2].rule == &cheap && !moves[2].engine);
 }
 
+TEST(RepinTargets, IncludeUnreconciledEnginesOnlyIfTheyAreNeededOrSmall) {
+  std::vector<rules::Engine> engines = create_engines({100, 100, 100, 100});
+  const auto is_reconciled = [](const rules::Engine& engine) { return engine.record.index() == 3; };
+  EXPECT_EQ(select_repin_targets(engines, 60, is_reconciled), std::vector<bool>(4, true));
+  for (rules::Engine& engine : engines) engine.calls.rules.resize(30'000);
+  EXPECT_EQ(select_repin_targets(engines, 60, is_reconciled), (std::vector{false, false, false, true}));
+  EXPECT_EQ(select_repin_targets(engines, 120, is_reconciled), (std::vector{true, false, false, true}));
+}
+
+TEST(RepinTargets, OtherEnginesGetTheCallsThatDoNotFit) {
+  CapacityPlan plan(create_engines({2, 100}));
+  const rules::Rule rule{.cost = 1};
+  const std::vector<Move> moves =
+      plan_moves(std::vector(3, &rule), plan, [](EngineIndex engine) { return engine == EngineIndex{0}; });
+  EXPECT_EQ(std::ranges::count(moves, EngineIndex{0}, &Move::engine), 2);
+  EXPECT_EQ(std::ranges::count(moves, EngineIndex{1}, &Move::engine), 1);
+}
+
 }  // namespace
 }  // namespace pomona::placement
