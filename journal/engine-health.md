@@ -58,3 +58,65 @@ The trace ends where another lab starved this one for seconds.
 I had planned to lower the minimum to 18 ms, which would take 9 ms off the [gap](repin.md). It more than doubles the false
 re-pins, and each of those is itself a gap for 6,000 calls, so the default stayed. Adaptation halves them at the same median,
 because stalls come in clusters. On this machine, no policy had both zero false re-pins and a timeout that allows a 50 ms gap.
+
+## A second opinion from the control connection
+
+On a host with heavy steal time, `pocatel.toml` had 24 false re-pins and then 210 refusals. The adaptive timeout had a cost too: one
+stall of 100 ms made the next real crash take 150 ms to detect.
+
+A crash silences both of an engine's paths, while a stall of its media thread or of the segment silences one. So an engine that has been
+silent for 15 ms now gets a `Demand` at once. If it answers, it has 54 ms, and so have the engines that are silent with it. The receivers of
+a re-pin have 54 ms as well. Only the remaining silence counts toward the 27 ms, or lengthens them.
+
+One trace of 240 s (20 engines, 20,000 calls, 60,000 packets/s, shared memory), beside compilers and other labs:
+
+| Silences that an engine recovered from | Of 18 ms or more | 27 ms | 54 ms |
+|---|---|---|---|
+| On the media path, which was the only criterion | 265 | 88 | 12 |
+| With none of these explanations | 1 | 1 | 0 |
+
+Five engines were declared down. The old detector did not run beside it, and would have adapted, so 88 is not its number of re-pins.
+The three explanations were not counted separately.
+
+- **Cost.** A dead media link under a live control connection now takes 54 ms to detect. An engine that replies to probes without consuming
+  media still takes 27.
+- **Limit.** An engine that serves control on its media thread, or whose whole machine stalls, gives no second opinion about itself.
+- **Rejected: more time whenever several engines are silent.** A rack failure looks the same, and would have been 27 ms slower.
+- **Not built: keeping the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
+  its late packets have no sequence numbers left once the new anchor exists.
+
+## A silent engine must not refuse calls
+
+A down engine left the capacity at once and stayed out for up to 3.2 s, while admission kept a full reserve on the others. Opening the
+reserve as soon as an engine goes down was rejected: after a real crash under overload it would fill within a second. Instead a setup waits, for
+the admission timeout at most, and a waiting setup or a call that fits nowhere cuts the recovery time to 27 ms. The engine then serves as
+the reserve, and gets calls last.
+
+Three of 20 engines paused five times for 200 ms, at 120,000 calls on 140,000 units (one run each, shared machine):
+
+| | Refused | Setup p99 | Worst gap in each of the five pauses, ms |
+|---|---|---|---|
+| Before | 6,096 of 10,000 | 11 ms | 202, 209, 42, 41, 40 |
+| After | 0 | 197 ms | 202, 208, 201, 201, 201 |
+
+That is a real trade. Three engines exceed the reserve, so some calls fit nowhere until the pause ends; the old code had refused enough calls
+to make room for the later pauses.
+
+## Calls acknowledged on a dead engine
+
+An overloaded run (29% loss, media latency of up to 870 ms) reported 52 calls "acknowledged on engine-3, which got no session", the
+examples 460 ms after that engine was killed. The checker was right. Its relay logs were not kept, but the code explains it: both timeouts count
+rounds, and a round counts only if the control thread runs and, for media, other engines are heard. That is right for moving 6,000 calls,
+but admission used the same verdict, and declining an engine costs nothing.
+
+Admission now requires that the engine answered a control message sent in the last 200 ms by the clock, and prefers engines with no overdue
+answer. After a silent cut of the control connection, as in the [partition on 212 machines](fleet.md), an engine gets calls for about 65 ms
+instead of 200. They are re-pinned like its others.
+
+Acknowledging only after the engine confirms the session would close that window. It was not built: it adds a round trip to every setup, and
+the caller cannot tell this case from a crash just after the confirmation.
+
+## The default reserve
+
+The relay reserved the largest failure domain, while a refusal is justified only by the largest engine. An engine's `failure_domain`
+thus made a relay with the default configuration refuse calls early. The domain reserve is now chosen on the relay.

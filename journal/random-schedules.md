@@ -52,7 +52,8 @@ engines had gaps above 100 ms. The fixed scenarios move at most 10,000 calls.
 Each figure is one run, and the first row also has the longer time slice. The work is per leg, so the limit is too. One engine of the
 default size, full of bridged calls, still moves in one entry. The cost is 30 ms for each further 14,000 legs, and 0.4 s for 40,000 legs
 that waited for capacity. The margin on these machines is small: in rounds 6 and 7, 1 and 24 streams of seed 45 waited up to 119 ms
-during the re-pin of one engine's 17,400 legs. Letting other anchors overtake a re-pin's would be the complete fix; it was not built.
+during the re-pin of one engine's 17,400 legs. Letting other anchors overtake a re-pin's is the complete fix, and was
+[built later](repin.md#letting-other-calls-overtake).
 
 ## The lab
 

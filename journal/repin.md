@@ -65,3 +65,41 @@ In `fleet.toml` the new active of a group with 329,000 calls re-pinned them afte
 suspected the rule for a silent majority. The timeout was in fact 27 ms: reconciling every engine's inventory, at one cache miss per
 call, stretched nine probe rounds over 122 ms. With prefetching, the re-pin came after 100 ms and the gap fell from 254 to 200 ms
 (one run each).
+
+Later, on one group of 329,000 calls and 60 engines of which two died with the active (8 shared cores, ms):
+
+| Code | Takeover to `engine_down` | To the last pin's commit | Worst gap |
+|---|---|---|---|
+| Rounds only, one entry | 60 | 60 | 118 |
+| Silence by the clock until the first reply; batches; activation delayed by 26 ms | 37 | 105 | 161 |
+| And few unreconciled targets; no other activation during the re-pin | 33, 39 | 69, 58 | 119, 105 |
+
+The first row used UDP and the others shared memory. Detection alone gained nothing: an engine gets no session before its inventory is reconciled, or
+stale sessions could overfill it, and 58 inventories take 50 ms wherever they fall. The re-pin now fills about a dozen engines instead.
+
+## Letting other calls overtake
+
+In [random schedule 45](random-schedules.md), anchors of unaffected calls waited 119 ms behind a re-pin of 17,400 legs. The log, the standbys and
+the workers' queues are all first-in first-out, and the log must be. So nothing overtakes inside them: the bulk waits outside, and enters in
+batches under a window that a data plane barrier reopens. A batch goes to few engines, which avoids the writes that ruled batches out above.
+
+That incident alone, on 8 shared cores, one run each, from temporary log lines:
+
+| | 14,000 legs per 30 ms | Batches of 1,024, window of 4,096 |
+|---|---|---|
+| Longest wait of another call's anchor, ms | 30.6 | 8.8 |
+| Longest iteration of the control thread, ms | 11.9 | 2.0 |
+| Worst gap of a re-pinned stream, ms | 104 | 92 |
+
+At the peak (12 M packets/s, three crashes per run, shared machine), the batches first cost time:
+
+| Variant | First to last commit of pins, ms | Worst gaps, ms |
+|---|---|---|
+| Pins and anchors in each batch (facfc82), UDP | 13, 16 | 62, 62, 61 |
+| Pins first (8cd83d5), UDP | 9, 8, 11 | 62, 49, 62 |
+| The same, shared memory | 9, 8, 9, 9, 9, 11 | 43, 43, 45, 61, 47, 61 |
+| With 6 MiB of the heap kept resident | 9, 9, 10, 7, 9, 11 | 47, 61, 46, 43, 42, 61 |
+| Batches of 2,048, window of 8,192 (fda67c6); both runs had stalls of 40 ms | 6, 10, 8, 6, 10, 8 | 48, 83, 51, 62, 61, 60 |
+
+A first re-pin takes about 1,000 page faults on the control thread, and I expected them to be half of its time. Touching free memory every
+100 ms halved them and gained nothing, so that experiment was never committed.
