@@ -81,6 +81,7 @@ account for part of the active's total.
 
 The segment port adds 80 to 100 ns per packet to the in-memory figure here, against 57 ns in the roofline's bare forwarder. That alone uses
 up the target's 100 ns. Why it is higher, and why the gain in memory does not carry over, is not known; the smaller batches may cost some of it.
+[worker-cost.md](worker-cost.md) answers this later.
 
 **24 M packets/s is missed.** The quiet machine carries 17.6 to 19.1 M. The shared one carried 24.0 M on 19 cores with no violation, but lost
 0.2% while compiling (one run). It has not been run while that machine was idle.

@@ -130,6 +130,31 @@ and touching the port's buffers at start-up (`aac3d0f`); allocating the checker'
 per batch instead of all at once (`033d9ef`, later than the first table). After the last, in one run and with
 four workers, they used 55 ms against 53 ms. Not tried: preparing each stream's fast path on the standby, and starting reconciliation 50 ms later.
 
+## Deferring reconciliation
+
+With shared memory and a cheaper packet path, queues no longer build up. In five takeovers at `4006a81` (shared machine, no other
+work, under `perf`), the first packets after had the same median latency as the last ones before, 1.2 to 1.5 ms. Yet the worst gaps
+were 22.9 to 25.1 ms. At most 31 of the 240,000 streams exceeded 22.5 ms, and the latency spikes were mostly toward the SBCs.
+
+About 40 streams change their source in any 20 ms of this workload, and their next packet waits for an anchor to commit. The control
+thread was comparing inventories at that time. I inferred the connection, and did not trace those packets.
+
+A new active now activates its engines after 26 ms (`ead50e0`). A waiting request, a session to start or a suspected engine does
+not wait for that. Activating at once and comparing later was rejected: the relay could then report released quota while the engine
+still ran stale sessions. Worst gaps in ms, `five_takeovers.toml`, shared machine, one run each:
+
+| | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| `7ef20b6` | 25.0 | 23.8 | 25.2 | 35.2 | 24.4 |
+| With only this change | 23.5 | 22.3 | 23.5 | 22.8 | 24.5 |
+
+The host withheld 6 CPU-seconds during the two runs, which may explain the 35.2. The gain is about 1.5 ms, from a small sample.
+
+**Preparing each stream's fast path on the standby was not built.** `forwarding_benchmark` now times the first packets of an epoch.
+They cost 45 ns more on average than later ones (55 to 67 ns on the quiet machine), which is 11 to 16 ms of CPU time in all. Four
+workers that are about half idle absorb that within the 20 ms, as the unchanged median shows. It would also have needed a second
+copy of the rule for resuming a stream, on which P4 depends.
+
 ## Switchover at 12 M packets/s
 
 Idle machine, `f515454`, six switchovers: five lost 15 to 33 packets in their 500 ms window and delayed audio by 26 to 31 ms. The

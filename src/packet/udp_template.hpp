@@ -1,4 +1,4 @@
-// Reading and writing UDP frames whose constant header fields are known in advance. See journal/packet-rate.md.
+// Reading and writing UDP frames whose constant header fields are known in advance. See journal/worker-cost.md.
 #pragma once
 
 #include "packet/udp.hpp"

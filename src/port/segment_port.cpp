@@ -13,7 +13,7 @@ namespace {
 
 // A segment that starts late or restarts learns of a silent queue within two intervals.
 constexpr Duration kKeepaliveInterval = 200ms;
-// In bytes, about eight G.711 frames and one.
+// In bytes, about eight G.711 frames and one. See journal/worker-cost.md.
 constexpr std::size_t kPrefetchOffset = 2048;
 constexpr std::size_t kPrefetchSize = 256;
 

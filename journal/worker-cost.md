@@ -1,0 +1,76 @@
+# The cost of a packet in one worker
+
+**Problem.** One worker forwarded 6.5 M packets/s on the segment port over loopback UDP, against a target of 10 M and a roofline of
+14.5 M. The port seemed to cost 80 to 100 ns per packet where the roofline's cost 57, and [packet-rate.md](packet-rate.md) could not
+say why.
+
+The machines are those of that entry. On the shared one, the same binary varies by 50% between runs. So variants ran in random order,
+12 to 48 times each and several at once, and the tables give medians. Only figures of one series can be compared. Instructions
+are from Callgrind: the difference between two runs of different length, in memory with 1,000 legs.
+
+## The roofline was from another machine
+
+`forwarding_benchmark` now runs a bare forwarder first, on the same port and under the same checker. It validates nothing, and
+replaces the headers from one cache line per stream. Quiet machine, `c2336ce`, ns per packet:
+
+| Transport | Bare forwarder | Worker | Worker, M packets/s |
+|---|---|---|---|
+| None | 21 / 25 / 27 | 53 / 53 / 61 | |
+| UDP | 118 / 114 / 107 / 128 / 101 / 119 | 117 / 104 / 152 / 149 / 177 / 121 | 5.7 to 9.6: **missed** |
+| Shared memory | 58 / 71 / 60 | 93 / 101 / 97 | 10.8 / 8.0 / 10.3 |
+
+**Over UDP, the bare forwarder itself stays below 10 M packets/s there.** The transport costs the worker no more than it costs the
+roofline. In the run with 8.0 M, the worker was 80% busy: the generator or the checker was the limit.
+
+On the shared machine, the kernel takes about 60% of the worker's time. Copying a received datagram takes 6 to 14 ns per packet,
+zeroing the pages of a sent one (`init_on_alloc`) 6 to 13 ns, and copying into them 3 ns. The rest is a flat profile. The
+spread between runs probably comes from whether the three threads share a last-level cache, which the guest cannot see or choose.
+
+## Changes
+
+Each row includes the previous ones. In memory, shared machine, 36 runs:
+
+| Change | Instructions | ns per packet |
+|---|---|---|
+| Before (`aeda2c2`) | 523 | 62.8 |
+| Recognize the usual Ethernet, IPv4 and UDP headers by masked comparisons; the general parser takes the rest | 487 | 57.8 |
+| Write headers from a template with a partial checksum | 459 | 56.1 |
+| Read a leg's fields after the port's virtual call; a copy of the configuration per worker (`9d109d9`) | 447 | 55.3 |
+
+No check was removed. A property test flips every bit of a frame, and requires that the general parser accepts whatever the
+comparisons accept. The last two gains are within the noise, and in one of three series the sum showed no gain either.
+
+A port finds each frame from the size of the previous one, so the cache misses of that walk cannot overlap. It now prefetches
+256 bytes per frame, 2 KiB ahead (`502d2f9`):
+
+| ns per packet | Without | With |
+|---|---|---|
+| UDP, 12 runs | 145 | 148 |
+| Shared memory, 18 runs | 153 | **84** |
+
+I made this change for UDP, where it gained nothing measurable. The ring's reader already prefetched every line of a datagram in one
+burst; the processor apparently discards most of such a burst.
+
+**Sleeping between cycles** (`6f7c25f`). A worker slept for the rest of its 500 us after any cycle with two frames, so ng requests and
+their replies each waited for that on an idle relay. It now sleeps only if cycles with media, or with 64 other frames, start less
+than 1 ms apart, and polls afterward without a second system call. Its effect on CPU time was not measured by itself.
+
+## What lost
+
+The profile puts a fifth of the packet path on prefetch instructions, and I took that for TLB misses. None of the remedies helped.
+In memory, unless stated:
+
+| Variant | Reference | Variant, ns |
+|---|---|---|
+| Hot lines in an array of their own, 15 MiB instead of 51 (`f840879`, removed by the next commit); two series | 49 / 51 | 42 / 51, with the same minimum or worse |
+| The same, first packets of an epoch | 83 / 87 | 90 / 105 |
+| Look up and prefetch all 128 legs of a group before forwarding any | 55 | 67 |
+| That, with groups of 64; with huge pages for the index too | 67 | 67; 68 |
+| Prefetch bursts of 4; of 8, instead of 16 | 42 | 62; 51 |
+| Bursts of 32 | 51 | 53 |
+| Prefetch the index in one burst, not while parsing | 53 | 56 |
+| UDP: receive batches of 400 KiB | 148 | 147 |
+| UDP: datagrams of 65,507 bytes, which only loopback carries unfragmented | 148 | 143 |
+
+The remaining 447 instructions are spread evenly. Output headers stored per stream would save perhaps 50, for a second cache
+miss per packet and 15 MiB; that was not built.
