@@ -9,6 +9,8 @@
 
 #include <boost/align/align_up.hpp>
 
+#include "common/prefetch.hpp"
+
 namespace pomona::port {
 namespace {
 
@@ -177,13 +179,8 @@ MutableBytes RingReader::load_record(RingDescriptor descriptor, std::size_t buff
   const std::size_t size = kTimestampSize + descriptor.datagram_size;
   if (descriptor.datagram_size > kMaxRingDatagramSize || descriptor.offset + size > storage_.get_data_size()) return {};
   if (std::uint8_t* const record = storage_.find_mapped_data(descriptor.offset, size)) {
-    // Otherwise the walk from one frame's size to the next would take its cache misses one at a time. Each line is
-    // read once, so the hint is non-temporal.
-    for (std::size_t offset = 0; offset < size; offset += kRecordAlignment) {
-      __builtin_prefetch(record + offset, /*rw=*/0, /*locality=*/0);
-      // GCC deletes a loop whose only effect is a prefetch.
-      asm volatile("");
-    }
+    // Otherwise the walk from one frame's size to the next would take its cache misses one at a time.
+    prefetch_bytes(record, size);
     return {record, size};
   }
   const MutableBytes record(&buffer_[buffer_offset], size);
