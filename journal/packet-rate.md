@@ -117,4 +117,5 @@ was left as strict as it was.
 ## Not built
 
 Shared-memory rings would remove most of the kernel's share, and are the only change in sight that is large enough for 24 M packets/s on the
-quiet machine. They would not work across machines, and rings deep enough for a 20 ms stall would count toward the relay's 256 MiB.
+quiet machine. They would not work across machines, and rings deep enough for a 20 ms stall would count toward the relay's 256 MiB. They were built
+later: see [shared-memory.md](shared-memory.md).

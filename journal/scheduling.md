@@ -69,3 +69,10 @@ long only while all CPUs are busy. Beside three endless `SCHED_RR` loops on the 
 latency of 17 ms as before, 19 ms with media first, and 42 ms with the yields (one run each). The remedy for a saturated lab is a cheaper lab: see
 [shared-memory.md](shared-memory.md). The variants were not compared on 32 vCPUs. `sched_setattr` slices, which apply only to the
 default policy, were not tried.
+
+## Stalls without steal time
+
+`segment_benchmark` had a p99.9 latency near 40 ms in eight of nine runs, on both transports, with almost no steal time. In a trace of
+a tenth (98 ms), kernel worker threads that were unpinning user pages each held a CPU for 45 to 204 ms. They were probably
+freeing the AF_XDP memory of another lab. This kernel is booted with `preempt=none`, so no priority helps. Whether the nine had the
+same cause is not known.
