@@ -113,7 +113,8 @@ class Workload {
   Epoch epoch_ = kEpoch;
   alignas(64) std::uint64_t written_count_ = 0;
   alignas(64) std::atomic<std::uint64_t> checked_count_ = 0;
-  std::array<std::uint64_t, 2> latest_numbers_{};
+  // Written for every packet, so it must not share a cache line with the count that the other threads poll.
+  alignas(64) std::array<std::uint64_t, 2> latest_numbers_{};
 };
 
 }  // namespace pomona::dataplane
