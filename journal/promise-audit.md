@@ -111,8 +111,9 @@ With the default scheduler, threads waited up to 830 ms, and gaps fell in all ki
 One more run, with seed 1 and binaries from about `d1f28c4`, was on the 32-vCPU guest. It overlapped other labs at real-time priority,
 threads waited up to 14 s, and it failed checks of P1 to P4. Over 2,000 requests went unanswered. The checker has no notion of an unknown
 outcome, which fits the P1 and P2 reports that I read: calls that no response named, or that outlived an unanswered teardown. I did not
-trace them one by one. **Not explained:** after `relay_pause`, 6 timestamp violations, the first a step of -856, and 14 reports of a digit
-with two timestamps. A stall must not cause either, so they may be a continuity fault under extreme delay.
+trace them one by one. **Explained only later:** after `relay_pause`, 6 timestamp violations, the first a step of -856, and 14 reports of a digit
+with two timestamps. A stall must not cause either, and they were a
+[continuity fault](continuity-under-stalls.md).
 
 ## Unknown outcomes
 

@@ -146,10 +146,12 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
     may_repeat =
         local_.has_predecessor && (earliest_start_time < context.predecessor_end_time || may_be_within_digit());
   } else if (sent->anchor.source_ssrc != header.ssrc) {
-    if (continues_event(sent->event, get_elapsed_time(sent->time, context.now), header, event, duration)) {
+    const StreamTime elapsed_time = get_elapsed_time(sent->time, context.now);
+    if (continues_event(sent->event, elapsed_time, header, event, duration)) {
       return sent->anchor.output_timestamp;
     }
-    may_repeat = may_be_within_digit();
+    const bool starts_after_end = sent->event.is_end && !event.is_end && elapsed_time >= duration;
+    may_repeat = may_be_within_digit() && !starts_after_end;
   }
   if (const auto timestamp = map_digit_timestamp(header, event, context.now)) return timestamp;
   if (may_repeat && !is_first_packet) return std::nullopt;

@@ -69,7 +69,10 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   neighbors_.mark_verified(engine.next_hop);
   const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
   if (has_crossed_guard && reply->epoch == context_.role.epoch) {
-    store_maximum(context_.shared.fenced_epoch, reply->epoch);
+    if (context_.shared.fenced_epoch != reply->epoch) {
+      context_.shared.fence_time = context_.shared.read_clock();
+      context_.shared.fenced_epoch = reply->epoch;
+    }
     if (config.is_behind_guard) renew_confirmation(sequence_number);
     if (reply->media_outage_s != 0) record_media_outage(*reply);
   }

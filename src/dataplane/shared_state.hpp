@@ -53,6 +53,8 @@ struct SharedState {
   std::atomic<bool> is_probe_requested = false;
   // The latest epoch under which a probe has crossed the guard, which has then fenced all earlier actives.
   std::atomic<Epoch> fenced_epoch{};
+  // When that became known. It is stored before `fenced_epoch`.
+  std::atomic<TimePoint> fence_time{};
   // By engine: the epoch of the reply that reported an outage, and the start of that outage.
   std::array<EpochDeadline, kMaxEngineCount> media_end_times;
   // Advances after each change of `media_end_times`.

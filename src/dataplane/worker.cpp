@@ -23,7 +23,9 @@ Duration Worker::poll_queues() {
   // Read before the clock. Without a guard, earlier leases have expired by the activation.
   const Epoch fenced_epoch = context_.config.is_behind_guard ? shared.fenced_epoch.load() : active_epoch_;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
-  if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) fence_time_ = context_.now;
+  if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) {
+    fence_time_ = context_.config.is_behind_guard ? shared.fence_time.load() : context_.now;
+  }
   const Duration poll_interval = context_.now - previous_poll_time;
   remaining_discard_time_ -= std::min({poll_interval, kMaxDiscardTimePerPoll, remaining_discard_time_});
   if (poll_interval > kMaxStallDelay) remaining_discard_time_ = kMaxDiscardDuration;

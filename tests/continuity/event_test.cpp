@@ -86,6 +86,23 @@ TEST(Event, FirstPacketThatArrivesAfterTheNextSourceIsNoNewDigit) {
   EXPECT_EQ(harness.count_digits(), 1);
 }
 
+TEST(Event, NextDigitIsHeardIfARepinLosesItsFirstPacket) {
+  StreamHarness harness;
+  Source source{Ssrc{1}, 5, 6};
+  harness.send_audio(source, 10);
+  for (const int first_index : {0, 1}) {
+    const StreamTime start_time = harness.context.now + 60ms;
+    harness.advance_time(40ms + first_index * 20ms);
+    for (int index = first_index; index < kDigitPacketCount; ++index) {
+      harness.advance_time(20ms);
+      harness.send_packet(source.make_event(9, start_time, index));
+    }
+    harness.repin_call();
+    source = {Ssrc{2}, 500, 60'000};
+  }
+  EXPECT_EQ(harness.count_digits(), 2);
+}
+
 TEST(Event, MayBeTheFirstPacketOfAStream) {
   StreamHarness harness;
   Source source{Ssrc{1}, 5, 6};

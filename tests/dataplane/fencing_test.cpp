@@ -315,6 +315,17 @@ TEST_F(GuardedTest, StartsASourceAboveAllThatPassedTheGuardAfterItsActivation) {
             continuity::to_ticks(20s + continuity::kTimestampBand, 8000));
 }
 
+TEST_F(GuardedTest, WorkerThatIsStalledDuringTheTakeoverDoesNotWidenTheBand) {
+  submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
+  inject_frame(probe_engine(kEpoch));
+  dataplane.poll_worker(0);
+  now += 80s;
+  run_until_idle();
+  receive_frame(probe_engine(kEpoch));
+  receive_media(1);
+  EXPECT_LT(sent.to_remote.at(0).get_rtp_header().sequence_number, 1000);
+}
+
 TEST_F(GuardedTest, DoesNotTrustAReplyThatWasQueuedDuringAPause) {
   const Frame reply = probe_engine(kEpoch);
   now += 3s;

@@ -86,7 +86,7 @@ void FaultInjector::inject_random_fault() {
   const HostIndex other_host =
       scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_store_host() + 1);
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
-  switch (scheduler_.draw_index(21)) {
+  switch (scheduler_.draw_index(22)) {
     case 0:
       cut_link({plane, other_host, process_host}, duration);
       [[fallthrough]];
@@ -118,6 +118,9 @@ void FaultInjector::inject_random_fault() {
     case 13:
     case 14:
       return preempt_host(process_host, duration);
+    case 15:
+      for (HostIndex host = 0; topology.is_relay(host); ++host) isolate_host(host, Plane::media, duration);
+      return;
     default:
       return crash_host(process_host, duration);
   }

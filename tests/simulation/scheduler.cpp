@@ -51,7 +51,7 @@ void Thread::post_task(Task task) {
 void Thread::wake_thread() { schedule_run(process_.scheduler.draw_duration(100us)); }
 
 void Thread::preempt_thread(Duration duration) {
-  preemption_duration_ = duration;
+  preempted_until_ = process_.scheduler.get_time() + duration;
   preemption_countdown_ = 1 + process_.scheduler.draw_index(8);
 }
 
@@ -60,7 +60,7 @@ void Thread::reach_preemption_point() {
   Scheduler& scheduler = process_.scheduler;
   is_preempted_ = true;
   process_.running_thread = nullptr;
-  scheduler.advance_time(preemption_duration_);
+  scheduler.advance_time(preempted_until_ - scheduler.get_time());
   while (scheduler.get_time() < process_.paused_until)
     scheduler.advance_time(process_.paused_until - scheduler.get_time());
   if (!process_.is_alive) throw ProcessKilled{};

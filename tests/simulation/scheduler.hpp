@@ -81,7 +81,7 @@ class Thread {
   void post_task(Task task);
   void wake_thread();
   void stall_thread(Duration duration) { stalled_until_ = process_.scheduler.get_time() + duration; }
-  // Stalls the thread in the middle of a poll: at one of its next few preemption points.
+  // Stalls the thread in the middle of a poll: from one of its next few preemption points until `duration` from now.
   void preempt_thread(Duration duration);
   // If the thread is preempted here, runs the rest of the simulation until it resumes.
   void reach_preemption_point();
@@ -94,7 +94,7 @@ class Thread {
   std::function<Duration()> poll_;
   std::deque<Task> inbox_;
   TimePoint stalled_until_;
-  Duration preemption_duration_{};
+  TimePoint preempted_until_;
   // Preemption points until the stall, that one included; 0 if none is due.
   std::size_t preemption_countdown_ = 0;
   bool is_preempted_ = false;
