@@ -71,3 +71,54 @@ admitted was 0.41 s instead of 6.5 s. The first limit was 100 ms, which a mere s
 
 No read depends on the table's size (medians). The worst was the page, which also blocked the setups of its API thread. It is now
 formatted 16 calls at a time, between other requests: 10.1, 8.5 and 9.2 ms against 14.6 and 12.6 ms, alternating.
+
+## A second round
+
+`setup_rate` still missed its p99. The control thread's CPU share says nothing about headroom, because spare time only makes its batches
+smaller. So `setup_benchmark` runs an active and a standby under virtual time with a fixed batch of 25 setups and 25 teardowns.
+
+**Roofline.** A call needs about 12 accesses to memory outside the cache, 1 KB of AES and ten hashes: by my estimate 2 µs if the misses
+overlap. In the lab, single instructions that miss took 1.5% to 2% of a saturated thread each, about 300 ns, so a miss that does not overlap costs as
+much as parsing a call. The benchmark shows only the controller's part: no kernel, TLS or other core.
+
+Microseconds per call; each row includes those above. The machine was shared. In the first series the programs alternated, and in the second they
+ran at the same time, on a vCPU each. A third series varied by a factor of ten and is left out.
+
+| Change | Active, first series | Active, second | Standby, second |
+|---|---|---|---|
+| None | 8.1 / 7.3 / 5.6 | 7.3 / 5.1 / 6.5 | 5.1 / 3.5 / 4.6 |
+| The front end converts the call once; the rule holds it inline | 6.6 / 5.8 / 6.2 | 6.4 / 6.9 / 5.6 | 5.1 / 5.6 / 4.4 |
+| Indexes with one miss per lookup | 4.9 / 5.6 / 5.2 | 6.7 / 5.9 / 4.7 | 4.5 / 4.2 / 3.3 |
+| Responses omit what nobody reads | 4.5 / 4.6 / 4.5 | 3.7 / 4.6 / 3.4 | 3.1 / 3.7 / 2.8 |
+| Standbys prefetch in stages | 5.4 / 4.9 / 4.1 | 4.1 / 4.1 / 4.3 | 2.4 / 2.4 / 2.4 |
+| Log blocks; confirming before applying | | 4.6 / 4.6 / 3.8 | 2.9 / 2.8 / 2.4 |
+| Prefetching slots and draining endpoints | | 4.1 / 4.2 / 4.2 | 2.7 / 2.8 / 2.8 |
+
+The standby's gain in the fourth row, whose change does not touch it, shows the noise. The second row also removes a parse in the request queue, which the
+benchmark does not include. The last two rows show no gain in CPU time.
+
+What failed:
+
+- My first index gave an RTP port and its RTCP port the same hash, to share a cache line. The forced collisions lengthened the probe
+  sequences, and one run was slower than with Abseil (5.4 against 4.7 µs). One entry now holds both ports.
+- Huge pages for the heap again brought nothing in the lab: a p99 of 12.9 against 6.7 ms, and 232 against 191 MiB, one run each.
+
+One periodic operation was found by reading, since `setup_rate` ends before the first tombstone expires. Deadlines are whole seconds, and a
+command erased up to 64, so at 50,000 setups/s all 50,000 were erased within a few batches. Lookups now compare the deadline, and a command erases two.
+
+All but the last row together, on a separate quiet machine, alternating (`0b0b094` against `aadb435`, shared-memory transport):
+
+| `setup_rate` | p50, ms | p99, ms | Peak MiB |
+|---|---|---|---|
+| Before | 4.9 / 2.2 / 3.4 | 176 / 5.6 / 54 | 243 to 261 |
+| After | 2.0 / 2.1 / 2.1 | 3.8 / 4.3 / 3.9 | 235 to 237 |
+
+Offered 100,000 setups/s for 4 s on the shared machine, the relay acknowledged 69,000 per second before and 93,000 after, one run each. The aim
+of half the cost per call was not reached: it is about two thirds in the controller, and three quarters in the whole thread.
+
+### Snapshots
+
+The active sent one chunk per wake-up, and read each rule without a prefetch. It now fills its window, and its time for 120,000 calls in the
+benchmark fell from about 160 ms to about 100. The standby's time there is unchanged, at 180 to 255 ms, and is the bound; none of its functions has
+more than a tenth of the profile. At 12 M packets/s, a restarted relay was listed after 318 / 311 / 339 ms, against 444 / 509 / 540 for `b3ab9e1` in the next run,
+which also differs in its workers and media transport. With 1,200,000 calls it took 3.2 s, one run.

@@ -85,7 +85,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (!pin) return {.response = make_no_capacity(call)};
 
   proto::PutRule state;
-  for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
+  for (int index = 0; index < std::ssize(call.legs); ++index) {
     const std::optional<LegSlot> slot = table_.get_slots().find_free_slot(index, state_.get_time());
     if (!slot) return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
     proto::LegState& leg = *state.add_legs();
@@ -127,7 +127,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   proto::PutRule state;
   rules::encode_rule(*rule, state);
   bool releases_endpoint = false;
-  for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
+  for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::Leg& leg = rule->legs[index];
     const bool keeps_remote = call.legs[index].remote == leg.remote;
     if (keeps_remote && call.legs[index].remote_rtcp == leg.remote_rtcp) continue;
@@ -223,7 +223,7 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
                                                      const rules::Rule* rule) const {
   // An update that repeats the call's request_order says nothing about when it was sent.
   const bool is_ordered = call.request_order && (rule == nullptr || rule->request_order != call.request_order);
-  for (std::uint8_t index = 0; index < call.legs.size(); ++index) {
+  for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::LegDescription& leg = call.legs[index];
     const Endpoint remote = leg.remote;
     if (!remote.is_specified()) continue;

@@ -1,0 +1,73 @@
+# Setup latency at a low rate
+
+## Problem
+
+The target is a p99 of 1 ms at 2,000 setups/s; `steady_state` had a median of 0.85 and a p99 of 2.9 ms. The API and control
+threads took 0.8 cores for that rate. Over ng, a command took 1.5 ms. Unless stated otherwise, the figures are from a 32-vCPU guest
+that was shared with compilers, with 120,000 calls at 2% of the packet rate.
+
+## Where the time goes
+
+Medians between system call tracepoints, for 311 setups that no other overlapped closely, after the changes below:
+
+| Step | µs |
+|---|---|
+| The client sends; the API thread has read | 58 |
+| It has parsed and queued the request | 51 |
+| The control thread wakes, executes and starts to send | 145 |
+| The first standby confirms; the second | 121; 51 |
+| The control thread wakes and releases the response | 109 |
+| The API thread wakes and sends | 72 |
+| The client has read | 56 |
+
+The client's own timer wake-up comes on top. No proxy is on this path, and no step dominates. Parsing that takes about 6 µs in a loop takes 50 after
+a wake-up, and even the heartbeat thread is charged about 80 µs of CPU per wake-up.
+
+`wakeup_chain_benchmark` sends one byte along the same path, over Unix sockets, through threads that do nothing, one request at a
+time. Three runs under `SCHED_RR`:
+
+| Path | p50, µs | p99, µs |
+|---|---|---|
+| API thread, control thread, two standbys | 309 / 349 / 304 | 684 / 568 / 488 |
+| Without the API thread | 217 / 232 / 230 | 346 / 433 / 792 |
+
+So this guest spends half to two thirds of the target before any TCP, TLS, parsing or queueing. **The target is missed.** On a separate,
+quiet machine at 12 M packets/s, the work of [setup-path.md](setup-path.md#a-second-round), which includes confirming before applying, gave a p99 of
+1.46 / 2.22 / 1.51 ms against 4.57 / 1.31 / 1.91, and a median of 0.74 to 0.83 against 0.74 to 1.06: no gain beyond the spread.
+
+Two designs were rejected without being built. HTTP on the control thread saves about 0.1 ms, going by the table, but adds the API's
+work to a thread that is half busy, and exposes it to anonymous clients. Spinning needs three cores on the active, its whole budget.
+
+## CPU
+
+Two alternating runs per row:
+
+| Change | API threads: wake-ups/s; % of a core | Control thread, % |
+|---|---|---|
+| None | 4,705, 4,612; 41, 42 | 48, 48 |
+| Requests behind a pending `DELETE` are read every 10 ms | 4,611, 4,411; 36, 39 | 45, 48 |
+| Also: delayed writes to engines leave one per iteration | 4,440, 4,536; 39, 39 | 48, 47 |
+| Also: `SO_RCVLOWAT` while the read is deferred (a later series, in which "none" had 41 and 50) | 2,907, 3,143; 34, 31 | 46, 44 |
+
+I expected the second row to remove the wake-ups. It did not, because Asio leaves a socket in its epoll set whether or not a read is pending.
+The third row guards against batched teardowns making many engines' writes due at once; the machine could not resolve its effect.
+
+An idle relay is unchanged. The heartbeat thread is about half of an active's CPU time, and two thirds of a standby's.
+
+## ng
+
+A command woke threads ten times in sequence, because the datagram, the read, the write and the reply each crossed between the control thread and
+an ng thread. The worker also slept for its batch interval after any two frames. A shard now runs on the thread that gives it input
+if it is idle, has at most 8 requests in flight, and has used less than a fifth of that thread's time. Otherwise its own thread
+runs it, so a flood of commands cannot take the control thread.
+
+Setups/s of `benchmarks/peer/compare.py`, alternating, on 16 busy vCPUs. "After" includes the worker's change; the two were not measured apart.
+
+| In flight | Before | After | rtpengine without replication, one run |
+|---|---|---|---|
+| 8 | 1,679 / 1,609 / 1,440 | 3,297 / 2,878 / 3,006 | 4,430 |
+| 128 | 11,142 / 12,264 / 12,437 | 11,854 / 12,670 / 14,255 | 3,421 |
+| 1,024 | 23,712 / 23,083 / 23,687 | 22,361 / 22,765 / 25,950 | 3,027 |
+
+With 8 in flight the control thread is now about 78% busy, 46% of that in the kernel: almost every command has its own writes to two standbys
+and an engine.
