@@ -120,6 +120,8 @@ Result<> read_script_flags(std::string_view text, Command& command) {
     if (value.empty()) {
       read_flag(key, command);
       read_flag("transport-protocol-" + (key == "srtp" ? "rtp/savp" : key), command);
+    } else if (key == "rtpp-flags") {
+      return make_error("rtpp-flags: the key rtpp-flags cannot be nested");
     } else if (key != "via-branch") {
       // The value of via-branch only tells the proxy which header to read.
       if (auto result = read_member(key, json::value(value), command); !result) return result;

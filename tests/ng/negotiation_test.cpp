@@ -112,6 +112,7 @@ TEST_F(Negotiation, ReadsUnparsedScriptFlags) {
   EXPECT_THAT(send_flags(" RTP/AVP  codec-mask-all codec-transcode=PCMA cost=3 via-branch=auto "),
               HasSubstr("RTP/AVP 8\r\n"));
   EXPECT_EQ(backend.get_call(call_id).cost(), 3U);
+  EXPECT_THAT(send_flags("rtpp-flags=rtpp-flags=cost=2"), HasSubstr("cannot be nested"));
 }
 
 TEST_F(Negotiation, AppliesCallOptions) {
