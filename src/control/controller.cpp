@@ -418,7 +418,6 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   // The data plane goes first: it must know a pin before the engine's first packet under it arrives.
   for (dataplane::Command& command : transaction.dataplane_commands) effects_.send_to_dataplane(std::move(command));
   for (PendingEngineMessage& message : transaction.engine_messages) {
-    add_commit_delay(message, assignment_.clock.to_group_time(now));
     engine_outbox_.send_message(std::move(message), now);
   }
   uncommitted_response_count_ -= transaction.responses.size();

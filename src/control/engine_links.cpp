@@ -18,8 +18,6 @@ constexpr Duration kDemandRepeatInterval = 12ms;
 // inventories, and lengthen the gap. See journal/takeover-gap.md.
 constexpr Duration kActivationDelay = 26ms;
 constexpr std::size_t kActivationRoundCount = 12;
-// A shorter wait for a commit shifts a prompt by less than one packet.
-constexpr Duration kMinReportedDelay = 10ms;
 // A longer list of sessions is split, to stay far below the transport's limit.
 constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
 
@@ -72,13 +70,6 @@ std::size_t append_sessions(std::span<const rules::Rule* const> rules, GroupTime
 }
 
 }  // namespace
-
-void add_commit_delay(PendingEngineMessage& pending, GroupTime now) {
-  if (!pending.encoding_time || now - *pending.encoding_time < kMinReportedDelay) return;
-  proto::RelayMessage message;
-  message.mutable_session_batch()->set_delay_us((now - *pending.encoding_time).count());
-  message.AppendToString(&pending.payload);
-}
 
 Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view payload) {
   proto::EngineMessage message;
@@ -163,7 +154,6 @@ void EngineLinks::encode_session_changes() {
       std::string payload = message.SerializeAsString();
       rules = rules.subspan(append_sessions(rules, state_.get_time(), payload));
       transaction.engine_messages.push_back({connection->second, std::move(payload), changes.rules.empty()});
-      if (!changes.rules.empty()) transaction.engine_messages.back().encoding_time = state_.get_time();
       message.clear_session_batch();
     } while (!rules.empty());
   }
@@ -375,6 +365,7 @@ const EngineLinks::Link* EngineLinks::find_link(const rules::Engine& engine) con
 proto::RelayMessage EngineLinks::create_message() const {
   proto::RelayMessage message;
   message.set_epoch(to_underlying(*active_epoch_));
+  message.set_group_time_us(state_.get_time().count());
   return message;
 }
 

@@ -22,9 +22,6 @@ struct SessionFailure {
   std::string reason;
 };
 
-// Corrects the elapsed times of the sessions in `pending`, whose transaction commits at `now`.
-void add_commit_delay(PendingEngineMessage& pending, GroupTime now);
-
 // The relay's side of the engines' control connections (docs/engine-protocol.md): registration on every relay, and on
 // the active reconciliation, sessions and quotas.
 class EngineLinks {

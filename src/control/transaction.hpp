@@ -21,8 +21,6 @@ struct PendingEngineMessage {
   std::string payload;
   // It only deletes sessions, so no audio depends on it.
   bool may_wait = false;
-  // Set if it has sessions: the time at which their elapsed_us was true.
-  std::optional<GroupTime> encoding_time;
 };
 
 struct PendingEvent {

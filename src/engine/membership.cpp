@@ -12,11 +12,14 @@ namespace {
 // Keeps `start_time` far from the limits of the clock's representation.
 constexpr std::uint64_t kMaxElapsedUs = std::chrono::microseconds(std::chrono::years(10)).count();
 
-Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const proto::Session& session, TimePoint now) {
+Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const proto::Session& session, Duration delay,
+                                                          TimePoint now) {
   auto description = std::make_unique<SessionDescription>();
   description->address.group = group;
   description->address.pin_token = PinToken{session.pin_token()};
   description->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
+  // A new service starts late instead, so that the caller hears the whole prompt.
+  if (session.elapsed_us() > 0) description->start_time -= delay;
   if (description->address.pin_token == PinToken::none) return make_error("pin_token is 0");
   if (!description->call.ParseFromString(session.call())) return make_error("call is not a Call message");
   const int leg_count = description->call.legs_size();
@@ -82,7 +85,8 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   if (epoch != epoch_ || relay != active_relay_) return;
 
   last_contact_time_ = now;
-  if (message.has_session_batch()) handle_sessions(message.session_batch(), now, effects);
+  const Duration delay = measure_delay(message, now);
+  if (message.has_session_batch()) handle_sessions(message.session_batch(), delay, now, effects);
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
   if (message.has_demand()) {
     const proto::Demand& demand = message.demand();
@@ -101,6 +105,7 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
   epoch_ = epoch;
   active_relay_ = relay;
   offer_.reset();
+  clock_tracker_.invalidate_clock();
   effects.media_commands.push_back({group_, RaiseEpoch{epoch}});
   proto::Inventory& inventory = *add_message(relay, effects).mutable_inventory();
   auto& pin_tokens = *inventory.mutable_pin_tokens();
@@ -109,16 +114,22 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
   for (const std::uint64_t pin_token : pin_tokens) inventory.add_versions(sessions_.at(PinToken{pin_token}).version);
 }
 
-void Membership::handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects) {
+Duration Membership::measure_delay(const proto::RelayMessage& message, TimePoint now) {
+  if (message.group_time_us() == 0 || message.group_time_us() > kMaxElapsedUs) return {};
+  const GroupTime creation_time(message.group_time_us());
+  clock_tracker_.add_sample(creation_time, now);
+  return std::max<Duration>(clock_tracker_.get_clock().to_group_time(now) - creation_time, {});
+}
+
+void Membership::handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects) {
   for (const std::uint64_t pin_token : batch.deleted_pin_tokens()) {
     const auto node = sessions_.extract(PinToken{pin_token});
     if (node.empty()) continue;
     load_ -= node.mapped().cost;
     effects.media_commands.push_back({group_, DeleteSession{node.key()}});
   }
-  const TimePoint encoding_time = now - std::chrono::microseconds(std::min(batch.delay_us(), kMaxElapsedUs));
   for (const proto::Session& session : batch.sessions()) {
-    auto description = parse_session(group_, session, encoding_time);
+    auto description = parse_session(group_, session, delay, now);
     if (!description) {
       spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
       continue;

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "common/clock_tracker.hpp"
 #include "engine/config.hpp"
 #include "engine/effects.hpp"
 #include "engine/quota_policy.hpp"
@@ -53,7 +54,9 @@ class Membership {
 
   proto::EngineMessage& add_message(Endpoint relay, Effects& effects) const;
   void handle_activate(Endpoint relay, Epoch epoch, Effects& effects);
-  void handle_sessions(const proto::SessionBatch& batch, TimePoint now, Effects& effects);
+  // Returns for how long `message` has waited for its commit, in the network or in the socket of a paused engine.
+  Duration measure_delay(const proto::RelayMessage& message, TimePoint now);
+  void handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects);
   void handle_commit(const proto::QuotaCommit& commit);
 
   GroupId group_;
@@ -62,6 +65,7 @@ class Membership {
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
   TimePoint last_contact_time_;
+  ClockTracker clock_tracker_;
   std::string last_rejection_reason_;
 
   absl::flat_hash_map<PinToken, Session> sessions_;

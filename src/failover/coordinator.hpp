@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "common/bytes.hpp"
+#include "common/clock_tracker.hpp"
 #include "failover/active_role.hpp"
 #include "failover/assignment.hpp"
-#include "failover/clock_tracker.hpp"
 #include "failover/config.hpp"
 #include "failover/follower_role.hpp"
 #include "failover/heartbeat_codec.hpp"

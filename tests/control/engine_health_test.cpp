@@ -114,19 +114,51 @@ TEST_F(EngineHealthTest, EngineThatDiedWhileTheRelaysWerePausedGetsNoNewCall) {
   EXPECT_THAT(start_calls(3), testing::Each(testing::Ne("engine-0")));
 }
 
-TEST_F(EngineHealthTest, ServiceKeepsItsStartTimeWhenARepinWaitsForItsCommit) {
+class ServiceTimeTest : public EngineHealthTest {
+ protected:
+  void SetUp() override {
+    EngineHealthTest::SetUp();
+    start_time = scheduler.get_time();
+  }
+
+  // Returns by how much the start of the service on the call's engine follows `start_time`.
+  double measure_start_delay_ms() {
+    const EngineProcess& engine = cluster.get_engine(get_engine_index(call));
+    const engine::SessionDescription* session = engine.find_session(get_number(call));
+    check_promise(session != nullptr, "P1: the call's engine has no session");
+    return to_milliseconds(scheduler.get_time() - start_time - (engine.read_clock() - session->start_time));
+  }
+
   const proto::Call call = border.describe_call(1);
-  const TimePoint start_time = scheduler.get_time();
+  TimePoint start_time;
+};
+
+TEST_F(ServiceTimeTest, IsKeptWhenARepinWaitsForItsCommit) {
   start_call(call);
   cluster.kill_process(environment.topology.get_engine_host(get_engine_index(call)));
   faults.pause_host(cluster.list_standby_hosts().front(), 2s);
   faults.isolate_host(environment.topology.get_store_host(), Plane::control, 2s);
   scheduler.advance_time(2500ms);
+  EXPECT_NEAR(measure_start_delay_ms(), 0, 10);
+}
 
-  const EngineProcess& engine = cluster.get_engine(get_engine_index(call));
-  const engine::SessionDescription* session = engine.find_session(get_number(call));
-  ASSERT_NE(session, nullptr);
-  EXPECT_NEAR(to_milliseconds(engine.read_clock() - session->start_time), to_milliseconds(scheduler.get_time() - start_time), 10);
+TEST_F(ServiceTimeTest, IsKeptWhenASessionWaitsForAPausedEngine) {
+  start_call(call);
+  for (std::size_t index = 0; index < environment.topology.engine_capacities.size(); ++index) {
+    faults.pause_host(environment.topology.get_engine_host(index), 80ms);
+  }
+  execute_request(control::SetEngineDraining{fmt::format("engine-{}", get_engine_index(call)), true});
+  scheduler.advance_time(100ms);
+  EXPECT_EQ(get_status().counters.repinned_call_count, 1U);
+  EXPECT_NEAR(measure_start_delay_ms(), 0, 10);
+}
+
+TEST_F(ServiceTimeTest, OfANewCallExcludesTheWaitForItsCommit) {
+  faults.pause_host(cluster.list_standby_hosts().front(), 300ms);
+  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 300ms);
+  start_call(call);
+  scheduler.advance_time(10ms);
+  EXPECT_GT(measure_start_delay_ms(), 290);
 }
 
 }  // namespace

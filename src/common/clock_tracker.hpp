@@ -4,7 +4,7 @@
 
 #include "common/time.hpp"
 
-namespace pomona::failover {
+namespace pomona {
 
 // Estimates the active's group clock. Delay only makes the origin look later, so the earliest sample is the best one.
 class ClockTracker {
@@ -34,7 +34,7 @@ class ClockTracker {
   GroupClock get_clock() const { return clock_; }
 
  private:
-  // Each correction costs a new assignment, so smaller errors stay.
+  // Each correction costs a relay a new assignment, so smaller errors stay.
   static constexpr Duration kTolerance = 250us;
   static constexpr int kWindowSampleCount = 256;
 
@@ -49,4 +49,4 @@ class ClockTracker {
   int sample_count_ = 0;
 };
 
-}  // namespace pomona::failover
+}  // namespace pomona

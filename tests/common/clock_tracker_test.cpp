@@ -1,8 +1,8 @@
-#include "failover/clock_tracker.hpp"
+#include "common/clock_tracker.hpp"
 
 #include <gtest/gtest.h>
 
-namespace pomona::failover {
+namespace pomona {
 namespace {
 
 TEST(ClockTracker, FollowsDriftAndIgnoresDelayedSamples) {
@@ -17,4 +17,4 @@ TEST(ClockTracker, FollowsDriftAndIgnoresDelayedSamples) {
 }
 
 }  // namespace
-}  // namespace pomona::failover
+}  // namespace pomona
