@@ -314,6 +314,7 @@ components:
         priority: {enum: [normal, emergency]}
         request_order: {type: integer}
         age_ms: {type: integer}
+        engine_error: {type: string, description: Present while the call has no audio because its engine refuses it.}
     Leg:
       type: object
       additionalProperties: false

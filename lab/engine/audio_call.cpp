@@ -29,6 +29,7 @@ void AudioCall::set_description(const engine::SessionDescription& description, T
   const bool is_new_service = previous_service.type() != service_.type() ||
                               previous_service.prompt() != service_.prompt() ||
                               previous_service.loop() != service_.loop();
+  address_ = description.address;
   call_id_ = description.call.id();
 
   const std::size_t leg_count = description.call.legs_size();
@@ -114,6 +115,7 @@ void AudioCall::handle_tick(TimePoint now, engine::MediaOutput& output) {
 }
 
 void AudioCall::play_prompt(TimePoint now, engine::MediaOutput& output) {
+  if (const auto error = prompt_->take_due_error(now)) resources_.handle_failure(address_, *error);
   while (const auto frame = prompt_->take_due_frame(legs_.front().get_packet_sample_count(), now)) {
     for (Leg& leg : legs_) {
       if (leg.encoder) {

@@ -10,6 +10,7 @@ struct AudioResources {
   audio::DiskThread& disk_thread;
   audio::PromptLibrary& prompts;
   std::filesystem::path recording_directory;
+  engine::FailureHandler handle_failure;
 };
 
 // A call with real audio: echo, bridge or prompt, with optional recording. Echo is a bridge from a leg to itself.
@@ -51,6 +52,7 @@ class AudioCall {
 
   const AudioResources& resources_;
   std::uint32_t seed_;
+  engine::SessionAddress address_;
   std::string call_id_;
   proto::Service service_;
   std::vector<Leg> legs_;

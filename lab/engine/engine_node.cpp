@@ -52,7 +52,10 @@ class EngineNode final : public Node {
   EngineNode(const ClusterPlan& plan, const EnginePlan& node, const engine::RuntimeOptions& options)
       : records_(plan.get_record_path(node)),
         // A restarted engine must not repeat its SSRCs, so the scenario's seed is not used.
-        engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory()},
+        engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory(),
+                 [this](const engine::SessionAddress& address, const std::string& reason) {
+                   loop_.post_task([=, this] { runtime_.report_session_failure(address, reason); });
+                 }},
                 records_),
         ports_(open_node_ports(plan, node)),
         runtime_(loop_, make_config(plan, node), options,

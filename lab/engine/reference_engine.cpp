@@ -16,7 +16,7 @@ TimePoint to_lab_time(TimePoint now) { return now + lab_clock_offset.load(std::m
 ReferenceEngine::ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records)
     : random_(config.seed),
       prompts_(config.prompt_directory, disk_thread_),
-      audio_resources_{disk_thread_, prompts_, config.recording_directory},
+      audio_resources_{disk_thread_, prompts_, config.recording_directory, config.handle_failure},
       traffic_(config.engine_index, config.seed, records, [this](const packet::TunnelHeader& header, std::size_t size) {
         return output_->allocate_packet(header, size);
       }) {}

@@ -10,6 +10,8 @@ struct ReferenceEngineConfig {
   std::uint64_t seed = 0;
   std::filesystem::path prompt_directory;
   std::filesystem::path recording_directory;
+  // Called on the media thread.
+  engine::FailureHandler handle_failure;
 };
 
 // Serves load calls, whose engine_parameters hold a CallProfile, with tagged payloads, and all others with real audio.

@@ -22,7 +22,7 @@ std::string serialize_media_settings(const proto::Call& call) {
 }  // namespace
 
 Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const BackendFactory& make_backend,
- Handlers handlers)
+                 Handlers handlers)
     : capacity_(capacity),
       prepared_call_count_(config.prepared_call_count),
       handlers_(std::move(handlers)),
@@ -95,8 +95,9 @@ void Adapter::create_call(Session& session, TimePoint now) {
   session.call = std::make_unique<BackendCall>(driver_, request, handle_packet);
 }
 
-void Adapter::send_prompt(Session& session, TimePoint now) {
+void Adapter::send_prompt(Session& session, TimePoint now) const {
   auto& [player, encoder, header] = *session.prompt;
+  if (const auto error = player.take_due_error(now)) handlers_.handle_failure(session.description.address, *error);
   while (const auto frame = player.take_due_frame(audio::count_packet_samples(session.description.call.legs(0)), now)) {
     std::vector<std::uint8_t> bytes = encoder->encode_samples(frame->samples);
     bytes.insert(bytes.begin(), packet::kRtpHeaderSize, 0);

@@ -34,8 +34,8 @@ class Adapter final : public engine::Application {
   struct Handlers {
     // The engine has lost its calls.
     std::function<void()> handle_restart;
-    // The engine has refused a session. This is repeated for each retry.
-    std::function<void(const engine::SessionAddress&, const std::string& reason)> handle_failure;
+    // The engine has refused a session, or its prompt cannot be loaded.
+    engine::FailureHandler handle_failure;
     // The engine can now hold `capacity` cost units, which is at most the configured capacity.
     std::function<void(std::uint32_t capacity)> handle_capacity_change;
   };
@@ -69,7 +69,7 @@ class Adapter final : public engine::Application {
   };
 
   void create_call(Session& session, TimePoint now);
-  static void send_prompt(Session& session, TimePoint now);
+  void send_prompt(Session& session, TimePoint now) const;
   void forward_to_relay(const Session& session, std::size_t party_index, Bytes packet);
   void report_failure(Session& session);
   void update_usable_capacity();

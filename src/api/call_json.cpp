@@ -183,6 +183,7 @@ json::object format_call(const control::CallRecord& record) {
   object["priority"] = kPriorityNames[call.is_emergency() ? 1 : 0];
   if (call.has_request_order()) object["request_order"] = call.request_order();
   object["age_ms"] = record.age / 1ms;
+  if (record.engine_error) object["engine_error"] = *record.engine_error;
   return object;
 }
 

@@ -78,7 +78,10 @@ std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name)
 
   auto prompt = std::make_shared<Prompt>();
   const auto finish_loading = [prompt, name](Result<Samples> samples) {
-    if (!samples) spdlog::error("event=prompt_failed prompt={:?} reason={:?}", name, samples.error());
+    if (!samples) {
+      spdlog::error("event=prompt_failed prompt={:?} reason={:?}", name, samples.error());
+      prompt->error = fmt::format("service.prompt: cannot load {:?}: {}", name, samples.error());
+    }
     prompt->samples = std::move(samples).value_or(Samples{});
     prompt->is_loaded = true;
   };

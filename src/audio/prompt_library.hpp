@@ -10,9 +10,11 @@
 namespace pomona::audio {
 
 struct Prompt {
-  // `samples` may be read once this is set. They stay empty if the file cannot be loaded.
+  // The other members may be read once this is set.
   std::atomic<bool> is_loaded = false;
   Samples samples;
+  // Set if the file cannot be loaded. `samples` is then empty.
+  std::optional<std::string> error;
 };
 
 // Reads the file `name` in `directory`, at any sample rate and channel count. `name` may not name another directory.

@@ -40,4 +40,10 @@ std::optional<PromptPlayer::Frame> PromptPlayer::take_due_frame(std::size_t samp
   return frame;
 }
 
+std::optional<std::string> PromptPlayer::take_due_error(TimePoint now) {
+  if (!prompt_->is_loaded || now < next_error_time_) return std::nullopt;
+  next_error_time_ = now + 1s;
+  return prompt_->error;
+}
+
 }  // namespace pomona::audio

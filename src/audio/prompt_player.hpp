@@ -21,6 +21,8 @@ class PromptPlayer {
 
   // Returns the next frame if it is due. The last one is padded with silence.
   std::optional<Frame> take_due_frame(std::size_t sample_count, TimePoint now);
+  // If the prompt cannot be loaded, returns the cause once per second, the interval of a SessionFailure.
+  std::optional<std::string> take_due_error(TimePoint now);
 
  private:
   std::shared_ptr<const Prompt> prompt_;
@@ -28,6 +30,7 @@ class PromptPlayer {
   TimePoint start_time_;
   // In samples since `start_time_`, over all repetitions.
   std::int64_t position_;
+  TimePoint next_error_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::audio

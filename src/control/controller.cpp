@@ -350,6 +350,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     executor_->calls.record_refusal(request.request);
   }
   pending.request = request.id;
+  executor_->engines.add_engine_errors(pending.response.calls, now);
   if (const auto* read = std::get_if<GetCall>(&request.request); read != nullptr && read->is_speculative) {
     responses_.send_response(std::move(pending));
     return true;

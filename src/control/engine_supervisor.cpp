@@ -185,7 +185,7 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     const rules::Rule* rule = table.find_rule(slot);
     if (rule == nullptr || rule->pin != failure.pin) continue;
     const proto::EngineRecord& record = table.get_engine(rule->pin.engine).record;
-    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, record.incarnation(), now);
+    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, record.incarnation(), failure.reason, now);
     const auto allocation = plan.assign_calls(rule->cost, 1, [&](EngineIndex engine) {
       return !history.engine_incarnations.contains(table.get_engine(engine).record.incarnation());
     });
@@ -203,6 +203,11 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     state_.get_transaction().events.push_back(
         {{.type = Event::Type::repin, .subject = name, .cause = "session_failure", .call_count = call_count}});
   }
+}
+
+void EngineSupervisor::add_engine_errors(std::span<CallRecord> calls, TimePoint now) const {
+  if (refusals_.is_empty()) return;
+  for (CallRecord& call : calls) call.engine_error = refusals_.find_reason(*state_.get_table().find_rule(call.id), now);
 }
 
 void EngineSupervisor::drain_engines() {

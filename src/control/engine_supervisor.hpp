@@ -22,6 +22,9 @@ class EngineSupervisor {
   // only just gone down, or is recovering; such a recovery is shortened.
   bool request_capacity(TimePoint now);
 
+  // Sets the engine_error of `calls`, which must exist.
+  void add_engine_errors(std::span<CallRecord> calls, TimePoint now) const;
+
   bool has_planned_moves() const { return !planned_moves_.empty(); }
   // Executes the next moves of a re-pin until they have `max_leg_count` legs. Returns their number of legs.
   std::size_t execute_planned_moves(std::size_t max_leg_count);

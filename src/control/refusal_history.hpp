@@ -14,29 +14,49 @@ class RefusalHistory {
   struct Entry {
     std::set<std::uint64_t> engine_incarnations;
     bool is_reported = false;
+    // Of the latest refusal.
+    rules::Pin pin;
+    std::string reason;
     TimePoint last_refusal_time;
   };
 
   // Records a refusal of the present version of `rule`. The result is valid until remove_old_entries.
-  Entry& record_refusal(const rules::Rule& rule, std::uint64_t engine_incarnation, TimePoint now) {
-    Entry& entry = entries_[{rule.get_first_slot(), rule.creation_time, rule.version}];
+  Entry& record_refusal(const rules::Rule& rule, std::uint64_t engine_incarnation, const std::string& reason,
+                        TimePoint now) {
+    Entry& entry = entries_[make_key(rule)];
+    entry.pin = rule.pin;
+    entry.reason = reason;
     entry.engine_incarnations.insert(engine_incarnation);
     entry.last_refusal_time = now;
     return entry;
+  }
+
+  bool is_empty() const { return entries_.empty(); }
+
+  // Returns why the present engine of `rule` has recently refused it, if it has.
+  std::optional<std::string> find_reason(const rules::Rule& rule, TimePoint now) const {
+    const auto entry = entries_.find(make_key(rule));
+    if (entry == entries_.end() || entry->second.pin != rule.pin || is_expired(entry->second, now)) return std::nullopt;
+    return entry->second.reason;
   }
 
   // Forgets the calls that have ended, changed or been accepted.
   void remove_old_entries(TimePoint now) {
     if (now < next_removal_time_) return;
     next_removal_time_ = now + kRetention;
-    std::erase_if(entries_, [now](const auto& entry) { return now - entry.second.last_refusal_time > kRetention; });
+    std::erase_if(entries_, [now](const auto& entry) { return is_expired(entry.second, now); });
   }
 
  private:
   // Several times the interval at which an engine repeats a SessionFailure.
   static constexpr Duration kRetention = 5s;
 
-  std::map<std::tuple<LegSlot, GroupTime, std::uint32_t>, Entry> entries_;
+  using Key = std::tuple<LegSlot, GroupTime, std::uint32_t>;
+
+  static Key make_key(const rules::Rule& rule) { return {rule.get_first_slot(), rule.creation_time, rule.version}; }
+  static bool is_expired(const Entry& entry, TimePoint now) { return now - entry.last_refusal_time > kRetention; }
+
+  std::map<Key, Entry> entries_;
   TimePoint next_removal_time_;
 };
 

@@ -109,6 +109,8 @@ struct CallRecord {
   std::uint32_t version = 0;
   // Empty while the call is unpinned.
   std::string engine_name;
+  // Why that engine refuses the call.
+  std::optional<std::string> engine_error;
   Duration age{};
   boost::container::static_vector<LegRecord, kMaxLegCount> legs;
 };

@@ -140,15 +140,16 @@ std::string format_calls(const json::value& response) {
 }
 
 std::string format_call(const json::value& call) {
-  const std::string fields = format_fields(call, {{"Call", "/id"},
-                                                  {"Version", "/version"},
-                                                  {"Age", format_age},
-                                                  {"Engine", "/engine"},
-                                                  {"Service", "/service/type"},
-                                                  {"Prompt", "/service/prompt"},
-                                                  {"Recording", "/service/record"},
-                                                  {"Cost", "/cost"},
-                                                  {"Priority", "/priority"}});
+  std::string fields = format_fields(call, {{"Call", "/id"},
+                                            {"Version", "/version"},
+                                            {"Age", format_age},
+                                            {"Engine", "/engine"},
+                                            {"Service", "/service/type"},
+                                            {"Prompt", "/service/prompt"},
+                                            {"Recording", "/service/record"},
+                                            {"Cost", "/cost"},
+                                            {"Priority", "/priority"}});
+  if (call.as_object().contains("engine_error")) fields += format_fields(call, {{"Engine error", "/engine_error"}});
   return fields + '\n' +
          format_list(call.at("legs"), {{"LOCAL", "/local"},
                                        {"REMOTE", "/remote"},

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "common/bytes.hpp"
@@ -29,6 +30,9 @@ struct SessionAddress {
     return {type, static_cast<std::uint8_t>(leg_index), group, Epoch{}, leg_slots[leg_index], pin_token};
   }
 };
+
+// Reports that a session cannot be served. It is called about once per second while that lasts.
+using FailureHandler = std::function<void(const SessionAddress&, const std::string& reason)>;
 
 struct SessionDescription {
   SessionAddress address;
