@@ -169,6 +169,7 @@ ClusterStatistics Monitor::get_statistics(const std::vector<AppliedFault>& fault
   const double elapsed_s = to_seconds(Clock::now() - measurement_start_);
   ClusterStatistics statistics{
       .transport = plan_.settings.network == NetworkType::xdp ? "xdp" : get_transport_name(plan_.settings.transport),
+      .scale = plan_.settings.scale,
       .relay_rss_mib = active_rss_mib_,
       .unplanned_takeovers = count_unplanned(takeovers_, faults),
       .unplanned_repins = count_unplanned(repins_, faults)};

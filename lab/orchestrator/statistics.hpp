@@ -15,6 +15,8 @@ struct ObservedFailover {
 struct ClusterStatistics {
   // What carried the frames: "shared_memory", "udp" or "xdp".
   std::string_view transport;
+  // The factor that was applied to the scenario's load.
+  double scale = 1;
   // Of the active relay of the busiest group.
   double relay_cpu_cores = 0;
   double relay_rss_mib = 0;

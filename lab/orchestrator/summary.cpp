@@ -116,6 +116,7 @@ std::string format_outcome(const Report& report) {
 json::object make_json_report(const Report& report, const ClusterStatistics& statistics) {
   json::object object = to_json(report);
   object["transport"] = statistics.transport;
+  object["scale"] = statistics.scale;
   object["relay"] = {{"cpu_cores", statistics.relay_cpu_cores}, {"rss_mib", statistics.relay_rss_mib}};
   object["unplanned_takeovers"] = statistics.unplanned_takeovers;
   object["unplanned_repins"] = statistics.unplanned_repins;
