@@ -70,3 +70,66 @@ It passed without a change to the code. The table needed one: it lacked `src/aud
 - `inject_fault` in the failover tests has 61 lines. It is one table of faults.
 - The verdict justifies a refusal by the largest engine, while the relay reserves the largest failure domain. With
   several engines per domain near full load, the verdict could report a correct refusal. I did not loosen it.
+
+# Second review
+
+I read the diff of `src/`, `lab/` and `proto/` from 4c0ec30 to 414fbd9, and every change to an existing test since
+b3ab9e1. I had written none of it. New tests, `benchmarks/` and the documents were not read, and nobody else has read
+the fixes below.
+
+## Bugs
+
+| Bug | Effect | Fix |
+|---|---|---|
+| `rtpp-flags=rtpp-flags=...` recursed, and each level copied the rest | One ng datagram from an allowed source could nest about 5,900 levels, and ng commands now run on the control thread. Found by reading; I did not measure the stall | 1fe124b |
+| The wait for a commit was added to the elapsed time of new calls too (98e6d4c) | A setup whose commit took 50 ms or more lost the start of its prompt | 39bde62 |
+| The wait in a paused engine's socket was not added at all | A re-pinned prompt lagged by that wait | 39bde62 |
+| A missing prompt file was only logged, and `GET` showed no refusal by an engine | A silent call looked healthy | 95398fe |
+| A run on veth could be scaled without an option, and its report did not say so | A pass at a fraction of the load read as a pass of the scenario | 1d1240b |
+
+For the waits, the relay cannot know the time in the socket, and the engine's clock is not the relay's. So every message
+now carries the group time, and the engine follows it with the `ClockTracker` of the standbys. A new call's prompt still
+starts late rather than in the middle.
+
+I suspected these and found them correct: the fence after the rings' non-temporal stores, their wake-up handshake and
+descriptor generations; the order of anchors between `AnchorQueue` and the deferred proposals; quotas when a planned move
+runs later; the clock read that starts a drain; speculative ng reads; and re-entry into an ng shard from the control thread.
+
+## Rolling upgrade
+
+A lab of b3ab9e1 ran 3,000 calls while its restarted relays came back as 1d1240b, from the same configuration files. A
+second run used the engines, SBCs and segment of 1d1240b. Each had three relay restarts, three switchovers and two engine
+restarts, and the active role moved between the versions in both directions. Every promise held. These are single runs
+over UDP. Agents and `pomona guard` were not part of them.
+
+## Changes to tests and checkers
+
+| Commit | Change | Was the old one wrong? | Verdict |
+|---|---|---|---|
+| 21c8409 | An unanswered request may or may not have taken effect | Yes: it guessed the outcome | Kept. With all requests answered there is one possible state, as before, and outside an outage an unanswered request still fails the audit |
+| 662130e | A prompt that is set up in an outage counts from its first packet | Yes: a new call hears the whole prompt, by design | Kept. Its later re-pins are checked as before |
+| bddfe5d | A stalled client sends no old packets, rest of a digit, or duplicates older than 20 s | Yes: it could exceed the tombstone lifetime, and blamed the relay for its own timestamps | Kept. A client that does not stall is unchanged |
+| 3b4c16e | Other pause ranges, three more checks, four more incidents | No | Kept: stricter |
+| c8592f6 | A switchover explains a takeover of its group | Yes, if it named the successor | Kept. It changes a statistic and no verdict |
+| 62326d4, 709ff80 | The TAP link and the bridge drop old frames | Yes: the lab's network broke P2's stated bound on delay | Kept. The checkers are unchanged, but no test shows a slower network now |
+| a832959, fda67c6 | A re-pin of 12 batches gets 60 ms instead of 15 | Yes: the test's replication window allows one batch per round trip | Kept. The assertion under test, that a setup overtakes, is the same |
+| f368eec | Loss in an unrecorded gap excuses a digit | Yes: it took such streams as lossless | Kept. The gaps are still judged, and a test covers both cases |
+| 728bd11 | Digit values repeat only after 512 periods | Yes: random values collided | Kept: stricter |
+| d394225 | Automatic scale on veth, and default probe timers | The longer timers were a concession | Tightened: the report states the scale |
+| 17c70fc | Exit code 3 for an SBC that does not answer during start-up | Its message was | Kept. The run fails either way |
+| e8235eb, 6c6cd3c, 9bcf0ad | CPUs and priority of SIPp | Yes: it measured pauses of its own senders | Kept. Rate, calls and limits are unchanged, and the lab has fewer CPUs |
+| 6af3f19 | Refusals are judged by the failure domain if the scenario has domains | Yes | Kept: stricter, because a refusal window went |
+| ed2e7fe | The simulation has DTMF, RTCP, preemption and long faults | No | Kept. It excuses a sequence step of 3,000 after 20 s without both relay and engine, a request older than 32 s, and delay after a worker's last check. The old faults reached none of these |
+| 1a64390 | An expected timestamp step equals the elapsed time | Yes, by one ptime | Kept: still exact |
+| 666d727 | A repeated old answer is rewritten instead of refused | The behavior changed | Kept. It still asserts unchanged endpoints |
+| 619c5fa | A prompt without a file name is valid | The behavior changed | Kept, with a test of the new behavior |
+
+## Left as it is
+
+- Just after a takeover, a re-pin prefers few engines (60fc722). That suits engines that start sessions quickly. It was
+  not measured with slow ones in a group of more than 20,000 calls.
+- While an agent is short of ports, its probe takes all free ones once per second, so a new call may move elsewhere.
+- Each segment thread reserves a 64 KiB chunk of a ring. With `receive_buffer_mib = 1` and over 16 threads, some get none.
+  The lab does not set that.
+- The duplicate detector reported two pairs since b3ab9e1, both tests that are alike in shape only. The longest file has
+  about 450 lines.
