@@ -99,8 +99,8 @@ benchmark does not include. The last two rows show no gain in CPU time.
 
 What failed:
 
-- My first index gave an RTP port and its RTCP port the same hash, to share a cache line. The forced collisions lengthened the probe
-  sequences, and one run was slower than with Abseil (5.4 against 4.7 µs). One entry now holds both ports.
+- My first index gave an RTP port and its RTCP port the same hash, to share a cache line. The forced collisions presumably lengthened the probe
+  sequences, and one profiled run was slower than one with Abseil (5.4 against 4.7 µs). One entry now holds both ports.
 - Huge pages for the heap again brought nothing in the lab: a p99 of 12.9 against 6.7 ms, and 232 against 191 MiB, one run each.
 
 One periodic operation was found by reading, since `setup_rate` ends before the first tombstone expires. Deadlines are whole seconds, and a
