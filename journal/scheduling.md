@@ -74,5 +74,6 @@ default policy, were not tried.
 
 `segment_benchmark` had a p99.9 latency near 40 ms in eight of nine runs, on both transports, with almost no steal time. In a trace of
 a tenth (98 ms), kernel worker threads that were unpinning user pages each held a CPU for 45 to 204 ms. They were probably
-freeing the AF_XDP memory of another lab. This kernel is booted with `preempt=none`, so no priority helps. Whether the nine had the
-same cause is not known.
+freeing the AF_XDP memory of another lab. This kernel is booted with `preempt=none`, so no priority helps. That does not explain the 40 ms, which
+recurred in most of 16 later runs. A trace of one showed no such workers, but halted vCPUs without any event for up to 16 ms, followed by
+backlogs. The lab itself does not have this tail on the quiet machine.

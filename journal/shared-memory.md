@@ -79,6 +79,17 @@ instance of the machine, so its cores are not comparable with those above.
 | Active relay: cores; MiB | 2.6 / 2.7 / 2.6; 200 to 203 | 2.6 / 2.5 / 2.7; 201 |
 | p99.9 latency, ms | 2.9 / 2.9 / 2.9 | 2.9 / 2.9 / 2.9 |
 
+## Paced prefetches in the segment
+
+The ports prefetch 2 KiB ahead at each frame, in addition to the whole batch ([worker-cost.md](worker-cost.md)). The segment now shares
+that code. Its cores in `segment_benchmark` at 12 M frames/s, in five alternating runs on the shared machine:
+
+| Version | Median | Range |
+|---|---|---|
+| Before | 1.44 | 1.36 to 1.47 |
+| **Paced as well** | 1.32 | 1.30 to 1.44 |
+| Paced, and only the first 2.5 KiB in advance. Not adopted: the ranges overlap, and it was not tried on family 25 | 1.30 | 1.22 to 1.32 |
+
 ## Without gain
 
 On the shared machine, three alternating runs each. These trials of a few lines were not committed.

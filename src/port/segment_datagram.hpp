@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/prefetch.hpp"
 #include "packet/byte_order.hpp"
 #include "port/port.hpp"
 
@@ -42,6 +43,11 @@ inline MutableBytes take_frame(MutableBytes& body) {
   if (size == 0 || size > kMaxFrameSize || size > body.size() - kFramePrefixSize) return {};
   const MutableBytes frame = body.subspan(kFramePrefixSize, size);
   body = body.subspan(kFramePrefixSize + size);
+  // Each size prefix locates the next, so their cache misses would not overlap otherwise. The offset and size are in
+  // bytes, about eight G.711 frames and one. See journal/worker-cost.md.
+  constexpr std::size_t kPrefetchOffset = 2048;
+  constexpr std::size_t kPrefetchSize = 256;
+  if (body.size() >= kPrefetchOffset + kPrefetchSize) prefetch_bytes(&body[kPrefetchOffset], kPrefetchSize);
   return frame;
 }
 

@@ -4,7 +4,6 @@
 #include <set>
 #include <thread>
 
-#include "common/prefetch.hpp"
 #include "port/multi_queue_port.hpp"
 #include "port/shared_link.hpp"
 
@@ -13,9 +12,6 @@ namespace {
 
 // A segment that starts late or restarts learns of a silent queue within two intervals.
 constexpr Duration kKeepaliveInterval = 200ms;
-// In bytes, about eight G.711 frames and one. See journal/worker-cost.md.
-constexpr std::size_t kPrefetchOffset = 2048;
-constexpr std::size_t kPrefetchSize = 256;
 
 std::unique_ptr<SharedLink> create_link(const PortConfig& config) {
   if (config.transport == SegmentTransport::udp) return nullptr;
@@ -94,8 +90,6 @@ class SegmentQueue final : public Queue {
     if (!header || header->queue != identity_) return false;
     MutableBytes body = datagram.subspan(kDatagramHeaderSize);
     for (MutableBytes frame = take_frame(body); !frame.empty(); frame = take_frame(body)) {
-      // Each size prefix locates the next, so their L1 misses would not overlap otherwise.
-      if (body.size() >= kPrefetchOffset + kPrefetchSize) prefetch_bytes(&body[kPrefetchOffset], kPrefetchSize);
       frames_.emplace_back(frame.data(), frame.size());
     }
     return body.empty();
