@@ -81,7 +81,9 @@ The three explanations were not counted separately.
 - **Cost.** A dead media link under a live control connection now takes 54 ms to detect. An engine that replies to probes without consuming
   media still takes 27.
 - **Limit.** An engine that serves control on its media thread, or whose whole machine stalls, gives no second opinion about itself.
-- **Rejected: more time whenever several engines are silent.** A rack failure looks the same, and would have been 27 ms slower.
+- **Several silent engines.** I first gave them no more time, since a rack failure looks the same. Then random schedule 45, on 8 cores,
+  stalled six engines on both paths. Three resumed just after their timeout, and 14,000 calls still moved. Now a quarter of
+  the engines, and at least three, have 54 ms, and a re-pin stops when its engine resumes.
 - **Not built: keeping the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
   its late packets have no sequence numbers left once the new anchor exists.
 

@@ -99,7 +99,7 @@ void EngineSupervisor::plan_repin(TimePoint now) {
   std::vector<std::string> engine_names;
   TimePoint failure_time = now;
   for (const rules::Engine& engine : table.get_engines()) {
-    if (engine.record.is_up() || engine.calls.rules.empty()) continue;
+    if (engine.record.is_up() || engine.calls.rules.empty() || health_.is_recovering(engine)) continue;
     calls.insert(calls.end(), engine.calls.rules.begin(), engine.calls.rules.end());
     engine_names.push_back(engine.record.name());
     failure_time = std::min(failure_time, health_.get_last_progress_time(engine));
@@ -150,6 +150,8 @@ std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count) {
     const auto& [previous_pin, slot, index] = planned_moves_.front();
     const rules::Rule* rule = table.find_rule(slot);
     if (rule == nullptr || rule->pin != previous_pin || rule->get_first_slot() != slot) continue;
+    // After a false failure, the remaining calls already have audio again.
+    if (previous_pin.is_set() && health_.is_recovering(table.get_engine(previous_pin.engine))) continue;
     if (index) {
       // A new call or a lower quota may have taken the room since the plan. The next round then plans again.
       const rules::Engine& engine = table.get_engine(*index);

@@ -15,6 +15,8 @@ constexpr std::uint32_t kHeardRoundCount = 2;
 // A new active's first rounds are long, because it reconciles every engine's sessions. So the silence of an engine that
 // has never answered it counts by the clock, but over at least this many rounds in which most engines made progress.
 constexpr int kMinRoundCount = 3;
+// This many suspects, if they are also a quarter of the engines, more likely share a stall than a crash.
+constexpr std::size_t kMinSharedSuspectCount = 3;
 // For this long after an engine goes down, the others are starting its sessions.
 constexpr Duration kRepinDuration = 50ms;
 // Limits a relay to 20,000 probes/s, unless min_timeout would then last fewer than kMinRoundsPerTimeout.
@@ -114,14 +116,17 @@ HealthMonitor::Round HealthMonitor::assess_round(std::span<const rules::Engine> 
   Round round{.time = now, .interval = probe_interval};
   std::size_t up_count = 0;
   std::size_t heard_count = 0;
+  std::size_t suspect_count = 0;
   for (const rules::Engine& engine : engines) {
     if (!engine.is_present()) continue;
     const EngineHealth& health = get_health(engine, now);
     const bool was_just_heard = health.consumed_packet_count && health.silent_round_count + 1 < kHeardRoundCount;
     up_count += engine.record.is_up() ? 1 : 0;
     heard_count += health.has_progressed || was_just_heard ? 1 : 0;
-    round.has_media_delay |= engine.record.is_up() && health.has_media_delay;
+    suspect_count += engine.record.is_up() && is_suspect(health) ? 1 : 0;
+    round.has_shared_delay |= engine.record.is_up() && health.has_media_delay;
   }
+  round.has_shared_delay |= suspect_count >= kMinSharedSuspectCount && 4 * suspect_count >= up_count;
   if (heard_count > 0) round.quorum = 2 * heard_count >= up_count ? Quorum::majority : Quorum::minority;
   return round;
 }
@@ -157,7 +162,7 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
   if (health.has_timed_out) return;
   if (!health.is_connected) {
     health.crash_silence += round.interval;
-  } else if (!round.has_media_delay && round.time >= health.repin_end_time) {
+  } else if (!round.has_shared_delay && round.time >= health.repin_end_time) {
     health.crash_silence += weigh_round(round, crash_timeout_);
   }
 }

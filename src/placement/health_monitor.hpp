@@ -94,8 +94,9 @@ class HealthMonitor {
     TimePoint time;
     Duration interval;
     Quorum quorum = Quorum::none;
-    // A suspect engine answers on its control connection, so others may be silent because they share its media path.
-    bool has_media_delay = false;
+    // Engines may be silent because of a path or a host that they share: one of the suspects answers on its control
+    // connection, or there are many.
+    bool has_shared_delay = false;
   };
 
   struct EngineHealth {

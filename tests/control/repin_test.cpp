@@ -47,10 +47,10 @@ class LargeRepinTest : public ClusterTest {
     return std::ranges::find(status.engines, engine_name, &control::EngineStatus::name)->call_count;
   }
 
-  // Returns once the first calls have moved.
-  void start_repin(Duration standby_delay) {
-    environment.network.impairments[cluster.list_standby_hosts().front()] = {.delay = standby_delay};
-    cluster.kill_process(environment.topology.get_engine_host(0));
+  // Stalls the media of engine-0, and returns once its first calls have moved. A commit takes 4 ms.
+  void start_repin() {
+    environment.network.impairments[cluster.list_standby_hosts().front()] = {.delay = 2ms};
+    faults.stall_media(0, 1s);
     ASSERT_TRUE(scheduler.wait_until([&] { return count_calls("engine-0") < kCallCount; }, 100ms));
   }
 
@@ -63,7 +63,7 @@ class LargeRepinTest : public ClusterTest {
 };
 
 TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
-  start_repin(2ms);
+  start_repin();
   EXPECT_EQ(count_calls("engine-1"), RepinWindow::kWindowSize / 2);
   EXPECT_EQ(create_emergency_call(1), Outcome::ok);
   EXPECT_GT(count_calls("engine-0"), 0U);
@@ -76,10 +76,18 @@ TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
 }
 
 TEST_F(LargeRepinTest, MovesDoNotUseRoomThatANewCallHasTaken) {
-  start_repin(2ms);
+  start_repin();
   EXPECT_EQ(create_emergency_call(11), Outcome::ok);
   scheduler.advance_time(100ms);
   EXPECT_EQ(count_calls("engine-0"), 10U);
+}
+
+TEST_F(LargeRepinTest, EngineThatResumesKeepsItsRemainingCalls) {
+  start_repin();
+  cluster.get_engine(0).media_stalled_until = {};
+  scheduler.advance_time(100ms);
+  EXPECT_GT(count_calls("engine-0"), 0U);
+  EXPECT_TRUE(std::ranges::all_of(get_status().engines, &control::EngineStatus::is_up));
 }
 
 TEST(RepinWindow, FullWindowOpensWithABarrierOrAfterATimeout) {

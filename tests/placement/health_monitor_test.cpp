@@ -37,7 +37,7 @@ class HealthMonitorTest : public testing::Test {
   HealthConfig config{.probe_interval = 3ms, .min_timeout = 27ms, .max_timeout = 150ms};
   HealthMonitor monitor{config};
   std::vector<rules::Engine> engines = create_engines({1, 1, 1, 1});
-  std::array<std::uint64_t, 4> consumed_counts{};
+  std::array<std::uint64_t, 8> consumed_counts{};
   bool has_capacity_shortage = false;
   Duration round_duration = config.probe_interval;
   TimePoint now;
@@ -112,6 +112,13 @@ TEST_F(HealthMonitorTest, EngineThatAnswersOnItsControlConnectionGetsTwiceTheTim
 TEST_F(HealthMonitorTest, MediaDelayOfOneEngineExplainsTheSilenceOfAnother) {
   EXPECT_EQ(run_rounds("m-++", 51ms), "UUUU");
   EXPECT_EQ(run_rounds("m-++", 3ms), "DDUU");
+}
+
+TEST_F(HealthMonitorTest, ManySilentEnginesGetTwiceTheTimeout) {
+  engines = create_engines(std::vector(8, 1U));
+  run_rounds("++++++++", 1s);
+  EXPECT_EQ(run_rounds("---+++++", 51ms), "UUUUUUUU");
+  EXPECT_EQ(run_rounds("---+++++", 3ms), "DDDUUUUU");
 }
 
 TEST_F(HealthMonitorTest, MediaDelayDoesNotLengthenTheDetectionOfACrash) {
