@@ -66,7 +66,7 @@ stall of 100 ms made the next real crash take 150 ms to detect.
 
 A crash silences both of an engine's paths, while a stall of its media thread or of the segment silences one. So an engine that has been
 silent for 15 ms now gets a `Demand` at once. If it answers, it has 54 ms, and so have the engines that are silent with it. The receivers of
-a re-pin have 54 ms as well. Only the remaining silence counts toward the 27 ms, or lengthens them.
+a re-pin have 54 ms as well. Only the remaining silence counts toward the 27 ms.
 
 One trace of 240 s (20 engines, 20,000 calls, 60,000 packets/s, shared memory), beside compilers and other labs:
 
@@ -84,7 +84,11 @@ The three explanations were not counted separately.
 - **Several silent engines.** I first gave them no more time, since a rack failure looks the same. Then random schedule 45, on 8 cores,
   stalled six engines on both paths. Three resumed just after their timeout, and 14,000 calls still moved. Now a quarter of
   the engines, and at least three, have 54 ms, and a re-pin stops when its engine resumes.
-- **Not built: keeping the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
+- **Wrong guess: explained silences say nothing about crashes.** At first they did not lengthen the 27 ms. Three runs of schedule 45
+  on 8 shared cores, with temporary logging, then had 3, 8 and 10 unplanned re-pins, and the last failed; one run of the old code had none. In the
+  failed run, media delays of 39 ms came 0.5 s before two engines stalled for 42 ms. Now any silence of 27 ms or more lengthens the timeout, but
+  to 54 ms at most. Only further false failures take it beyond that, by half each.
+ the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
   its late packets have no sequence numbers left once the new anchor exists.
 
 ## A silent engine must not refuse calls

@@ -145,6 +145,10 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
     if (health.media_silence < config_.max_timeout && (is_up || health.recovery_time > 0s)) {
       crash_timeout_.record_silence(health.crash_silence);
       media_timeout_.record_silence(health.media_silence);
+      // A host that delays media for this long soon stalls whole engines too. That at most doubles the timeout.
+      if (health.media_silence >= config_.min_timeout) {
+        crash_timeout_.record_silence(std::min(health.media_silence, config_.min_timeout * 4 / 3));
+      }
     }
     health.silent_round_count = 0;
     health.media_silence = health.crash_silence = {};
@@ -158,7 +162,7 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
   }
   // A lost connection is evidence that does not depend on this relay's media link.
   health.media_silence += health.is_connected ? weigh_round(round, media_timeout_) : round.interval;
-  // crash_silence stops at the timeout, so that one long stall lengthens the detection of a crash by only half.
+  // crash_silence stops at the timeout, so that one long stall does not raise that to max_timeout.
   if (health.has_timed_out) return;
   if (!health.is_connected) {
     health.crash_silence += round.interval;

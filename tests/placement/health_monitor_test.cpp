@@ -121,19 +121,26 @@ TEST_F(HealthMonitorTest, ManySilentEnginesGetTwiceTheTimeout) {
   EXPECT_EQ(run_rounds("---+++++", 3ms), "DDDUUUUU");
 }
 
-TEST_F(HealthMonitorTest, MediaDelayDoesNotLengthenTheDetectionOfACrash) {
-  run_rounds("m+++", 51ms);
+TEST_F(HealthMonitorTest, ShortMediaDelayDoesNotLengthenTheDetectionOfACrash) {
+  run_rounds("m+++", 24ms);
   run_rounds("++++", 3ms);
   EXPECT_EQ(run_rounds("+-++", 27ms), "UDUU");
 }
 
-TEST_F(HealthMonitorTest, EachFalseFailureLengthensTheTimeoutByHalf) {
+TEST_F(HealthMonitorTest, LongMediaDelayAtMostDoublesTheDetectionOfACrash) {
+  run_rounds("m+++", 51ms);
+  run_rounds("++++", 3ms);
+  EXPECT_EQ(run_rounds("+-++", 51ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
+}
+
+TEST_F(HealthMonitorTest, FalseFailuresLengthenTheTimeoutInSteps) {
   run_rounds("-+++", 120ms);
   run_rounds("++++", 120ms);
-  EXPECT_EQ(run_rounds("+-++", 39ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 51ms), "UUUU");
   EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
   run_rounds("++++", 120ms);
-  EXPECT_EQ(run_rounds("++-+", 60ms), "UUUU");
+  EXPECT_EQ(run_rounds("++-+", 78ms), "UUUU");
 }
 
 TEST_F(HealthMonitorTest, EngineThatIsBusyWithARepinStaysUp) {
