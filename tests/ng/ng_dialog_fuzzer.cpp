@@ -1,4 +1,7 @@
 // The input selects a sequence of well-formed commands for one call.
+#include <map>
+#include <set>
+
 #include "tests/ng/proxy.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -9,6 +12,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                    "18 101\na=rtpmap:101 telephone-event/8000\na=rtcp:9"};
   constexpr std::array kFlags = {"", "codec-mask-all", "codec-transcode-PCMA", "codec-strip-PCMU"};
   test::Proxy proxy;
+  using TagPair = std::pair<std::string, std::string>;
+  // The from-tag and to-tag of each offer that no later command can have replaced or rejected.
+  std::set<TagPair> current_offers;
+  // The remote ports after each dialog's last answer, by its sorted tags.
+  std::map<TagPair, std::vector<std::uint32_t>> answered_ports;
   for (; size >= 2; data += 2, size -= 2) {
     const test::DialogKeys keys{kTags[data[0] >> 2 & 3], kTags[data[0] >> 4 & 3], kTags[data[0] >> 6]};
     const std::string_view command = kCommands[data[0] & 3];
@@ -20,12 +28,22 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         command, keys, sdp, {{"flags", boost::json::array{kFlags[data[1] >> 2 & 3], kFlags[data[1] >> 4 & 3]}}});
     check_invariant(reply.at("result") == "ok" || proxy.get_remote_ports() == previous_ports,
                     "an error changes no leg");
+    const TagPair tags{keys.from_tag, keys.to_tag};
+    if (command == "delete") current_offers.clear();
+    if (command == "offer") current_offers.erase(tags);
     if (!reply.contains("sdp")) continue;
     const Endpoint local = to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
-    if (command != "answer" || variant < 2) continue;
+    if (command == "offer") {
+      current_offers.insert(tags);
+      continue;
+    }
+    current_offers.erase({keys.to_tag, keys.from_tag});
+    const auto ports = proxy.get_remote_ports();
+    const auto earlier_ports = std::exchange(answered_ports[std::minmax(keys.from_tag, keys.to_tag)], ports);
+    if (variant < 2) continue;
     const int offerer_index = proxy.backend.find_record(proxy.call_id)->legs[0].local == local ? 0 : 1;
-    check_invariant(proxy.get_remote_ports()[1 - offerer_index] == port,
-                    "an answer connects the other leg to its sender");
+    check_invariant(ports[1 - offerer_index] == port || (!current_offers.contains(tags) && ports == earlier_ports),
+                    "an answer connects the other leg to its sender, or its unchanged dialog if its offer is gone");
   }
   return 0;
 }
