@@ -69,8 +69,8 @@ passed at the first attempt, at 40,000 to 60,000 forwarded packets/s.
 `fleet.toml` at scale 0.05 did not: 25% loss, 7 unplanned takeovers, and 3 packets that reached a reused SBC port. The
 p99.9 latency was 403 ms, four times the drain interval that P2 assumes. The media was only 49,000 packets/s. Two other
 loads do not shrink with the scale, and on veth the sending worker pays for both: probes (two frames per engine every
-3 ms, for up to 160 engines) and broadcasts (each announcement copied to 200 bridge ports). The lab now probes every 20 ms
-in such a cluster, and turns broadcasts off on the engines' ports. With both changes, and at scale 0.02, loss was 0.1% and
+3 ms, for up to 160 engines) and broadcasts (each announcement copied to 200 bridge ports). The lab then probed every 20 ms
+in such a cluster, and turned broadcasts off on the engines' ports. With both changes, and at scale 0.02, loss was 0.1% and
 nothing was misdelivered; they were not measured separately.
 
 That run also refused 768 initial calls. They arrived within half a second, because the rate of the initial setups was
@@ -81,3 +81,20 @@ The next run passed, with no unplanned failover.
 machine at load 40 to 80 all ended with exit code 3: the traffic generator itself stalled for 665, 571 and 168 ms. They had
 8,244, 387 and 527 gaps above 100 ms, 7, 0 and 3 unjustified refusals, 5, 1 and 1 unplanned takeovers, and 19, 15 and 28
 unplanned re-pins. No other counter was above zero.
+
+### With default timers
+
+The 20 ms probes hid the configuration that users get, so they were removed, and the lab now picks the scale itself. Six files passed at the
+first attempt on 8 vCPUs (`2ce33b8`), `steady_state.toml` as a 60 s copy. The threshold for scaling, 10,000 packets/s per core, is an
+estimate from those runs and not a measured saturation point. `fleet.toml` at scale 0.039, on all 32 vCPUs of the shared guest:
+
+| Run | Result | Latency p99.9 | Unplanned takeovers, re-pins |
+|---|---|---|---|
+| Normal priority, as the lab chose for five engines per core | Failed: 4 gaps outside the faults, of about 120 ms | 134 ms | 0, 0 |
+| `SCHED_RR`, cut to 15 s | Passed | 46 ms | 0, 5 |
+| `SCHED_RR`, `c3f47c9` | Failed: 3 packets of scaled streams lost in a false takeover | 46 ms | 1, 3 |
+| `SCHED_RR`, `9bcf0ad` | Passed | 46 ms | 0, 20 |
+| The same again | Passed | 46 ms | 0, 10 |
+
+So the lab uses `SCHED_RR` on veth for up to eight engines per core. The cost is false re-pins: over 200 processes of equal priority
+keep 22 vCPUs busy, and wait for each other.

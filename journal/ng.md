@@ -51,6 +51,30 @@ behind the signaling. The script now waits for SIPp's audio threads. I did not f
 same limits but 125 instead of 250 setups per second, three runs on an idle machine passed. The rate has since been
 restored; see [promise-audit.md](promise-audit.md).
 
+## Gaps in the SIPp test
+
+At 250 setups/s, 1,000 calls then failed three runs of three on gaps outside the faults. I suspected the agent. It uses 0.55 cores per
+125 calls, about 70% of that inside `sendto`, and was not the cause. A capture of both directions separated the sender from the
+path: SIPp itself paused for up to 185 ms, while no packet took more than 40 ms through Pomona and rtpengine. SIPp has one thread per
+call, 2,000 in all. The runs below are all that were made, on a shared 32-vCPU guest, with the workload and limits unchanged.
+
+| SIPp's audio threads | Gaps above the limit, per run | Steal per run, CPU-s | Observation |
+|---|---|---|---|
+| As before, everything on 16 CPUs | 26 | 2 | 15 of the 16 were busy |
+| As before | 60 | 9 | The capture above |
+| `SCHED_RR`, like the lab (`e8235eb`) | 6 / 0 / 3 | 1 / 2 / 9 | SIPp needs 7 cores instead of 3.5, and delays the lab: transit p99 45 ms instead of 5 |
+| `SCHED_RR`, on 8 CPUs without the lab | 0 | 7 | 6 cores; 1% of the packets leave over 40 ms late |
+| Normal priority, on those CPUs (`6c6cd3c`) | 0 / 1 / 105 / 4 | 8 | I took the first run for the fix |
+| The same, each pinned to one CPU | 224 / 28 / 37 | 3 | Single threads wait up to 1 s, and about 200 streams, one CPU's share, stop together |
+| **Pinned, `SCHED_RR`, and apart from dumpcap and Kamailio** | 0 / 0 / 0 / 0 | 0.3; 7 in the last | 3.6 cores; no gap above 70 ms in the first three |
+
+The likely cause of the whole-CPU stops is dumpcap, which writes 370 MB to new pages; this guest is slow to provide them. That was not
+confirmed. The last row's two changes were not measured separately.
+
+One 30-call run with ASan binaries on a saturated machine counted 23 stale packets and no backward step. Its capture was not kept, and
+the counter covered two things: an older epoch on any stream, and repeated audio. They are now separate. Five overloaded runs on one or
+two cores, four of them with random pauses of the nodes and up to 32 takeovers, had neither, so the cause is unknown.
+
 ## OpenSIPS, and flows that the first tests missed
 
 Neither Debian 12 nor conda-forge has OpenSIPS, so its `rtpengine` module was read instead. The version read omits `from-tag` from a

@@ -40,6 +40,7 @@ class RtpEndpoint:
         self.sequence_number = 0
 
     def send_audio(self, payload: bytes) -> None:
+        assert self.relay_endpoint is not None
         self.sequence_number += 1
         header = struct.pack("!BBHII", 0x80, self.payload_type, self.sequence_number, 160 * self.sequence_number,
                              self.socket.getsockname()[1])

@@ -86,7 +86,7 @@ def find_step_violations(previous: Packet, packet: Packet, faults: list[Fault]) 
     if not 0 < (packet.timestamp - previous.timestamp) % 2**32 < 2**31:
         yield "timestamp_violations"
     if packet.send_index <= previous.send_index:
-        yield "stale_packets"
+        yield "repeated_audio_packets"
     gap_s = packet.time_s - previous.time_s - PTIME_S
     max_gap_s = MAX_UNAFFECTED_GAP_S
     for fault in faults:
@@ -105,7 +105,7 @@ def count_violations(packets: Iterable[Packet], faults: list[Fault], stream_coun
     epoch = 0
     for packet in packets:
         if packet.epoch < epoch:
-            violations["stale_packets"] += 1
+            violations["stale_epoch_packets"] += 1
         epoch = max(epoch, packet.epoch)
         if packet.is_from_caller != (packet.port >= CALLEE_FIRST_PORT):
             violations["misdelivered_packets"] += 1

@@ -28,7 +28,8 @@ def list_violations(packets: list[Packet]) -> list[str]:
 
 @pytest.mark.parametrize("defect, violation", [
     ({"ssrc": 8}, "ssrc_changes"), ({"sequence_number": 3}, "sequence_violations"),
-    ({"timestamp": 0}, "timestamp_violations"), ({"epoch": 1}, "stale_packets"), ({"send_index": 3}, "stale_packets"),
+    ({"timestamp": 0}, "timestamp_violations"), ({"epoch": 1}, "stale_epoch_packets"),
+    ({"send_index": 3}, "repeated_audio_packets"),
     ({"source": "198.18.1.1:16386"}, "misdelivered_packets"), ({"is_from_caller": False}, "misdelivered_packets")])
 def test_checker_finds_defective_packet(defect: dict[str, Any], violation: str) -> None:
     packets = make_stream()
