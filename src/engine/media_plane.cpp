@@ -70,14 +70,12 @@ void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram
   const std::pair order{probe->epoch, probe->echo.sequence_number};
   ReturnPath& path = group.return_path;
   if (probe->is_active && order > path.probe_order) {
-    if (path.transport != nullptr && now >= path.expiry_time) {
-      path.outage_start_time = path.expiry_time;
-      path.resume_time = now + kResumeDelay;
-    }
-    path = {&transport, datagram.source, order, path.outage_start_time, path.resume_time, now + kReturnPathTimeout};
+    if (now >= path.expiry_time && path.resume_time < path.expiry_time) path.resume_time = now + kResumeDelay;
+    path = {&transport, datagram.source, order, path.resume_time,
+            now >= path.resume_time ? now + kReturnPathTimeout : path.expiry_time};
   }
-  const std::uint16_t outage_s =
-      now < path.resume_time ? std::min<std::int64_t>((now - path.outage_start_time) / 1s, UINT16_MAX) : 0;
+  const bool has_expired = path.transport != nullptr && now >= path.expiry_time;
+  const std::uint16_t outage_s = has_expired ? std::min<std::int64_t>((now - path.expiry_time) / 1s, UINT16_MAX) : 0;
   // A probe of an older epoch is answered too: the reply tells its sender that it has been replaced.
   if (std::uint8_t* reply =
           transport.allocate_datagram(datagram.source, datagram.source_port, packet::kProbeReplySize)) {
@@ -126,7 +124,7 @@ std::uint8_t* MediaPlane::allocate_packet(const packet::TunnelHeader& header, st
   const Group* group = find_attached_group(header.group);
   if (group == nullptr || size > kMaxMediaPacketSize) return nullptr;
   const ReturnPath& path = group->return_path;
-  if (now_ < path.resume_time || now_ >= path.expiry_time) return nullptr;
+  if (now_ >= path.expiry_time) return nullptr;
   std::uint8_t* datagram =
       path.transport->allocate_datagram(path.peer, get_tunnel_port(header.slot), packet::kTunnelHeaderSize + size);
   if (datagram == nullptr) return nullptr;

@@ -30,7 +30,7 @@ class MediaPlane final : public MediaOutput {
   // A group gets no media once no active has probed for this long. The next active learns that from its probe replies,
   // which bounds the sequence numbers that its predecessors may have sent.
   static constexpr Duration kReturnPathTimeout = 15s;
-  // Media then resumes after this delay, in which the reply reaches all workers of the relay.
+  // Media then resumes once an active has probed for this long, so that all its workers have learned of the outage.
   static constexpr Duration kResumeDelay = 50ms;
 
   MediaPlane(Ipv4Address media_address, std::string_view secret, Application& application);
@@ -55,8 +55,7 @@ class MediaPlane final : public MediaOutput {
     PeerAddress peer;
     // The probe's epoch and sequence number.
     std::pair<Epoch, std::uint64_t> probe_order{};
-    // Media is sent from `resume_time` until `expiry_time`. None was sent from `outage_start_time` to `resume_time`.
-    TimePoint outage_start_time = TimePoint::min();
+    // No media is sent after `expiry_time`. Once it has passed, only a probe after `resume_time` renews it.
     TimePoint resume_time = TimePoint::min();
     TimePoint expiry_time = TimePoint::min();
   };

@@ -117,6 +117,8 @@ TEST_F(MediaPlaneTest, SuspendsMediaWithoutAnActiveAndReportsTheOutage) {
   EXPECT_EQ(send_probe(2, 3, kSecondRelayMac).media_outage_s, 100);
   EXPECT_THAT(send_datagram(make_media(1, 2)), IsEmpty());
   now += engine::MediaPlane::kResumeDelay;
+  // The worker that reads replies may be stalled, so one probe does not resume the media.
+  EXPECT_THAT(send_datagram(make_media(1, 2)), IsEmpty());
   EXPECT_EQ(send_probe(2, 4, kSecondRelayMac).media_outage_s, 0);
   EXPECT_EQ(find_return_mac(2), kSecondRelayMac);
 }
