@@ -20,7 +20,7 @@ latency of the next packet. So the outage has to end within 20 ms, and below tha
 | Latency of the first packets after: median, maximum | 5 to 77, 15 to 104 ms | 5 to 10, 14 to 25 ms |
 
 **No stream loses more than one packet, but the 25 ms goal is missed at peak**, by the latency in the last row. With 4,000
-calls at the real packet rate, ten takeovers gave 21.5 to 24.5 ms.
+calls at the real packet rate, ten takeovers gave 21.5 to 24.5 ms. [Later changes](#deferring-reconciliation) met the goal at peak.
 
 Unless stated, the figures below come from a shared machine at a load average of 40 to 70, whose host also withheld CPU time.
 
@@ -149,6 +149,14 @@ still ran stale sessions. Worst gaps in ms, `five_takeovers.toml`, shared machin
 | With only this change | 23.5 | 22.3 | 23.5 | 22.8 | 24.5 |
 
 The host withheld 6 CPU-seconds during the two runs, which may explain the 35.2. The gain is about 1.5 ms, from a small sample.
+
+On the quiet machine, **all 15 takeovers now stay below 25 ms**. These are three alternating runs of the same scenario, whose faults are
+pauses, and include every change between the two commits:
+
+| | Worst of each run, ms | Median of 15 | Above 25 ms |
+|---|---|---|---|
+| `aeda2c2`, UDP | 37.8 / 25.5 / 26.5 | 24.9 | 6 |
+| `e27c6cc`, shared memory | 23.9 / 24.5 / 23.0 | 22.8 | 0 |
 
 **Preparing each stream's fast path on the standby was not built.** `forwarding_benchmark` now times the first packets of an epoch.
 They cost 45 ns more on average than later ones (55 to 67 ns on the quiet machine), which is 11 to 16 ms of CPU time in all. Four

@@ -11,16 +11,21 @@ are from Callgrind: the difference between two runs of different length, in memo
 ## The roofline was from another machine
 
 `forwarding_benchmark` now runs a bare forwarder first, on the same port and under the same checker. It validates nothing, and
-replaces the headers from one cache line per stream. Quiet machine, `c2336ce`, ns per packet:
+replaces the headers from one cache line per stream. Quiet machine, three alternating runs of `aeda2c2` and
+`e27c6cc`, with two measurements each for UDP; ns per packet:
 
 | Transport | Bare forwarder | Worker | Worker, M packets/s |
 |---|---|---|---|
-| None | 21 / 25 / 27 | 53 / 53 / 61 | |
-| UDP | 118 / 114 / 107 / 128 / 101 / 119 | 117 / 104 / 152 / 149 / 177 / 121 | 5.7 to 9.6: **missed** |
-| Shared memory | 58 / 71 / 60 | 93 / 101 / 97 | 10.8 / 8.0 / 10.3 |
+| None, before | 25 / 22 / 23 | 60 / 58 / 58 | |
+| None, after | 25 / 23 / 24 | 54 / 51 / 55 | |
+| UDP, before | 113 / 74 / 118 / 88 / 121 / 93 | 138 / 138 / 151 / 135 / 110 / 127 | 6.6 to 9.1 |
+| UDP, after | 112 / 124 / 109 / 104 / 132 / 106 | 151 / 150 / 118 / 134 / 151 / 107 | 6.6 to 9.3: **missed, and no gain shown** |
+| Shared memory, after | 64 / 76 / 70 | 102 / 88 / 96 | 9.8 / 11.3 / 10.4: **missed in the worst run** |
 
-**Over UDP, the bare forwarder itself stays below 10 M packets/s there.** The transport costs the worker no more than it costs the
-roofline. In the run with 8.0 M, the worker was 80% busy: the generator or the checker was the limit.
+**Over UDP, the bare forwarder itself reached 10 M packets/s in only 3 of 18 measurements there**, counting six more at `c2336ce`
+(101 to 128 ns; the worker had 104 to 177). The transport adds about 85 ns to both forwarders, so the worker does not use it worse
+than the roofline does. Why the bare forwarder's best UDP runs all came from the older commit is not known. The newer one's checker
+is faster, after the removal of false sharing, and may contend more for its socket.
 
 On the shared machine, the kernel takes about 60% of the worker's time. Copying a received datagram takes 6 to 14 ns per packet,
 zeroing the pages of a sent one (`init_on_alloc`) 6 to 13 ns, and copying into them 3 ns. The rest is a flat profile. The
@@ -54,6 +59,16 @@ burst; the processor apparently discards most of such a burst.
 **Sleeping between cycles** (`6f7c25f`). A worker slept for the rest of its 500 us after any cycle with two frames, so ng requests and
 their replies each waited for that on an idle relay. It now sleeps only if cycles with media, or with 64 other frames, start less
 than 1 ms apart, and polls afterward without a second system call. Its effect on CPU time was not measured by itself.
+
+## In the lab
+
+The same runs, at 12 M packets/s for 5 s without faults. The later commit also has shared memory and changes to the control thread,
+which probably account for most of the gain.
+
+| | Before (UDP) | After (shared memory) | Target |
+|---|---|---|---|
+| The active, cores | 4.08 / 3.87 / 3.78 | 2.71 / 2.71 / 2.76 | 3 |
+| Latency p99.9, ms | 10.5 / 3.9 / 3.9 | 2.9 / 2.9 / 3.9 | 5 |
 
 ## What lost
 
