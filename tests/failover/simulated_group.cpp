@@ -295,6 +295,7 @@ void SimulatedGroup::poll_replica(Relay& relay) {
     schedule_task(link.delay,
                   [this, source = relay.index, destination] { deliver_stream_message(source, destination); });
   }
+  relay.replica.apply_committed_entries();
   const Progress progress = relay.replica.get_progress(get_local_time(relay.index));
   if (std::exchange(relay.progress, progress) != progress) {
     post_in_order(relay, &Relay::heartbeat_thread, [&relay, progress] { relay.coordinator.handle_progress(progress); });
