@@ -290,7 +290,7 @@ TimePoint Controller::get_repin_batch_time() const {
 
 void Controller::append_repin_batch(TimePoint now) {
   // Pins go first: packets toward a dead engine are lost, while those that wait for an anchor are held.
-  std::size_t size = executor_->engines.execute_planned_moves(repin_window_.get_pin_batch_size());
+  std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize);
   if (size == 0) size = executor_->repin_anchors.take_proposals(RepinWindow::kBatchSize, executor_->deferred_proposals);
   commit_deferred_mappings(now);
   // Every move and anchor may have become obsolete.

@@ -17,8 +17,6 @@ class RepinWindow {
 
   // Returns the earliest time at which another batch may enter.
   TimePoint get_next_batch_time() const;
-  // Pins fill an empty window in one entry, which changes the flow table sooner than several.
-  std::size_t get_pin_batch_size() const { return pending_size_ == 0 ? kWindowSize : kBatchSize; }
   void record_batch(std::size_t size, TimePoint now);
   // A batch has committed, and the data plane barrier `barrier` follows its commands.
   void record_commit(std::size_t size, std::uint64_t barrier) { committed_batches_.push_back({size, barrier}); }
