@@ -86,8 +86,10 @@ The three explanations were not counted separately.
   the engines, and at least three, have 54 ms, and a re-pin stops when its engine resumes.
 - **Wrong guess: explained silences say nothing about crashes.** At first they did not lengthen the 27 ms. Three runs of schedule 45
   on 8 shared cores, with temporary logging, then had 3, 8 and 10 unplanned re-pins, and the last failed; one run of the old code had none. In the
-  failed run, media delays of 39 ms came 0.5 s before two engines stalled for 42 ms. Now any silence of 27 ms or more lengthens the timeout, but
-  to 54 ms at most. Only further false failures take it beyond that, by half each.
+  failed run, media delays of 39 ms came 0.5 s before two engines stalled for 42 ms. Learning from those of 27 ms or more
+  (f1b887e) gave 2, 4 and 0, with one failure. Now every silence lengthens the timeout as it used to, but to 54 ms at most; only unexplained silences
+  take it further. Two whole and three half runs then had no unplanned re-pin, and neither had three half runs of the old code. So
+  these runs do not show fewer false re-pins than before.
  the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
   its late packets have no sequence numbers left once the new anchor exists.
 

@@ -105,7 +105,8 @@ HealthMonitor::EngineHealth& HealthMonitor::get_health(const rules::Engine& engi
   if (engines_[index].incarnation != engine.record.incarnation()) {
     engines_[index] = {.incarnation = engine.record.incarnation(),
                        .has_timed_out = !engine.record.is_up(),
-                       .last_progress_time = now, .counted_time = now,
+                       .last_progress_time = now,
+                       .counted_time = now,
                        .last_timeout_time = now};
   }
   return engines_[index];
@@ -145,10 +146,8 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
     if (health.media_silence < config_.max_timeout && (is_up || health.recovery_time > 0s)) {
       crash_timeout_.record_silence(health.crash_silence);
       media_timeout_.record_silence(health.media_silence);
-      // A host that delays media for this long soon stalls whole engines too. That at most doubles the timeout.
-      if (health.media_silence >= config_.min_timeout) {
-        crash_timeout_.record_silence(std::min(health.media_silence, config_.min_timeout * 4 / 3));
-      }
+      // A host that delays media soon stalls whole engines too. That at most doubles the timeout.
+      crash_timeout_.record_silence(std::min(health.media_silence, config_.min_timeout * 4 / 3));
     }
     health.silent_round_count = 0;
     health.media_silence = health.crash_silence = {};
@@ -158,7 +157,8 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
   ++health.silent_round_count;
   if (!health.consumed_packet_count && round.quorum == Quorum::majority) {
     const Duration elapsed_time = round.time - std::exchange(health.counted_time, round.time);
-    round.interval = std::clamp(elapsed_time, round.interval, std::max(round.interval, config_.min_timeout / kMinRoundCount));
+    round.interval =
+        std::clamp(elapsed_time, round.interval, std::max(round.interval, config_.min_timeout / kMinRoundCount));
   }
   // A lost connection is evidence that does not depend on this relay's media link.
   health.media_silence += health.is_connected ? weigh_round(round, media_timeout_) : round.interval;

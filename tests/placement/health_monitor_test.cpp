@@ -121,10 +121,11 @@ TEST_F(HealthMonitorTest, ManySilentEnginesGetTwiceTheTimeout) {
   EXPECT_EQ(run_rounds("---+++++", 3ms), "DDDUUUUU");
 }
 
-TEST_F(HealthMonitorTest, ShortMediaDelayDoesNotLengthenTheDetectionOfACrash) {
+TEST_F(HealthMonitorTest, ShortMediaDelayLengthensTheDetectionOfACrash) {
   run_rounds("m+++", 24ms);
   run_rounds("++++", 3ms);
-  EXPECT_EQ(run_rounds("+-++", 27ms), "UDUU");
+  EXPECT_EQ(run_rounds("+-++", 33ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
 }
 
 TEST_F(HealthMonitorTest, LongMediaDelayAtMostDoublesTheDetectionOfACrash) {
