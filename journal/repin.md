@@ -100,6 +100,11 @@ At the peak (12 M packets/s, three crashes per run, shared machine), the batches
 | The same, shared memory | 9, 8, 9, 9, 9, 11 | 43, 43, 45, 61, 47, 61 |
 | With 6 MiB of the heap kept resident | 9, 9, 10, 7, 9, 11 | 47, 61, 46, 43, 42, 61 |
 | Batches of 2,048, window of 8,192 (fda67c6); both runs had stalls of 40 ms | 6, 10, 8, 6, 10, 8 | 48, 83, 51, 62, 61, 60 |
+| **The same, without the log lines** | | 46, 46, 61, 42, 45, 45, 42, 61, 47 |
+| Alternating with that: a first batch of 8,192 (1ef723c, removed) | | 47, 46, 49, 51, 69, 51, 46, 46, 45 |
 
 A first re-pin takes about 1,000 page faults on the control thread, and I expected them to be half of its time. Touching free memory every
 100 ms halved them and gained nothing, so that experiment was never committed.
+
+The goal of 50 ms is still missed whenever the flow table changes later than 40 ms after the crash. Schedule 45 passed twice, with worst
+unaffected gaps of 50 and 43 ms, but this machine passes it with the old code too (58 ms).
