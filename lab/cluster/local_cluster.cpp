@@ -12,6 +12,7 @@
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/load_estimate.hpp"
 #include "lab/cluster/planner.hpp"
+#include "lab/node/scheduling.hpp"
 #include "lab/scenario/reader.hpp"
 #include "net/asio_address.hpp"
 
@@ -20,7 +21,6 @@
 namespace pomona::lab {
 namespace {
 
-constexpr std::size_t kMinRealTimeCoreCount = 8;
 constexpr std::size_t kMaxRealTimeEnginesPerCore = 3;
 // At the rates that veth can carry, engines are almost idle.
 constexpr std::size_t kMaxRealTimeVethEnginesPerCore = 8;
@@ -164,9 +164,8 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   // cores, real-time threads would instead wait for each other's time slices. See journal/scheduling.md.
   const std::size_t engines_per_core =
       options.network == NetworkType::xdp ? kMaxRealTimeVethEnginesPerCore : kMaxRealTimeEnginesPerCore;
-  if (plan_.settings.core_count >= std::max(kMinRealTimeCoreCount, plan_.engines.size() / engines_per_core)) {
-    const sched_param parameters{.sched_priority = 1};
-    ::sched_setscheduler(0, SCHED_RR, &parameters);
+  if (plan_.settings.core_count >= plan_.engines.size() / engines_per_core) {
+    request_real_time_scheduling(plan_.settings.core_count);
   }
   proxy_.emplace();
   if (options.network == NetworkType::xdp) {

@@ -4,6 +4,7 @@
 #include "engine/runtime.hpp"
 #include "lab/engine/batching_transport.hpp"
 #include "lab/engine/reference_engine.hpp"
+#include "lab/node/scheduling.hpp"
 #include "lab/segment/node_ports.hpp"
 
 namespace pomona::lab {
@@ -85,7 +86,10 @@ class EngineNode final : public Node {
 std::unique_ptr<Node> make_engine_node(const ClusterPlan& plan, std::uint32_t index) {
   std::filesystem::create_directories(plan.get_recording_directory());
   const EnginePlan& node = plan.engines.at(index);
-  return std::make_unique<EngineNode>(plan, node, make_runtime_options(plan, node));
+  const engine::RuntimeOptions options = make_runtime_options(plan, node);
+  // Engines that share cores run briefly, and one that waits in a run queue is declared down. See journal/fleet.md.
+  if (options.runs_loop_on_media_thread) request_real_time_scheduling(plan.settings.core_count);
+  return std::make_unique<EngineNode>(plan, node, options);
 }
 
 }  // namespace pomona::lab
