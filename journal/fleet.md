@@ -79,6 +79,88 @@ last answer. It was left as it is.
 A "late loss" is one packet of a scaled stream. With 20 s between packets, the checker cannot tell a loss in an unplanned
 re-pin from a stream that never recovered from an earlier fault, and assumes the worse.
 
+## Locating the stalls
+
+A cluster of 90 machines carried the busiest group alone: 330,000 calls on 80 engines. Beside the lab, a small program on
+each machine logged oversleeps of a real-time thread per vCPU and of a normal thread, and UDP round trips to the segment's
+machine. One run each, of 20 s:
+
+| Setting | Packets/s | Datagrams/s, segment's machine | Worst gap outside faults | Worst round trip, active to segment |
+|---|---|---|---|---|
+| Default timers, 8 ms batches | 87,000 | 30,000 | 165 ms | 156 ms |
+| Probes and heartbeats every 10 ms | 166,000 | 30,000 | 103 ms | 110 ms |
+| The same | 87,000 | 30,000 | 89 ms | 96 ms |
+| And 20 ms batches, a fifth of the round trips, with faults | 87,000 | 16,000 | 64 ms | Below 40 ms |
+
+I had expected stalled vCPUs. In the first run no thread overslept by 30 ms. The gaps matched the round trips of one link,
+while heartbeats and other machines' round trips to the same segment were prompt. One thread of the tunnel on the segment's
+machine was 88% busy. Without Pomona, an echo between ten pairs of machines had 7 stalls of over 70 ms in 15 s at 20 MB/s, 5 at
+real-time priority, 5 with affinity too, and none at 10 MB/s. (A lab ran beside part of that test. An earlier one on idle
+machines also stalled for about 120 ms at 20 MB/s.)
+
+Two costs were ours. By calculation, probes and canaries were 77,000 frames/s for 115 engines, more than that group's media; their
+rate is now limited. And a lab engine with `engine_batch_ms` also delayed what it received, so the interval counted twice.
+
+Every further run of the skewed fleet on 212 machines, with all faults and the timers of `benchmarks/fleet/machine_faults.toml`
+(commit `246116f`; from the third on, `8ceb4e5`). Two more starts were void, because the power was cut before t = 0.
+
+| Change | Packets/s | Result |
+|---|---|---|
+| Those timers, 20 ms batches | 214,000 | Failed: one late loss |
+| Partition by a firewall rule | 214,000 | Failed: 99 gaps of up to 135 ms, in the busiest group |
+| Half the full-rate calls, probes every 20 ms, one relay machine with 78% steal time replaced | 173,000 | Failed: 38 gaps of up to 126 ms |
+| Calls and probes as before; `SCHED_RR` for relays, segments and the busiest SBC. Seed 1 | 214,000 | Passed |
+| Seed 2 | 213,000 | Passed |
+| Seed 3 | 213,000 | Failed: one gap of 101.5 ms, while the active's round trip to its segment was 77 ms |
+
+In the first, the network's own partition again spread over at least 200 ms. The active re-pinned an engine that it had already lost,
+before the lab saw the fault begin. The checker has one start time per fault, so I changed the injection and not the checker. A
+partition that spreads has therefore never passed, although that run lost no call and put none on a wrong engine.
+
+A lower rate did not help, and left two failed engines without any full-rate call to measure. In that run the active evicted its
+standby for log lag during the gap, with prompt heartbeats and almost no steal time. That suggested normal threads waiting for a vCPU,
+which led to `SCHED_RR`. Three runs do not prove it.
+
+## Saturation
+
+Closed-loop setups grow to 101%, 90% and 87% of linear on 2, 4 and 8 groups. With one group the control thread was 82% busy. I
+blamed hosts shared among the virtual machines, but eight one-group labs at the same time reached 528,223 and 533,381 setups/s,
+alternating with 433,886 and 433,051 for the fleet. (Four of those 16 labs, all above 73,000 setups/s, had gaps above 100 ms.)
+
+So the shared pool costs 13 to 18%. A group there has up to 60 engines instead of 20, each with a write of deletions every 25 ms and
+a `Demand` every 50 ms, and it also serves visits. That was not profiled. Sending deletions with the `Demand` is the first thing to try.
+
+## The start-up that hung
+
+On an overloaded machine, `fleet.toml` stopped at 741,300 calls without refusals, and the lab blamed `engine_capacity`. I suspected the
+quotas. Confined to 8 cores, the lab did not even start its calls in 42 s, while the relays, asked directly, had all their engines and
+quota. The orchestrator's connections were timing out in their TLS handshakes, and it repeated all of them: its figures were stale.
+
+That host's OpenSSL configuration prefers P-384. Both sides of one handshake took 6.2, 5.9 and 6.3 ms, against 0.43, 0.54 and 0.57 ms
+with X25519. Every visit paid that on a relay's control thread. With X25519 the same 8 cores reached 729,000 calls in 42 s. The lab now
+also tells stale figures from refusals.
+
+## One machine again
+
+A 7 s copy of `fleet.toml`, with the machine to itself, but its speed drifts by a quarter between runs. Only adjacent rows of the last
+six compare.
+
+| Change | Cores, all nodes | Engine crash | Unplanned re-pins | Verdict |
+|---|---|---|---|---|
+| Before | 21.7 | 89 ms | 0 | Passed |
+| X25519 | 20.4 | 61 ms | 0 | Passed |
+| Probe limit, together with shared memory | 16.3 | 65 ms | 6 | Failed: 8 late losses |
+| The same, all nodes under `SCHED_RR` | 24.6 | 209 ms | 4 | Failed |
+| Each engine pinned to a core | 20.8 | 105 ms | 15 | Inconclusive |
+| Its control run | 20.3 | 87 ms | 6 | Passed |
+| Only engines under `SCHED_RR` | 21.5 | 70 ms | 0 | Passed |
+| Its control run | 19.9 | 85 ms | 19 | Passed |
+| Only engines under `SCHED_RR` | 21.0 | 70 ms | 0 | Passed |
+| Its control run | 19.6 | 60 ms | 0 | Passed |
+
+An engine's longest wait for a core within 50 ms was 2.6 and 3.3 ms under `SCHED_RR`, against 92, 6.5 and 7.8 ms, and 125 ms when
+pinned. I kept `SCHED_RR` for engines, at a cost of 1.5 cores, because a false re-pin can fail the run.
+
 ## Drains and restarts in a shared pool
 
 An engine registers as a new incarnation at each join, which ended an operator's drain. Having the engine remember the

@@ -71,3 +71,9 @@ as having no headroom, and the test refuses nothing.
   20 engines, refusals began at 83%. Only a reserve shared among groups would help, and that needs coordination.
 - An engine that serves three groups and has retired a fourth visits no other until that group's last call ends.
 - An unreachable group with calls keeps its quota until it returns or is removed from the engine's configuration.
+
+## Very small pools
+
+An audit ran four groups on two engines. Six memberships cannot give each group two, so an engine's crash silenced a group for
+seconds although the other had room. An engine now exceeds its limit if the candidate has fewer than two engines and none of its own
+groups has more than two. Without the second condition, one group with a dead media link would attract every engine of a large pool.
