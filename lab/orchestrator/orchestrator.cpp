@@ -145,12 +145,14 @@ void Orchestrator::establish_calls() {
     }
     if (std::exchange(previous_count, count) != count) continue;
     if (const Duration age = monitor_.get_border_progress_age(); age > kMaxProgressAge) {
-      throw_error(ExitCode::insufficient_machine,
-                  "an SBC has not answered the lab for {:.1f} s during start-up: a machine is overloaded or unreachable",
-                  to_seconds(age));
+      throw_error(
+          ExitCode::insufficient_machine,
+          "an SBC has not answered the lab for {:.1f} s during start-up: a machine is overloaded or unreachable",
+          to_seconds(age));
     }
     throw_error(ExitCode::failure, "only {} of {} initial calls were established, and {} were refused{}", count,
-                plan_.scenario.traffic.calls, refused_count, refused_count > 0 ? "; check cluster.engine_capacity" : "");
+                plan_.scenario.traffic.calls, refused_count,
+                refused_count > 0 ? "; check cluster.engine_capacity" : "");
   }
 }
 

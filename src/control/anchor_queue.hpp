@@ -10,7 +10,8 @@
 
 namespace pomona::control {
 
-// The first anchors of re-pinned legs. They come by the thousand, so they wait here while other proposals overtake them.
+// The first anchors of re-pinned legs. They come by the thousand, so they wait here while other proposals overtake
+// them.
 class AnchorQueue {
  public:
   // Returns false if `proposal` need not wait. It replaces a waiting proposal of its leg, which it must not overtake.

@@ -123,7 +123,8 @@ void LegManager::send_proposals() {
     const bool is_urgent = leg->stream.is_blocked() && leg->stream.has_mapping();
     context_.has_new_events |= is_urgent;
     context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->outbound.pin_token,
-                                         continuity::encode_mapping(*mapping), is_urgent, leg->stream.has_anchor_of_earlier_pin()});
+                                         continuity::encode_mapping(*mapping), is_urgent,
+                                         leg->stream.has_anchor_of_earlier_pin()});
   }
 }
 

@@ -16,12 +16,6 @@ constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 // The first packet of each engine stream in an epoch reads most of its leg. This covers the usual ptimes.
 constexpr Duration kWarmUpDuration = 80ms;
 
-[[gnu::always_inline]] inline void prefetch_leg(const Leg& leg) {
-  for (std::size_t offset = 0; offset < sizeof(Leg); offset += kCacheLineSize) {
-    __builtin_prefetch(reinterpret_cast<const std::uint8_t*>(&leg) + offset);
-  }
-}
-
 }  // namespace
 
 // Returns nullptr if the frame was dropped or held.
@@ -130,7 +124,7 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
     if (frame.leg == nullptr) return;
     prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
     if (is_warming_up && frame.is_from_engine()) [[unlikely]] {
-      prefetch_leg(*frame.leg);
+      prefetch_bytes(frame.leg, sizeof(Leg));
     }
   };
   process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {

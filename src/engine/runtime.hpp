@@ -28,7 +28,7 @@ class Runtime {
   Runtime(net::EventLoop& loop, const Config& config, const RuntimeOptions& options,
           std::vector<std::unique_ptr<Transport>> transports, Application& application);
 
-  // These three are described in ControlPlane.
+  // These four are described in ControlPlane.
   void set_groups(GroupTable groups);
   void renew_incarnation();
   void limit_capacity(std::uint32_t capacity);

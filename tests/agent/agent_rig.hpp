@@ -25,11 +25,12 @@ struct AgentRig {
   }
 
   void start_rtpengine(std::vector<std::string> arguments = {}) {
-    arguments.insert(arguments.begin(),
-                     {kRtpenginePath, "--config-file=none", "--foreground", "--log-stderr", "--log-level=4",
-                      "--table=-1", "--interface=" + to_string(ng_endpoint.address),
-                      "--listen-ng=" + to_string(ng_endpoint), fmt::format("--port-min={}", kFirstRtpenginePort), fmt::format("--port-max={}", kLastRtpenginePort), "--num-threads=4",
-                      "--recording-method=pcap", "--recording-dir=" + directory.get_path().string()});
+    arguments.insert(
+        arguments.begin(),
+        {kRtpenginePath, "--config-file=none", "--foreground", "--log-stderr", "--log-level=4", "--table=-1",
+         "--interface=" + to_string(ng_endpoint.address), "--listen-ng=" + to_string(ng_endpoint),
+         fmt::format("--port-min={}", kFirstRtpenginePort), fmt::format("--port-max={}", kLastRtpenginePort),
+         "--num-threads=4", "--recording-method=pcap", "--recording-dir=" + directory.get_path().string()});
     rtpengine.emplace(arguments, directory.get_path() / "rtpengine.log");
   }
 

@@ -69,7 +69,8 @@ TEST_F(FaultTest, FailoverIsPlannedOnlyForTheTargetDuringItsFault) {
 }
 
 TEST_F(FaultTest, SwitchoverToAStandbyExplainsOnlyTheTakeoverOfItsGroup) {
-  const std::vector<AppliedFault> faults = {{{.action = FaultAction::switchover, .group = 1}, {&relay}, {}, kNow, kNow}};
+  const std::vector<AppliedFault> faults = {
+      {{.action = FaultAction::switchover, .group = 1}, {&relay}, {}, kNow, kNow}};
   EXPECT_EQ(count_unplanned({{kNow + 80ms, 1, "relay-4"}}, faults), 0U);
   EXPECT_EQ(count_unplanned({{kNow + 80ms, 0, "relay-0"}, {kNow + 80ms, 1, "engine-0"}}, faults), 2U);
 }
