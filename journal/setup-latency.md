@@ -35,8 +35,28 @@ So this guest spends half to two thirds of the target before any TCP, TLS, parsi
 quiet machine at 12 M packets/s, the work of [setup-path.md](setup-path.md#a-second-round), which includes confirming before applying, gave a p99 of
 1.46 / 2.22 / 1.51 ms against 4.57 / 1.31 / 1.91, and a median of 0.74 to 0.83 against 0.74 to 1.06: no gain beyond the spread.
 
-Two designs were rejected without being built. HTTP on the control thread saves about 0.1 ms, going by the table, but adds the API's
-work to a thread that is half busy, and exposes it to anonymous clients. Spinning needs three cores on the active, its whole budget.
+HTTP on the control thread was rejected without being built. It saves about 0.1 ms, going by the table, but adds the API's
+work to a thread that is half busy, and exposes it to anonymous clients.
+
+## Busy polling
+
+Each thread on the path polled for a while after its last event, instead of sleeping. Commit `b9120b4` with that patch, 12 M packets/s over
+shared memory, family 26 with nothing else running, one run of 6 s per row. The host took 28 CPU-seconds over the six runs, and the
+media latency shows which two it disturbed. The first row is two runs of 10 s, a few minutes earlier.
+
+| Polling time: control; API; the lab's client | Setup p50; p99, ms | Active, cores | Media p99.9, ms |
+|---|---|---|---|
+| None | 0.77; 1.67 and 0.88; 2.44 | 2.34; 2.45 | 2.9; 4.7 |
+| None, disturbed | 1.57; 10.8 | 2.74 | 13.6 |
+| 0.3 ms; none; none | 0.64; 1.69 | 2.64 | 3.4 |
+| 3 ms; none; none | 0.51; 1.23 | 2.98 | 3.4 |
+| 3 ms; 0.5 ms; none, disturbed | 0.45; 4.99 | 3.72 | 11.5 |
+| 3 ms; 3 ms; none | 0.32; 1.27 | 4.48 | 4.7 |
+| 3 ms; 3 ms; 3 ms | 0.21; **0.67** | 4.53 | 3.7 |
+
+So three quarters of the median is the cost of waking idle vCPUs, and the target is reached only when the client polls too. That takes
+the active from 2.4 to 4.5 cores, against a budget of 3. Polling in the control thread alone gains the most per core, and is the
+option `timers.control_busy_poll`. It is off by default. The patches for the other two threads were a few lines, and were not kept.
 
 ## CPU
 

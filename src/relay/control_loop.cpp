@@ -22,6 +22,7 @@ constexpr Duration kStatusBudget = 200 * kStatusCost;
 
 ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs)
     : dataplane_(dataplane),
+      busy_polls_(config.control_busy_polls),
       outputs_(std::move(outputs)),
       requests_(RequestLimits{}, [this] { wake(); }),
       datagrams_(loop_.get_context(), kDatagramQueueCapacity,
@@ -32,10 +33,13 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
       connections_(loop_, config, controller_) {}
 
 void ControlLoop::run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token) {
-  run_poll_loop(loop_, stop_token, [&] {
-    send_keepalives();
-    return run_iteration();
-  });
+  run_poll_loop(
+      loop_, stop_token,
+      [&] {
+        send_keepalives();
+        return run_iteration();
+      },
+      busy_polls_);
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {

@@ -59,6 +59,7 @@ class ControlLoop final : private control::Effects {
   void report_event(control::Event event) override;
 
   dataplane::Dataplane& dataplane_;
+  const bool busy_polls_;
   const Outputs outputs_;
   net::EventLoop loop_;
   RequestQueue requests_;

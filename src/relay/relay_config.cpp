@@ -231,6 +231,7 @@ void read_timers(const Table& table, RelayConfig& config) {
   const auto make_timers = is_behind_guard ? failover::make_guarded_timers : failover::make_timers;
   config.failover.timers = make_timers(timers.heartbeat_interval, timers.lease_duration);
   read_duration(table, "stall_timeout_ms", config.stall_timeout, {50ms, 10s});
+  config.control_busy_polls = table.get_boolean("control_busy_poll", config.control_busy_polls);
   read_duration(table, "media_link_timeout_ms", config.dataplane.media_link_timeout, {100ms, 10s});
 
   placement::HealthConfig& health = config.control.engine_health;

@@ -31,6 +31,9 @@ struct RelayConfig {
   std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
   Duration stall_timeout = kDefaultStallTimeout;
+  // Takes about a third off the median setup latency on a virtual machine. Off because it occupies a core on every
+  // relay, idle or not; turn it on where the control thread has a core to itself. See journal/setup-latency.md.
+  bool control_busy_polls = false;
 
   etcd::ClientConfig etcd;
   port::PortConfig port;
