@@ -41,10 +41,6 @@ void Controller::handle_assignment(const failover::Assignment& assignment, TimeP
   const failover::Assignment previous = std::exchange(assignment_, assignment);
   const bool changes_role = assignment.role != previous.role || assignment.epoch != previous.epoch;
   if (changes_role && previous.role == Role::active) step_down();
-  if (previous.switchover_phase == SwitchoverPhase::receiving &&
-      assignment.switchover_phase != previous.switchover_phase && assignment.role != failover::Role::active) {
-    stale_frame_deadline_ = now + kStaleFrameLifetime;
-  }
   if (assignment.clock != previous.clock) effects_.send_to_dataplane(dataplane::SetGroupClock{assignment.clock});
   replica_.handle_assignment(assignment, now);
   append_transaction(now);
@@ -227,12 +223,8 @@ void Controller::update_dataplane_role(TimePoint now) {
       assignment_.switchover_phase == SwitchoverPhase::passing_on) {
     role.successor = assignment_.successor_mac;
   }
-  role.follows_switchover = assignment_.cause == failover::EpochCause::switchover ||
-                            assignment_.cause == failover::EpochCause::active_unhealthy;
-  if (role.is_active) {
-    const bool is_activation = !dataplane_role_.is_active || dataplane_role_.epoch != role.epoch;
-    role.follows_switchover &= is_activation ? now >= stale_frame_deadline_ : dataplane_role_.follows_switchover;
-  }
+  // An unhealthy active does not wait for switchover_retry_delay, so it may have overtaken frames that it passed on.
+  role.follows_switchover = assignment_.cause == failover::EpochCause::switchover;
   role.previous_active_mac = assignment_.previous_active_mac;
   if (role == dataplane_role_) return;
   dataplane_role_ = role;

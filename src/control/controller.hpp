@@ -96,10 +96,6 @@ class Controller {
 
   failover::Assignment assignment_;
   failover::Progress progress_;
-  // After a canceled switchover the active forwards later packets than those that it passed on. Until this time the
-  // data plane may still hold those, so it must not accept passed-on frames.
-  static constexpr Duration kStaleFrameLifetime = 600ms;
-  TimePoint stale_frame_deadline_ = TimePoint::min();
   dataplane::SetRole dataplane_role_;
   Epoch last_served_epoch_{};
   std::deque<Transaction> uncommitted_transactions_;

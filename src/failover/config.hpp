@@ -53,8 +53,8 @@ struct Timers {
   // A switchover that has not reached its compare-and-swap after this long is cancelled.
   Duration switchover_timeout = 500ms;
   // After a switchover is cancelled while passing frames on, the next waits this long. It exceeds the time for which
-  // the successor holds those frames, which the active has overtaken since.
-  Duration switchover_retry_delay = 300ms;
+  // the successor keeps those frames (kMaxStallDelay plus kRoleHoldTimeout), which the active has overtaken since.
+  Duration switchover_retry_delay = 600ms;
   // How long a previous active that is shutting down passes frames on. Any other does so for the whole next epoch.
   Duration pass_on_duration = 1s;
   Duration store_poll_interval = 100ms;

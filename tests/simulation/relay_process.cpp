@@ -80,6 +80,10 @@ RelayProcess::RelayProcess(Environment& environment, const RelayTable& relays, s
   };
 }
 
+void RelayProcess::stall_worker(std::size_t worker_index, Duration duration) {
+  threads_.at(kFirstWorkerThread + worker_index).stall_thread(duration);
+}
+
 std::size_t RelayProcess::stall_random_thread(Duration duration) {
   const std::size_t index = scheduler.draw_index(threads_.size());
   threads_[index].stall_thread(duration);

@@ -1,0 +1,75 @@
+// After a canceled switchover the active forwards later packets than those that it passed on. The checker fails a test
+// if the successor sends the earlier ones after the next handover.
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class CanceledSwitchoverTest : public ClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  CanceledSwitchoverTest() : ClusterTest({.relay_count = 2, .worker_count = 2}) {}
+
+  // One worker stalls, which delays the compare-and-swap, while the other passes frames on.
+  void start_stalled_switchover(Duration stall_duration) {
+    for (int count = 0; count < 40; ++count) start_call(border.describe_call(1));
+    scheduler.advance_time(100ms);
+    active = cluster.get_active_host();
+    successor = cluster.list_standby_hosts().front();
+    cluster.get_relay(active).stall_worker(1, stall_duration);
+    cluster.get_relay(active).request_switchover();
+    scheduler.schedule_task(20ms, [this] { EXPECT_FALSE(get_status().is_serving); });
+  }
+
+  void TearDown() override {
+    scheduler.advance_time(1s);
+    EXPECT_EQ(cluster.get_active_host(), successor);
+    EXPECT_TRUE(wait_until_settled());
+  }
+
+  HostIndex active = 0;
+  HostIndex successor = 0;
+};
+
+// The parameter is the duration of the pause that cancels the switchover, in milliseconds.
+class PausedSuccessorTest : public CanceledSwitchoverTest {
+ protected:
+  void SetUp() override {
+    CanceledSwitchoverTest::SetUp();
+    start_stalled_switchover(40ms);
+    scheduler.schedule_task(10ms, [this] { faults.pause_host(successor, GetParam() * 1ms); });
+    scheduler.advance_time(100ms);
+    ASSERT_TRUE(cluster.get_relay(active).get_status().is_serving);
+  }
+};
+
+TEST_P(PausedSuccessorTest, HandoverOfAnUnhealthyActiveSendsNoOvertakenFrame) {
+  faults.isolate_host(active, Plane::media, 1s);
+}
+
+TEST_P(PausedSuccessorTest, EarliestRetrySendsNoOvertakenFrame) {
+  for (int count = 0; count < 100 && cluster.get_active_host() == active; ++count) {
+    cluster.get_relay(active).request_switchover();
+    scheduler.advance_time(10ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, PausedSuccessorTest, testing::Values(150, 220, 280, 400));
+
+// The parameter is the store's one-way delay in milliseconds, which shifts the handover relative to the timeout.
+class SwitchoverTimeoutTest : public CanceledSwitchoverTest {};
+
+TEST_P(SwitchoverTimeoutTest, SuccessorThatMissesTheCancellationSendsNoOvertakenFrame) {
+  start_stalled_switchover(600ms);
+  // The stalled active hands over once the store answers again.
+  scheduler.schedule_task(10ms, [this] {
+    const HostIndex store = environment.topology.get_store_host();
+    faults.isolate_host(store, Plane::control, 450ms);
+    environment.network.impairments[store].delay = GetParam() * 1ms;
+  });
+  scheduler.schedule_task(failover::Timers{}.switchover_timeout - 1ms, [this] { faults.pause_host(successor, 90ms); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SwitchoverTimeoutTest, testing::Values(0, 3, 6, 9));
+
+}  // namespace
+}  // namespace pomona::simulation
