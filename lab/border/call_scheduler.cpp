@@ -14,6 +14,13 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMinBatchInterval = 100us;
 constexpr Duration kMaxBatchInterval = 1ms;
 constexpr double kSetupsPerSAtMaxBatchInterval = 50'000;
+// Waking an idle virtual CPU can take as long as a whole setup, and would count as the relay's latency twice. So with
+// cores to spare, the thread polls from shortly before each setup until its response.
+constexpr Duration kBusyPollLeadTime = 500us;
+constexpr Duration kMaxBusyPollDuration = 2ms;
+constexpr std::uint32_t kMinBusyPollCoresPerGroup = 24;
+// At a higher rate the thread would hardly sleep, and Linux would throttle it.
+constexpr double kMaxBusyPollSetupsPerS = 2'500;
 // After the measured phase, requests count as unanswered once no response has arrived for this long.
 constexpr Duration kFinalResponseTimeout = 5s;
 
@@ -34,7 +41,8 @@ TimePoint get_first_time(const auto& queue) { return queue.empty() ? kNever : qu
 
 CallScheduler::CallScheduler(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border,
                              RecordStore& store, std::function<void(const LegCommand&)> post_command)
-    : plan_(plan),
+    : loop_(loop),
+      plan_(plan),
       border_(border),
       workload_(plan, border),
       agent_(loop, plan, border, store,
@@ -86,8 +94,29 @@ void CallScheduler::run_phase() {
   if (phase_ == Phase::measuring) next_time = is_closed_loop() ? run_closed_loop(now) : run_churn(now);
   if (phase_ == Phase::draining || phase_ == Phase::verifying) next_time = verify_calls(now);
   if (next_time == kNever) return;
+  if (may_busy_poll()) {
+    const TimePoint poll_start_time = workload_.get_next_arrival_time() - kBusyPollLeadTime;
+    const bool awaits_response =
+        agent_.get_outstanding_setup_count() > 0 && now < last_setup_time_ + kMaxBusyPollDuration;
+    if (now >= poll_start_time || awaits_response) return post_poll();
+    next_time = std::min(next_time, poll_start_time);
+  }
   next_time = std::max(next_time, now + compute_batch_interval(plan_.scenario.traffic));
   timer_.schedule_at(next_time - lab_clock_offset.load());
+}
+
+bool CallScheduler::may_busy_poll() const {
+  return phase_ == Phase::measuring && !is_closed_loop() &&
+         plan_.scenario.traffic.setups_per_s <= kMaxBusyPollSetupsPerS &&
+         plan_.settings.core_count >= kMinBusyPollCoresPerGroup * plan_.groups.size();
+}
+
+void CallScheduler::post_poll() {
+  if (std::exchange(is_poll_posted_, true)) return;
+  loop_.post_task([this] {
+    is_poll_posted_ = false;
+    run_phase();
+  });
 }
 
 TimePoint CallScheduler::start_initial_calls(TimePoint now) {
@@ -106,6 +135,7 @@ TimePoint CallScheduler::run_churn(TimePoint now) {
   while (workload_.get_next_arrival_time() <= limit) {
     const TimePoint scheduled_time = workload_.get_next_arrival_time();
     agent_.start_call(workload_.take_arrival(), scheduled_time);
+    last_setup_time_ = now;
   }
   for (; get_first_time(teardowns_) <= limit; teardowns_.pop()) agent_.end_call(teardowns_.top().second);
   for (; get_first_time(teardown_fractions_) <= limit; teardown_fractions_.pop()) {

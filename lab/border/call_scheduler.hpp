@@ -26,6 +26,9 @@ class CallScheduler {
 
   bool is_closed_loop() const { return plan_.scenario.traffic.max_outstanding_setups > 0; }
   void run_phase();
+  bool may_busy_poll() const;
+  // Calls run_phase again after the handlers that are ready.
+  void post_poll();
   // Each returns when to run again, or kNever.
   TimePoint start_initial_calls(TimePoint now);
   TimePoint run_churn(TimePoint now);
@@ -35,6 +38,7 @@ class CallScheduler {
   void schedule_teardown(CallNumber call, std::optional<Duration> hold_time);
   void end_random_calls(double fraction);
 
+  net::EventLoop& loop_;
   const ClusterPlan& plan_;
   const BorderPlan& border_;
   Workload workload_;
@@ -50,6 +54,8 @@ class CallScheduler {
   TimeQueue<double> teardown_fractions_;
   TimePoint end_time_ = kNever;
   std::vector<CallNumber> unverified_calls_;
+  TimePoint last_setup_time_;
+  bool is_poll_posted_ = false;
   net::Timer timer_;
 };
 
