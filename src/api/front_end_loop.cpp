@@ -27,8 +27,24 @@ void FrontEndLoop::start_thread(const char* name) {
   thread_ = std::thread([this, name] {
     pthread_setname_np(pthread_self(), name);
     const auto work_guard = boost::asio::make_work_guard(context_);
-    context_.run();
+    std::unique_lock lock(handler_mutex_);
+    while (context_.run_one() != 0) {
+      while (resume_time_.load() > Clock::now()) resume_condition_.wait_until(lock, resume_time_.load());
+    }
   });
+}
+
+bool FrontEndLoop::poll_handler() {
+  resume_time_.store(Clock::now() + kDelegationTimeout, std::memory_order_relaxed);
+  const std::unique_lock lock(handler_mutex_, std::try_to_lock);
+  return lock.owns_lock() && context_.poll_one() != 0;
+}
+
+// The caller must not wait for handler_mutex_. So the thread can miss the notification, and then wakes by its timeout.
+void FrontEndLoop::resume_thread() {
+  if (resume_time_.load(std::memory_order_relaxed) == TimePoint{}) return;
+  resume_time_ = TimePoint{};
+  resume_condition_.notify_one();
 }
 
 void FrontEndLoop::stop_thread() {

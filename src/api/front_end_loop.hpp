@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
+#include <condition_variable>
 #include <thread>
 
 #include "api/backend.hpp"
@@ -12,12 +14,19 @@ namespace pomona::api {
 // One thread of a front end. It receives the backend's responses in batches.
 class FrontEndLoop {
  public:
+  static constexpr Duration kDelegationTimeout = 20ms;
+
   FrontEndLoop();
   ~FrontEndLoop();
 
   void start_thread(const char* name);
   // Joins the thread and destroys the handlers that still wait for a response.
   void stop_thread();
+
+  // Asks this loop's thread to sleep for kDelegationTimeout after its next handler. If it sleeps, runs at most one
+  // ready handler in its stead. Returns whether one ran.
+  bool poll_handler();
+  void resume_thread();
 
   boost::asio::io_context& get_context() { return context_; }
 
@@ -37,6 +46,10 @@ class FrontEndLoop {
   boost::asio::io_context context_{1};
   BatchQueue<Completion>* completions_;
   Slab<ResponseHandler> handlers_;
+  // Held by the thread that runs or waits for handlers.
+  std::mutex handler_mutex_;
+  std::condition_variable resume_condition_;
+  std::atomic<TimePoint> resume_time_ = TimePoint{};
   std::thread thread_;
 };
 

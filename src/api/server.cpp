@@ -156,6 +156,12 @@ class Server::Implementation {
     if (!events_.push(std::move(timed_event))) ++dropped_event_count_;
   }
 
+  bool poll_handler() { return threads_[poll_count_++ % threads_.size()].get_loop().poll_handler(); }
+
+  void resume_threads() {
+    for (ServerThread& thread : threads_) thread.get_loop().resume_thread();
+  }
+
  private:
   void accept_connection() {
     ServerThread& thread = threads_[accept_count_++ % threads_.size()];
@@ -192,6 +198,7 @@ class Server::Implementation {
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   asio::steady_timer accept_timer_{loop_.get_context()};
   std::size_t accept_count_ = 0;
+  std::size_t poll_count_ = 0;
   BatchQueue<TimedEvent> events_{loop_.get_context(), kMaxQueuedEventCount,
                                  std::bind_front(&Implementation::broadcast_events, this)};
   std::atomic<std::uint64_t> dropped_event_count_ = 0;
@@ -205,6 +212,10 @@ Server::~Server() = default;
 std::uint16_t Server::get_port() const { return implementation_->get_port(); }
 
 void Server::publish_event(control::Event event) { implementation_->publish_event(std::move(event)); }
+
+bool Server::poll_handler() { return implementation_->poll_handler(); }
+
+void Server::resume_threads() { implementation_->resume_threads(); }
 
 void Server::update_config(const ServerConfig& config) { implementation_->update_settings(Settings(config)); }
 

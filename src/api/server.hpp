@@ -22,6 +22,12 @@ class Server {
   // constructor does, and then changes nothing.
   void update_config(const ServerConfig& config);
 
+  // Runs at most one ready handler on the calling thread, and returns whether it did. The server's threads sleep while
+  // the calls continue, which saves two wake-ups per request. Only one thread may call these two.
+  bool poll_handler();
+  // Ends that sleep at once, instead of after FrontEndLoop::kDelegationTimeout.
+  void resume_threads();
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -22,7 +22,7 @@ constexpr Duration kStatusBudget = 200 * kStatusCost;
 
 ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs)
     : dataplane_(dataplane),
-      busy_polls_(config.control_busy_polls),
+      may_busy_poll_(config.may_busy_poll),
       outputs_(std::move(outputs)),
       requests_(RequestLimits{}, [this] { wake(); }),
       datagrams_(loop_.get_context(), kDatagramQueueCapacity,
@@ -39,7 +39,27 @@ void ControlLoop::run(const std::function<void()>& send_keepalives, const std::s
         send_keepalives();
         return run_iteration();
       },
-      busy_polls_);
+      [this](TimePoint deadline) { return may_busy_poll_ && poll_until(deadline); });
+}
+
+bool ControlLoop::poll_until(TimePoint deadline) {
+  for (TimePoint now = Clock::now(); busy_poll_policy_.should_poll(now);) {
+    // This thread's own inputs wait for at most one HTTP handler.
+    const bool ran_http_handler = outputs_.poll_http_server();
+    const TimePoint start_time = std::exchange(now, Clock::now());
+    if (ran_http_handler) {
+      busy_poll_policy_.record_http_handler(start_time, now);
+    } else {
+      busy_poll_policy_.record_idle_poll(now - start_time);
+    }
+    if (loop_.run_ready_handlers(0s) || now >= deadline) return true;
+    if (!ran_http_handler && busy_poll_policy_.should_sleep(now)) {
+      std::this_thread::sleep_for(BusyPollPolicy::kSleepDuration);
+      now = Clock::now();
+    }
+  }
+  outputs_.resume_http_threads();
+  return false;
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {
@@ -72,6 +92,7 @@ TimePoint ControlLoop::run_iteration() {
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
+  busy_poll_policy_.record_requests(request_batch_.size());
   controller_.handle_requests(request_batch_, now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 

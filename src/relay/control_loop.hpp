@@ -6,6 +6,7 @@
 
 #include "api/batch_queue.hpp"
 #include "dataplane/dataplane.hpp"
+#include "relay/busy_poll_policy.hpp"
 #include "relay/control_connections.hpp"
 #include "relay/request_queue.hpp"
 #include "relay/shared_value.hpp"
@@ -25,6 +26,9 @@ class ControlLoop final : private control::Effects {
     std::function<void(Epoch)> report_higher_epoch;
     std::function<void(control::Event)> report_event;
     std::function<void(dataplane::ControlDatagram)> deliver_datagram;
+    // See api::Server::poll_handler.
+    std::function<bool()> poll_http_server;
+    std::function<void()> resume_http_threads;
   };
 
   ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs);
@@ -47,6 +51,8 @@ class ControlLoop final : private control::Effects {
  private:
   // Returns the time of the next iteration, unless an input arrives first.
   TimePoint run_iteration();
+  // The `busy_poll` of run_poll_loop.
+  bool poll_until(TimePoint deadline);
   void handle_dataplane_events(TimePoint now);
   void publish_status(TimePoint now);
 
@@ -59,7 +65,7 @@ class ControlLoop final : private control::Effects {
   void report_event(control::Event event) override;
 
   dataplane::Dataplane& dataplane_;
-  const bool busy_polls_;
+  const bool may_busy_poll_;
   const Outputs outputs_;
   net::EventLoop loop_;
   RequestQueue requests_;
@@ -70,6 +76,7 @@ class ControlLoop final : private control::Effects {
   // A relay that has just started holds requests until it can redirect them, or until this time.
   TimePoint first_view_deadline_ = Clock::now() + 500ms;
   Epoch epoch_{};
+  BusyPollPolicy busy_poll_policy_;
   std::vector<dataplane::Event> dataplane_events_;
   RequestQueue::Batch request_batch_;
   std::vector<control::Event> events_;

@@ -22,6 +22,8 @@ struct PeerConfig {
   bool operator==(const PeerConfig&) const = default;
 };
 
+inline constexpr std::uint32_t kMinBusyPollCoreCount = 16;
+
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
@@ -31,9 +33,9 @@ struct RelayConfig {
   std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
   Duration stall_timeout = kDefaultStallTimeout;
-  // Takes about a third off the median setup latency on a virtual machine. Off because it occupies a core on every
-  // relay, idle or not; turn it on where the control thread has a core to itself. See journal/setup-latency.md.
-  bool control_busy_polls = false;
+  // See BusyPollPolicy. It halves the setup latency on a virtual machine. Off below kMinBusyPollCoreCount, where other
+  // threads would wait for the core; turn it on if the control thread has one to itself. See journal/setup-latency.md.
+  bool may_busy_poll = false;
 
   etcd::ClientConfig etcd;
   port::PortConfig port;

@@ -17,7 +17,11 @@ TEST(PollLoop, IteratesAfterAHandlerAndOtherwiseAtTheRequestedTime) {
       if (iteration_times.size() == 3) stop_source.request_stop();
       return iteration_times.back() + 5ms;
     };
-    run_poll_loop(loop, stop_source.get_token(), run_iteration, busy_polls);
+    run_poll_loop(loop, stop_source.get_token(), run_iteration, [&](TimePoint deadline) {
+      while (busy_polls && !loop.run_ready_handlers(0s) && Clock::now() < deadline) {
+      }
+      return busy_polls;
+    });
     EXPECT_GE(iteration_times.at(1) - iteration_times.at(0), 5ms) << busy_polls;
     EXPECT_EQ(iteration_count_at_task, 2U) << busy_polls;
   }
