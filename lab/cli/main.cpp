@@ -4,7 +4,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
-#include "common/core_count.hpp"
 #include "config/reader.hpp"
 #include "lab/cli/commands.hpp"
 #include "lab/scenario/generator.hpp"

@@ -1,7 +1,6 @@
 #include <cstring>
 #include <fstream>
 
-#include "common/core_count.hpp"
 #include "lab/cli/commands.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/orchestrator/orchestrator.hpp"

@@ -1,5 +1,6 @@
 #include "lab/cluster/local_cluster.hpp"
 
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
@@ -7,7 +8,6 @@
 #include <cmath>
 #include <fstream>
 
-#include "common/core_count.hpp"
 #include "common/keyed_hash.hpp"
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/load_estimate.hpp"
@@ -123,6 +123,15 @@ class LocalCluster::AddressLock {
   boost::asio::ip::udp::socket socket_{context_, boost::asio::ip::udp::v4()};
   Ipv4Address address_{};
 };
+
+std::uint32_t count_cores() {
+  cpu_set_t cores;
+  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "read the CPU affinity");
+  double quota = 0;
+  double period = 0;
+  const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
+  return has_quota ? std::min<int>(CPU_COUNT(&cores), std::ceil(quota / period)) : CPU_COUNT(&cores);
+}
 
 LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   const Scenario scenario = require_valid(parse_scenario(options.scenario_text, options.scenario_path));

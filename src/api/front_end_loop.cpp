@@ -34,10 +34,12 @@ void FrontEndLoop::start_thread(const char* name) {
   });
 }
 
-bool FrontEndLoop::poll_handler() {
+std::size_t FrontEndLoop::poll_handlers(TimePoint deadline) {
   resume_time_.store(Clock::now() + kDelegationTimeout, std::memory_order_relaxed);
   const std::unique_lock lock(handler_mutex_, std::try_to_lock);
-  return lock.owns_lock() && context_.poll_one() != 0;
+  std::size_t count = 0;
+  while (lock.owns_lock() && Clock::now() < deadline && context_.poll_one() != 0) ++count;
+  return count;
 }
 
 // The caller must not wait for handler_mutex_. So the thread can miss the notification, and then wakes by its timeout.

@@ -23,9 +23,9 @@ class FrontEndLoop {
   // Joins the thread and destroys the handlers that still wait for a response.
   void stop_thread();
 
-  // Asks this loop's thread to sleep for kDelegationTimeout after its next handler. If it sleeps, runs at most one
-  // ready handler in its stead. Returns whether one ran.
-  bool poll_handler();
+  // Asks this loop's thread to sleep for kDelegationTimeout after its next handler. If it sleeps, runs the ready
+  // handlers on the calling thread, until `deadline`. Returns their number.
+  std::size_t poll_handlers(TimePoint deadline);
   void resume_thread();
 
   boost::asio::io_context& get_context() { return context_; }

@@ -1,6 +1,7 @@
 #include "api/server.hpp"
 
 #include <sodium.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
@@ -8,8 +9,8 @@
 
 #include "api/connection.hpp"
 #include "api/status_json.hpp"
-
 #include "net/asio_address.hpp"
+#include "port/descriptor.hpp"
 
 namespace pomona::api {
 namespace {
@@ -156,7 +157,18 @@ class Server::Implementation {
     if (!events_.push(std::move(timed_event))) ++dropped_event_count_;
   }
 
-  bool poll_handler() { return threads_[poll_count_++ % threads_.size()].get_loop().poll_handler(); }
+  std::size_t poll_handlers(TimePoint deadline) {
+    std::size_t count = 0;
+    for (ServerThread& thread : threads_) count += thread.get_loop().poll_handlers(deadline);
+    return count;
+  }
+
+  int get_event_descriptor() const { return connection_epoll_.get(); }
+
+  void clear_events() const {
+    std::array<epoll_event, 64> events{};
+    epoll_wait(connection_epoll_.get(), events.data(), events.size(), 0);
+  }
 
   void resume_threads() {
     for (ServerThread& thread : threads_) thread.get_loop().resume_thread();
@@ -170,6 +182,9 @@ class Server::Implementation {
         accept_timer_.expires_after(kAcceptRetryDelay);
         return accept_timer_.async_wait([this](ErrorCode /*error*/) { accept_connection(); });
       }
+      // If this fails, the periodic calls of poll_handlers serve the connection.
+      epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET};
+      epoll_ctl(connection_epoll_.get(), EPOLL_CTL_ADD, socket.native_handle(), &event);
       asio::post(thread.get_context(),
                  [&thread, socket = std::move(socket)]() mutable { thread.add_connection(std::move(socket)); });
       accept_connection();
@@ -190,6 +205,7 @@ class Server::Implementation {
     }
   }
 
+  const port::Descriptor connection_epoll_ = port::create_epoll();
   FailoverHistory failovers_;
   std::deque<ServerThread> threads_;
   // Accepts connections and formats events. Destroyed before threads_, whose socket its pending accept owns.
@@ -198,7 +214,6 @@ class Server::Implementation {
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   asio::steady_timer accept_timer_{loop_.get_context()};
   std::size_t accept_count_ = 0;
-  std::size_t poll_count_ = 0;
   BatchQueue<TimedEvent> events_{loop_.get_context(), kMaxQueuedEventCount,
                                  std::bind_front(&Implementation::broadcast_events, this)};
   std::atomic<std::uint64_t> dropped_event_count_ = 0;
@@ -213,7 +228,11 @@ std::uint16_t Server::get_port() const { return implementation_->get_port(); }
 
 void Server::publish_event(control::Event event) { implementation_->publish_event(std::move(event)); }
 
-bool Server::poll_handler() { return implementation_->poll_handler(); }
+std::size_t Server::poll_handlers(TimePoint deadline) { return implementation_->poll_handlers(deadline); }
+
+int Server::get_event_descriptor() const { return implementation_->get_event_descriptor(); }
+
+void Server::clear_events() { implementation_->clear_events(); }
 
 void Server::resume_threads() { implementation_->resume_threads(); }
 

@@ -28,8 +28,7 @@ class EventLoop {
   // the loop.
   [[nodiscard]] std::jthread start_thread(const char* name);
   // Waits up to `timeout` for a handler, then runs the handlers that are ready. For a thread with its own main loop.
-  // Returns whether any ran.
-  bool run_ready_handlers(Duration timeout);
+  void run_ready_handlers(Duration timeout);
 
   // These may be called from any thread.
   void post_task(std::function<void()> task);

@@ -20,9 +20,9 @@ constexpr Duration kStatusBudget = 200 * kStatusCost;
 
 }  // namespace
 
-ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs)
+ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, api::Server& api_server,
+                         Outputs outputs)
     : dataplane_(dataplane),
-      may_busy_poll_(config.may_busy_poll),
       outputs_(std::move(outputs)),
       requests_(RequestLimits{}, [this] { wake(); }),
       datagrams_(loop_.get_context(), kDatagramQueueCapacity,
@@ -30,36 +30,14 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
                    for (const dataplane::ControlDatagram& datagram : batch) dataplane_.submit_command(datagram);
                  }),
       controller_(config.control, *this),
-      connections_(loop_, config, controller_) {}
+      connections_(loop_, config, controller_),
+      inline_http_(loop_.get_context(), api_server) {}
 
 void ControlLoop::run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token) {
-  run_poll_loop(
-      loop_, stop_token,
-      [&] {
-        send_keepalives();
-        return run_iteration();
-      },
-      [this](TimePoint deadline) { return may_busy_poll_ && poll_until(deadline); });
-}
-
-bool ControlLoop::poll_until(TimePoint deadline) {
-  for (TimePoint now = Clock::now(); busy_poll_policy_.should_poll(now);) {
-    // This thread's own inputs wait for at most one HTTP handler.
-    const bool ran_http_handler = outputs_.poll_http_server();
-    const TimePoint start_time = std::exchange(now, Clock::now());
-    if (ran_http_handler) {
-      busy_poll_policy_.record_http_handler(start_time, now);
-    } else {
-      busy_poll_policy_.record_idle_poll(now - start_time);
-    }
-    if (loop_.run_ready_handlers(0s) || now >= deadline) return true;
-    if (!ran_http_handler && busy_poll_policy_.should_sleep(now)) {
-      std::this_thread::sleep_for(BusyPollPolicy::kSleepDuration);
-      now = Clock::now();
-    }
-  }
-  outputs_.resume_http_threads();
-  return false;
+  run_poll_loop(loop_, stop_token, [&] {
+    send_keepalives();
+    return run_iteration();
+  });
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {
@@ -92,7 +70,6 @@ TimePoint ControlLoop::run_iteration() {
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
-  busy_poll_policy_.record_requests(request_batch_.size());
   controller_.handle_requests(request_batch_, now);
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 
@@ -101,7 +78,9 @@ TimePoint ControlLoop::run_iteration() {
   connections_.flush_peer_messages(now);
   requests_.count_responses();
   publish_status(now);
+  const std::size_t response_count = requests_.get_response_count();
   requests_.deliver_responses();
+  inline_http_.poll_server(response_count, now);
   dataplane_.flush_commands();
   connections_.flush_engine_messages();
   for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
@@ -122,7 +101,7 @@ void ControlLoop::handle_dataplane_events(TimePoint now) {
 }
 
 void ControlLoop::publish_status(TimePoint now) {
-  const bool has_output = requests_.has_responses() || !events_.empty();
+  const bool has_output = requests_.get_response_count() > 0 || !events_.empty();
   if (now < status_budget_time_ || (!has_output && now < status_time_ + kMaxStatusAge)) return;
   status_time_ = now;
   status_budget_time_ = std::max(status_budget_time_, now - kStatusBudget) + kStatusCost;

@@ -6,8 +6,8 @@
 
 #include "api/batch_queue.hpp"
 #include "dataplane/dataplane.hpp"
-#include "relay/busy_poll_policy.hpp"
 #include "relay/control_connections.hpp"
+#include "relay/inline_http.hpp"
 #include "relay/request_queue.hpp"
 #include "relay/shared_value.hpp"
 
@@ -26,12 +26,9 @@ class ControlLoop final : private control::Effects {
     std::function<void(Epoch)> report_higher_epoch;
     std::function<void(control::Event)> report_event;
     std::function<void(dataplane::ControlDatagram)> deliver_datagram;
-    // See api::Server::poll_handler.
-    std::function<bool()> poll_http_server;
-    std::function<void()> resume_http_threads;
   };
 
-  ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, Outputs outputs);
+  ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, api::Server& api_server, Outputs outputs);
 
   // The body of the thread.
   void run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token);
@@ -51,8 +48,6 @@ class ControlLoop final : private control::Effects {
  private:
   // Returns the time of the next iteration, unless an input arrives first.
   TimePoint run_iteration();
-  // The `busy_poll` of run_poll_loop.
-  bool poll_until(TimePoint deadline);
   void handle_dataplane_events(TimePoint now);
   void publish_status(TimePoint now);
 
@@ -65,18 +60,17 @@ class ControlLoop final : private control::Effects {
   void report_event(control::Event event) override;
 
   dataplane::Dataplane& dataplane_;
-  const bool may_busy_poll_;
   const Outputs outputs_;
   net::EventLoop loop_;
   RequestQueue requests_;
   api::BatchQueue<dataplane::ControlDatagram> datagrams_;
   control::Controller controller_;
   ControlConnections connections_;
+  InlineHttp inline_http_;
 
   // A relay that has just started holds requests until it can redirect them, or until this time.
   TimePoint first_view_deadline_ = Clock::now() + 500ms;
   Epoch epoch_{};
-  BusyPollPolicy busy_poll_policy_;
   std::vector<dataplane::Event> dataplane_events_;
   RequestQueue::Batch request_batch_;
   std::vector<control::Event> events_;

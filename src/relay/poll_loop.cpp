@@ -5,8 +5,7 @@
 namespace pomona::relay {
 
 void run_poll_loop(net::EventLoop& loop, const std::stop_token& stop_token,
-                   const std::function<TimePoint()>& run_iteration,
-                   const std::function<bool(TimePoint deadline)>& busy_poll) {
+                   const std::function<TimePoint()>& run_iteration) {
   // A timer, because the event loop rounds its own timeout up to whole milliseconds. Setting it is a system call, so
   // it is only ever moved earlier.
   TimePoint timer_deadline = TimePoint::max();
@@ -15,7 +14,6 @@ void run_poll_loop(net::EventLoop& loop, const std::stop_token& stop_token,
     const TimePoint next_time = run_iteration();
     const TimePoint now = Clock::now();
     const TimePoint deadline = std::min(next_time, now + kMaxPollInterval);
-    if (busy_poll && busy_poll(deadline)) continue;
     if (deadline > now && deadline < timer_deadline) timer.schedule_at(timer_deadline = deadline);
     loop.run_ready_handlers(deadline > now ? 1s : 0s);
   }

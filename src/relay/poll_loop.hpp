@@ -9,10 +9,8 @@ namespace pomona::relay {
 inline constexpr Duration kMaxPollInterval = 10ms;
 
 // Until a stop is requested, calls `run_iteration` after each batch of the handlers of `loop`, at the time that it
-// last returned, and at least every kMaxPollInterval. In between it calls `busy_poll`, if set, which returns
-// true once handlers have run or `deadline` has passed, or false to let the thread sleep.
+// last returned, and at least every kMaxPollInterval.
 void run_poll_loop(net::EventLoop& loop, const std::stop_token& stop_token,
-                   const std::function<TimePoint()>& run_iteration,
-                   const std::function<bool(TimePoint deadline)>& busy_poll = {});
+                   const std::function<TimePoint()>& run_iteration);
 
 }  // namespace pomona::relay

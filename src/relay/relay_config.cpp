@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "common/core_count.hpp"
 #include "common/random.hpp"
 
 namespace pomona::relay {
@@ -146,14 +145,13 @@ void read_api(const Table& table, RelayConfig& config) {
   api.tls_key_file = tls.key_file;
   api.thread_count = table.get_integer<std::uint32_t>("threads", api.thread_count, {1, 64});
   api.max_connection_count = table.get_integer<std::uint32_t>("max_connections", api.max_connection_count, {1, 65536});
-  config.may_busy_poll = table.get_boolean("busy_poll", count_cores() >= kMinBusyPollCoreCount);
 
   const std::string listen_url = (tls.key_file.empty() ? "http://" : "https://") + to_string(api.listen);
   const bool is_wildcard = api.listen.address == Ipv4Address{};
   const std::string url = table.get_parsed("url", is_wildcard ? kRequired : std::optional(listen_url), parse_api_url);
   const RelayId id = config.failover.self.relay;
   api.relays.push_back({id, format_relay_name(id), url});
-  for (const char* key : {"listen", "url", "certificate_file", "key_file", "threads", "max_connections", "busy_poll"}) {
+  for (const char* key : {"listen", "url", "certificate_file", "key_file", "threads", "max_connections"}) {
     config.fixed_values[fmt::format("api.{}", key)] = table.format_value(key);
   }
 }

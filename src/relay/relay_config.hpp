@@ -22,8 +22,6 @@ struct PeerConfig {
   bool operator==(const PeerConfig&) const = default;
 };
 
-inline constexpr std::uint32_t kMinBusyPollCoreCount = 16;
-
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
@@ -33,9 +31,6 @@ struct RelayConfig {
   std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
   Duration stall_timeout = kDefaultStallTimeout;
-  // See BusyPollPolicy. It halves the setup latency on a virtual machine. Off below kMinBusyPollCoreCount, where other
-  // threads would wait for the core; turn it on if the control thread has one to itself. See journal/setup-latency.md.
-  bool may_busy_poll = false;
 
   etcd::ClientConfig etcd;
   port::PortConfig port;

@@ -48,7 +48,7 @@ class RequestQueue {
   // Replaces `batch` with the oldest requests, at most `max_count`. Returns whether more are due.
   bool take_requests(std::size_t max_count, TimePoint now, Batch& batch);
   void queue_response(control::RequestId id, control::Response response);
-  bool has_responses() const { return !responses_.empty(); }
+  std::size_t get_response_count() const { return responses_.size(); }
   // Adds the queued responses to the counters.
   void count_responses();
   // Counts the queued responses, unless that has been done, and calls their handlers.

@@ -16,9 +16,9 @@ TEST_F(Polling, RequestsAreAnsweredWhilePollingStartsAndStops) {
   };
   // Without resume_threads, the polling thread appears to have stalled.
   for (const bool resumes_threads : {true, false, true, false}) {
-    std::atomic<int> handler_count = 0;
+    std::atomic<std::size_t> handler_count = 0;
     std::jthread polling_thread([&](const std::stop_token& stop_token) {
-      while (!stop_token.stop_requested()) handler_count += server->poll_handler() ? 1 : 0;
+      while (!stop_token.stop_requested()) handler_count += server->poll_handlers(Clock::now() + 1ms);
       if (resumes_threads) server->resume_threads();
     });
     EXPECT_TRUE(wait_until([&] {
