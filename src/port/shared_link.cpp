@@ -28,7 +28,7 @@ std::string format_file_name(std::uint64_t token) { return fmt::format("pomona-l
 // Ring 0 leads to the port, and ring 1 to the segment. The segment maps all chunks, because system calls would make its
 // threads slowest when they are behind, and would make them wait for each other on the file's lock.
 RingLayout make_layout(std::size_t ring_index, std::size_t data_size, bool is_port) {
-  return {ring_index * (sizeof(RingHeader) + data_size), data_size,
+  return {ring_index * (kRingHeaderSize + data_size), data_size,
           is_port ? std::min(data_size, kMaxPortMappedSize) : data_size};
 }
 
@@ -66,7 +66,7 @@ SharedLink::File SharedLink::create_file(std::size_t buffer_size) {
   Descriptor file(check_system_call(memfd_create(format_file_name(token).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
                                     "create a shared memory file"));
   const std::size_t data_size = boost::alignment::align_up(buffer_size, kRingChunkSize);
-  check_system_call(ftruncate(file.get(), 2 * (sizeof(RingHeader) + data_size)), "resize a shared memory file");
+  check_system_call(ftruncate(file.get(), 2 * (kRingHeaderSize + data_size)), "resize a shared memory file");
   check_system_call(fcntl(file.get(), F_ADD_SEALS, kRequiredSeals), "seal a shared memory file");
   const SharedFileAddress address{static_cast<std::uint32_t>(getpid()), static_cast<std::uint32_t>(file.get()), token};
   return {address, std::move(file), data_size};
@@ -85,11 +85,11 @@ SharedLink::File SharedLink::open_file(const SharedFileAddress& address) {
   Descriptor file(check_system_call(open(local_path.c_str(), O_RDWR | O_CLOEXEC), "open " + path));
   const int seals = check_system_call(fcntl(file.get(), F_GET_SEALS), "read the seals of " + path);
   const std::size_t ring_size = std::filesystem::file_size(local_path) / 2;
-  if ((seals & kRequiredSeals) != kRequiredSeals || ring_size % kRingChunkSize != 0 ||
-      ring_size <= sizeof(RingHeader) || ring_size > std::numeric_limits<std::uint32_t>::max()) {
+  if ((seals & kRequiredSeals) != kRequiredSeals || ring_size % kRingChunkSize != 0 || ring_size <= kRingHeaderSize ||
+      ring_size > std::numeric_limits<std::uint32_t>::max()) {
     throw std::runtime_error(fmt::format("{} has invalid seals {:#x} or ring size {}", path, seals, ring_size));
   }
-  return {address, std::move(file), ring_size - sizeof(RingHeader)};
+  return {address, std::move(file), ring_size - kRingHeaderSize};
 }
 
 void discard_datagrams(const DatagramSocket& socket) {

@@ -49,9 +49,9 @@ void copy_for_other_core(Bytes input, std::uint8_t* output) {
 
 RingStorage::RingStorage(const Descriptor& file, const RingLayout& layout)
     : file_(file),
-      data_file_offset_(layout.file_offset + sizeof(RingHeader)),
+      data_file_offset_(layout.file_offset + kRingHeaderSize),
       data_size_(layout.data_size),
-      mapping_size_(sizeof(RingHeader) + layout.mapped_size),
+      mapping_size_(kRingHeaderSize + layout.mapped_size),
       mapping_(mmap(nullptr, mapping_size_, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), layout.file_offset)) {
   if (mapping_ == MAP_FAILED) throw fmt::system_error(errno, "cannot map {} bytes of shared memory", mapping_size_);
 }
@@ -59,7 +59,7 @@ RingStorage::RingStorage(const Descriptor& file, const RingLayout& layout)
 RingStorage::~RingStorage() { munmap(mapping_, mapping_size_); }
 
 std::uint8_t* RingStorage::find_mapped_data(std::size_t offset, std::size_t size) const {
-  offset += sizeof(RingHeader);
+  offset += kRingHeaderSize;
   return offset + size <= mapping_size_ ? static_cast<std::uint8_t*>(mapping_) + offset : nullptr;
 }
 

@@ -27,7 +27,7 @@ struct RingDescriptor {
 };
 
 // Precedes the chunks. All zeros is an empty ring. Indexes count descriptors and do not wrap around.
-struct alignas(kRingChunkSize) RingHeader {
+struct RingHeader {
   // The reader has taken the datagrams before `read_index`, and has finished with those before `released_index`.
   std::atomic<std::uint64_t> read_index;
   std::atomic<std::uint64_t> released_index;
@@ -37,6 +37,9 @@ struct alignas(kRingChunkSize) RingHeader {
   alignas(64) std::array<std::atomic<RingDescriptor>, kRingDescriptorCount> descriptors;
 };
 static_assert(std::atomic<RingDescriptor>::is_always_lock_free);
+
+inline constexpr std::size_t kRingHeaderSize = 2 * kRingChunkSize;
+static_assert(sizeof(RingHeader) <= kRingHeaderSize);
 
 // One ring's part of a file. All values are multiples of kRingChunkSize.
 struct RingLayout {

@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Bytes input(data, std::min(size, kMaxRingDatagramSize));
   parse_shared_file_address(input);
   const Descriptor file(memfd_create("fuzzer", 0));
-  check_system_call(ftruncate(file.get(), sizeof(RingHeader) + kLayout.data_size), "resize the file");
+  check_system_call(ftruncate(file.get(), kRingHeaderSize + kLayout.data_size), "resize the file");
   const RingStorage storage(file, kLayout);
   std::ranges::copy(input, reinterpret_cast<std::uint8_t*>(&storage.get_header()));
 
