@@ -64,7 +64,7 @@ After the first fixes it found these, each at most a few times in several thousa
 | A digit's first packet was reordered behind its continuation on a new source | Two digits are at least 40 ms apart |
 | A drain lost a digit's first packet, and the rest was dropped as a possible repetition | A packet that follows an end packet is new |
 | An engine resumed after one probe, whose reply waited at a stalled worker: a step of 3,168 | It waits for a second probe, 50 ms later |
-| Frames passed on in a canceled switchover were sent after a handover 130 ms later: a sequence step of -7 | For 600 ms after a cancellation, a relay that becomes active accepts no passed-on engine frames |
+| Frames passed on in a canceled switchover were sent after a handover 130 ms later: a sequence step of -7 | The active waits 600 ms before the next switchover, and no other handover accepts passed-on engine frames. A deadline on the successor, the first fix, missed one that was paused across the cancellation |
 | While worker 0 was stalled for 60 s, another worker reported its legs idle | That restarts the idle timers |
 
 The unit tests found that a backlog of over 1,000 packets counted as restarted counters: 1,003 commits for 100 s of audio.

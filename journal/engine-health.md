@@ -90,7 +90,7 @@ The three explanations were not counted separately.
   (f1b887e) gave 2, 4 and 0, with one failure. Now every silence lengthens the timeout as it used to, but to 54 ms at most; only unexplained silences
   take it further. Two whole and three half runs then had no unplanned re-pin, and neither had three half runs of the old code. So
   these runs do not show fewer false re-pins than before.
- the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
+- **Not built: keeping the old engine's packets in a false re-pin.** An engine reads its queued packets before it deletes sessions, and
   its late packets have no sequence numbers left once the new anchor exists.
 
 ## A silent engine must not refuse calls

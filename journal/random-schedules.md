@@ -60,7 +60,7 @@ during the re-pin of one engine's 17,400 legs. Letting other anchors overtake a 
 With `impair` on the active or the segment, every frame is delayed, and each cost a tree node and a buffer. The segment fell behind at
 2 M packets/s (seed 21: gaps of 1 to 2 s). Frames with one due time now share a buffer.
 
-The checker reported four kinds of violation that had not happened. Each now has a test, and a second person reviewed the change.
+The checker reported four kinds of violation that had not happened. Each now has a test, and the change was reviewed independently.
 
 | Seed | Report | What had happened |
 |---|---|---|

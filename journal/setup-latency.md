@@ -35,7 +35,7 @@ So this guest spends half to two thirds of the target before any TCP, TLS, parsi
 quiet machine at 12 M packets/s, the work of [setup-path.md](setup-path.md#a-second-round), which includes confirming before applying, gave a p99 of
 1.46 / 2.22 / 1.51 ms against 4.57 / 1.31 / 1.91, and a median of 0.74 to 0.83 against 0.74 to 1.06: no gain beyond the spread.
 
-HTTP on the control thread was rejected without being built. It saves about 0.1 ms, going by the table, but adds the API's
+HTTP on the control thread was at first rejected without being built. It saves about 0.1 ms, going by the table, but adds the API's
 work to a thread that is half busy, and exposes it to anonymous clients.
 
 ## Busy polling
@@ -55,8 +55,35 @@ media latency shows which two it disturbed. The first row is two runs of 10 s, a
 | 3 ms; 3 ms; 3 ms | 0.21; **0.67** | 4.53 | 3.7 |
 
 So three quarters of the median is the cost of waking idle vCPUs, and the target is reached only when the client polls too. That takes
-the active from 2.4 to 4.5 cores, against a budget of 3. Polling in the control thread alone gains the most per core, and is the
-option `timers.control_busy_poll`. It is off by default. The patches for the other two threads were a few lines, and were not kept.
+the active from 2.4 to 4.5 cores, against a budget of 3. Polling in the control thread alone was an option
+in `739c1e2`. The patches for the other two threads were a few lines, and were not kept.
+
+## HTTP on the control thread
+
+That table lacked a row in which only the client polls. Its two wake-ups are no part of the relay, so the lab's SBC now polls from
+0.5 ms before a setup until the response (`f15bc63`). Latency still counts from the scheduled time.
+
+I then expected one polling thread for both control and HTTP to meet the target within 3 cores, since the two used 0.7 cores anyway.
+All runs are at 12 M packets/s on family 25, for 8 to 15 s. Steal time decides the p99: with over 2 CPU-seconds of it, no variant was
+below 1.6 ms. So the table has only runs with less than 1, except for the third row, which had 2 to 11.
+
+| Variant | Setup p50, ms | Setup p99, ms | Active, cores |
+|---|---|---|---|
+| Neither polls (earlier runs, above) | 0.74 to 0.83 | 1.46 to 2.22 | 2.7 |
+| The client polls | 0.45 to 0.58 | 1.05 / 1.15 / 1.46 / 1.37 / 1.02 / 1.11 / 1.11 | 2.46 to 2.90 |
+| Also one polling thread for control and HTTP (`ee79c0d` without its sleeps) | 0.38; 0.52 | 38; 21 | 2.69; 2.95 |
+| The same, sleeping 50 µs in every 500 | 0.55; 0.55 | 5.2; 4.2 | 3.18; 3.11 |
+| **The client polls; HTTP on the control thread, which sleeps** | 0.37 to 0.47 | 1.81 / 2.31 / 0.98 / 1.30 / 1.02 | 2.24 to 2.65 |
+
+- **The polling thread stalled for about 50 ms** in all six runs, and in none once it slept. The lab runs it under `SCHED_RR`, and Linux reserves
+  50 ms per second for other threads. The sleeps cost the gain, so polling was removed, with its option.
+- **The p99 of 1.81 and 2.31 ms, and probably the fourth row's, came from the order of the runs.** The first run of each pair had machine-wide stalls.
+  With the order reversed, the same binaries gave 1.11 before and 0.98 after.
+- **The last variant takes 0.07 to 0.08 ms off the median and about 0.15 cores off the active**, in adjacent runs. Its gain in the p99 is not
+  established: the control thread is now half busy, and its longest 1% of busy periods last 1.2 ms.
+
+The two earlier objections are met by a budget. The API threads sleep only at 200 to 10,000 requests/s, and resume for 100 ms if one poll
+takes 2 ms, or all of them a third of the time. They also resume by themselves 20 ms after the control thread's last poll.
 
 ## CPU
 
