@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
-#include <deque>
 #include <vector>
 
 #include "control/transaction.hpp"
@@ -19,12 +18,17 @@ class EngineOutbox {
   void send_due_messages(TimePoint now);
 
  private:
+  struct WaitingMessages {
+    TimePoint deadline = TimePoint::max();
+    std::vector<std::string> payloads;
+  };
+
   void send_waiting_messages(ConnectionId connection);
 
   Effects& effects_;
-  absl::flat_hash_map<ConnectionId, std::vector<std::string>> waiting_messages_;
-  // Includes the deadlines of messages that have left early.
-  std::deque<std::pair<TimePoint, ConnectionId>> deadlines_;
+  absl::btree_map<ConnectionId, WaitingMessages> waiting_messages_;
+  // No deadline is earlier.
+  TimePoint next_deadline_ = TimePoint::max();
 };
 
 }  // namespace pomona::control
