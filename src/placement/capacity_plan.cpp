@@ -42,7 +42,8 @@ CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
       total_quota_ += engine.calls.load;
     } else {
       const std::uint32_t free_cost = compute_free_cost(engine);
-      candidates_.push_back({engine.get_index(), free_cost, quota, 1.0F / static_cast<float>(quota)});
+      candidates_.push_back(
+          {engine.get_index(), free_cost, engine.record.capacity(), 1.0F / static_cast<float>(quota)});
       total_quota_ += engine.calls.load + free_cost;
       free_cost_ += free_cost;
     }
@@ -51,7 +52,7 @@ CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
 
 std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::uint64_t max_call_count,
                                                      absl::FunctionRef<bool(EngineIndex)> is_eligible) {
-  constexpr std::uint32_t kAllocationsPerQuota = 128;
+  constexpr std::uint32_t kAllocationsPerCapacity = 128;
   Candidate* best = nullptr;
   float best_free_fraction = -1;
   for (Candidate& candidate : candidates_) {
@@ -62,7 +63,7 @@ std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::ui
     }
   }
   if (best == nullptr) return std::nullopt;
-  const std::uint32_t max_cost = std::min(best->free_cost, best->quota / kAllocationsPerQuota);
+  const std::uint32_t max_cost = std::min(best->free_cost, best->capacity / kAllocationsPerCapacity);
   const std::uint32_t call_count = std::clamp<std::uint64_t>(max_cost / std::max(cost, 1U), 1, max_call_count);
   best->free_cost -= call_count * cost;
   free_cost_ -= std::uint64_t{call_count} * cost;

@@ -35,7 +35,7 @@ class CapacityPlan {
   explicit CapacityPlan(std::span<const rules::Engine> engines);
 
   // Assigns 1 to `max_call_count` calls of `cost` to the least utilized engine that has room for one. Several calls get
-  // at most 1/128 of its quota: enough to share the search and the message to the engine, too little to unbalance it.
+  // at most 1/128 of its capacity: enough to share the search and one message, too little to unbalance the engine.
   std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count) {
     return assign_calls(cost, max_call_count, [](EngineIndex) { return true; });
   }
@@ -54,7 +54,7 @@ class CapacityPlan {
   struct Candidate {
     EngineIndex engine;
     std::uint32_t free_cost;
-    std::uint32_t quota;
+    std::uint32_t capacity;
     float inverse_quota;
   };
 

@@ -41,7 +41,7 @@ TEST(CapacityPlan, EngineLoadedAboveALoweredQuotaHasNoRoom) {
   EXPECT_FALSE(CapacityPlan(engines).assign_calls(1, 1));
 }
 
-TEST(CapacityPlan, AllocationIsLimitedByTheRequestTheQuotaAndTheFreeCost) {
+TEST(CapacityPlan, AllocationIsLimitedByTheRequestTheCapacityAndTheFreeCost) {
   auto engines = create_engines({12800});
   engines[0].calls.load = 12800 - 131;
   CapacityPlan plan(engines);
@@ -49,6 +49,14 @@ TEST(CapacityPlan, AllocationIsLimitedByTheRequestTheQuotaAndTheFreeCost) {
   EXPECT_EQ(plan.assign_calls(2, 1000)->call_count, 50U);
   EXPECT_EQ(plan.assign_calls(2, 1000)->call_count, 10U);
   EXPECT_EQ(plan.get_free_cost(), 1U);
+}
+
+TEST(CapacityPlan, SharingAnEngineDoesNotShrinkAllocations) {
+  auto engines = create_engines({150});
+  engines[0].record.set_capacity(12800);
+  CapacityPlan plan(engines);
+  EXPECT_EQ(plan.assign_calls(1, 1000)->call_count, 100U);
+  EXPECT_EQ(plan.assign_calls(1, 1000)->call_count, 50U);
 }
 
 TEST(PlanMoves, PlacesEmergencyCallsFirstThenTheMostCostly) {

@@ -12,6 +12,7 @@ inline std::vector<rules::Engine> create_engines(const std::vector<std::uint32_t
   for (std::uint32_t index = 0; index < quotas.size(); ++index) {
     engines[index].record.set_index(index);
     engines[index].record.set_incarnation(index + 1);
+    engines[index].record.set_capacity(quotas[index]);
     engines[index].record.set_quota(quotas[index]);
     engines[index].record.set_is_up(true);
   }
