@@ -118,11 +118,7 @@ void EngineLinks::deactivate_links() {
 void EngineLinks::encode_session_changes() {
   Transaction& transaction = state_.get_transaction();
   const rules::RuleTable& table = state_.get_table();
-  struct Changes {
-    std::vector<std::uint64_t> deleted_pin_tokens;
-    std::vector<const rules::Rule*> rules;
-  };
-  std::map<EngineIndex, Changes> changes_by_engine;
+  std::map<EngineIndex, std::vector<const rules::Rule*>> rules_by_engine;
   const std::span<const SessionChange> session_changes = transaction.session_changes;
   for (std::size_t index = 0; const auto& [pin, slot] : session_changes) {
     if (++index + 4 * kPrefetchDistance < session_changes.size()) {
@@ -132,31 +128,31 @@ void EngineLinks::encode_session_changes() {
     }
     const rules::Rule* rule = slot ? table.find_rule(*slot) : nullptr;
     if (rule != nullptr && rule->pin == pin) {
-      changes_by_engine[pin.engine].rules.push_back(rule);
-    } else {
-      changes_by_engine[pin.engine].deleted_pin_tokens.push_back(to_underlying(pin.token));
+      rules_by_engine[pin.engine].push_back(rule);
+    } else if (const auto connection = prepare_connection(pin.engine, /*is_urgent=*/false)) {
+      transaction.engine_messages.push_back({*connection, SessionDeletion{*active_epoch_, pin.token}});
     }
   }
   transaction.session_changes.clear();
 
-  for (const auto& [engine, changes] : changes_by_engine) {
-    const auto connection = connections_by_incarnation_.find(table.get_engine(engine).record.incarnation());
-    if (connection == connections_by_incarnation_.end()) continue;
-    if (Link& link = links_.at(connection->second); !link.is_reconciled) {
-      if (!changes.rules.empty() || activation_delay_ == 0s) activate_link(connection->second, link);
-      continue;
-    }
-    proto::RelayMessage message = create_message();
-    message.mutable_session_batch()->mutable_deleted_pin_tokens()->Add(changes.deleted_pin_tokens.begin(),
-                                                                       changes.deleted_pin_tokens.end());
-    std::span<const rules::Rule* const> rules = changes.rules;
-    do {
-      std::string payload = message.SerializeAsString();
+  for (const auto& [engine, engine_rules] : rules_by_engine) {
+    const auto connection = prepare_connection(engine, /*is_urgent=*/true);
+    if (!connection) continue;
+    for (std::span<const rules::Rule* const> rules = engine_rules; !rules.empty();) {
+      std::string payload = create_message().SerializeAsString();
       rules = rules.subspan(append_sessions(rules, state_.get_time(), payload));
-      transaction.engine_messages.push_back({connection->second, std::move(payload), changes.rules.empty()});
-      message.clear_session_batch();
-    } while (!rules.empty());
+      transaction.engine_messages.push_back({*connection, std::move(payload)});
+    }
   }
+}
+
+std::optional<ConnectionId> EngineLinks::prepare_connection(EngineIndex engine, bool is_urgent) {
+  const auto entry = connections_by_incarnation_.find(state_.get_table().get_engine(engine).record.incarnation());
+  if (entry == connections_by_incarnation_.end()) return std::nullopt;
+  Link& link = links_.at(entry->second);
+  if (link.is_reconciled) return entry->second;
+  if (is_urgent || activation_delay_ == 0s) activate_link(entry->second, link);
+  return std::nullopt;
 }
 
 void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {

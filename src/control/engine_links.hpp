@@ -39,7 +39,7 @@ class EngineLinks {
   void defer_activation();
   void deactivate_links();
 
-  // Turns the open transaction's session changes into one message per engine.
+  // Turns the open transaction's session changes into deletions, followed by one message of sessions per engine.
   void encode_session_changes();
 
   // Called once per probe round. Sends `demand` where it is due, and reports loads that fell toward a lowered quota.
@@ -83,6 +83,8 @@ class EngineLinks {
 
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
   void activate_link(ConnectionId connection, Link& link);
+  // Returns the connection if it is reconciled. Otherwise activates it, if `is_urgent` or activation_delay_ is over.
+  std::optional<ConnectionId> prepare_connection(EngineIndex engine, bool is_urgent);
   void reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory);
   void store_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);

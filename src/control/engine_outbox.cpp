@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "proto/engine.pb.h"
+
 namespace pomona::control {
 namespace {
 
@@ -11,12 +13,14 @@ constexpr Duration kMaxDelay = 50ms;
 }  // namespace
 
 void EngineOutbox::send_message(PendingEngineMessage message, TimePoint now) {
-  if (!message.may_wait) {
-    send_waiting_messages(message.connection);
-    return effects_.send_to_engine(message.connection, std::move(message.payload));
+  if (auto* payload = std::get_if<std::string>(&message.body)) {
+    send_waiting_deletions(message.connection);
+    return effects_.send_to_engine(message.connection, std::move(*payload));
   }
-  WaitingMessages& waiting = waiting_messages_[message.connection];
-  waiting.payloads.push_back(std::move(message.payload));
+  WaitingDeletions& waiting = waiting_deletions_[message.connection];
+  const auto& deletion = std::get<SessionDeletion>(message.body);
+  waiting.epoch = deletion.epoch;
+  waiting.pin_tokens.push_back(to_underlying(deletion.pin_token));
   waiting.deadline = std::min(waiting.deadline, now + kMinDelay);
   next_deadline_ = std::min(next_deadline_, waiting.deadline);
 }
@@ -24,19 +28,24 @@ void EngineOutbox::send_message(PendingEngineMessage message, TimePoint now) {
 void EngineOutbox::send_due_messages(TimePoint now) {
   while (next_deadline_ <= now) {
     const auto oldest =
-        std::ranges::min_element(waiting_messages_, {}, [](const auto& entry) { return entry.second.deadline; });
-    next_deadline_ = oldest == waiting_messages_.end() ? TimePoint::max() : oldest->second.deadline;
+        std::ranges::min_element(waiting_deletions_, {}, [](const auto& entry) { return entry.second.deadline; });
+    next_deadline_ = oldest == waiting_deletions_.end() ? TimePoint::max() : oldest->second.deadline;
     if (next_deadline_ > now) return;
-    send_waiting_messages(oldest->first);
+    send_waiting_deletions(oldest->first);
     // Several writes in a row would delay a setup, so the others wait for a later call, within limits.
     if (next_deadline_ > now - (kMaxDelay - kMinDelay)) return;
   }
 }
 
-void EngineOutbox::send_waiting_messages(ConnectionId connection) {
-  const auto entry = waiting_messages_.extract(connection);
+void EngineOutbox::send_waiting_deletions(ConnectionId connection) {
+  const auto entry = waiting_deletions_.extract(connection);
   if (entry.empty()) return;
-  for (std::string& payload : entry.mapped().payloads) effects_.send_to_engine(connection, std::move(payload));
+  const WaitingDeletions& waiting = entry.mapped();
+  proto::RelayMessage message;
+  message.set_epoch(to_underlying(waiting.epoch));
+  message.mutable_session_batch()->mutable_deleted_pin_tokens()->Add(waiting.pin_tokens.begin(),
+                                                                     waiting.pin_tokens.end());
+  effects_.send_to_engine(connection, message.SerializeAsString());
 }
 
 }  // namespace pomona::control

@@ -18,15 +18,16 @@ class EngineOutbox {
   void send_due_messages(TimePoint now);
 
  private:
-  struct WaitingMessages {
+  struct WaitingDeletions {
     TimePoint deadline = TimePoint::max();
-    std::vector<std::string> payloads;
+    Epoch epoch{};
+    std::vector<std::uint64_t> pin_tokens;
   };
 
-  void send_waiting_messages(ConnectionId connection);
+  void send_waiting_deletions(ConnectionId connection);
 
   Effects& effects_;
-  absl::btree_map<ConnectionId, WaitingMessages> waiting_messages_;
+  absl::btree_map<ConnectionId, WaitingDeletions> waiting_deletions_;
   // No deadline is earlier.
   TimePoint next_deadline_ = TimePoint::max();
 };

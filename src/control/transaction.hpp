@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 #include <vector>
 
 #include "control/effects.hpp"
@@ -16,11 +17,15 @@ struct PendingResponse {
   bool includes_statistics = false;
 };
 
+struct SessionDeletion {
+  Epoch epoch{};
+  PinToken pin_token{};
+};
+
 struct PendingEngineMessage {
   ConnectionId connection{};
-  std::string payload;
-  // It only deletes sessions, so no audio depends on it.
-  bool may_wait = false;
+  // A string is a serialized RelayMessage.
+  std::variant<std::string, SessionDeletion> body;
 };
 
 struct PendingEvent {
