@@ -87,8 +87,8 @@ class Controller {
   ResponseQueue responses_{config_, effects_};
   ReplicatedTable state_{config_, responses_};
   replication::Replica replica_{config_.replication, state_};
-  EngineLinks engine_links_{config_, state_, effects_};
   EngineOutbox engine_outbox_{effects_};
+  EngineLinks engine_links_{config_, state_, engine_outbox_, effects_};
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
   std::optional<TokenGenerator> tokens_;

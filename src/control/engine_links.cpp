@@ -120,7 +120,7 @@ void EngineLinks::encode_session_changes() {
   const rules::RuleTable& table = state_.get_table();
   std::map<EngineIndex, std::vector<const rules::Rule*>> rules_by_engine;
   const std::span<const SessionChange> session_changes = transaction.session_changes;
-  for (std::size_t index = 0; const auto& [pin, slot] : session_changes) {
+  for (std::size_t index = 0; const auto& [pin, slot, has_call_ended] : session_changes) {
     if (++index + 4 * kPrefetchDistance < session_changes.size()) {
       if (const auto next = session_changes[index + 4 * kPrefetchDistance].slot) table.prefetch_slot(*next);
       if (const auto next = session_changes[index + 2 * kPrefetchDistance].slot)
@@ -130,7 +130,7 @@ void EngineLinks::encode_session_changes() {
     if (rule != nullptr && rule->pin == pin) {
       rules_by_engine[pin.engine].push_back(rule);
     } else if (const auto connection = prepare_connection(pin.engine, /*is_urgent=*/false)) {
-      transaction.engine_messages.push_back({*connection, SessionDeletion{*active_epoch_, pin.token}});
+      transaction.engine_messages.push_back({*connection, SessionDeletion{*active_epoch_, pin.token, has_call_ended}});
     }
   }
   transaction.session_changes.clear();
@@ -176,6 +176,7 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
     proto::RelayMessage message = create_message();
     *message.mutable_demand() = demand;
     message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
+    outbox_.send_waiting_deletions(connection);
     effects_.send_to_engine(connection, message.SerializeAsString());
     if (!link.silence) link.request_time = state_.get_time();
     link.silence = link.silence.value_or(0s);

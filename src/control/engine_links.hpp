@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "control/engine_outbox.hpp"
 #include "control/replicated_table.hpp"
 #include "proto/engine.pb.h"
 
@@ -26,8 +27,8 @@ struct SessionFailure {
 // the active reconciliation, sessions and quotas.
 class EngineLinks {
  public:
-  EngineLinks(const Config& config, ReplicatedTable& state, Effects& effects)
-      : config_(config), state_(state), effects_(effects) {}
+  EngineLinks(const Config& config, ReplicatedTable& state, EngineOutbox& outbox, Effects& effects)
+      : config_(config), state_(state), outbox_(outbox), effects_(effects) {}
 
   Result<> handle_message(ConnectionId connection, std::string_view payload);
   void handle_disconnection(ConnectionId connection);
@@ -103,6 +104,7 @@ class EngineLinks {
 
   const Config& config_;
   ReplicatedTable& state_;
+  EngineOutbox& outbox_;
   Effects& effects_;
   std::optional<Epoch> active_epoch_;
   // Until engines are activated without need, counted in rounds.

@@ -7,8 +7,11 @@
 namespace pomona::control {
 namespace {
 
-constexpr Duration kMinDelay = 25ms;
-constexpr Duration kMaxDelay = 50ms;
+// A call that has moved has two sessions until the deletion arrives.
+constexpr Duration kMovedCallDelay = 25ms;
+// Longer than the interval between two Demands, so these deletions normally need no write of their own.
+constexpr Duration kEndedCallDelay = 75ms;
+constexpr Duration kMaxExtraDelay = 25ms;
 
 }  // namespace
 
@@ -21,7 +24,7 @@ void EngineOutbox::send_message(PendingEngineMessage message, TimePoint now) {
   const auto& deletion = std::get<SessionDeletion>(message.body);
   waiting.epoch = deletion.epoch;
   waiting.pin_tokens.push_back(to_underlying(deletion.pin_token));
-  waiting.deadline = std::min(waiting.deadline, now + kMinDelay);
+  waiting.deadline = std::min(waiting.deadline, now + (deletion.has_call_ended ? kEndedCallDelay : kMovedCallDelay));
   next_deadline_ = std::min(next_deadline_, waiting.deadline);
 }
 
@@ -33,7 +36,7 @@ void EngineOutbox::send_due_messages(TimePoint now) {
     if (next_deadline_ > now) return;
     send_waiting_deletions(oldest->first);
     // Several writes in a row would delay a setup, so the others wait for a later call, within limits.
-    if (next_deadline_ > now - (kMaxDelay - kMinDelay)) return;
+    if (next_deadline_ > now - kMaxExtraDelay) return;
   }
 }
 

@@ -16,6 +16,7 @@ class EngineOutbox {
 
   void send_message(PendingEngineMessage message, TimePoint now);
   void send_due_messages(TimePoint now);
+  void send_waiting_deletions(ConnectionId connection);
 
  private:
   struct WaitingDeletions {
@@ -23,8 +24,6 @@ class EngineOutbox {
     Epoch epoch{};
     std::vector<std::uint64_t> pin_tokens;
   };
-
-  void send_waiting_deletions(ConnectionId connection);
 
   Effects& effects_;
   absl::btree_map<ConnectionId, WaitingDeletions> waiting_deletions_;

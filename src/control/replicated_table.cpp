@@ -102,7 +102,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
 
 void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
-  if (rule.pin.is_set()) transaction_.session_changes.push_back({rule.pin});
+  if (rule.pin.is_set()) transaction_.session_changes.push_back({.pin = rule.pin, .has_call_ended = true});
 }
 
 void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {

@@ -20,6 +20,7 @@ struct PendingResponse {
 struct SessionDeletion {
   Epoch epoch{};
   PinToken pin_token{};
+  bool has_call_ended = false;
 };
 
 struct PendingEngineMessage {
@@ -38,6 +39,7 @@ struct PendingEvent {
 struct SessionChange {
   rules::Pin pin;
   std::optional<LegSlot> slot;
+  bool has_call_ended = false;
 };
 
 // The effects of one log entry, which are withheld until it is committed.

@@ -157,7 +157,8 @@ class TableBackend : public api::Backend, private control::Effects {
   control::ReplicatedTable state_{config_, responses_};
   control::TokenGenerator tokens_{"secret", GroupId{0}, Epoch{1}};
   control::Counters counters_;
-  control::EngineLinks links_{config_, state_, *this};
+  control::EngineOutbox outbox_{*this};
+  control::EngineLinks links_{config_, state_, outbox_, *this};
   control::CallService calls_{config_, state_, responses_, links_, tokens_, counters_};
   api::RelayStatus status_{"relay-0", GroupId{0}, api::Role::active, Epoch{3}, "relay-0", {"relay-2", "relay-1"},
                            {},        true};

@@ -22,7 +22,8 @@ void handle_messages(const std::string& input) {
   DiscardedEffects effects;
   ResponseQueue responses(config, effects);
   ReplicatedTable state(config, responses);
-  EngineLinks links(config, state, effects);
+  EngineOutbox outbox(effects);
+  EngineLinks links(config, state, outbox, effects);
   links.activate_links(Epoch{1});
 
   // Connection 0 starts registered; connection 1 takes over after each error.
