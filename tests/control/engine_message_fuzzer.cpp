@@ -2,20 +2,11 @@
 #include <absl/strings/str_split.h>
 
 #include "control/engine_links.hpp"
+#include "tests/control/discarded_effects.hpp"
 #include "tests/support/engine_registration.hpp"
 
 namespace pomona::control {
 namespace {
-
-class DiscardedEffects final : public Effects {
- public:
-  void send_to_peer(RelayId /*peer*/, std::string /*message*/) override {}
-  void send_to_engine(ConnectionId /*connection*/, std::string /*message*/) override {}
-  void send_to_dataplane(dataplane::Command /*command*/) override {}
-  void send_response(RequestId /*request*/, Response /*response*/) override {}
-  void report_progress(failover::Progress /*progress*/) override {}
-  void report_event(Event /*event*/) override {}
-};
 
 void handle_messages(const std::string& input) {
   const Config config{.virtual_endpoints = {.address_count = 1, .port_count = 128}};
