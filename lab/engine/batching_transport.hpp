@@ -2,16 +2,16 @@
 
 #include <memory>
 
-#include "common/time.hpp"
 #include "engine/transport.hpp"
+#include "lab/engine/batch_schedule.hpp"
 
 namespace pomona::lab {
 
-// Implements cluster.engine_batch_ms: transmits once per `interval`, and receives without delay.
+// Transmits only complete batches of `schedule`, and receives without delay.
 class BatchingTransport final : public engine::Transport {
  public:
-  BatchingTransport(std::unique_ptr<engine::Transport> transport, Duration interval)
-      : transport_(std::move(transport)), interval_(interval) {}
+  BatchingTransport(std::unique_ptr<engine::Transport> transport, const BatchSchedule& schedule)
+      : transport_(std::move(transport)), schedule_(schedule) {}
 
   std::span<const engine::Datagram> receive_datagrams() override { return transport_->receive_datagrams(); }
 
@@ -21,19 +21,14 @@ class BatchingTransport final : public engine::Transport {
   }
 
   void transmit_datagrams() override {
-    const TimePoint now = Clock::now();
-    if (now < next_transmit_time_) return;
-    // Rounding up to the engine's tick must not lengthen the mean interval.
-    next_transmit_time_ = std::max(next_transmit_time_, now - interval_ / 2) + interval_;
-    transport_->transmit_datagrams();
+    if (schedule_.is_batch_complete()) transport_->transmit_datagrams();
   }
 
   int get_descriptor() const override { return transport_->get_descriptor(); }
 
  private:
   std::unique_ptr<engine::Transport> transport_;
-  Duration interval_;
-  TimePoint next_transmit_time_;
+  const BatchSchedule& schedule_;
 };
 
 }  // namespace pomona::lab

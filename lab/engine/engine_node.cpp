@@ -35,14 +35,13 @@ engine::RuntimeOptions make_runtime_options(const ClusterPlan& plan, const Engin
 }
 
 std::vector<std::unique_ptr<engine::Transport>> make_transports(const std::vector<std::unique_ptr<port::Port>>& ports,
-                                                                Ipv4Address media_address, Duration batch_interval) {
+                                                                Ipv4Address media_address,
+                                                                const BatchSchedule& schedule) {
   std::vector<std::unique_ptr<engine::Transport>> transports;
   for (const auto& port : ports) {
     for (std::size_t queue_index = 0; queue_index < port->get_queue_count(); ++queue_index) {
-      transports.push_back(std::make_unique<engine::FrameTransport>(*port, queue_index, media_address));
-      if (batch_interval > 0s) {
-        transports.back() = std::make_unique<BatchingTransport>(std::move(transports.back()), batch_interval);
-      }
+      transports.push_back(std::make_unique<BatchingTransport>(
+          std::make_unique<engine::FrameTransport>(*port, queue_index, media_address), schedule));
     }
   }
   return transports;
@@ -56,11 +55,12 @@ class EngineNode final : public Node {
         engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory(),
                  [this](const engine::SessionAddress& address, const std::string& reason) {
                    loop_.post_task([=, this] { runtime_.report_session_failure(address, reason); });
-                 }},
+                 },
+                 plan.scenario.cluster.engine_batch_ms * 1ms},
                 records_),
         ports_(open_node_ports(plan, node)),
         runtime_(loop_, make_config(plan, node), options,
-                 make_transports(ports_, node.media_address, plan.scenario.cluster.engine_batch_ms * 1ms), engine_) {
+                 make_transports(ports_, node.media_address, engine_.get_batch_schedule()), engine_) {
     if (!options.runs_loop_on_media_thread) control_thread_ = loop_.start_thread("engine-control");
   }
 

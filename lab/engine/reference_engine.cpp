@@ -15,6 +15,7 @@ TimePoint to_lab_time(TimePoint now) { return now + lab_clock_offset.load(std::m
 
 ReferenceEngine::ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records)
     : random_(config.seed),
+      batch_schedule_(config.batch_interval),
       prompts_(config.prompt_directory, disk_thread_),
       audio_resources_{disk_thread_, prompts_, config.recording_directory, config.handle_failure},
       traffic_(config.engine_index, config.seed, records, [this](const packet::TunnelHeader& header, std::size_t size) {
@@ -77,9 +78,9 @@ void ReferenceEngine::handle_unmatched_packet(const packet::TunnelPacket& tunnel
 }
 
 void ReferenceEngine::handle_tick(TimePoint now, engine::MediaOutput& output) {
+  const TimePoint lab_time = to_lab_time(batch_schedule_.start_tick(now));
   if (is_stalled_) return;
   output_ = &output;
-  const TimePoint lab_time = to_lab_time(now);
   for (int batch = 0; batch < kMaxSendBatchesPerTick; ++batch) {
     if (traffic_.send_due_packets(lab_time) > lab_time) break;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/engine/audio_call.hpp"
+#include "lab/engine/batch_schedule.hpp"
 #include "lab/traffic/engine_traffic.hpp"
 
 namespace pomona::lab {
@@ -12,6 +13,7 @@ struct ReferenceEngineConfig {
   std::filesystem::path recording_directory;
   // Called on the media thread.
   engine::FailureHandler handle_failure;
+  Duration batch_interval{};
 };
 
 // Serves load calls, whose engine_parameters hold a CallProfile, with tagged payloads, and all others with real audio.
@@ -28,6 +30,7 @@ class ReferenceEngine final : public engine::Application {
   void handle_unmatched_packet(const packet::TunnelPacket& tunnel, TimePoint now) override;
   void handle_tick(TimePoint now, engine::MediaOutput& output) override;
   bool is_healthy(TimePoint) const override { return !is_stalled_; }
+  const BatchSchedule& get_batch_schedule() const { return batch_schedule_; }
 
   // Any thread may call these.
   void set_media_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
@@ -46,6 +49,7 @@ class ReferenceEngine final : public engine::Application {
   };
 
   std::mt19937_64 random_;
+  BatchSchedule batch_schedule_;
   audio::DiskThread disk_thread_;
   audio::PromptLibrary prompts_;
   AudioResources audio_resources_;

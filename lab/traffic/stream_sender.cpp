@@ -49,6 +49,8 @@ TimePoint StreamSender::send_due_packets(TimePoint now, const LegRoute& route, S
 
 TimePoint StreamSender::send_with_events(TimePoint now, const LegRoute& route, SenderContext& context) {
   if (now >= end_time_) return kNever;
+  // The end of an engine's batch can precede the start of the stream.
+  if (first_send_time_ == kNever && now < audio_time_) return audio_time_;
   const StreamSchedule schedule(profile_, stream_);
   if (now >= audio_time_ && audio_time_ < digit_time_) {
     send_scheduled_audio(schedule, now, route, context);
