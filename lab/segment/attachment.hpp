@@ -23,7 +23,7 @@ struct Attachment {
   Endpoint remote;
   // If set, it carries the frames, and `socket` only keepalives and wake-ups. Changes while every worker is locked.
   std::unique_ptr<port::SharedLink> link;
-  // Between two datagrams that one worker sends to the queue, unless the first is full.
+  // Between two datagrams that one worker sends to the queue, unless the second is full or unusually large.
   Duration min_send_interval{};
   // Datagrams that precede all unread ones. Between a worker's rounds it is empty, or its first frame
   // names an epoch that the guard has not learned.

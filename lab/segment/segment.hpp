@@ -31,7 +31,7 @@ struct SegmentConfig {
   // A busy thread starts one round of receiving and sending per interval, or per two if it sends to many queues. See
   // journal/segment-transport.md.
   Duration batch_interval = 400us;
-  // Frames for a listed port wait until this long after the previous datagram.
+  // Frames for a listed port wait until this long after the previous datagram, unless they arrive in a burst.
   std::map<MacAddress, Duration> min_send_intervals;
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
   // Applies to the input and output queues. See kMaxTransitDelay.

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <cmath>
 #include <ranges>
 
 namespace pomona::lab {
@@ -13,6 +14,9 @@ constexpr Duration kInputDelayMargin = 5ms;
 // queue would then only add delay, so the second limit applies. See journal/packet-rate.md.
 constexpr Duration kOverloadThreshold = 200ms;
 constexpr Duration kMaxInputDelayInOverload = 10ms;
+// A datagram of this many times the mean size holds the backlog of a stall, which more waiting would lengthen.
+constexpr double kBurstSizeRatio = 1.75;
+constexpr double kDatagramSizeWeight = 0.125;
 
 bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
   // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
@@ -179,7 +183,9 @@ void SegmentWorker::flush_output() {
 
 std::size_t SegmentWorker::flush_due_output(TimePoint now) {
   return std::erase_if(unflushed_outputs_, [&](Output* output) {
-    if (output->next_send_time > now) return false;
+    const auto size = static_cast<double>(output->writer.get_datagram().size());
+    if (output->next_send_time > now && size < kBurstSizeRatio * output->mean_datagram_size) return false;
+    output->mean_datagram_size = std::lerp(output->mean_datagram_size, size, kDatagramSizeWeight);
     output->next_send_time = now + output->attachment->min_send_interval;
     send_datagram(*output);
     return true;

@@ -32,7 +32,8 @@ class SegmentWorker final : private FrameSink {
   // Forwards or drops every frame of the backlog. Only this function lets the guard learn an epoch.
   void forward_backlog(Attachment& input);
   void flush_output();
-  // Like flush_output, but observes each queue's min_send_interval. Returns the number of datagrams sent.
+  // Like flush_output, but observes each queue's min_send_interval, except for a burst. Returns the number of
+  // datagrams sent.
   std::size_t flush_due_output(TimePoint now);
   // Returns when a delayed frame or a waiting datagram is next due.
   TimePoint get_deadline();
@@ -45,6 +46,8 @@ class SegmentWorker final : private FrameSink {
     port::DatagramWriter writer;
     port::SocketClock::time_point oldest_arrival_time = port::SocketClock::time_point::max();
     TimePoint next_send_time;
+    // A moving average, in bytes.
+    double mean_datagram_size = 0;
     port::RingWriter::Cursor cursor;
   };
 

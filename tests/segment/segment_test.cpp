@@ -226,6 +226,18 @@ TEST_F(SegmentWorkerTest, DropsFramesThatExceedTheTransitDelayBeforeOrAfterSwitc
   EXPECT_EQ(worker.get_forwarder().get_counters()[SegmentCounter::expired_datagrams], 2U);
 }
 
+TEST_F(SegmentWorkerTest, OnlyABurstIsSentBeforeTheMinimumInterval) {
+  attachments[get_attachment_index(1, 0)]->min_send_interval = 20ms;
+  const auto count_sent_datagrams = [&](int frame_count, Duration time) {
+    for (int index = 0; index < frame_count; ++index) attachments[0]->socket->send_datagram(writer.get_datagram());
+    worker.forward_batch(*attachments[0]);
+    return worker.flush_due_output(TimePoint{time});
+  };
+  for (Duration time = 0ms; time <= 1s; time += 20ms) ASSERT_EQ(count_sent_datagrams(3, time), 1U);
+  EXPECT_EQ(count_sent_datagrams(4, 1001ms), 0U);
+  EXPECT_EQ(count_sent_datagrams(5, 1002ms), 1U);
+}
+
 TEST(TapPort, ALinuxHostAnswersArp) {
   const BridgeNamespace network;
   if (!network.is_available()) GTEST_SKIP() << "a TAP interface needs root";
