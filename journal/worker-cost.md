@@ -87,5 +87,15 @@ In memory, unless stated:
 | UDP: receive batches of 400 KiB | 148 | 147 |
 | UDP: datagrams of 65,507 bytes, which only loopback carries unfragmented | 148 | 143 |
 
+Shared memory adds about 35 ns to both forwarders, which I took for stalls that could overlap the packet path. These trials of a few
+lines each were not committed. Family 25, medians of 14 runs, four at a time, each between 6.4 and 10.8 M packets/s:
+
+| Variant | Reference | Variant, M packets/s |
+|---|---|---|
+| Prefetch only the first 2.3 KiB of a datagram in advance | 9.0 | 9.3 |
+| 64-byte instead of 16-byte non-temporal stores | 9.0 | 8.2 |
+| Batches of one datagram; of two | 9.0 | 8.4; 8.3 |
+| Prefetch the next batch, 256 bytes per forwarded frame, up to 5 or 8 datagrams ahead | 8.8 | 8.1; 9.0 |
+
 The remaining 447 instructions are spread evenly. Output headers stored per stream would save perhaps 50, for a second cache
 miss per packet and 15 MiB; that was not built.
