@@ -101,7 +101,11 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
     executor_->deferred_proposals.push_back(*proposal);
     if (proposal->is_urgent) commit_deferred_mappings(now);
   }
-  if (const auto* report = std::get_if<dataplane::LegIdle>(&event)) executor_->calls.handle_idle_leg(*report, now);
+  // An SBC sends nothing before it has the response, so a delayed one restarts the idle timers.
+  if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
+      report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
+    executor_->calls.handle_idle_leg(*report, now);
+  }
   if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && dataplane_role_.is_active &&
                                                                       reply->sequence_number >= first_active_probe_ &&
                                                                       reply->epoch == assignment_.epoch) {

@@ -6,7 +6,7 @@
 namespace pomona::control {
 
 void ResponseQueue::add_transaction(Transaction& transaction) {
-  Drain drain{.endpoints = std::move(transaction.released_endpoints)};
+  Drain drain{.creation_time = last_poll_time_, .endpoints = std::move(transaction.released_endpoints)};
   for (PendingResponse& pending : transaction.responses) {
     if (pending.waits_for_drain) {
       drain.responses.push_back(std::move(pending));
@@ -50,7 +50,16 @@ void ResponseQueue::handle_statistics(const dataplane::LegStatisticsReply& reply
   }
 }
 
+TimePoint ResponseQueue::get_last_delay_time(TimePoint now) const {
+  constexpr Duration kMaxBarrierDuration = 1s;
+  const bool has_late_drain =
+      !drains_.empty() && now > drains_.front().creation_time + kMaxBarrierDuration + config_.drain_interval;
+  return has_late_drain || !held_responses_.empty() ? now : last_delay_time_;
+}
+
 void ResponseQueue::send_drained_responses(TimePoint now) {
+  last_poll_time_ = now;
+  last_delay_time_ = get_last_delay_time(now);
   while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now) {
     Drain& drain = drains_.front();
     for (const Endpoint remote : drain.endpoints) drain_counts_.prefetch_value(remote);
@@ -64,6 +73,7 @@ void ResponseQueue::send_drained_responses(TimePoint now) {
 
 void ResponseQueue::resume_responses(TimePoint now) {
   if (!std::exchange(is_holding_, false)) return;
+  last_delay_time_ = get_last_delay_time(now);
   for (std::size_t index = 0; index < started_drain_count_; ++index) {
     drains_[index].deadline = now + config_.drain_interval;
   }

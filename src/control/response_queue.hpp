@@ -39,12 +39,16 @@ class ResponseQueue {
   // Ends the hold, and answers all that it held with `response` instead.
   void replace_held_responses(const Response& response);
 
+  // Returns the last time at which a response was waiting for a fence or a stalled thread.
+  TimePoint get_last_delay_time(TimePoint now) const;
   std::size_t get_held_count() const { return held_responses_.size() + draining_response_count_; }
 
  private:
   struct Drain {
     std::uint64_t barrier = 0;
     TimePoint deadline = TimePoint::max();
+    // At most one poll before the drain was added.
+    TimePoint creation_time;
     std::vector<Endpoint> endpoints;
     std::vector<PendingResponse> responses;
   };
@@ -52,6 +56,8 @@ class ResponseQueue {
   const Config& config_;
   Effects& effects_;
   bool is_holding_ = false;
+  TimePoint last_poll_time_;
+  TimePoint last_delay_time_ = TimePoint::min();
   std::vector<PendingResponse> held_responses_;
   std::uint64_t last_barrier_ = 0;
   std::deque<Drain> drains_;

@@ -188,6 +188,26 @@ TEST_F(RequestTest, OnlySilentCallsThatAreNotOnHoldAreReapedAndATakeoverRestarts
   EXPECT_EQ(execute_request(GetCall{silent.id()}).outcome, Outcome::not_found);
 }
 
+TEST_F(RequestTest, IdleTimeoutCountsFromADelayedAcknowledgment) {
+  proto::Call call = border.describe_call(1);
+  execute_request(CreateCall{call});
+  // This setup reuses the endpoint, so its response waits for the drain interval.
+  call.set_id(border.describe_call(1).id());
+  call.set_request_order(call.request_order() + 1);
+  std::optional<Outcome> outcome;
+  border.send_request(CreateCall{call}, [&](const Response& response) { outcome = response.outcome; });
+  scheduler.advance_time(20ms);
+  for (const HostIndex host : cluster.list_standby_hosts()) faults.pause_host(host, 70s);
+  cluster.get_relay(cluster.get_active_host()).stall_control_thread(70s);
+  scheduler.advance_time(69s);
+  ASSERT_FALSE(outcome);
+  scheduler.advance_time(55s);
+  EXPECT_THAT(outcome, testing::Optional(testing::AnyOf(Outcome::ok, Outcome::duplicate)));
+  EXPECT_EQ(execute_request(GetCall{call.id()}).outcome, Outcome::ok);
+  scheduler.advance_time(15s);
+  EXPECT_EQ(execute_request(GetCall{call.id()}).outcome, Outcome::not_found);
+}
+
 // rtpengine issue 303.
 TEST_F(RequestTest, CallsOutlastEveryTimerAfterATakeoverWithoutASecondGap) {
   proto::Call held = border.describe_call(2);

@@ -23,6 +23,7 @@ class RelayProcess final : public Process, private control::Effects {
   failover::Member get_member() const { return member_; }
   control::Status get_status() const { return controller_.get_status(); }
   const std::vector<control::Event>& get_events() const { return events_; }
+  void stall_control_thread(Duration duration) { control_thread_.stall_thread(duration); }
   void stall_worker(std::size_t worker_index, Duration duration);
   // Returns the index of the stalled thread.
   std::size_t stall_random_thread(Duration duration);
