@@ -175,6 +175,11 @@ Verdict Stream::propose_digit(const DigitAnchor& digit, bool ends_anchor, Stream
   if (!mapping_ || local_.is_position_inherited) {
     mapping.checkpoint = make_checkpoint(hot_.highest_sequence + 1, get_next_timestamp(now), now);
   }
+  if (ends_anchor || !is_anchored()) {
+    // Without an anchor, record_outage cannot stop this band, and no audio needs it to move.
+    mapping.checkpoint.sequence = hot_.highest_sequence + 1;
+    mapping.checkpoint.packets_per_kilosecond = 0;
+  }
   if (std::exchange(local_.is_position_inherited, false)) mapping.band = Band::provisional;
   propose_mapping(mapping, now);
   return Verdict::hold;

@@ -107,6 +107,17 @@ TEST_P(StallTest, ReportedOutageBoundsTheSequenceStep) {
   advance_time(0ms);
 }
 
+TEST_P(StallTest, OutageAfterOnlyADigitFromANewEngineBoundsTheSequenceStep) {
+  change_engine();
+  advance_time(20ms);
+  ASSERT_EQ(send_packet(source.make_event(1, context.now, 0)), Verdict::hold);
+  ASSERT_TRUE(output.back().event);
+  context.now += stall_duration;
+  take_over();
+  stream.record_outage(stall_duration, context);
+  advance_time(0ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(Durations, StallTest, testing::Values(100, 280, 400, 1000, 14'000, 100'000));
 
 }  // namespace
