@@ -32,14 +32,14 @@ class Cluster {
   void trace_status() const;
 
   Environment environment;
+  // With a further `cost`, less than the capacity of the largest engine would be free.
+  bool is_pool_full(std::uint32_t cost = 1) const;
 
  private:
   // No promise covers the calls of a group once every relay in its view is dead.
   void detect_table_loss(std::size_t group);
   Duration maintain_connections();
   bool is_group_settled(std::size_t group) const;
-  // No more than the capacity of the largest engine is free.
-  bool is_pool_full() const;
 
   std::deque<RelayProcess> relay_processes_;
   std::deque<EngineProcess> engine_processes_;

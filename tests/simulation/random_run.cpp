@@ -84,14 +84,18 @@ class RandomRun {
       call.set_cost(1 + scheduler_.draw_index(2));
       call.set_is_emergency(scheduler_.draw_event(0.2));
       const bool must_succeed = checker_.get_expectations().forbids_refusals;
-      border.start_call(call, [this, must_succeed, id = call.id(),
-                               start_time = scheduler_.get_time()](const control::Response& response) {
-        if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
-        const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals;
-        if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome))) return;
-        cluster_.trace_status();
-        throw Violation(fmt::format("liveness: call {} failed: {}", id, response.message));
-      });
+      border.start_call(
+          call, [this, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
+                 start_time = scheduler_.get_time()](const control::Response& response) {
+            if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
+            const bool may_refuse =
+                !must_succeed || !checker_.get_expectations().forbids_refusals ||
+                (!is_emergency && response.outcome == control::Outcome::no_capacity && cluster_.is_pool_full(cost));
+            if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome)))
+              return;
+            cluster_.trace_status();
+            throw Violation(fmt::format("liveness: call {} failed: {}", id, response.message));
+          });
     }
     return scheduler_.draw_duration(60ms);
   }
