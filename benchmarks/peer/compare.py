@@ -56,10 +56,18 @@ def read_resident_kib(pid: int) -> float:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize() / 1024
 
 
+def confine_to_one_core(pid: int) -> None:
+    """Also removes the lab's SCHED_RR: Linux stops all real-time threads of a saturated core for 50 ms per second."""
+    for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+        if os.sched_getscheduler(thread_id) == os.SCHED_RR:
+            os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
+        os.sched_setaffinity(thread_id, [max(os.sched_getaffinity(0))])
+
+
 def measure_forwarding(deployment: Deployment) -> Figures:
     pid = deployment.active_pid
     idle_kib = read_resident_kib(pid)
-    run_command("taskset", "--all-tasks", "--cpu-list", "--pid", str(max(os.sched_getaffinity(0))), str(pid))
+    confine_to_one_core(pid)
     with run_client(deployment, calls=FORWARDING_CALL_COUNT, window=PACKET_WINDOW_SIZE, duration_s=3) as totals:
         initial_cpu_seconds = read_cpu_seconds(pid)
     delivered_per_s = totals["received_count"] / (read_cpu_seconds(pid) - initial_cpu_seconds)
