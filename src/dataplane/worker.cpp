@@ -24,7 +24,8 @@ Duration Worker::poll_queues() {
   const Epoch fenced_epoch = context_.config.is_behind_guard ? shared.fenced_epoch.load() : active_epoch_;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
   if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) {
-    fence_time_ = context_.config.is_behind_guard ? shared.fence_time.load() : context_.now;
+    // This worker may have been stalled since worker 0 got the first probe reply.
+    fence_time_ = shared.fenced_epoch == fenced_epoch ? shared.fence_time.load() : context_.now;
   }
   const Duration poll_interval = context_.now - previous_poll_time;
   remaining_discard_time_ -= std::min({poll_interval, kMaxDiscardTimePerPoll, remaining_discard_time_});

@@ -33,10 +33,14 @@ class FencingTest : public testing::Test, protected RelayHarness {
   // Sends a probe and returns the engine's reply.
   Frame probe_engine(Epoch engine_epoch, std::string_view secret = "secret") {
     submit_command(SendProbes{++probe_count_});
+    return make_probe_reply(engine_epoch, sent.probes.back().header.source, secret);
+  }
+
+  Frame make_probe_reply(Epoch engine_epoch, Endpoint destination, std::string_view secret = "secret") const {
     Frame payload(packet::kProbeReplySize);
     packet::write_probe_reply(payload.data(), {kGroup, engine_epoch, get_last_probe().echo, Incarnation{8}, 44},
                               kEngine.address, {secret, packet::kProbeKeyPurpose});
-    return make_udp_frame(kEngine, kFirstTunnelPort, sent.probes.back().header.source, payload);
+    return make_udp_frame(kEngine, kFirstTunnelPort, destination, payload);
   }
 
   const SetLeg leg = make_leg(1);
@@ -271,6 +275,20 @@ TEST_F(FencingTest, DoesNotDateATakeoverByAClockReadingFromBeforeAStall) {
   run_until_idle();
   EXPECT_GT(sent.to_remote.at(0).get_rtp_header().timestamp,
             continuity::to_ticks(90ms + continuity::kTimestampBand, 8000));
+}
+
+TEST_F(FencingTest, WorkerThatIsStalledDuringTheTakeoverDoesNotWidenTheBand) {
+  submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
+  probe_engine(kEpoch);
+  dataplane.set_lease(kEpoch, TimePoint::max());
+  dataplane.submit_command(SetRole{true, kEpoch});
+  inject_frame(make_probe_reply(kEpoch, {config.endpoint_space.first_address, sent.probes.back().header.source.port}));
+  dataplane.poll_worker(0);
+  now += 80s;
+  run_until_idle();
+  probe_engine(kEpoch);
+  receive_media(1);
+  EXPECT_LT(sent.to_remote.at(0).get_rtp_header().sequence_number, 1000);
 }
 
 TEST_F(FencingTest, ProposesAgainAfterACanceledSwitchover) {
