@@ -282,6 +282,7 @@ TEST_F(FencingTest, WorkerThatIsStalledDuringTheTakeoverDoesNotWidenTheBand) {
   probe_engine(kEpoch);
   dataplane.set_lease(kEpoch, TimePoint::max());
   dataplane.submit_command(SetRole{true, kEpoch});
+  dataplane.poll_worker(0);
   inject_frame(make_probe_reply(kEpoch, {config.endpoint_space.first_address, sent.probes.back().header.source.port}));
   dataplane.poll_worker(0);
   now += 80s;
