@@ -128,7 +128,78 @@ blamed hosts shared among the virtual machines, but eight one-group labs at the 
 alternating with 433,886 and 433,051 for the fleet. (Four of those 16 labs, all above 73,000 setups/s, had gaps above 100 ms.)
 
 So the shared pool costs 13 to 18%. A group there has up to 60 engines instead of 20, each with a write of deletions every 25 ms and
-a `Demand` every 50 ms, and it also serves visits. That was not profiled. Sending deletions with the `Demand` is the first thing to try.
+a `Demand` every 50 ms, and it also serves visits.
+
+### What the shared pool cost
+
+On one machine, one group reached 129,000 setups/s with 20 engines and 67,000 with 60 engines of a third of the capacity. `ss`
+counted 9,300 and 16,000 writes/s to the engines, far more than those intervals explain. The outbox kept the deadline of deletions that
+had already left with a session. That deadline flushed later deletions early, and each flush started another deadline.
+
+Three saturated groups that share 60 engines on one machine, in thousands of setups/s. Each row includes those above, and the rows alternated:
+
+| Change | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| None | 214 | 199 | 177 |
+| A deadline ends when its deletions leave | 285 | 274 | 254 |
+| A run of calls is 1/128 of the engine's capacity, not of the group's quota there | 312 | 321 | 324 |
+| Waiting deletions are one message, not one per log entry | 315 | 296 | 207 |
+| Deletions of ended calls wait for the next `Demand` | 314 | 299 | 213 |
+
+The machine slowed down during round 3: the next run, of unchanged code, had half its earlier rate. The last change, which had been my
+first guess, shows no gain in throughput, nor does the one before it. I kept both because they remove work per engine. No session waits longer than before.
+
+One group with 20 engines gains nothing measurable (125 / 135 / 68 before, 123 / 95 / 104 after), although its writes fall from
+5,500–8,600 per second to 2,600–3,200. With all changes, 20 and 60 full-sized engines gave 102 and 100, with 12% and 15% of the control thread in `sendto`.
+
+On a new set of virtual machines, summed over the labs that ran at the same time:
+
+| Groups per lab | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Round 1 | 565 | 572 | 551 | 571 |
+| Round 2 | 580 | 545 | 550 | 554 |
+| Round 3 | 499 | 544 | 472 | 511 |
+
+One run of the previous code with 8 groups, after round 3, gave 500. That is within these machines' drift, so they show that growth is
+now linear, but not how much of that the changes caused.
+
+An earlier round is not in the table. My script started most of its labs at the wrong time. The five that finished reached 67 and 61 (one group; passed), 126, 263 and
+523 (2, 4 and 8 groups; failed on 4, 377 and 745 gaps of up to 121, 283 and 979 ms). Every example was in one group, whose segment's machine had
+76% as much steal time as CPU time. I replaced the seven machines with 40% or more, once, before all other runs.
+
+## What batching added to a stall
+
+The gap of 101.5 ms came from a stall of 77 ms. `engine_batch_ms = 20` could add a whole interval in each direction. An engine's
+tick drifted against its batches, so streams near a boundary alternated between two. And after a stall, the segment sent the first frame
+at once and made the rest of the backlog wait.
+
+One machine, UDP, with the active paused for 55 ms eight times per run. The worst gap of each of three alternating runs:
+
+| Change | Worst gap, ms | Mean of the 24 pauses, ms |
+|---|---|---|
+| None | 73 / 74 / 70 | 64 |
+| A packet's due time decides its batch | 67 / 65 / 67 | 60 |
+| And the segment sends an unusually large datagram at once | 58 / 60 / 56 | 55 |
+
+My first version of the second row failed all six runs that had it: a session that started just after a boundary left its schedule.
+
+The three runs of `machine_faults.toml` on 212 machines were decided in advance, and are in [scaling.md](../docs/scaling.md#machine-faults).
+No established call had a gap above 100 ms outside the faults, but two runs failed on one stream each:
+
+- Seed 1: a call was set up just after the rack's power loss, on a healthy engine and relay. Its session started 2 ms
+  after the acknowledgment, its first packet was lost, and audio arrived after 176 ms. Its group re-pinned 6,300 calls meanwhile. I did not find the cause.
+- Seed 3: a call lost one packet in the partition and was re-pinned. During start-up it had opened a session on one of the partitioned engines, and
+  26 ms later one on another, 204 ms after its acknowledgment. Presumably that was the original session, delayed on its connection. The checker orders
+  pins by the sessions' start times, so it took the call for unaffected. I left the checker as it is.
+
+## One group with the default timers
+
+Two of the [three runs](../docs/scaling.md#one-group-with-the-default-timers) had a false takeover, one of them while a returning relay caught up. A lease of 12 ms is
+too short for this tunnel.
+
+The gap of 258 ms was a second re-pin: a survivor did not answer on its control connection for 200 ms after it was sent its sessions. I suspected BBR's pacing, but the
+lowest rate that `ss` showed was 587 Mbit/s. I then suspected a receive window below the 60,000-byte MSS, but 1,800 bursts of that size on test
+connections took at most 54 ms, with or without a larger buffer. The cause is unknown.
 
 ## The start-up that hung
 
