@@ -76,6 +76,7 @@ class StreamAnalyzer {
     Interruption interruption{.changes_path = changes_receiver};
     if (previous_sender != nullptr && next_sender != nullptr) {
       interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
+      if (previous.epoch != next.epoch) interruption.takeover_time = evidence_.find_takeover_time(call_, next.epoch);
       interruption.has_stale_sender = next_sender < previous_sender && !is_injected(next, 0, next.send_time);
     }
     if (next_sender == nullptr || next.send_time > range_.end) {

@@ -267,6 +267,49 @@ TEST_F(GapCheck, ListsALongGapOnlyUnderTheFaultThatAllowsIt) {
   EXPECT_EQ(report.faults[1].shared_streams, 2);
 }
 
+// Most of these streams send nothing between a relay crash and the events after it.
+class SparseGapCheck : public GapCheck {
+ protected:
+  SparseGapCheck() {
+    for (int count = 0; count < 90; ++count) start_call({.interval_us = 2'000'000});
+    advance_time(5s);
+    apply_fault(FaultAction::kill, get_relay(), 500ms);
+  }
+
+  void take_over_after(Duration outage) {
+    advance_time(outage, drop_packet);
+    ++epoch;
+    advance_time(1s);
+  }
+
+  Violations count_final_violations() {
+    advance_time(3s);
+    return count_violations();
+  }
+};
+
+TEST_F(SparseGapCheck, AcceptsAShortUnplannedTakeoverAfterTheDeadline) {
+  take_over_after(50ms);
+  take_over_after(60ms);
+  EXPECT_EQ(count_final_violations(), Violations{});
+}
+
+TEST_F(SparseGapCheck, RejectsALongUnplannedTakeoverAfterTheDeadline) {
+  take_over_after(50ms);
+  take_over_after(160ms);
+  EXPECT_GT(count_final_violations().recovery_deadline_misses, 0U);
+}
+
+TEST_F(SparseGapCheck, RejectsATakeoverJustAfterTheDeadline) {
+  take_over_after(560ms);
+  EXPECT_GT(count_final_violations().recovery_deadline_misses, 0U);
+}
+
+TEST_F(SparseGapCheck, RejectsATakeoverLongAfterTheDeadline) {
+  take_over_after(900ms);
+  EXPECT_GT(count_final_violations().recovery_deadline_misses, 0U);
+}
+
 TEST_F(GapCheck, RequiresScaledPacketsAfterTheDeadline) {
   for (int count = 0; count < 50; ++count) start_call({.interval_us = 400'000, .silence_fraction = count % 2 * 0.5F});
   advance_time(2s);
