@@ -10,7 +10,7 @@ namespace pomona::lab {
 
 struct DeferredDatagram {
   std::vector<std::uint8_t> body;
-  port::SocketClock::time_point arrival_time;
+  TimePoint arrival_time;
 };
 
 // The segment's end of one queue of one port. One worker receives from it; all workers send through it.

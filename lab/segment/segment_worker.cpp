@@ -108,7 +108,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
       ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
       continue;
     }
-    if (port::SocketClock::now() - datagram.arrival_time >
+    if (Clock::now() - datagram.arrival_time >
         (is_overloaded_ ? kMaxInputDelayInOverload : max_transit_delay_ - kInputDelayMargin)) {
       ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
       continue;
@@ -162,8 +162,7 @@ void SegmentWorker::deliver_frame(PortIndex egress, std::uint32_t queue_index, B
     send_datagram(output);
     buffer = output.writer.allocate_frame(frame.size());
   }
-  output.oldest_arrival_time =
-      std::min(output.oldest_arrival_time, arrival_time_ ? *arrival_time_ : port::SocketClock::now());
+  output.oldest_arrival_time = std::min(output.oldest_arrival_time, arrival_time_ ? *arrival_time_ : Clock::now());
   std::memcpy(buffer, frame.data(), frame.size());
 }
 
@@ -199,7 +198,7 @@ TimePoint SegmentWorker::get_deadline() {
 }
 
 void SegmentWorker::send_datagram(Output& output) {
-  const port::SocketClock::time_point now = port::SocketClock::now();
+  const TimePoint now = Clock::now();
   if (now - output.oldest_arrival_time > max_transit_delay_) {
     ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
   } else if (const auto& link = output.attachment->link) {
@@ -209,7 +208,7 @@ void SegmentWorker::send_datagram(Output& output) {
     output.attachment->socket->send_datagram(output.writer.get_datagram());
   }
   output.writer.clear_frames();
-  output.oldest_arrival_time = port::SocketClock::time_point::max();
+  output.oldest_arrival_time = TimePoint::max();
 }
 
 }  // namespace pomona::lab

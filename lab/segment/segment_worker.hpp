@@ -44,7 +44,7 @@ class SegmentWorker final : private FrameSink {
   struct Output {
     const Attachment* attachment;
     port::DatagramWriter writer;
-    port::SocketClock::time_point oldest_arrival_time = port::SocketClock::time_point::max();
+    TimePoint oldest_arrival_time = TimePoint::max();
     TimePoint next_send_time;
     // A moving average, in bytes.
     double mean_datagram_size = 0;
@@ -70,7 +70,7 @@ class SegmentWorker final : private FrameSink {
   std::vector<std::unique_ptr<Output>> outputs_;
   std::vector<Output*> unflushed_outputs_;
   // Of the datagram being forwarded. Unset for frames whose configured delay has ended.
-  std::optional<port::SocketClock::time_point> arrival_time_;
+  std::optional<TimePoint> arrival_time_;
   // Since when every round has left input unread.
   TimePoint saturation_start_time_ = TimePoint::max();
   bool is_overloaded_ = false;

@@ -27,11 +27,15 @@ std::array<std::uint32_t, SK_MEMINFO_VARS> get_memory_information(int descriptor
   return values;
 }
 
-SocketClock::time_point read_timestamp(const msghdr& message) {
-  timespec time{};
+TimePoint read_timestamp(const msghdr& message, TimestampConverter& converter) {
   const cmsghdr* control = CMSG_FIRSTHDR(&message);
-  if (control != nullptr && control->cmsg_type == SCM_TIMESTAMPNS) std::memcpy(&time, CMSG_DATA(control), sizeof(time));
-  return SocketClock::time_point(time.tv_sec * 1s + time.tv_nsec * 1ns);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return {};
+  timespec time{};
+  std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+  // In this order, a stall between the two readings cannot make a datagram look newer.
+  const TimePoint now = Clock::now();
+  return converter.convert_timestamp(TimestampConverter::WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns),
+                                     std::chrono::system_clock::now(), now);
 }
 
 // A call that reports the ICMP error of an earlier datagram transfers nothing, so it is repeated once.
@@ -109,7 +113,8 @@ std::span<const ReceivedDatagram> DatagramReceiver::receive_datagrams(const Data
                    .msg_controllen = control.size()};
     const ssize_t size = transfer_datagram([&] { return recvmsg(socket.get_descriptor(), &message, 0); });
     if (size < 0) break;
-    datagrams_.push_back({to_endpoint(source), MutableBytes(&buffer_[batch_size_], size), read_timestamp(message)});
+    datagrams_.push_back({to_endpoint(source), MutableBytes(&buffer_[batch_size_], size),
+                          read_timestamp(message, timestamp_converter_)});
   }
   return {datagrams_.data(), datagrams_.size()};
 }

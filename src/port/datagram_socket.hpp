@@ -6,6 +6,7 @@
 
 #include "port/descriptor.hpp"
 #include "port/segment_datagram.hpp"
+#include "port/timestamp_converter.hpp"
 
 namespace pomona::port {
 
@@ -36,13 +37,11 @@ class DatagramSocket {
   std::atomic<std::uint64_t> transmit_drop_count_ = 0;
 };
 
-using SocketClock = std::chrono::system_clock;
-
 struct ReceivedDatagram {
   Endpoint source;
   MutableBytes bytes;
   // When the kernel received it, if the socket has timestamps enabled.
-  SocketClock::time_point arrival_time;
+  TimePoint arrival_time;
 };
 
 // Receives batches that stay in the L2 cache while they are processed. See journal/packet-rate.md.
@@ -59,6 +58,7 @@ class DatagramReceiver {
 
   // Zeroed, so that a standby has taken the page faults before a takeover.
   std::unique_ptr<std::uint8_t[]> buffer_ = std::make_unique<std::uint8_t[]>(kFullBatchSize + kMaxDatagramSize);
+  TimestampConverter timestamp_converter_;
   // In bytes.
   std::size_t batch_size_ = 0;
   boost::container::static_vector<ReceivedDatagram, kMaxDatagramCount> datagrams_;

@@ -53,7 +53,7 @@ class SegmentQueue final : public Queue {
   void transmit_frames() override {
     if (!writer_.has_frames()) return;
     if (link_) {
-      link_->get_writer().write_datagram(cursor_, writer_.get_datagram(), SocketClock::now());
+      link_->get_writer().write_datagram(cursor_, writer_.get_datagram(), Clock::now());
       if (link_->get_writer().take_wake_request()) socket_.send_datagram(keepalive_);
     } else {
       socket_.send_datagram(writer_.get_datagram());

@@ -14,7 +14,7 @@
 namespace pomona::port {
 namespace {
 
-constexpr std::size_t kTimestampSize = sizeof(SocketClock::time_point);
+constexpr std::size_t kTimestampSize = sizeof(TimePoint);
 // A cache line, so that the writer of a datagram does not disturb the reader of the previous one.
 constexpr std::size_t kRecordAlignment = 64;
 constexpr std::uint64_t kReservedChunk = std::numeric_limits<std::uint64_t>::max();
@@ -92,12 +92,12 @@ RingWriter::RingWriter(const Descriptor& file, const RingLayout& layout)
   }
 }
 
-void RingWriter::write_datagram(Cursor& cursor, Bytes datagram, SocketClock::time_point now) {
+void RingWriter::write_datagram(Cursor& cursor, Bytes datagram, TimePoint now) {
   check_invariant(datagram.size() <= kMaxRingDatagramSize, "a datagram has at most kMaxRingDatagramSize bytes");
   if (!append_record(cursor, datagram, now)) ++storage_.get_header().drop_count;
 }
 
-bool RingWriter::append_record(Cursor& cursor, Bytes datagram, SocketClock::time_point now) {
+bool RingWriter::append_record(Cursor& cursor, Bytes datagram, TimePoint now) {
   const std::size_t record_size = boost::alignment::align_up(kTimestampSize + datagram.size(), kRecordAlignment);
   if ((!cursor.chunk_index || cursor.used_size + record_size > kRingChunkSize) && !replace_chunk(cursor)) return false;
   const std::uint32_t offset = *cursor.chunk_index * kRingChunkSize + cursor.used_size;

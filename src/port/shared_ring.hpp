@@ -16,7 +16,7 @@ namespace pomona::port {
 inline constexpr std::size_t kRingChunkSize = 64 << 10;
 inline constexpr std::size_t kRingDescriptorCount = 8192;
 // With its timestamp, a quarter of a chunk.
-inline constexpr std::size_t kMaxRingDatagramSize = kRingChunkSize / 4 - sizeof(SocketClock::time_point);
+inline constexpr std::size_t kMaxRingDatagramSize = kRingChunkSize / 4 - sizeof(TimePoint);
 
 struct RingDescriptor {
   // Of the timestamp, which the datagram follows.
@@ -87,13 +87,13 @@ class RingWriter {
   RingWriter(const Descriptor& file, const RingLayout& layout);
 
   // Drops `datagram` if the ring is full. It has at most kMaxRingDatagramSize bytes. Thread-safe.
-  void write_datagram(Cursor& cursor, Bytes datagram, SocketClock::time_point now);
+  void write_datagram(Cursor& cursor, Bytes datagram, TimePoint now);
   // Returns true once for each RingReader::request_wake. Call it after write_datagram.
   bool take_wake_request();
   std::uint64_t get_drop_count() const { return storage_.get_header().drop_count; }
 
  private:
-  bool append_record(Cursor& cursor, Bytes datagram, SocketClock::time_point now);
+  bool append_record(Cursor& cursor, Bytes datagram, TimePoint now);
   bool replace_chunk(Cursor& cursor);
   bool publish_descriptor(Cursor& cursor, RingDescriptor descriptor);
 
