@@ -103,8 +103,9 @@ Evidence::Evidence(const RunLog& log) : processes(log.records.size()) {
     call.gaps = take_call_items(remaining_gaps, call.profile.call, &GapEvidence::stream);
     for (const GapEvidence& gap : call.gaps) {
       if (gap.previous.epoch == gap.next.epoch) continue;
-      const TimePoint time = std::min(find_takeover_time(call, gap.next.epoch), gap.next.send_time);
-      takeover_times_[{call.process->node->groups.front(), gap.next.epoch}] = time;
+      TimePoint& time =
+          takeover_times.try_emplace({call.process->node->groups.front(), gap.next.epoch}, kNever).first->second;
+      time = std::min(time, gap.next.send_time);
     }
   }
 }
@@ -147,11 +148,6 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
 const CallEvidence* Evidence::find_call(CallNumber number) const {
   const auto call = std::ranges::lower_bound(calls, number, {}, get_number);
   return call != calls.end() && call->profile.call == number ? &*call : nullptr;
-}
-
-TimePoint Evidence::find_takeover_time(const CallEvidence& call, std::uint16_t epoch) const {
-  const auto entry = takeover_times_.find({call.process->node->groups.front(), epoch});
-  return entry == takeover_times_.end() ? kNever : entry->second;
 }
 
 bool Evidence::is_loss_injected(const PayloadTag& tag) const {

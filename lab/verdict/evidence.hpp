@@ -84,14 +84,13 @@ class Evidence {
   bool is_disorder_injected(const AnomalyRecord& anomaly) const;
   // Returns whether the packet arrived after a later one.
   bool has_arrived_late(const PayloadTag& tag) const;
-  // Returns the send time of the earliest packet that arrived under `epoch` in the group of `call`, or kNever if no gap
-  // record has one.
-  TimePoint find_takeover_time(const CallEvidence& call, std::uint16_t epoch) const;
 
   std::vector<ProcessEvidence> processes;
   std::vector<CallEvidence> calls;
   std::vector<LegEvidence> legs;
   std::vector<AnomalyEvidence> anomalies;
+  // By group index and epoch: the earliest send time of a packet that followed one of another epoch.
+  std::map<std::pair<std::uint32_t, std::uint16_t>, TimePoint> takeover_times;
   // Indexed by ImpairmentEffect.
   std::array<std::uint64_t, 3> impaired_packet_counts{};
 
@@ -102,8 +101,6 @@ class Evidence {
   void load_process(const RunLog& log, const NodeRecords& records, ProcessEvidence& process);
 
   std::vector<GapEvidence> gaps_;
-  // By group index and epoch.
-  std::map<std::pair<std::uint32_t, std::uint16_t>, TimePoint> takeover_times_;
   PacketIndex injected_losses_;
   PacketIndex injected_disorders_;
   PacketIndex late_arrivals_;

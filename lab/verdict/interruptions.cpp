@@ -76,8 +76,12 @@ class StreamAnalyzer {
     Interruption interruption{.changes_path = changes_receiver};
     if (previous_sender != nullptr && next_sender != nullptr) {
       interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
-      if (previous.epoch != next.epoch) interruption.takeover_time = evidence_.find_takeover_time(call_, next.epoch);
       interruption.has_stale_sender = next_sender < previous_sender && !is_injected(next, 0, next.send_time);
+    } else if (previous_sender != nullptr) {
+      // No packet follows that could show a re-pin.
+      interruption.changes_path = std::ranges::any_of(call_.find_sessions(), [&](const LegEvidence& session) {
+        return session.lifetime.start > previous.arrival_time;
+      });
     }
     if (next_sender == nullptr || next.send_time > range_.end) {
       add_unserved_time(previous, range_.end, interruption);

@@ -14,8 +14,6 @@ struct Interruption {
   std::vector<TimePoint> loss_times;
   // The relay or the engine changed.
   bool changes_path = false;
-  // If the relay changed: when the group's audio began to flow through the new one.
-  TimePoint takeover_time = kNever;
   // The audio is from an engine session that an earlier packet's session had replaced.
   bool has_stale_sender = false;
 };

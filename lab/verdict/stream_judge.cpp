@@ -5,15 +5,6 @@
 namespace pomona::lab {
 namespace {
 
-// Returns whether `outage` lies within the gap that a takeover may cause, and that gap begins after the deadline of
-// `window`. Had the audio been missing since the deadline, other streams would have lost packets in between.
-bool is_due_to_later_takeover(TimeRange outage, TimePoint takeover_time, const FaultWindow& window) {
-  if (takeover_time == kNever) return false;
-  const TimePoint earliest_loss_time = std::max(takeover_time, outage.end) - kMaxUnaffectedGap;
-  return std::min(takeover_time, outage.start) >= earliest_loss_time &&
-         earliest_loss_time > window.deadline + kMaxUnaffectedGap;
-}
-
 // Judges the streams of one acknowledged call.
 class StreamJudge {
  public:
@@ -124,6 +115,18 @@ class StreamJudge {
     return interruption.range.end <= recovery->end + call_.profile.get_ptime() || interruption.gap <= kMaxUnaffectedGap;
   }
 
+  // Returns whether `outage` lies within the gap that a takeover may cause, and that gap begins well after the deadline
+  // of `window`. Had the audio been missing since the deadline, other streams would have lost packets in between.
+  bool is_due_to_later_takeover(TimeRange outage, const FaultWindow& window) const {
+    return std::ranges::any_of(judgment_.evidence.takeover_times, [&](const auto& entry) {
+      const auto& [group_and_epoch, time] = entry;
+      const TimePoint earliest_loss_time = std::max(time, outage.end) - kMaxUnaffectedGap;
+      return group_and_epoch.first == call_.process->node->groups.front() &&
+             std::min(time, outage.start) >= earliest_loss_time &&
+             earliest_loss_time > window.deadline + kMaxUnaffectedGap;
+    });
+  }
+
   void judge_scaled_losses(StreamId stream, const Interruption& interruption,
                            std::span<const TimePoint> unexplained_losses) {
     const std::span<const TimePoint> losses = unexplained_losses.empty() ? interruption.loss_times : unexplained_losses;
@@ -144,7 +147,7 @@ class StreamJudge {
       // A takeover or re-pin that no fault caused is judged as on a full-rate stream, not against an old deadline.
       const TimePoint previous_packet_time = interruption.loss_times.front() - call_.profile.get_interval();
       const auto is_missed = [&](const FaultWindow& window) {
-        if (is_due_to_later_takeover(outage, interruption.takeover_time, window)) return false;
+        if (is_due_to_later_takeover(outage, window)) return false;
         return window.deadline < outage.end && (!interruption.changes_path || window.deadline > previous_packet_time);
       };
       // Nor is the start of a call whose request was outstanding until about the deadline.

@@ -267,6 +267,21 @@ TEST_F(GapCheck, ListsALongGapOnlyUnderTheFaultThatAllowsIt) {
   EXPECT_EQ(report.faults[1].shared_streams, 2);
 }
 
+TEST_F(GapCheck, AcceptsAnUnplannedRepinThatLosesAScaledStreamsLastPacket) {
+  FakeCall& call = start_call({.interval_us = 2'000'000});
+  advance_time(3s);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  advance_time(5s);
+  for (bool has_dropped = false; !has_dropped;) {
+    advance_time(20ms, [&](FakePacket& packet) {
+      has_dropped |= packet.is_dropped = !packet.is_to_border && packet.is_audio();
+    });
+  }
+  pin_call(call, 1);
+  advance_time(500ms);
+  EXPECT_EQ(count_violations().recovery_deadline_misses, 0U);
+}
+
 // Most of these streams send nothing between a relay crash and the events after it.
 class SparseGapCheck : public GapCheck {
  protected:
@@ -292,6 +307,12 @@ TEST_F(SparseGapCheck, AcceptsAShortUnplannedTakeoverAfterTheDeadline) {
   take_over_after(50ms);
   take_over_after(60ms);
   EXPECT_EQ(count_final_violations(), Violations{});
+}
+
+TEST_F(SparseGapCheck, AcceptsAShortUnplannedTakeoverThatLosesAStreamsLastPacket) {
+  take_over_after(50ms);
+  take_over_after(60ms);
+  EXPECT_EQ(count_violations(), Violations{});
 }
 
 TEST_F(SparseGapCheck, RejectsALongUnplannedTakeoverAfterTheDeadline) {
