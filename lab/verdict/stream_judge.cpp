@@ -115,15 +115,28 @@ class StreamJudge {
     return interruption.range.end <= recovery->end + call_.profile.get_ptime() || interruption.gap <= kMaxUnaffectedGap;
   }
 
-  // Returns whether `outage` lies within the gap that a takeover may cause, and that gap begins well after the deadline
-  // of `window`. Had the audio been missing since the deadline, other streams would have lost packets in between.
-  bool is_due_to_later_takeover(TimeRange outage, const FaultWindow& window) const {
+  // Returns whether `outage` lies within the gap that a takeover or a re-pin may cause, and that gap begins well after
+  // the deadline of `window`. Had the audio been missing since the deadline, other streams would have lost packets in
+  // between.
+  bool is_due_to_later_failover(TimeRange outage, const FaultWindow& window) const {
+    const auto explains_outage = [&](TimePoint time) {
+      const TimePoint earliest_loss_time = std::max(time, outage.end) - kMaxUnaffectedGap;
+      return std::min(time, outage.start) >= earliest_loss_time &&
+             earliest_loss_time > window.deadline + kMaxUnaffectedGap;
+    };
+    const std::span<const LegEvidence> sessions = call_.find_sessions();
+    for (std::size_t index = 1; index < sessions.size(); ++index) {
+      // Leaving the failed engine, or a session that started too late, is a late recovery of this call alone.
+      const LegEvidence& previous = sessions[index - 1];
+      if (!has_target(judgment_.log.faults[window.fault_index], previous.process->node) &&
+          previous.lifetime.start <= window.deadline && previous.lifetime.end >= outage.start - kMaxUnaffectedGap &&
+          explains_outage(sessions[index].lifetime.start)) {
+        return true;
+      }
+    }
     return std::ranges::any_of(judgment_.evidence.takeover_times, [&](const auto& entry) {
       const auto& [group_and_epoch, time] = entry;
-      const TimePoint earliest_loss_time = std::max(time, outage.end) - kMaxUnaffectedGap;
-      return group_and_epoch.first == call_.process->node->groups.front() &&
-             std::min(time, outage.start) >= earliest_loss_time &&
-             earliest_loss_time > window.deadline + kMaxUnaffectedGap;
+      return group_and_epoch.first == call_.process->node->groups.front() && explains_outage(time);
     });
   }
 
@@ -147,7 +160,7 @@ class StreamJudge {
       // A takeover or re-pin that no fault caused is judged as on a full-rate stream, not against an old deadline.
       const TimePoint previous_packet_time = interruption.loss_times.front() - call_.profile.get_interval();
       const auto is_missed = [&](const FaultWindow& window) {
-        if (is_due_to_later_takeover(outage, window)) return false;
+        if (is_due_to_later_failover(outage, window)) return false;
         return window.deadline < outage.end && (!interruption.changes_path || window.deadline > previous_packet_time);
       };
       // Nor is the start of a call whose request was outstanding until about the deadline.

@@ -331,6 +331,40 @@ TEST_F(SparseGapCheck, RejectsATakeoverLongAfterTheDeadline) {
   EXPECT_GT(count_final_violations().recovery_deadline_misses, 0U);
 }
 
+// The call is re-pinned when it loses its first packet after a fault's deadline.
+class SparseRepinCheck : public GapCheck {
+ protected:
+  std::uint64_t count_misses_after_killing(const NodePlan& node) {
+    FakeCall& call = start_call({.interval_us = 2'000'000});
+    advance_time(3s);
+    advance_to_next_packet(false);
+    apply_fault(FaultAction::kill, node, 300ms);
+    advance_to_next_packet(true);
+    pin_call(call, 1);
+    advance_time(5s);
+    return std::ranges::count_if(judge_records().examples, [](const ViolationExample& example) {
+      return example.counter == "recovery_deadline_misses" &&
+             example.description.find("to engine") != std::string::npos;
+    });
+  }
+
+ private:
+  void advance_to_next_packet(bool is_dropped) {
+    for (bool has_packet = false; !has_packet;) {
+      advance_time(20ms, [&](FakePacket& packet) {
+        if (packet.is_to_border || !packet.is_audio()) return;
+        has_packet = true;
+        packet.is_dropped = is_dropped;
+      });
+    }
+    advance_time(20ms);
+  }
+};
+
+TEST_F(SparseRepinCheck, AcceptsLeavingAHealthyEngine) { EXPECT_EQ(count_misses_after_killing(get_relay()), 0U); }
+
+TEST_F(SparseRepinCheck, RejectsLeavingTheFailedEngine) { EXPECT_EQ(count_misses_after_killing(plan.engines[0]), 1U); }
+
 TEST_F(GapCheck, RequiresScaledPacketsAfterTheDeadline) {
   for (int count = 0; count < 50; ++count) start_call({.interval_us = 400'000, .silence_fraction = count % 2 * 0.5F});
   advance_time(2s);
