@@ -10,7 +10,8 @@ using ErrorCode = boost::system::error_code;
 
 // A DELETE waits for the drain interval, so 50,000 teardowns per second keep about 5,000 requests in flight.
 constexpr std::size_t kMaxRequestsInFlight = 8192;
-// No request is dispatched while this many bytes wait to be written.
+// No request is dispatched while this many bytes wait to be written. The bodies that HEAD omits count too, since this
+// also bounds the duration of one handler, which may run on the control thread.
 constexpr std::size_t kMaxQueuedOutputSize = 64 << 10;
 constexpr std::size_t kMaxQueuedEventSize = 2 << 20;
 // Comments at this interval keep proxies from closing an idle event stream.
@@ -102,7 +103,8 @@ bool Connection::dispatch_request() {
   }
   const Concurrency concurrency = classify_request(*request);
   const bool may_overlap = concurrency == concurrency_ && concurrency != Concurrency::exclusive;
-  if (slots_.size() >= (may_overlap ? kMaxRequestsInFlight : 1) || queued_output_.size() >= kMaxQueuedOutputSize) {
+  if (slots_.size() >= (may_overlap ? kMaxRequestsInFlight : 1) ||
+      queued_output_.size() + omitted_body_size_ >= kMaxQueuedOutputSize) {
     return false;
   }
   concurrency_ = concurrency;
@@ -131,7 +133,10 @@ void Connection::serialize_responses() {
     const ResponseSlot& slot = slots_.front();
     const HttpResponse& response = *slot.response;
     serialize_response(response, slot.keeps_alive && !response.is_event_stream, queued_output_);
-    if (slot.omits_body) queued_output_.resize(queued_output_.size() - response.body.size());
+    if (slot.omits_body) {
+      queued_output_.resize(queued_output_.size() - response.body.size());
+      omitted_body_size_ += response.body.size();
+    }
     if (response.is_event_stream) state_ = slot.omits_body ? State::closing : State::streaming_events;
   }
 }
@@ -181,6 +186,7 @@ void Connection::start_read() {
 void Connection::start_write() {
   if (!active_output_.empty() || queued_output_.empty()) return;
   active_output_.swap(queued_output_);
+  omitted_body_size_ = 0;
   write_start_time_ = Clock::now();
   auto handler = [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
     self->active_output_.clear();

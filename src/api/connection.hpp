@@ -77,6 +77,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Concurrency concurrency_ = Concurrency::exclusive;
 
   std::string queued_output_;
+  // The sum over the HEAD responses in queued_output_.
+  std::size_t omitted_body_size_ = 0;
   // Not empty while a write is in progress.
   std::string active_output_;
 

@@ -63,6 +63,22 @@ TEST_F(Connection, AnswersHeadOfHttp10WithoutBodyAndCloses) {
   EXPECT_THAT(client.read_text(), AllOf(StartsWith("HTTP/1.1 200"), EndsWith("\r\n\r\n")));
 }
 
+TEST_F(Connection, BodiesThatHeadOmitsCountTowardTheOutputLimit) {
+  std::atomic<bool> has_read_response = false;
+  std::atomic<int> collection_count = 0;
+  backend.format_metrics = [&] {
+    EXPECT_TRUE(++collection_count == 1 || wait_until([&] { return has_read_response.load(); }));
+    return std::string(64 << 10, '#');
+  };
+  server.emplace(config, backend);
+  PipeliningClient client(server->get_port());
+  client.write_text(format_request("GET /healthz") + format_request("HEAD /metrics") + format_request("HEAD /metrics"));
+  EXPECT_EQ(client.read_response().result_int(), 200);
+  has_read_response = true;
+  EXPECT_TRUE(wait_until([&] { return collection_count == 2; }));
+  server.reset();
+}
+
 TEST_F(Connection, RejectsMalformedAndOversizedRequests) {
   const std::string padding(100'000, 'a');
   const std::string chunked = "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";

@@ -16,6 +16,8 @@ class TableBackend : public api::Backend, private control::Effects {
   static constexpr std::uint32_t kEngineCapacity = 500'000;
   static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 1000};
 
+  std::function<std::string()> format_metrics = [] { return "pomona_calls 0\n"; };
+
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
     calls_.set_has_standby(true);
@@ -45,7 +47,7 @@ class TableBackend : public api::Backend, private control::Effects {
     return status_;
   }
 
-  std::string collect_metrics() override { return "pomona_calls 0\n"; }
+  std::string collect_metrics() override { return format_metrics(); }
 
   void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) override {
     api::RelayStatus status = get_status();
