@@ -77,14 +77,13 @@ class StreamAnalyzer {
     if (previous_sender != nullptr && next_sender != nullptr) {
       interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
       interruption.has_stale_sender = next_sender < previous_sender && !is_injected(next, 0, next.send_time);
-    } else if (previous_sender != nullptr) {
-      // No packet follows that could show a re-pin.
-      interruption.changes_path = std::ranges::any_of(call_.find_sessions(), [&](const LegEvidence& session) {
-        return session.lifetime.start > previous.arrival_time;
-      });
     }
     if (next_sender == nullptr || next.send_time > range_.end) {
       add_unserved_time(previous, range_.end, interruption);
+      // No packet follows that could show a re-pin.
+      if (previous_sender != nullptr && next_sender == nullptr) {
+        interruption.changes_path = is_lost_in_repin(previous, interruption.loss_times);
+      }
       split_at_silence(interruption, range_.end);
       interruption.range.end = range_.end;
     } else {
@@ -101,6 +100,14 @@ class StreamAnalyzer {
       add_delay(previous, next, interruption);
     }
     store_interruption(std::move(interruption));
+  }
+
+  // Returns whether a session started after `previous`, and within kMaxUnaffectedGap of the first of `loss_times`.
+  bool is_lost_in_repin(const Reception& previous, std::span<const TimePoint> loss_times) const {
+    return !loss_times.empty() && std::ranges::any_of(call_.find_sessions(), [&](const LegEvidence& session) {
+      const TimePoint time = session.lifetime.start;
+      return time > previous.arrival_time && std::chrono::abs(time - loss_times.front()) <= kMaxUnaffectedGap;
+    });
   }
 
   // Stores the losses that precede sender silence as an interruption of their own, if the silence lasts until

@@ -267,19 +267,50 @@ TEST_F(GapCheck, ListsALongGapOnlyUnderTheFaultThatAllowsIt) {
   EXPECT_EQ(report.faults[1].shared_streams, 2);
 }
 
-TEST_F(GapCheck, AcceptsAnUnplannedRepinThatLosesAScaledStreamsLastPacket) {
-  FakeCall& call = start_call({.interval_us = 2'000'000});
-  advance_time(3s);
-  apply_fault(FaultAction::kill, get_relay(), 500ms);
-  advance_time(5s);
-  for (bool has_dropped = false; !has_dropped;) {
-    advance_time(20ms, [&](FakePacket& packet) {
-      has_dropped |= packet.is_dropped = !packet.is_to_border && packet.is_audio();
-    });
+// A scaled stream has recovered from a relay crash, and later loses its last packet.
+class LastPacketCheck : public GapCheck {
+ protected:
+  LastPacketCheck() {
+    advance_time(3s);
+    apply_fault(FaultAction::kill, get_relay(), 500ms);
+    advance_time(5s);
   }
+
+  void advance_to_next_packet(bool is_dropped) {
+    for (bool has_sent = false; !has_sent;) {
+      advance_time(20ms, [&](FakePacket& packet) {
+        if (packet.is_to_border || !packet.is_audio()) return;
+        has_sent = true;
+        packet.is_dropped = is_dropped;
+      });
+    }
+  }
+
+  FakeCall& call = start_call({.interval_us = 2'000'000});
+};
+
+TEST_F(LastPacketCheck, AcceptsALossDuringAnUnplannedRepin) {
+  advance_to_next_packet(/*is_dropped=*/true);
   pin_call(call, 1);
   advance_time(500ms);
   EXPECT_EQ(count_violations().recovery_deadline_misses, 0U);
+}
+
+TEST_F(LastPacketCheck, RejectsALossLongAfterAnUnplannedRepin) {
+  advance_to_next_packet(/*is_dropped=*/false);
+  advance_time(1s);
+  pin_call(call, 1);
+  advance_to_next_packet(/*is_dropped=*/true);
+  advance_time(500ms);
+  EXPECT_EQ(count_violations().recovery_deadline_misses, 1U);
+}
+
+TEST_F(LastPacketCheck, RejectsALossLongBeforeAnUnplannedRepin) {
+  advance_to_next_packet(/*is_dropped=*/true);
+  advance_time(1s);
+  pin_call(call, 1);
+  advance_time(500ms);
+  EXPECT_EQ(count_violations().recovery_deadline_misses, 1U);
 }
 
 // Most of these streams send nothing between a relay crash and the events after it.
