@@ -13,7 +13,7 @@ from calls import Client
 from cluster import Cluster
 from media import Sender
 from record import FORGED_EPOCH, Assertion, Endpoint, parse_endpoint
-from signaling import format_http_request
+from signaling import REQUEST_TIMEOUT_S, format_http_request
 
 # No call uses this port, so the checker reports anything that arrives on it.
 UNSIGNALED_PORT = 9000
@@ -110,3 +110,19 @@ async def send_bad_http(cluster: Cluster, client: Client, random: Random) -> Non
     client.recorder.add_event(Assertion(time.time(), "a request is served beside slow connections", status == 200))
     for writer in writers:
         writer.close()
+
+
+async def send_bulk_reads(cluster: Cluster, client: Client, random: Random) -> None:
+    """Pipelines the most expensive reads. The control thread may run their handlers, and must go on probing."""
+    token = cluster.read_description()["api_token"]
+    for method, path, count in [("HEAD", "/metrics", 1000), ("GET", "/v1/calls?limit=1000", 20)] * 2:
+        request, last_request = (
+            format_http_request(method, path, headers=f"Authorization: Bearer {token}\r\nConnection: {option}\r\n")
+            for option in ("keep-alive", "close"))
+        reader, writer = await asyncio.open_connection(*client.http.active_server)
+        writer.write((request * (count - 1) + last_request).encode())
+        responses = await asyncio.wait_for(reader.read(), REQUEST_TIMEOUT_S)
+        writer.close()
+        client.recorder.add_event(Assertion(time.time(), f"{count} pipelined {method} {path} get status 200",
+                                            responses.count(b"HTTP/1.1 200 ") == count))
+        await asyncio.sleep(0.3)

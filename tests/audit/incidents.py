@@ -97,6 +97,7 @@ class IncidentRunner:
             (Fault("junk"), [self._bind_arguments(bad_input.send_junk)], 0),
             (Fault("wrong_source"), [self._bind_arguments(bad_input.send_from_wrong_source)], 0),
             (Fault("bad_http"), [self._bind_arguments(bad_input.send_bad_http)], 0),
+            (Fault("bulk_reads"), [self._bind_arguments(bad_input.send_bulk_reads)], 0),
         ]
         random.shuffle(incidents)
         return incidents
