@@ -28,7 +28,15 @@ ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
     : config_(config), responses_(responses), table_(create_table(config)) {}
 
 void ReplicatedTable::advance_time(GroupTime now) {
-  if (command_count_ == 0) time_ = now;
+  constexpr GroupTime kMinStallDuration = 1s;
+  constexpr GroupTime kMaxBacklogDuration = 5s;
+  if (command_count_ > 0) return;
+  if (now - time_ >= kMinStallDuration) {
+    if (time_ >= backlog_end_time_) stall_start_time_ = time_;
+    backlog_end_time_ = now + kMaxBacklogDuration;
+  }
+  table_->set_tombstone_expiry_limit(now < backlog_end_time_ ? stall_start_time_ : GroupTime::max());
+  time_ = now;
 }
 
 void ReplicatedTable::put_rule(proto::PutRule state, const rules::CallDescription& call) {

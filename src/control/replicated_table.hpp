@@ -61,6 +61,9 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   ResponseQueue& responses_;
   std::unique_ptr<rules::RuleTable> table_;
   GroupTime time_{};
+  // Of the latest stall, whose queued requests are judged by its start.
+  GroupTime stall_start_time_{};
+  GroupTime backlog_end_time_{};
   // Holds one command at a time, so that it stays in the cache.
   proto::CommandBatch batch_;
   std::string entry_;

@@ -32,7 +32,7 @@ RuleTable::~RuleTable() { check_invariant(snapshots_.empty(), "a rule table outl
 
 void RuleTable::apply_command(const proto::Command& command, GroupTime now, TableObserver& observer) {
   // A command adds at most one tombstone, so this keeps up.
-  tombstones_.erase_expired_keys(now, /*max_count=*/2);
+  tombstones_.erase_expired_keys(std::min(now, tombstone_expiry_limit_), /*max_count=*/2);
   switch (command.body_case()) {
     case proto::Command::kPutRule:
       return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), observer);

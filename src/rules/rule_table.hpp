@@ -63,7 +63,11 @@ class RuleTable {
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const {
     return endpoint_holders_.find_holders(remote);
   }
-  bool has_tombstone(std::uint64_t key, GroupTime now) const { return tombstones_.contains(key, now); }
+  bool has_tombstone(std::uint64_t key, GroupTime now) const {
+    return tombstones_.contains(key, std::min(now, tombstone_expiry_limit_));
+  }
+  // Tombstones with a later deadline than `limit` do not expire. This is not replicated.
+  void set_tombstone_expiry_limit(GroupTime limit) { tombstone_expiry_limit_ = limit; }
 
   // Each starts to load what the corresponding lookup reads.
   void prefetch_id(std::string_view id) const { rules_by_id_.prefetch_entry(id); }
@@ -113,6 +117,7 @@ class RuleTable {
   std::size_t call_count_ = 0;
   SlotAllocator slots_;
   TombstoneSet tombstones_;
+  GroupTime tombstone_expiry_limit_ = GroupTime::max();
   std::vector<Engine> engines_;
   CallSet unpinned_calls_;
   std::uint64_t placement_version_ = 0;

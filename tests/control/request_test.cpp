@@ -208,6 +208,19 @@ TEST_F(RequestTest, IdleTimeoutCountsFromADelayedAcknowledgment) {
   EXPECT_EQ(execute_request(GetCall{call.id()}).outcome, Outcome::not_found);
 }
 
+TEST_F(RequestTest, DuplicateThatWaitsInAStalledRelayDoesNotReviveACall) {
+  const proto::Call call = border.describe_call(1);
+  execute_request(CreateCall{call});
+  execute_request(DeleteCall{call.id()});
+  for (const HostIndex host : cluster.list_standby_hosts()) faults.pause_host(host, 40s);
+  cluster.get_relay(cluster.get_active_host()).stall_control_thread(40s);
+  std::optional<Outcome> outcome;
+  border.send_request(CreateCall{call}, [&](const Response& response) { outcome = response.outcome; });
+  scheduler.advance_time(50s);
+  EXPECT_EQ(outcome, Outcome::deleted);
+  EXPECT_EQ(execute_request(CreateCall{call}).outcome, Outcome::ok);
+}
+
 // rtpengine issue 303.
 TEST_F(RequestTest, CallsOutlastEveryTimerAfterATakeoverWithoutASecondGap) {
   proto::Call held = border.describe_call(2);
