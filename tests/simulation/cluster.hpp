@@ -30,10 +30,10 @@ class Cluster {
   // Every group has all its relays in the view and all its engines up, and every call has media.
   bool is_settled() const;
   void trace_status() const;
-
-  Environment environment;
   // With a further `cost`, less than the capacity of the largest engine would be free.
   bool is_pool_full(std::uint32_t cost = 1) const;
+
+  Environment environment;
 
  private:
   // No promise covers the calls of a group once every relay in its view is dead.

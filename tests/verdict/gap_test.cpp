@@ -15,6 +15,18 @@ class GapCheck : public FakeRun {
     advance_time(duration, drop_packet);
     advance_time(2s);
   }
+
+  // Stops just after the next audio packet toward an engine.
+  void advance_to_next_packet(bool is_dropped) {
+    for (bool has_packet = false; !has_packet;) {
+      advance_time(20ms, [&](FakePacket& packet) {
+        if (packet.is_to_border || !packet.is_audio()) return;
+        has_packet = true;
+        packet.is_dropped = is_dropped;
+      });
+    }
+    advance_time(20ms);
+  }
 };
 
 TEST_F(GapCheck, LimitsTheGapOfAnUnaffectedStream) {
@@ -276,16 +288,6 @@ class LastPacketCheck : public GapCheck {
     advance_time(5s);
   }
 
-  void advance_to_next_packet(bool is_dropped) {
-    for (bool has_sent = false; !has_sent;) {
-      advance_time(20ms, [&](FakePacket& packet) {
-        if (packet.is_to_border || !packet.is_audio()) return;
-        has_sent = true;
-        packet.is_dropped = is_dropped;
-      });
-    }
-  }
-
   FakeCall& call = start_call({.interval_us = 2'000'000});
 };
 
@@ -377,18 +379,6 @@ class SparseRepinCheck : public GapCheck {
       return example.counter == "recovery_deadline_misses" &&
              example.description.find("to engine") != std::string::npos;
     });
-  }
-
- private:
-  void advance_to_next_packet(bool is_dropped) {
-    for (bool has_packet = false; !has_packet;) {
-      advance_time(20ms, [&](FakePacket& packet) {
-        if (packet.is_to_border || !packet.is_audio()) return;
-        has_packet = true;
-        packet.is_dropped = is_dropped;
-      });
-    }
-    advance_time(20ms);
   }
 };
 
