@@ -133,3 +133,45 @@ over UDP. Agents and `pomona guard` were not part of them.
   The lab does not set that.
 - The duplicate detector reported two pairs since b3ab9e1, both tests that are alike in shape only. The longest file has
   about 450 lines.
+
+# Third review
+
+I read the diff of `src/`, `lab/` and `proto/` from 414fbd9 to 22b9933, and every change to an existing test in it. I had
+written none of it. Nobody else has read the two fixes; their tests fail without them.
+
+## Bugs
+
+| Bug | Effect | Fix |
+|---|---|---|
+| Only the queued output bounds one HTTP handler, and `HEAD` queues no body | With a read-only token, one handler could format the metrics about 250 times. On the control thread, its 2 ms budget is checked only between handlers | 18d37c4 |
+| Any later session excused the loss of a scaled stream's last packet (bd5eed8) | The checker missed a loss 1 s before or after an unplanned re-pin, which it had reported before | 94c26cf |
+
+I suspected these and found them correct: the handover of a front end's loop between two threads, and its shutdown; re-entry into the
+request queue; deletions of two epochs in one message, and their order against sessions and quotas; `add_engine_errors` after a delete; a
+fence time before the previous lease has expired; and a stall between the timestamp converter's two clock readings.
+
+## Changes to tests and checkers
+
+| Commit | Change | Was the old one wrong? | Verdict |
+|---|---|---|---|
+| 25f7010 | A scaled stream's loss within 100 ms of a later takeover is no missed deadline | Yes: it blamed an old fault for a loss that it allowed at full rate | Kept. A late takeover now shows only in the other streams' losses, so a scenario needs full-rate calls or many scaled ones |
+| bd5eed8 | The same for a stream's last packet, and for re-pins | Yes | **Tightened**: the re-pin must be within 100 ms of the loss |
+| 22b9933 | The same as 25f7010 for a later re-pin | Yes | Kept. Leaving the failed engine and a late session still fail. A relay that re-pins a call only at its first lost packet would pass, but that gap is below 100 ms |
+| d6e236d | The simulation accepts `no_capacity` when only the reserve is free | Yes: with 401 of 1,600 units in use, losing the engine of 1,200 would overload the other, so P6 requires the refusal | Kept. Emergency calls and other outcomes are not excused. It reads the engines' load, which lags a teardown by up to 100 ms |
+| f15bc63 | The lab's SBC polls around each setup | No, but it measured its own wake-ups too | Kept. All of the relay's time still counts, from the scheduled time. About 0.3 ms of the lower median is this change, so earlier figures do not compare |
+| 417cee7 | The peer benchmark removes `SCHED_RR` from the saturated process | Yes: only Pomona had it | Kept. Both now have the same policy, core and formula |
+| b62ace7 | The failover simulation applies committed entries | Yes: it omitted a call that `Replica` requires | Kept. No assertion changed |
+| 62e0e92 | Test engines have a capacity, equal to their quota | The behavior changed | Kept, with the same expected values and one more test |
+| a5ab21e | `poll_loop_test.cpp` is removed | Its feature was | Kept. `poll_loop.cpp` is as it was before both |
+| f1b887e, 8a9f4aa | A recovered silence lengthens the crash timeout | The behavior changed | Kept. The tests give both sides of the new timeout, 54 ms instead of 27 |
+| 059a037 | The large re-pin tests stall the engine instead of killing it | No | Kept, with the same assertions |
+| e8d9afb | The dialog fuzzer accepts a repeated answer whose offer is gone | Yes, since 666d727 | Kept. Such an answer must leave its dialog's ports as they were |
+| 9a9e0af, 39bde62, 5f7bab1 | More assertions; one counter split in two | No | Kept: as strict or stricter |
+| 9cd7df0, 779c782, 0afeac1, 69bf8bc | The lab's batching, engine priority and clock | They added delay or loss of their own | Kept. No limit changed, but what they gain is not the product's |
+
+## Left as it is
+
+- A page of 1,000 calls is one handler, so it can exceed the 2 ms budget, at most once in 100 ms.
+- If the control thread stalls inside an HTTP handler, that API thread's connections wait with it, `/healthz` included.
+- After a backward step of the wall clock, a datagram that is older than the step looks newer by that much. Only the lab's segment uses those times.
+- The duplicate detector reported one pair since 739c1e2, two file headers. It stopped after 591 of 883 files.

@@ -182,3 +182,23 @@ others had gaps of about 110 ms while etcd restarted, and one also of up to 121 
 - With four groups and two engines, groups ran on one engine, and one did not recover from its failure within 4 s.
 - `switchover standby` counted as an unplanned takeover.
 - The API refused a `prompt` without a file name, for which the engines have a tone, and a body with a byte order mark.
+
+## The repetition with HTTP on the control thread
+
+Commit `1e88cfb`, on an otherwise idle 32-vCPU guest and the batched segment, with the default time slice. I had written nothing of the relay or the audit
+but the `HEAD` limit of the [third review](code-review.md#third-review) and one incident. The seeds were chosen in advance, and each ran once.
+
+The brief, the README and the documents had one new promise without a check: HTTP handlers stay within a time budget on the control thread.
+The audit's 2,000 setups/s are in the range that puts them there, so `bulk_reads` now pipelines the most expensive reads.
+
+| Run | Requests | Packets | Relay kill | Engine kill | Two engines | Active's media link cut | Violations |
+|---|---|---|---|---|---|---|---|
+| Seed 301 | 35,021 | 771,400 | 45 ms | 53 ms | 66 ms | 204 ms | None |
+| Seed 302 | 33,502 | 759,006 | 46 ms | 50 ms | 71 ms | 185 ms | None |
+| Seed 303 | 34,347 | 770,082 | 41 ms | 45 ms | 91 ms | 199 ms | None |
+| `--pauses`, seed 7 | 15,087 | 303,749 | | | | | None |
+
+The first three had 120,000 background calls, every incident and `SCHED_RR`. The last had the options of docs/guarantees.md, and five schedules.
+
+One more run, of only `bulk_reads` with seed 1, used binaries from before the `HEAD` limit. I expected it to fail. It passed, with a worst gap of
+41 ms and no failover, so only the unit test distinguishes the two versions.
