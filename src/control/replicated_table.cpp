@@ -31,6 +31,8 @@ void ReplicatedTable::advance_time(GroupTime now) {
   constexpr GroupTime kMinStallDuration = 1s;
   constexpr GroupTime kMaxBacklogDuration = 5s;
   if (command_count_ > 0) return;
+  // The time steps back when this relay first learns the group's clock, and when the group starts anew.
+  if (time_ - now >= kMinStallDuration) backlog_end_time_ = now;
   if (now - time_ >= kMinStallDuration) {
     if (time_ >= backlog_end_time_) stall_start_time_ = time_;
     backlog_end_time_ = now + kMaxBacklogDuration;
