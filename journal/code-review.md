@@ -136,8 +136,8 @@ over UDP. Agents and `pomona guard` were not part of them.
 
 # Third review
 
-I read the diff of `src/`, `lab/` and `proto/` from 414fbd9 to 22b9933, and every change to an existing test in it. I had
-written none of it. Nobody else has read the two fixes; their tests fail without them.
+I read the diff of `src/`, `lab/` and `proto/` from 414fbd9 to a0d036b, and every change to an existing test in it. I had
+written none of it. Each fix has a test, and each bug was reproduced without its fix. Nobody else has read the fixes.
 
 ## Bugs
 
@@ -145,6 +145,7 @@ written none of it. Nobody else has read the two fixes; their tests fail without
 |---|---|---|
 | Only the queued output bounds one HTTP handler, and `HEAD` queues no body | With a read-only token, one handler could format the metrics about 250 times. On the control thread, its 2 ms budget is checked only between handlers | 18d37c4 |
 | Any later session excused the loss of a scaled stream's last packet (bd5eed8) | The checker missed a loss 1 s before or after an unplanned re-pin, which it had reported before | 94c26cf |
+| Before its first assignment, a relay's group time is the host's uptime, and a0d036b took that for a stall | No tombstone expired until the group was as old as the host had been, so memory grew with every call. In the lab, an identifier still got 410 after 40 s | 063862a |
 
 I suspected these and found them correct: the handover of a front end's loop between two threads, and its shutdown; re-entry into the
 request queue; deletions of two epochs in one message, and their order against sessions and quotas; `add_engine_errors` after a delete; a

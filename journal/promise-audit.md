@@ -202,3 +202,16 @@ The first three had 120,000 background calls, every incident and `SCHED_RR`. The
 
 One more run, of only `bulk_reads` with seed 1, used binaries from before the `HEAD` limit. I expected it to fail. It passed, with a worst gap of
 41 ms and no failover, so only the unit test distinguishes the two versions.
+
+Tombstone expiry then changed, so two more runs followed at `063862a`. Another lab was running on about three vCPUs.
+
+| Run | Requests | Packets | Violations |
+|---|---|---|---|
+| Seed 304 | 35,444 | 772,349 | **P3: nine gaps of up to 194 ms** in `missed_announcements` |
+| `--pauses`, seed 7 | 15,014 | 309,842 | None |
+
+I first suspected the other lab, and then the previous active, which rejoined at that time. But every delayed packet was for 198.18.1.12, which
+the client first used 1.337 s into the incident. `drop_announcements` also drops ARP replies, so its kernel queued them. The first ARP frame
+arrived at 1.550 s, and all of them came back by 1.555 s. No relay can prevent that, so the incident was wrong. It now resolves the next virtual IPs
+beforehand. Calls on them then start with a stale MAC, which the old incident never tested; the limits and durations are the same.
+That incident alone then passed, and its capture has the reply for the next address. The whole of seed 304 was not repeated.

@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from ipaddress import IPv4Address
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -71,7 +72,8 @@ class IncidentRunner:
             (make_relay_fault("two_relays_in_turn", 0, "all"), [kill_active, 0.3 + offset_s, kill_active], 1),
             (make_relay_fault("relay_kill_in_catch_up"), ["restart spare", 0.05 + 3 * offset_s, kill_active], 1),
             (make_relay_fault("missed_announcements"),
-             ["drop_announcements segment --duration-s 1.5", "pause active --duration-s 1"], 1.5),
+             [self._resolve_next_addresses, "drop_announcements segment --duration-s 1.5",
+              "pause active --duration-s 1"], 1.5),
             (make_relay_fault("relay_then_engine", offset_s), [kill_active, offset_s, kill_engine], 1),
             (make_relay_fault("engine_then_relay", offset_s), [kill_engine, offset_s, kill_active], 1),
             (make_engine_fault("engine_kill"), [kill_engine], 1),
@@ -164,6 +166,13 @@ class IncidentRunner:
         await self._wait_for_status(
             lambda status: not any(engine["call_count"] for engine in status["engines"] if engine["name"] == name),
             f"{name} has no calls")
+
+    async def _resolve_next_addresses(self) -> None:
+        """Adds the virtual IPs that new calls may get to the ARP cache, since drop_announcements also drops replies."""
+        udp_socket = self._client.media.open_port(bad_input.UNSIGNALED_PORT)
+        for address, port in dict(bad_input.list_media_destinations(self._client)).items():
+            udp_socket.sendto(b"", (str(IPv4Address(address) + 1), port))
+        await asyncio.sleep(0.05)
 
     async def _restart_relays(self) -> None:
         for relay in self._cluster.read_description()["relays"]:
