@@ -194,10 +194,10 @@ No established call had a gap above 100 ms outside the faults, but two runs fail
 
 ## One group with the default timers
 
-Two of the [three runs](../docs/scaling.md#one-group-with-the-default-timers) had a false takeover, one of them while a returning relay caught up. A lease of 12 ms is
+Two of the first three runs of `one_group_faults.toml` had a false takeover, one of them while a returning relay caught up. A lease of 12 ms is
 too short for this tunnel.
 
-The gap of 258 ms was a second re-pin: a survivor did not answer on its control connection for 200 ms after it was sent its sessions. I suspected BBR's pacing, but the
+One engine partition had a gap of 258 ms. That was a second re-pin: a survivor did not answer on its control connection for 200 ms after it was sent its sessions. I suspected BBR's pacing, but the
 lowest rate that `ss` showed was 587 Mbit/s. I then suspected a receive window below the 60,000-byte MSS, but 1,800 bursts of that size on test
 connections took at most 54 ms, with or without a larger buffer. The cause is unknown.
 
@@ -243,3 +243,19 @@ The first simulation of engines that choose among groups failed 7 of 600 seeds. 
 stayed "down" in its previous ones, which raises an alert: relays looked for a newer registration every 30 ms, and a visit
 lasts a few. A visit now clears the record. The simulation accepts such a record until then, and a test in
 `tests/control` requires it to be gone 12 s after the restart. 800 seeds pass.
+
+The same three seeds then ran on new machines, once after each change. No timer, load or limit changed.
+
+| Round | Change before it | Passed | Unplanned takeovers; re-pins | What failed |
+|---|---|---|---|---|
+| 1 | (the runs above) | 1 | 2; at least 1 | 49 and 32 scaled streams that lost one packet in a false takeover |
+| 2 | The checker attributes a loss to a later takeover by its time | 1 | 0; 1 | 1 and 8 packets lost when the clocks were set back |
+| 3 | The segment measures a frame's age by the monotonic clock | 1 | 3; 1 | 30 and 2 streams, presumably whose last packet was lost in a false takeover |
+| 4 | The checker needs no following packet | 2 | 1; 3 | 4 streams that lost one packet in a false re-pin |
+| 5 | It treats a re-pin from a healthy engine like a takeover | 3 | 0; 0 | |
+
+Round 2 was a real defect, of the lab's switch: socket timestamps are wall-clock times, so a forward step expired the frames in its queues.
+The other failures were one flaw of the checker, which I fixed in three pieces because I had not listed its cases first. A scaled stream
+sends once in 4 s, and its first packet after a deadline was taken as the test of its recovery, whatever else had happened by then. In
+rounds 3 to 5 no full-rate stream had a gap above 56 ms outside the faults. Round 5 had no false failover, so it would have passed
+without the checker's changes, and only unit tests show the last of them.

@@ -45,3 +45,10 @@ separate work on the control thread.
 Not built: spinning in the ng threads, which would burn cores at ordinary rates; looking the call up while its datagram
 passes the control thread, which saves two handoffs; and ending the worker's batch interval for ng traffic, which would
 help only a relay that carries no media, as in this benchmark.
+
+## Real-time priority on one saturated core
+
+After the lab began to run relays under `SCHED_RR`, three runs on Linux 6.18 gave 146,000 / 74,000 / 128,000 packets/s per core, and lost
+227 / 512 / 512 packets of a window of 512. I first suspected the new limits on a frame's age, but a machine with real-time throttling
+turned off lost nothing. The measurement saturates one core with the whole relay, so throttling would stop its heartbeats too. Without
+`SCHED_RR`, as rtpengine runs, three runs gave 183,000 to 208,000 and no loss. I did not trace the lost packets.

@@ -74,3 +74,8 @@ that draft cut healthy streams short in seeds 26, 33, 37 and 42 of round 2.
 
 Unexplained: in round 2, seed 23 lost one packet of one scaled stream, one packet interval after its engine was killed. The engine may
 have been stopped in the middle of writing its record. It did not recur.
+
+## On the later code
+
+At `f0c6443`, over shared memory and with the default time slice, **all 50 passed** at the first attempt. Two ran at a time, each on 16
+vCPUs of one guest (family 25). None had an unplanned takeover or re-pin, and the worst gap of an unaffected stream was 63 ms.

@@ -51,3 +51,19 @@ successor that has not been active recently. Each covers only some of the five s
 The checker was not changed. With the fixes those seeds pass, and on `c824034` so do the next 100,000, which no fix had
 seen. A change to the product shifts a seed's random draws, so a passing seed alone proves little. The first, second and
 fourth findings have unit tests; the third rests on the count of failures.
+
+## 100,000 seeds with long faults
+
+After faults of minutes, DTMF and preemption were [added](continuity-under-stalls.md#what-the-simulation-found), six of the seeds up to 100,000
+failed. Each needed a fault of 48 s or more, and none was below 12,000.
+
+| Finding | Seeds | Fix |
+|---|---|---|
+| A setup's response waited behind a stalled control thread. Its SBC could not send, so the call was reaped as idle, and then acknowledged | 12899 | A delayed response restarts the idle timers |
+| A duplicate setup waited in the stalled relay until its tombstone had expired, and revived the call | 36827 | For 5 s after a stall, tombstones are judged by its start |
+| A new engine had sent only a digit, so its stream had no anchor, and its outage report could not stop the band: a step of 3,353 | 35628 | A digit without an anchor commits a stopped band |
+| Workers shared the time of the fence only behind a guard: steps of about 4,000 | 45707, 63020 | They always share it |
+| A refusal with 401 of 1,600 units in use, where one engine had 1,200 | 29948 | The test's: calls had accumulated in an outage, and only the reserve was free |
+
+For the third, I first wanted to date the end of the previous active by the switchover. That is unsound behind a guard: an active before
+that one may not have been fenced yet. Each of the first four has a unit test.

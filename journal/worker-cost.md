@@ -99,3 +99,12 @@ lines each were not committed. Family 25, medians of 14 runs, four at a time, ea
 
 The remaining 447 instructions are spread evenly. Output headers stored per stream would save perhaps 50, for a second cache
 miss per packet and 15 MiB; that was not built.
+
+## Other hosts
+
+Three runs each, in M packets/s. The first row is in [performance.md](../docs/performance.md#roofline); the packet path is the same in all.
+
+| Host | Worker, shared memory | Bare | Worker, UDP | Bare |
+|---|---|---|---|---|
+| Family 25, a later instance of the quiet machine | 7.8 to 9.5 | 10.7 to 13.8 | 4.7 to 6.5 | 5.7 to 7.8 |
+| Family 26 (`b62ace7`) | 13.2 to 15.3 | 19.4 to 21.6 | 10.2 to 11.1 | 12.2 to 13.4 |
