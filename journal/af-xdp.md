@@ -98,3 +98,8 @@ estimate from those runs and not a measured saturation point. `fleet.toml` at sc
 
 So the lab uses `SCHED_RR` on veth for up to eight engines per core. The cost is false re-pins: over 200 processes of equal priority
 keep 22 vCPUs busy, and wait for each other.
+
+Later, with no false failover left, that scale passed only one run of three, and a fourth under `perf` failed too: scaled streams lost 1 to 20
+packets. In the trace, `ksoftirqd`, which can run veth's receive path and has normal priority, waited up to 69 ms behind the lab's real-time
+threads. Its priority belongs to the whole machine, so the lab leaves it alone. At scale 0.01, three runs of three passed, but their p99.9 latency
+was still 27 to 42 ms: the probes and the 211 processes do not shrink with the scale.
