@@ -45,3 +45,8 @@ five evictions raised the active to 203 MiB; the run ended before I could see ho
 
 `tests/memory` replaces 850,000 calls under virtual time while identifiers get longer. The old code's heap grows by 27% there, and
 the limit is 2%.
+
+## Ten minutes at peak
+
+The growth is smaller, but not gone. In three runs of `steady_state` the largest relay grew by 8 to 12 MiB after the first minute, by 0.3 MiB in the last, and ended
+at 217.2 to 217.4 MiB. Equal end values suggest one structure that fills at a fixed rate. It has not been identified.

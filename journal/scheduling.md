@@ -77,3 +77,18 @@ a tenth (98 ms), kernel worker threads that were unpinning user pages each held 
 freeing the AF_XDP memory of another lab. This kernel is booted with `preempt=none`, so no priority helps. That does not explain the 40 ms, which
 recurred in most of 16 later runs. A trace of one showed no such workers, but halted vCPUs without any event for up to 16 ms, followed by
 backlogs. The lab itself does not have this tail on the quiet machine.
+
+## Gaps in ten minutes of steady state
+
+Two of [three runs](../docs/performance.md#steady-state) each lost about 500,000 packets, and had gaps of up to 192 ms. Their logs were not kept. No packet took
+longer than 84 ms, no setup longer than 23 ms, and nothing failed over. A stalled worker delivers its queue late, so that points to the segment,
+which drops old frames.
+
+Stopping one thread for 70 ms with `ptrace`, at 12 M packets/s, one run each:
+
+| Thread | Worst gap, ms | Longest latency, ms | False re-pins |
+|---|---|---|---|
+| A worker of the active | 74 | 75 | 0 |
+| The busiest of the segment | 106, and 7,117 gaps above 100 | 63 | 7 |
+
+The second row has the same signature, except for the re-pins, which a thread that serves no engine might not cause. That is as far as I got.
