@@ -67,3 +67,6 @@ failed. Each needed a fault of 48 s or more, and none was below 12,000.
 
 For the third, I first wanted to date the end of the previous active by the switchover. That is unsound behind a guard: an active before
 that one may not have been fenced yet. Each of the first four has a unit test.
+
+My fix for the second had a defect that no seed showed, and [a review](code-review.md) found: it took a relay's start-up for a stall, so that
+tombstones did not expire. With that corrected, seeds 1 to 100,000 all passed at `1361aa6`.
