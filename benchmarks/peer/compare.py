@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from deployments import (BIN_DIRECTORY, CLIENT_ADDRESS, NG_ENDPOINT, Deployment, run_command, start_pomona,
+from deployments import (BIN_DIRECTORY, CLIENT_ADDRESS, NG_ENDPOINT, Deployment, start_pomona,
                          start_replicated_rtpengine, start_unreplicated_rtpengine)
 
 Figures = dict[str, float]
