@@ -76,6 +76,8 @@ Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<Tim
   SharedState& shared = state_->shared;
   set_peer_media_addresses(shared.config.peer_media_addresses);
   for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
+    prefault_queue(shared.channels[index].commands);
+    prefault_queue(shared.channels[index].events);
     shared.channels[index].progress_time = shared.read_clock();
     state_->workers.push_back(std::make_unique<Worker>(shared, index));
     state_->links.emplace_back(shared.channels[index], port.get_queue(index));

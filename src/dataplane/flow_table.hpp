@@ -71,6 +71,7 @@ class FlowTable {
       : slot_count_(slot_count),
         entry_numbers_(slot_count * sizeof(std::uint32_t)),
         entries_(slot_count * sizeof(Leg)) {
+    entry_numbers_.prefault_range(0, entry_numbers_.get_size());
     free_entry_numbers_.reserve(slot_count);
   }
 

@@ -104,14 +104,15 @@ Neighbor::AddressUse& LegManager::get_address_use(const Leg& leg) {
 
 void LegManager::queue_proposal(Leg& leg) {
   // If the queue is full of cleared legs, the sweep tries again.
-  if (leg.is_proposal_queued || proposal_slots_.full()) return;
+  if (leg.is_proposal_queued || proposal_slots_.size() == proposal_slots_.capacity()) return;
   leg.is_proposal_queued = true;
   proposal_slots_.push_back(*leg.slot);
 }
 
 void LegManager::send_proposals() {
-  for (; has_queued_proposals() && context_.has_bulk_event_space(); proposal_slots_.pop_front()) {
-    Leg* const leg = table_.find_leg(proposal_slots_.front());
+  auto slot = proposal_slots_.begin();
+  for (; slot != proposal_slots_.end() && context_.has_bulk_event_space(); ++slot) {
+    Leg* const leg = table_.find_leg(*slot);
     if (leg == nullptr) continue;
     leg->is_proposal_queued = false;
     if (!context_.role.is_active) continue;
@@ -126,6 +127,7 @@ void LegManager::send_proposals() {
                                          continuity::encode_mapping(*mapping), is_urgent,
                                          leg->stream.has_anchor_of_earlier_pin()});
   }
+  proposal_slots_.erase(proposal_slots_.begin(), slot);
 }
 
 void LegManager::sweep_legs() {

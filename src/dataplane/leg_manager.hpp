@@ -1,8 +1,6 @@
 // A worker's per-leg work outside the packet path: commands, proposals and the periodic sweep.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
 #include "dataplane/flow_table.hpp"
 
 namespace pomona::dataplane {
@@ -11,7 +9,9 @@ class LegManager {
  public:
   // Frames that a leg no longer holds go to the front of `backlog`.
   LegManager(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, FramePool& pool, FrameList& backlog)
-      : context_(context), table_(table), neighbors_(neighbors), pool_(pool), backlog_(backlog) {}
+      : context_(context), table_(table), neighbors_(neighbors), pool_(pool), backlog_(backlog) {
+    proposal_slots_.reserve(context.config.endpoint_space.get_slot_count());
+  }
 
   void set_leg(const SetLeg& command);
   void set_mapping(const SetMapping& command);
@@ -44,7 +44,8 @@ class LegManager {
   NeighborTable& neighbors_;
   FramePool& pool_;
   FrameList& backlog_;
-  boost::circular_buffer<LegSlot> proposal_slots_{context_.config.endpoint_space.get_slot_count()};
+  // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
+  std::vector<LegSlot> proposal_slots_;
   std::size_t sweep_cursor_ = 0;
   // Entries that are due, including a fraction.
   double sweep_credit_ = 0;
