@@ -44,27 +44,6 @@ class Benchmark {
       forwarder_.start_epoch(workload_.advance_epoch());
       measure_packets("first packets of an epoch", workload_.get_stream_count());
     }
-    if (const char* e = getenv("TG")) {
-      std::vector<std::string> names; std::istringstream s(e); for (std::string x; s >> x;) names.push_back(x);
-      std::vector<std::vector<double>> r(names.size());
-      std::size_t i = 0; std::uint64_t last = workload_.get_checked_count(); TimePoint t0 = Clock::now();
-      hook_ = [&] {
-        const auto c = workload_.get_checked_count();
-        if (c - last < 50000) return;
-        const auto t = Clock::now();
-        r[i].push_back(1.0 * (t - t0).count() / (c - last)); last = c; t0 = t;
-        i = (i + 1) % names.size(); g_variant = 0;
-        for (char ch : names[i]) if (ch != '-') g_variant |= 1UL << (ch - 'A');
-      };
-      if constexpr (!std::is_same_v<Transport, BufferTransport>) forward_in_three_threads(last + names.size() * 50000 * (getenv("N") ? atoi(getenv("N")) : 40));
-      for (i = 0; i < names.size(); ++i) {
-        std::vector<double> q; for (std::size_t k = 0; k < r[i].size(); ++k) q.push_back(r[i][k] / r[0][k]);
-        auto v = r[i]; std::ranges::sort(v); std::ranges::sort(q);
-        fmt::print("{}={:.0f}({:.2f}) ", names[i], v[v.size() / 2], q[q.size() / 2]);
-      }
-      fmt::print("\n");
-      return;
-    }
     measure_packets(Forwarder::kName, packet_count);
   }
 
@@ -115,7 +94,6 @@ class Benchmark {
       while (workload_.get_checked_count() < end_count) transport_.check_packets(workload_);
     });
     for (TimePoint progress_time = Clock::now(); workload_.get_checked_count() < end_count;) {
-      if (hook_) hook_();
       if (poll_forwarder()) progress_time = Clock::now();
       check_invariant(Clock::now() - progress_time < 10s, "packets keep arriving");
     }
@@ -125,7 +103,6 @@ class Benchmark {
   Transport transport_;
   Forwarder forwarder_;
   Duration busy_time_{};
-  std::function<void()> hook_;
 };
 
 template <typename Transport>

@@ -6,9 +6,6 @@
 #include <span>
 
 namespace pomona {
-inline thread_local unsigned long g_variant = 0;
-#define V(c) ((::pomona::g_variant >> ((c) - 'A')) & 1)
-inline void touch_line(const void* a) { asm volatile("" :: "r"(*(const volatile char*)a)); }
 
 // A prefetch that misses the TLB blocks until its page walk ends, and only adjacent ones walk in parallel.
 inline constexpr std::size_t kPrefetchBurstSize = 16;
@@ -33,20 +30,10 @@ inline void prefetch_bytes(const void* data, std::size_t size) {
 // Calls `prefetch_item` and later `process_item` with each of `items`, in order.
 template <typename Item>
 [[gnu::always_inline]] inline void process_with_prefetch(std::span<Item> items, auto prefetch_item, auto process_item) {
-  if (V('i') || V('j')) {
-    const std::size_t d = V('i') ? 12 : 32;
-    for (std::size_t i = 0; i < std::min(d, items.size()); ++i) prefetch_item(items[i]);
-    for (std::size_t i = 0; i < items.size(); ++i) {
-      if (i + d < items.size()) prefetch_item(items[i + d]);
-      process_item(items[i]);
-    }
-    return;
-  }
   std::span<Item> current_items;
   while (!items.empty() || !current_items.empty()) {
-    const std::span<Item> next_items = items.first(std::min(items.size(), V('B') ? 128 : V('c') ? 8 : V('d') ? 24 : V('g') ? 12 : kPrefetchBurstSize));
+    const std::span<Item> next_items = items.first(std::min(items.size(), kPrefetchBurstSize));
     items = items.subspan(next_items.size());
-    if (V('e')) for (Item& item : current_items) prefetch_item(item);
     for (Item& item : next_items) prefetch_item(item);
     for (Item& item : current_items) process_item(item);
     current_items = next_items;

@@ -1,8 +1,6 @@
 // One worker's legs, by slot.
 #pragma once
-#include <sys/mman.h>
 
-#include "common/prefetch.hpp"
 #include "continuity/rtcp_translator.hpp"
 #include "dataplane/neighbor_table.hpp"
 #include "dataplane/reception_statistics.hpp"
@@ -74,14 +72,13 @@ class FlowTable {
         entry_numbers_(slot_count * sizeof(std::uint32_t)),
         entries_(slot_count * sizeof(Leg)) {
     entry_numbers_.prefault_range(0, entry_numbers_.get_size());
-    cur_ = entry_numbers_.get_pointer<std::uint32_t>();
     free_entry_numbers_.reserve(slot_count);
   }
 
   bool contains(LegSlot slot) const { return to_underlying(slot) < slot_count_; }
 
   // The rest require contains(slot).
-  void prefetch_index(LegSlot slot) const { if (V('y')) __builtin_prefetch(&get_entry_number(slot), 0, 2); else __builtin_prefetch(&get_entry_number(slot)); asm volatile(""); }
+  void prefetch_index(LegSlot slot) const { __builtin_prefetch(&get_entry_number(slot)); }
 
   Leg* find_leg(LegSlot slot) const {
     const std::uint32_t entry_number = get_entry_number(slot);
@@ -97,11 +94,8 @@ class FlowTable {
  private:
   // One more than the entry's index, or 0.
   std::uint32_t& get_entry_number(LegSlot slot) const {
-    return cur_[to_underlying(slot)];
+    return entry_numbers_.get_pointer<std::uint32_t>()[to_underlying(slot)];
   }
- public:
-  std::uint32_t* cur_ = nullptr; std::uint32_t* huge_ = nullptr;
-  void select() { if (V('I') && !huge_) { huge_ = (std::uint32_t*)aligned_alloc(2 << 20, 2 << 20); madvise(huge_, 2 << 20, MADV_HUGEPAGE); memcpy(huge_, cur_, slot_count_ * 4); } cur_ = V('I') ? huge_ : entry_numbers_.get_pointer<std::uint32_t>(); }
 
   std::uint32_t slot_count_;
   std::uint32_t entry_count_ = 0;

@@ -115,21 +115,19 @@ constexpr Duration kWarmUpDuration = 80ms;
   send_rtp_to_remote(frame, flow, *next_hop, header);
 }
 
-[[gnu::always_inline]] inline void MediaForwarder::ff(std::span<MediaFrame> frames) {
+void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
   has_confirmed_next_hop_ = false;
-  if (V('z')) for (auto& f : frames) f.leg = table_.find_leg(f.slot);
   const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
-  const auto find_and_prefetch_leg = [&](MediaFrame& frame) __attribute__((always_inline)) {
-    if (!V('z')) frame.leg = table_.find_leg(frame.slot);
+  const auto find_and_prefetch_leg = [&](MediaFrame& frame) {
+    frame.leg = table_.find_leg(frame.slot);
     if (frame.leg == nullptr) return;
-    const char* a = (const char*)frame.leg + 64 * frame.is_from_engine();
-    if (V('W')) asm volatile("prefetchw %0" :: "m"(*a)); else if (V('T')) asm volatile("prefetcht2 %0" :: "m"(*a)); else if (V('l')) touch_line(a); else if (V('m')) __builtin_prefetch(a, 0, 2); else prefetch_line(a);
+    prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
     if (is_warming_up && frame.is_from_engine()) [[unlikely]] {
       prefetch_bytes(frame.leg, sizeof(Leg));
     }
   };
-  process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) __attribute__((always_inline)) {
+  process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {
     if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
       context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
     } else if (frame.is_from_engine()) {
@@ -140,8 +138,6 @@ constexpr Duration kWarmUpDuration = 80ms;
   });
 }
 
-[[gnu::target("avx2,bmi,bmi2,movbe"),gnu::noinline]] void MediaForwarder::ff3(std::span<MediaFrame> f) { ff(f); }
-void MediaForwarder::forward_frames(std::span<MediaFrame> f) { if (V('v')) ff3(f); else ff(f); }
 bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {
   const Leg* const leg = table_.find_leg(slot);
   const auto rtp = packet::parse_rtp(media);

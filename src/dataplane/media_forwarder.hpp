@@ -24,7 +24,7 @@ struct MediaFrame {
 };
 
 // Frames are parsed, looked up and forwarded in groups, so that their cache misses overlap.
-inline constexpr std::size_t kMaxGroupSize = 320;
+inline constexpr std::size_t kMaxGroupSize = 128;
 
 class MediaForwarder {
  public:
@@ -46,7 +46,6 @@ class MediaForwarder {
   bool is_late_or_duplicate(LegSlot slot, Bytes media) const;
 
  private:
- void ff(std::span<MediaFrame>); [[gnu::target("avx2,bmi,bmi2,movbe"),gnu::noinline]] void ff3(std::span<MediaFrame>);
   void forward_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_from_engine(const MediaFrame& frame, Leg& leg);
   void forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg);

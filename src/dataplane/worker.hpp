@@ -16,7 +16,6 @@ class Worker {
   Duration poll_queues();
 
  private:
- void hg(std::span<const MutableBytes>); [[gnu::target("avx2,bmi,bmi2,movbe"),gnu::noinline]] void hg3(std::span<const MutableBytes>);
   // Bounds the delay that a snapshot or a re-pin adds to a batch of frames.
   static constexpr std::size_t kMaxCommandsPerPoll = 512;
 

@@ -1,6 +1,5 @@
 // The part of Worker that parses received frames and passes each to its handler.
 #include "dataplane/worker.hpp"
-#include "common/prefetch.hpp"
 
 namespace pomona::dataplane {
 namespace {
@@ -109,7 +108,15 @@ bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
   return dispatch_datagram(frame, *udp, media_frame);
 }
 
-[[gnu::always_inline]] inline void Worker::hg(std::span<const MutableBytes> frames) {
+void Worker::handle_frames(std::span<const MutableBytes> frames) {
+  while (!frames.empty()) {
+    const std::size_t group_size = std::min(frames.size(), kMaxGroupSize);
+    handle_group(frames.first(group_size));
+    frames = frames.subspan(group_size);
+  }
+}
+
+void Worker::handle_group(std::span<const MutableBytes> frames) {
   // The direction is unpredictable, so the frames are partitioned by it without a branch.
   std::array<const MutableBytes*, kMaxGroupSize> ordered_frames;
   std::array<const MutableBytes*, kMaxGroupSize> tunnel_frames;
@@ -126,20 +133,9 @@ bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
 
   MediaFrame* media_end = media_frames_.data();
   for (const MutableBytes* frame : std::span(ordered_frames).first(frames.size())) {
-    if (dispatch_frame(*frame, *media_end)) { if (!V('x')) table_.prefetch_index(media_end->slot); ++media_end; }
+    if (dispatch_frame(*frame, *media_end)) table_.prefetch_index(media_end++->slot);
   }
   forwarder_.forward_frames({media_frames_.data(), media_end});
-}
-
-[[gnu::target("avx2,bmi,bmi2,movbe"),gnu::noinline]] void Worker::hg3(std::span<const MutableBytes> f) { hg(f); }
-[[gnu::noinline]] void Worker::handle_group(std::span<const MutableBytes> f) { if (V('v')) hg3(f); else hg(f); }
-void Worker::handle_frames(std::span<const MutableBytes> frames) {
-  table_.select();
-  while (!frames.empty()) {
-    const std::size_t group_size = std::min(frames.size(), std::size_t(V('L') ? 320 : V('M') ? 64 : V('N') ? 32 : 128));
-    handle_group(frames.first(group_size));
-    frames = frames.subspan(group_size);
-  }
 }
 
 void Worker::receive_frames(Disposition disposition) {

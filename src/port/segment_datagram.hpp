@@ -47,10 +47,7 @@ inline MutableBytes take_frame(MutableBytes& body) {
   // bytes, about eight G.711 frames and one. See journal/worker-cost.md.
   constexpr std::size_t kPrefetchOffset = 2048;
   constexpr std::size_t kPrefetchSize = 256;
-  if (V('G') && body.size() > 1300) prefetch_bytes(&body[1024], 193);
-  if (V('h')) prefetch_line(frame.data() + 60);
-  if (V('H') && body.size() > 800) { prefetch_line(&body[512]); prefetch_line(&body[576]); prefetch_line(&body[640]); prefetch_line(&body[704]); }
-  if (!V('k') && body.size() >= kPrefetchOffset + kPrefetchSize) prefetch_bytes(&body[kPrefetchOffset], kPrefetchSize);
+  if (body.size() >= kPrefetchOffset + kPrefetchSize) prefetch_bytes(&body[kPrefetchOffset], kPrefetchSize);
   return frame;
 }
 

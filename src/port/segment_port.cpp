@@ -31,7 +31,7 @@ class SegmentQueue final : public Queue {
       : identity_(header.queue),
         socket_(config.receive_buffer_size),
         link_(create_link(config)),
-        writer_(header, 65507),
+        writer_(header, link_ ? std::min(config.max_datagram_size, kMaxRingDatagramSize) : config.max_datagram_size),
         keepalive_(build_keepalive(header, link_.get())) {
     socket_.connect_to(config.segment);
   }
@@ -47,9 +47,6 @@ class SegmentQueue final : public Queue {
 
   std::uint8_t* allocate_frame(std::size_t size) override {
     check_frame_size(size);
- if (writer_.get_datagram().size() + size > (V('E') ? 8000u : V('D') ? 32000 : V('Q') ? 65000 : 16300)) return nullptr;
-    if (V('s') || V('S')) link_->get_writer().stage(cursor_, writer_.get_datagram());
-    if (V('a') || V('b')) link_->get_reader().prefetch_ahead();
     return writer_.allocate_frame(size);
   }
 

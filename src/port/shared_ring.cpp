@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 #ifdef __SSE2__
-#include <immintrin.h>
+#include <emmintrin.h>
 #endif
 
 #include <boost/align/align_up.hpp>
@@ -26,7 +26,6 @@ std::optional<RingDescriptor> find_published_descriptor(const RingHeader& header
   return descriptor.generation == get_generation(index) ? std::optional(descriptor) : std::nullopt;
 }
 
-[[gnu::target("avx512f")]] void nt512(const std::uint8_t* i, std::uint8_t* o, std::size_t n) { for (std::size_t k = 0; k < n; k += 64) _mm512_stream_si512((__m512i*)(o + k), _mm512_loadu_si512(i + k)); }
 // Ordinary stores first fetch each cache line from the core that read it last. Non-temporal stores do not, and they
 // keep the writer's own tables in its cache.
 void copy_for_other_core(Bytes input, std::uint8_t* output) {
@@ -35,9 +34,6 @@ void copy_for_other_core(Bytes input, std::uint8_t* output) {
   offset = std::min(input.size(), -reinterpret_cast<std::uintptr_t>(output) % kRecordAlignment);
   std::memcpy(output, input.data(), offset);
   const std::size_t end_offset = input.size() - (input.size() - offset) % kRecordAlignment;
-  if (V('r')) { std::memcpy(output, input.data(), input.size()); return; }
-  if (V('Z')) { nt512(&input[offset], output + offset, end_offset - offset); offset = end_offset; }
-  if (V('U')) for (const auto* in = input.data(); offset < end_offset; offset += 64) { __m128i v[4]; for (int i = 0; i < 4; ++i) v[i] = _mm_loadu_si128((const __m128i*)(in + offset) + i); for (int i = 0; i < 4; ++i) _mm_stream_si128((__m128i*)(output + offset) + i, v[i]); }
   for (; offset < end_offset; offset += sizeof(__m128i)) {
     _mm_stream_si128(reinterpret_cast<__m128i*>(output + offset),
                      _mm_loadu_si128(reinterpret_cast<const __m128i*>(&input[offset])));
@@ -97,26 +93,15 @@ RingWriter::RingWriter(const Descriptor& file, const RingLayout& layout)
 }
 
 void RingWriter::write_datagram(Cursor& cursor, Bytes datagram, TimePoint now) {
-  check_invariant(datagram.size() <= 65507, "a datagram has at most kMaxRingDatagramSize bytes");
+  check_invariant(datagram.size() <= kMaxRingDatagramSize, "a datagram has at most kMaxRingDatagramSize bytes");
   if (!append_record(cursor, datagram, now)) ++storage_.get_header().drop_count;
 }
 
-void RingWriter::begin_stage(Cursor& c) {
-  c.staged = 56; c.stage = nullptr;
-  if ((!c.chunk_index || c.used_size + kRingChunkSize / 4 > kRingChunkSize) && !replace_chunk(c)) return;
-  c.staged = 56; c.stage = storage_.find_mapped_data(*c.chunk_index * kRingChunkSize + c.used_size + 8, kMaxRingDatagramSize);
-}
 bool RingWriter::append_record(Cursor& cursor, Bytes datagram, TimePoint now) {
   const std::size_t record_size = boost::alignment::align_up(kTimestampSize + datagram.size(), kRecordAlignment);
   if ((!cursor.chunk_index || cursor.used_size + record_size > kRingChunkSize) && !replace_chunk(cursor)) return false;
-  if (V('w')) { auto& h = storage_.get_header(); prefetch_line(&h.released_index); prefetch_line(&h.descriptors[write_index_hint_ % kRingDescriptorCount]); }
   const std::uint32_t offset = *cursor.chunk_index * kRingChunkSize + cursor.used_size;
-  Bytes first = datagram;
-  if (cursor.stage) { first = datagram.first(56); }
-  const bool ok = storage_.write_data(offset, std::bit_cast<std::array<std::uint8_t, kTimestampSize>>(now), first);
-  if (cursor.stage) copy_for_other_core(datagram.subspan(cursor.staged), cursor.stage + cursor.staged);
-  cursor.stage = nullptr; cursor.staged = 0;
-  if (!ok ||
+  if (!storage_.write_data(offset, std::bit_cast<std::array<std::uint8_t, kTimestampSize>>(now), datagram) ||
       !publish_descriptor(cursor, {offset, static_cast<std::uint16_t>(datagram.size()), 0})) {
     return false;
   }
@@ -173,9 +158,9 @@ std::span<const ReceivedDatagram> RingReader::read_datagrams() {
   if (header.has_wake_request != 0) header.has_wake_request = 0;
   datagrams_.clear();
   std::size_t batch_size = 0;
-  for (std::size_t count = 0; count < (V('o') ? 1 : V('p') ? 2 : datagrams_.capacity()); ++count) {
+  for (std::size_t count = 0; count < datagrams_.capacity(); ++count) {
     const std::optional<RingDescriptor> descriptor = peek_descriptor();
-    if (!descriptor || batch_size + kTimestampSize + descriptor->datagram_size > kMaxBatchSize) break;
+    if (!descriptor || batch_size + kTimestampSize + kMaxRingDatagramSize > kMaxBatchSize) break;
     header.read_index.store(++read_index_, std::memory_order_relaxed);
     const MutableBytes record = load_record(*descriptor, batch_size);
     if (record.empty()) {
@@ -186,33 +171,22 @@ std::span<const ReceivedDatagram> RingReader::read_datagrams() {
     datagrams_.push_back({.bytes = record.subspan(kTimestampSize)});
     std::memcpy(&datagrams_.back().arrival_time, record.data(), kTimestampSize);
   }
-  if (ahead_index_ <= read_index_) { ahead_index_ = read_index_; ahead_ = ahead_end_; }
   return {datagrams_.data(), datagrams_.size()};
 }
 
 // Returns the timestamp and the datagram, or an empty span if `descriptor` is invalid.
 MutableBytes RingReader::load_record(RingDescriptor descriptor, std::size_t buffer_offset) {
   const std::size_t size = kTimestampSize + descriptor.datagram_size;
-  if (descriptor.datagram_size > 65507 || descriptor.offset + size > storage_.get_data_size()) return {};
+  if (descriptor.datagram_size > kMaxRingDatagramSize || descriptor.offset + size > storage_.get_data_size()) return {};
   if (std::uint8_t* const record = storage_.find_mapped_data(descriptor.offset, size)) {
     // Otherwise the walk from one frame's size to the next would take its cache misses one at a time.
-    if (V('t')) { for (std::size_t o = 0; o < size; o += 64) touch_line(record + o); }
-    else if (V('u')) { for (std::size_t o = 0; o < size; o += 64) { __builtin_prefetch(record + o, 0, 2); asm volatile(""); } }
-    else if (!V('n')) prefetch_bytes(record, size);
+    prefetch_bytes(record, size);
     return {record, size};
   }
   const MutableBytes record(&buffer_[buffer_offset], size);
   return storage_.read_data(descriptor.offset, record) ? record : MutableBytes();
 }
 
-void RingReader::next_ahead() {
-  if (ahead_index_ >= read_index_ + 6) return;
-  const auto d = find_published_descriptor(storage_.get_header(), ahead_index_);
-  if (!d) return;
-  ++ahead_index_;
-  ahead_ = storage_.find_mapped_data(d->offset, d->datagram_size);
-  ahead_end_ = ahead_ ? ahead_ + d->datagram_size + 8 : nullptr;
-}
 std::optional<RingDescriptor> RingReader::peek_descriptor() const {
   return find_published_descriptor(storage_.get_header(), read_index_);
 }

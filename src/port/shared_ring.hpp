@@ -6,12 +6,10 @@
 #pragma once
 
 #include <atomic>
-#include <emmintrin.h>
 #include <optional>
 #include <vector>
 
 #include "port/datagram_socket.hpp"
-#include "common/prefetch.hpp"
 
 namespace pomona::port {
 
@@ -83,22 +81,11 @@ class RingWriter {
     std::size_t used_size = 0;
     // Follows the last descriptor that was published through this cursor.
     std::uint64_t end_index = 0;
- std::uint8_t* stage = nullptr; std::size_t staged = 0;
   };
 
   // Continues after the datagrams of an earlier writer. The parameters are those of RingStorage.
   RingWriter(const Descriptor& file, const RingLayout& layout);
 
-  void begin_stage(Cursor& c);
-  void stage(Cursor& c, Bytes d) {
-    if (d.size() < c.staged + (V('S') ? 1400 : 600)) return;
-    if (c.staged == 0) { begin_stage(c); }
-    if (!c.stage) return;
-    const std::size_t n = V('S') ? 1024 : 256;
-    auto* o = (__m128i*)(c.stage + c.staged); auto* in = (const __m128i*)(d.data() + c.staged);
-    for (std::size_t k = 0; k < n / 16; k += 16) for (int i = 0; i < 16; ++i) _mm_stream_si128(o + k + i, _mm_loadu_si128(in + k + i));
-    c.staged += n;
-  }
   // Drops `datagram` if the ring is full. It has at most kMaxRingDatagramSize bytes. Thread-safe.
   void write_datagram(Cursor& cursor, Bytes datagram, TimePoint now);
   // Returns true once for each RingReader::request_wake. Call it after write_datagram.
@@ -124,14 +111,6 @@ class RingReader {
 
   // The datagrams are valid and writable until the next call. Their `arrival_time` is the writer's `now`.
   std::span<const ReceivedDatagram> read_datagrams();
-  std::uint8_t* ahead_ = nullptr; std::uint8_t* ahead_end_ = nullptr; std::uint64_t ahead_index_ = 0;
-  void next_ahead();
-  void prefetch_ahead() {
-    if (ahead_ >= ahead_end_) return next_ahead();
-    if (V('b')) { for (int i = 0; i < 4; ++i) __builtin_prefetch(ahead_ + 64 * i, 0, 2); }
-    else for (int i = 0; i < 4; ++i) prefetch_line(ahead_ + 64 * i);
-    ahead_ += 256;
-  }
   bool has_datagram() const { return peek_descriptor().has_value(); }
   // Until the next read, asks the writer for a wake-up. Returns false if a datagram is pending, for which none may
   // come.
