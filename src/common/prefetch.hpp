@@ -8,7 +8,7 @@
 namespace pomona {
 
 // A prefetch that misses the TLB blocks until its page walk ends, and only adjacent ones walk in parallel.
-inline constexpr std::size_t kPrefetchBurstSize = 16;
+inline constexpr std::size_t kPrefetchBurstSize = 8;
 
 [[gnu::always_inline]] inline void prefetch_line(const void* address) {
   __builtin_prefetch(address);
@@ -27,13 +27,15 @@ inline void prefetch_bytes(const void* data, std::size_t size) {
   prefetch_line(bytes + size - 1);
 }
 
-// Calls `prefetch_item` and later `process_item` with each of `items`, in order.
+// Calls `prefetch_item` twice and later `process_item` with each of `items`, in order. After only one prefetch, many
+// lines still miss the cache. See journal/worker-cost.md.
 template <typename Item>
 [[gnu::always_inline]] inline void process_with_prefetch(std::span<Item> items, auto prefetch_item, auto process_item) {
   std::span<Item> current_items;
   while (!items.empty() || !current_items.empty()) {
     const std::span<Item> next_items = items.first(std::min(items.size(), kPrefetchBurstSize));
     items = items.subspan(next_items.size());
+    for (Item& item : current_items) prefetch_item(item);
     for (Item& item : next_items) prefetch_item(item);
     for (Item& item : current_items) process_item(item);
     current_items = next_items;

@@ -24,7 +24,7 @@ struct MediaFrame {
 };
 
 // Frames are parsed, looked up and forwarded in groups, so that their cache misses overlap.
-inline constexpr std::size_t kMaxGroupSize = 128;
+inline constexpr std::size_t kMaxGroupSize = 320;
 
 class MediaForwarder {
  public:

@@ -47,6 +47,7 @@ class SegmentQueue final : public Queue {
 
   std::uint8_t* allocate_frame(std::size_t size) override {
     check_frame_size(size);
+    if (link_) link_->get_reader().prefetch_next_frame();
     return writer_.allocate_frame(size);
   }
 

@@ -23,7 +23,7 @@ constexpr std::size_t kAddressDatagramSize = kTokenOffset + 8;
 constexpr int kRequiredSeals = F_SEAL_SHRINK | F_SEAL_SEAL;
 
 // The name includes the version of the file's layout.
-std::string format_file_name(std::uint64_t token) { return fmt::format("pomona-link-1-{:016x}", token); }
+std::string format_file_name(std::uint64_t token) { return fmt::format("pomona-link-2-{:016x}", token); }
 
 // Ring 0 leads to the port, and ring 1 to the segment. The segment maps all chunks, because system calls would make its
 // threads slowest when they are behind, and would make them wait for each other on the file's lock.

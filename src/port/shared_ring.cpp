@@ -9,8 +9,6 @@
 
 #include <boost/align/align_up.hpp>
 
-#include "common/prefetch.hpp"
-
 namespace pomona::port {
 namespace {
 
@@ -20,6 +18,8 @@ constexpr std::size_t kRecordAlignment = 64;
 constexpr std::uint64_t kReservedChunk = std::numeric_limits<std::uint64_t>::max();
 
 std::uint16_t get_generation(std::uint64_t index) { return index / kRingDescriptorCount + 1; }
+
+std::size_t get_record_size(RingDescriptor descriptor) { return kTimestampSize + descriptor.datagram_size; }
 
 std::optional<RingDescriptor> find_published_descriptor(const RingHeader& header, std::uint64_t index) {
   const RingDescriptor descriptor = header.descriptors[index % kRingDescriptorCount];
@@ -160,29 +160,41 @@ std::span<const ReceivedDatagram> RingReader::read_datagrams() {
   std::size_t batch_size = 0;
   for (std::size_t count = 0; count < datagrams_.capacity(); ++count) {
     const std::optional<RingDescriptor> descriptor = peek_descriptor();
-    if (!descriptor || batch_size + kTimestampSize + kMaxRingDatagramSize > kMaxBatchSize) break;
+    if (!descriptor || (batch_size > 0 && batch_size + get_record_size(*descriptor) > kMaxBatchSize)) break;
     header.read_index.store(++read_index_, std::memory_order_relaxed);
     const MutableBytes record = load_record(*descriptor, batch_size);
     if (record.empty()) {
       ++header.drop_count;
       continue;
     }
+    // Otherwise the walk from one frame's size to the next would take its cache misses one at a time.
+    if (read_index_ > prefetch_index_) prefetch_bytes(record.data(), record.size());
     batch_size += record.size();
     datagrams_.push_back({.bytes = record.subspan(kTimestampSize)});
     std::memcpy(&datagrams_.back().arrival_time, record.data(), kTimestampSize);
   }
+  if (prefetch_index_ <= read_index_) {
+    prefetch_index_ = read_index_;
+    unprefetched_bytes_ = {};
+  }
   return {datagrams_.data(), datagrams_.size()};
+}
+
+void RingReader::start_next_prefetch() {
+  const auto descriptor = find_published_descriptor(storage_.get_header(), prefetch_index_);
+  if (!descriptor) return;
+  ++prefetch_index_;
+  const std::size_t size = get_record_size(*descriptor);
+  if (const std::uint8_t* record = storage_.find_mapped_data(descriptor->offset, size)) {
+    unprefetched_bytes_ = {record, size};
+  }
 }
 
 // Returns the timestamp and the datagram, or an empty span if `descriptor` is invalid.
 MutableBytes RingReader::load_record(RingDescriptor descriptor, std::size_t buffer_offset) {
-  const std::size_t size = kTimestampSize + descriptor.datagram_size;
+  const std::size_t size = get_record_size(descriptor);
   if (descriptor.datagram_size > kMaxRingDatagramSize || descriptor.offset + size > storage_.get_data_size()) return {};
-  if (std::uint8_t* const record = storage_.find_mapped_data(descriptor.offset, size)) {
-    // Otherwise the walk from one frame's size to the next would take its cache misses one at a time.
-    prefetch_bytes(record, size);
-    return {record, size};
-  }
+  if (std::uint8_t* const record = storage_.find_mapped_data(descriptor.offset, size)) return {record, size};
   const MutableBytes record(&buffer_[buffer_offset], size);
   return storage_.read_data(descriptor.offset, record) ? record : MutableBytes();
 }

@@ -9,14 +9,15 @@
 #include <optional>
 #include <vector>
 
+#include "common/prefetch.hpp"
 #include "port/datagram_socket.hpp"
 
 namespace pomona::port {
 
 inline constexpr std::size_t kRingChunkSize = 64 << 10;
 inline constexpr std::size_t kRingDescriptorCount = 8192;
-// With its timestamp, a quarter of a chunk.
-inline constexpr std::size_t kMaxRingDatagramSize = kRingChunkSize / 4 - sizeof(TimePoint);
+// With its timestamp, half a chunk.
+inline constexpr std::size_t kMaxRingDatagramSize = kRingChunkSize / 2 - sizeof(TimePoint);
 
 struct RingDescriptor {
   // Of the timestamp, which the datagram follows.
@@ -111,6 +112,13 @@ class RingReader {
 
   // The datagrams are valid and writable until the next call. Their `arrival_time` is the writer's `now`.
   std::span<const ReceivedDatagram> read_datagrams();
+  // Starts to load about one more frame of the datagrams behind the current batch. Called once per processed frame, it
+  // overlaps their cache misses with that work.
+  void prefetch_next_frame() {
+    if (unprefetched_bytes_.size() < kPrefetchStepSize) return start_next_prefetch();
+    for (std::size_t offset = 0; offset < kPrefetchStepSize; offset += 64) prefetch_line(&unprefetched_bytes_[offset]);
+    unprefetched_bytes_ = unprefetched_bytes_.subspan(kPrefetchStepSize);
+  }
   bool has_datagram() const { return peek_descriptor().has_value(); }
   // Until the next read, asks the writer for a wake-up. Returns false if a datagram is pending, for which none may
   // come.
@@ -121,12 +129,17 @@ class RingReader {
 
  private:
   static constexpr std::size_t kMaxBatchSize = kRingChunkSize;
+  static constexpr std::size_t kPrefetchStepSize = 256;
 
+  void start_next_prefetch();
   std::optional<RingDescriptor> peek_descriptor() const;
   MutableBytes load_record(RingDescriptor descriptor, std::size_t buffer_offset);
 
   RingStorage storage_;
   std::uint64_t read_index_;
+  // The first datagram that prefetch_next_frame has not reached, and the rest of the previous one.
+  std::uint64_t prefetch_index_ = 0;
+  Bytes unprefetched_bytes_;
   // For datagrams that are not mapped.
   std::unique_ptr<std::uint8_t[]> buffer_ = std::make_unique_for_overwrite<std::uint8_t[]>(kMaxBatchSize);
   boost::container::static_vector<ReceivedDatagram, 16> datagrams_;

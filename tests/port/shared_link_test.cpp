@@ -125,7 +125,7 @@ TEST_F(SharedLinkTest, OpensOnlyASealedFileWithTheAnnouncedToken) {
   address.token = 1;
   const auto open_link = [&] { SharedLink{address}; };
   EXPECT_THAT(open_link, ThrowsMessage<std::runtime_error>(HasSubstr("is not the shared memory file")));
-  const Descriptor unsealed_file(memfd_create("pomona-link-1-0000000000000001", 0));
+  const Descriptor unsealed_file(memfd_create("pomona-link-2-0000000000000001", 0));
   ASSERT_EQ(ftruncate(unsealed_file.get(), kBufferSize), 0);
   address.descriptor = unsealed_file.get();
   EXPECT_THAT(open_link, ThrowsMessage<std::runtime_error>(HasSubstr("invalid seals")));
