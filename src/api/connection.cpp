@@ -1,3 +1,4 @@
+#include "x/trace.hpp" //TRACE
 #include "api/connection.hpp"
 
 #include <boost/asio/write.hpp>
@@ -16,9 +17,11 @@ constexpr std::size_t kMaxQueuedOutputSize = 64 << 10;
 constexpr std::size_t kMaxQueuedEventSize = 2 << 20;
 // Comments at this interval keep proxies from closing an idle event stream.
 constexpr Duration kEventKeepAliveInterval = 15s;
-// A request behind a pending DELETE cannot be answered before that one's drain interval ends. So it is read only at the
-// next multiple of this interval, when all such requests share their wake-ups (journal/setup-latency.md).
+// A request behind a pending DELETE cannot be answered before that one's drain interval ends. So such requests are
+// read only once in this interval, and share their wake-ups (journal/setup-latency.md).
 constexpr Duration kTeardownReadInterval = 10ms;
+// Connections read at different times, since one large batch would delay a setup. The golden ratio spreads them evenly.
+constexpr Duration kReadPhasePerDescriptor = kTeardownReadInterval * 618 / 1000;
 // With more requests in flight, they arrive in batches anyway, and larger ones would delay the setups.
 constexpr std::size_t kMaxRequestsInFlightToDefer = 256;
 constexpr int kDeferredWakeupSize = 16 << 10;
@@ -156,7 +159,10 @@ bool Connection::defer_read() {
   // Asio keeps the socket in its epoll set, so arrivals would wake this thread even without a read.
   set_wakeup_size(kDeferredWakeupSize);
   const TimePoint now = Clock::now();
-  read_timer_.expires_at(now + kTeardownReadInterval - now.time_since_epoch() % kTeardownReadInterval);
+  const Duration phase = socket_.native_handle() * kReadPhasePerDescriptor
+ * TOGGLE('t') //TRACE
+;
+  read_timer_.expires_at(now + kTeardownReadInterval - (now.time_since_epoch() + phase) % kTeardownReadInterval);
   read_timer_.async_wait([self = shared_from_this()](ErrorCode /*error*/) {
     self->set_wakeup_size(1);
     self->is_read_deferred_ = false;

@@ -44,7 +44,6 @@ std::size_t FrontEndLoop::poll_handlers(TimePoint deadline) {
 
 // The caller must not wait for handler_mutex_. So the thread can miss the notification, and then wakes by its timeout.
 void FrontEndLoop::resume_thread() {
-  if (resume_time_.load(std::memory_order_relaxed) == TimePoint{}) return;
   resume_time_ = TimePoint{};
   resume_condition_.notify_one();
 }

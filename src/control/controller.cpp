@@ -140,10 +140,6 @@ TimePoint Controller::poll(TimePoint now) {
   }
 
   append_transaction(now);
-  const auto has_committed_transaction = [&] {
-    return !uncommitted_transactions_.empty() &&
-           uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
-  };
   // A batch waits for one poll at most, so that the effects of a commit leave first.
   is_repin_batch_deferred_ = !is_repin_batch_deferred_ && has_committed_transaction();
   if (!is_repin_batch_deferred_ && now >= get_repin_batch_time()) append_repin_batch(now);
@@ -163,6 +159,11 @@ TimePoint Controller::poll(TimePoint now) {
   }
   if (replica_.has_sendable_chunk()) return now;
   return std::min({next_round_time_, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
+}
+
+bool Controller::has_committed_transaction() const {
+  return !uncommitted_transactions_.empty() &&
+         uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
 }
 
 Status Controller::get_status() const {

@@ -1,3 +1,4 @@
+#include "x/trace.hpp" //TRACE
 #include "control/engine_links.hpp"
 
 #include <absl/strings/ascii.h>
@@ -88,7 +89,8 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   if (message.has_session_failure()) store_session_failure(message.session_failure());
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
   if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
-    link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval;
+    link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_advance;
+ if(!TOGGLE('d')&&!link.is_suspect) link.demand_delay=kDemandInterval-state_.get_time()%kDemandInterval; //TRACE
   }
   if (message.has_demand_receipt() || message.has_inventory()) {
     link.has_answered = true;
@@ -160,6 +162,7 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
   // Staggers the engines' messages after a takeover or a stall.
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
+  std::size_t demand_count = 0;
   for (auto& [connection, link] : links_) {
     if (activation_delay_ > 0s && !link.is_activated && !link.is_suspect && !has_waiting_requests) continue;
     if (!link.is_suspect && !link.silence && !is_confirmed(link)) {
@@ -181,6 +184,7 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
     if (!link.silence) link.request_time = state_.get_time();
     link.silence = link.silence.value_or(0s);
     link.demand_delay = kDemandRepeatInterval;
+    link.demand_advance = (kDemandInterval - kDemandRepeatInterval) * demand_count++ / links_.size();
     if (link.reported_quota > link.offer.quota() && get_quota_in_use(link) < link.reported_quota) {
       report_quota(connection, link);
     }

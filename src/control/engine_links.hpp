@@ -75,6 +75,8 @@ class EngineLinks {
     bool is_unstable = false;
     // Until the next Demand, counted in rounds.
     Duration demand_delay{};
+    // How much earlier the next routine Demand is due. It spreads those of one round, whose writes would delay a setup.
+    Duration demand_advance{};
     // When the oldest unanswered Activate or Demand was sent, and the latest one that has been answered.
     GroupTime request_time = GroupTime::min();
     GroupTime confirmed_time = GroupTime::min();

@@ -1,3 +1,4 @@
+#include "x/trace.hpp" //TRACE
 #include "relay/inline_http.hpp"
 
 namespace pomona::relay {
@@ -10,7 +11,7 @@ constexpr Duration kPollInterval = 2ms;
 
 void InlineHttp::poll_server(std::size_t response_count, TimePoint now) {
   policy_.record_responses(response_count);
-  if (apply_policy(now) && (response_count > 0 || now >= last_poll_time_ + kPollInterval)) run_handlers();
+  if (apply_policy(now) && (has_events_ || response_count > 0 || now >= last_poll_time_ + kPollInterval)) run_handlers();
 }
 
 bool InlineHttp::apply_policy(TimePoint now) {
@@ -19,6 +20,7 @@ bool InlineHttp::apply_policy(TimePoint now) {
     event_descriptor_.assign(server_.get_event_descriptor());
     wait_for_events();
   } else if (!is_inline && event_descriptor_.is_open()) {
+    has_events_ = false;
     event_descriptor_.release();
     server_.resume_threads();
   }
@@ -27,17 +29,21 @@ bool InlineHttp::apply_policy(TimePoint now) {
 
 void InlineHttp::wait_for_events() {
   event_descriptor_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](boost::system::error_code error) {
+TR('<'); //TRACE
     if (error || !event_descriptor_.is_open()) return;
     server_.clear_events();
     wait_for_events();
-    run_handlers();
+    has_events_ = true;
+ if (!TOGGLE('o')) run_handlers(); //TRACE
   });
 }
 
 void InlineHttp::run_handlers() {
+  has_events_ = false;
   const TimePoint start_time = Clock::now();
   server_.poll_handlers(start_time + InlineHttpPolicy::kMaxPollDuration);
   last_poll_time_ = Clock::now();
+TR('h'); //TRACE
   policy_.record_poll(start_time, last_poll_time_);
   apply_policy(last_poll_time_);
 }

@@ -17,6 +17,10 @@ class InlineHttp {
   // The descriptor is the server's.
   ~InlineHttp() { event_descriptor_.release(); }
 
+  // Runs the handlers if a connection has become ready. Otherwise poll_server would.
+  void handle_events() {
+    if (has_events_) run_handlers();
+  }
   // Call this in every iteration, after delivering its `response_count` responses.
   void poll_server(std::size_t response_count, TimePoint now);
 
@@ -30,6 +34,7 @@ class InlineHttp {
   InlineHttpPolicy policy_;
   // Open only while handlers run inline, since Asio wakes for every open descriptor.
   boost::asio::posix::stream_descriptor event_descriptor_;
+  bool has_events_ = false;
   TimePoint last_poll_time_;
 };
 
