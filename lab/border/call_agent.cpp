@@ -1,4 +1,3 @@
-#include "x/trace.hpp" //TRACE
 #include "lab/border/call_agent.hpp"
 
 namespace pomona::lab {
@@ -81,7 +80,6 @@ void CallAgent::handle_setup_response(const CallPointer& call, const PipelinedRe
   --outstanding_setup_count_;
   CallRecord& record = call->record;
   record.response_time = last_response_time_;
-TR('L',(record.response_time-record.scheduled_time).count());TR('l',(record.request_time-record.scheduled_time).count()); //TRACE
   const auto answer = response.status / 100 == 2 ? parse_call_answer(response.body) : std::nullopt;
   if (answer && answer->legs.size() == call->slots.size()) {
     call->answer = *answer;

@@ -1,4 +1,3 @@
-#include "x/trace.hpp" //TRACE
 #include "api/connection.hpp"
 
 #include <boost/asio/write.hpp>
@@ -159,9 +158,7 @@ bool Connection::defer_read() {
   // Asio keeps the socket in its epoll set, so arrivals would wake this thread even without a read.
   set_wakeup_size(kDeferredWakeupSize);
   const TimePoint now = Clock::now();
-  const Duration phase = socket_.native_handle() * kReadPhasePerDescriptor
- * TOGGLE('t') //TRACE
-;
+  const Duration phase = socket_.native_handle() * kReadPhasePerDescriptor;
   read_timer_.expires_at(now + kTeardownReadInterval - (now.time_since_epoch() + phase) % kTeardownReadInterval);
   read_timer_.async_wait([self = shared_from_this()](ErrorCode /*error*/) {
     self->set_wakeup_size(1);

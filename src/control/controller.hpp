@@ -41,7 +41,6 @@ class Controller {
   void set_group_prefixes(std::vector<GroupPrefix> prefixes) { config_.group_prefixes = std::move(prefixes); }
   // Returns whether the next poll has the effects of a commit to send.
   bool has_committed_transaction() const;
-  bool has_uncommitted_responses() const { return uncommitted_response_count_ > 0; }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 

@@ -1,4 +1,3 @@
-#include "x/trace.hpp" //TRACE
 #include "control/engine_links.hpp"
 
 #include <absl/strings/ascii.h>
@@ -90,7 +89,6 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
   if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
     link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_advance;
- if(!TOGGLE('d')&&!link.is_suspect) link.demand_delay=kDemandInterval-state_.get_time()%kDemandInterval; //TRACE
   }
   if (message.has_demand_receipt() || message.has_inventory()) {
     link.has_answered = true;

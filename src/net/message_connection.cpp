@@ -1,4 +1,3 @@
-#include "x/trace.hpp" //TRACE
 #include "net/message_connection.hpp"
 
 #include <atomic>
@@ -87,12 +86,10 @@ void MessageConnection::start_read() {
                             handle_ciphertext({read_buffer_.data(), size});
                             if (size == read_buffer_.size() && size < kChunkSize) read_buffer_.resize(2 * size);
                             if (!is_closed_) start_read();
-TR(options_.purpose[0]=='r'?'a':'e'); //TRACE
                           });
 }
 
 void MessageConnection::handle_ciphertext(Bytes ciphertext) {
-TR('('); //TRACE
   const Result<> result = session_.decrypt_bytes(ciphertext, received_plaintext_);
   // Handshake messages, or the alert that tells the peer why it was refused.
   session_.take_ciphertext(ciphertext_);

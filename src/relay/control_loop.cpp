@@ -1,4 +1,3 @@
-#include "x/trace.hpp" //TRACE
 #include "relay/control_loop.hpp"
 
 #include "control/prefetch.hpp"
@@ -37,10 +36,6 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
 void ControlLoop::run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token) {
   run_poll_loop(loop_, stop_token, [&] {
     send_keepalives();
-    TimePoint r = run_iteration(); //TRACE
- if (TOGGLE('s') && controller_.has_uncommitted_responses()) { auto e = std::min(r, Clock::now() + 300us); while (Clock::now() < e) if (loop_.get_context().poll_one()) return Clock::now(); } //TRACE
- if ((TOGGLE('b') && requests_.get_counters().total_setup_duration==0s) || (TOGGLE('S') && requests_.get_counters().total_setup_duration>0s)) { auto e = std::min(r, Clock::now() + 700us); while (Clock::now() < e) if (loop_.get_context().poll_one()) return Clock::now(); } //TRACE
- return r; //TRACE
     return run_iteration();
   });
 }
@@ -68,7 +63,6 @@ void ControlLoop::post_config(const RelayConfig& config) {
 }
 
 TimePoint ControlLoop::run_iteration() {
-TR('H'); //TRACE
   // Responses that are ready do not wait for new requests.
   if (!controller_.has_committed_transaction()) inline_http_.handle_events();
   dataplane_.poll_events(dataplane_events_);
@@ -76,30 +70,21 @@ TR('H'); //TRACE
   const TimePoint now = Clock::now();
   progress_time_.store(now, std::memory_order_relaxed);
   handle_dataplane_events(now);
-TR('d'); //TRACE
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
   controller_.handle_requests(request_batch_, now);
-TR('q',request_batch_.size()); //TRACE
   const TimePoint next_poll_time = controller_.poll(Clock::now());
-TR('p'); //TRACE
 
   // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
   // commands without a wake-up when a packet arrives, and an engine holds a packet that is ahead of its session.
   connections_.flush_peer_messages(now);
-TR('P'); //TRACE
   requests_.count_responses();
   publish_status(now);
   const std::size_t response_count = requests_.get_response_count();
   requests_.deliver_responses();
-TR('s',response_count); //TRACE
   inline_http_.poll_server(response_count, now);
-TR('R'); //TRACE
   dataplane_.flush_commands();
-TR('w'); //TRACE
-  if (static TimePoint last; !TOGGLE('e') || (now > last + 2ms && (last = now, true))) //TRACE
   connections_.flush_engine_messages();
-TR('E'); //TRACE
   for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
   return has_more_requests ? now : next_poll_time;
 }

@@ -1,4 +1,3 @@
-#include "x/trace.hpp" //TRACE
 #include "relay/inline_http.hpp"
 
 namespace pomona::relay {
@@ -11,7 +10,8 @@ constexpr Duration kPollInterval = 2ms;
 
 void InlineHttp::poll_server(std::size_t response_count, TimePoint now) {
   policy_.record_responses(response_count);
-  if (apply_policy(now) && (has_events_ || response_count > 0 || now >= last_poll_time_ + kPollInterval)) run_handlers();
+  if (apply_policy(now) && (has_events_ || response_count > 0 || now >= last_poll_time_ + kPollInterval))
+    run_handlers();
 }
 
 bool InlineHttp::apply_policy(TimePoint now) {
@@ -29,12 +29,10 @@ bool InlineHttp::apply_policy(TimePoint now) {
 
 void InlineHttp::wait_for_events() {
   event_descriptor_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](boost::system::error_code error) {
-TR('<'); //TRACE
     if (error || !event_descriptor_.is_open()) return;
     server_.clear_events();
     wait_for_events();
     has_events_ = true;
- if (!TOGGLE('o')) run_handlers(); //TRACE
   });
 }
 
@@ -43,7 +41,6 @@ void InlineHttp::run_handlers() {
   const TimePoint start_time = Clock::now();
   server_.poll_handlers(start_time + InlineHttpPolicy::kMaxPollDuration);
   last_poll_time_ = Clock::now();
-TR('h'); //TRACE
   policy_.record_poll(start_time, last_poll_time_);
   apply_policy(last_poll_time_);
 }
