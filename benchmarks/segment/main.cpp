@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
-#include "benchmarks/segment/cpu_time.hpp"
+#include "common/cpu_time.hpp"
 #include "lab/segment/segment.hpp"
 #include "packet/arp.hpp"
 
@@ -56,7 +56,7 @@ double run_rounds(Duration interval, TimePoint end_time, const std::function<voi
     run_round(now);
     std::this_thread::sleep_until(now + interval);
   }
-  return read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+  return to_seconds(read_cpu_time(CLOCK_THREAD_CPUTIME_ID));
 }
 
 Measurement run_relay_queue(port::Port& relay, std::size_t queue_index, TimePoint end_time) {
@@ -181,7 +181,7 @@ bool run_benchmark(const Options& options) {
     hosts.push_back(attach_port(segment, options, mac_address, 1));
   std::this_thread::sleep_for(kDrainTime);
 
-  const double initial_cpu_s = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
+  const double initial_cpu_s = to_seconds(read_cpu_time(CLOCK_PROCESS_CPUTIME_ID));
   const TimePoint start_time = Clock::now();
   const TimePoint end_time = start_time + std::chrono::duration_cast<Duration>(options.duration_s * 1s);
   std::vector<std::future<Measurement>> futures;
@@ -194,7 +194,7 @@ bool run_benchmark(const Options& options) {
                                  config.port_loads.at(hosts[index]->get_mac_address()), start_time, end_time));
   }
   const Measurement total = sum_measurements(futures);
-  const double segment_cpu_s = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - initial_cpu_s - total.cpu_s;
+  const double segment_cpu_s = to_seconds(read_cpu_time(CLOCK_PROCESS_CPUTIME_ID)) - initial_cpu_s - total.cpu_s;
   const auto get_latency_ms = [&](double quantile) {
     return total.latencies.empty() ? 0 : to_milliseconds(total.latencies[quantile * total.latencies.size()]);
   };

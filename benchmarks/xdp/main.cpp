@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
-#include "benchmarks/segment/cpu_time.hpp"
+#include "common/cpu_time.hpp"
 #include "guard/kernel_guard.hpp"
 #include "tests/support/bridge_namespace.hpp"
 #include "tests/support/frames.hpp"
@@ -35,7 +35,7 @@ double run_relay_queue(port::Queue& queue, TimePoint end_time) {
     frame_count += frames.size();
     if (frames.empty()) queue.wait_for_frames(10ms);
   }
-  return frame_count / read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+  return frame_count / to_seconds(read_cpu_time(CLOCK_THREAD_CPUTIME_ID));
 }
 
 // Returns the number of frames that did not come back intact.

@@ -18,7 +18,6 @@ constexpr double kSetupsPerSAtMaxBatchInterval = 50'000;
 // cores to spare, the thread polls from shortly before each setup until its response.
 constexpr Duration kBusyPollLeadTime = 500us;
 constexpr Duration kMaxBusyPollDuration = 2ms;
-constexpr std::uint32_t kMinBusyPollCoresPerGroup = 24;
 // At a higher rate the thread would hardly sleep, and Linux would throttle it.
 constexpr double kMaxBusyPollSetupsPerS = 2'500;
 // After the measured phase, requests count as unanswered once no response has arrived for this long.
@@ -107,8 +106,7 @@ void CallScheduler::run_phase() {
 
 bool CallScheduler::may_busy_poll() const {
   return phase_ == Phase::measuring && !is_closed_loop() &&
-         plan_.scenario.traffic.setups_per_s <= kMaxBusyPollSetupsPerS &&
-         plan_.settings.core_count >= kMinBusyPollCoresPerGroup * plan_.groups.size();
+         plan_.scenario.traffic.setups_per_s <= kMaxBusyPollSetupsPerS && plan_.has_spare_cores();
 }
 
 void CallScheduler::post_poll() {

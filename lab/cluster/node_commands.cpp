@@ -154,6 +154,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
 
   std::string text = fmt::format("group = {}\nid = {}\nsecret_file = \"cluster.secret\"\n", to_underlying(group.id),
                                  to_underlying(relay.id));
+  if (!plan.has_spare_cores()) text += "control_busy_poll_us = 0\n";
   text += fmt::format("\n[listen]\nheartbeat = {:?}\nreplication = {:?}\nengines = {:?}\n",
                       to_string(relay.heartbeat_endpoint), to_string(relay.replication_endpoint),
                       to_string(relay.engine_endpoint));

@@ -133,6 +133,12 @@ struct ClusterPlan {
   // Returns the file in which the calling process keeps its records, or an empty path if nobody collects them.
   std::filesystem::path get_record_path(const NodePlan& node) const;
 
+  // Returns whether the machine has enough cores for threads that poll instead of sleeping.
+  bool has_spare_cores() const {
+    constexpr std::uint32_t kMinCoresPerGroup = 24;
+    return settings.core_count >= kMinCoresPerGroup * groups.size();
+  }
+
   // Returns all nodes, in NodeType order.
   std::vector<const NodePlan*> list_nodes() const;
 };

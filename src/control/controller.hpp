@@ -41,6 +41,7 @@ class Controller {
   void set_group_prefixes(std::vector<GroupPrefix> prefixes) { config_.group_prefixes = std::move(prefixes); }
   // Returns whether the next poll has the effects of a commit to send.
   bool has_committed_transaction() const;
+  replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 

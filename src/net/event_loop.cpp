@@ -28,11 +28,13 @@ std::jthread EventLoop::start_thread(const char* name) {
   });
 }
 
-void EventLoop::run_ready_handlers(Duration timeout) {
+bool EventLoop::run_ready_handlers(Duration timeout) {
   // Bounded, so that a busy socket cannot starve the caller's own work.
   constexpr int kMaxHandlerCount = 64;
-  if (timeout > Duration::zero() && state_->context.run_one_for(timeout) == 0) return;
-  for (int count = 0; count < kMaxHandlerCount && state_->context.poll_one() != 0;) ++count;
+  if (timeout > Duration::zero() && state_->context.run_one_for(timeout) == 0) return false;
+  int count = 0;
+  while (count < kMaxHandlerCount && state_->context.poll_one() != 0) ++count;
+  return timeout > Duration::zero() || count > 0;
 }
 
 void EventLoop::post_task(std::function<void()> task) { asio::post(state_->context, std::move(task)); }

@@ -28,7 +28,8 @@ class EventLoop {
   // the loop.
   [[nodiscard]] std::jthread start_thread(const char* name);
   // Waits up to `timeout` for a handler, then runs the handlers that are ready. For a thread with its own main loop.
-  void run_ready_handlers(Duration timeout);
+  // Returns whether it ran any.
+  bool run_ready_handlers(Duration timeout);
 
   // These may be called from any thread.
   void post_task(std::function<void()> task);

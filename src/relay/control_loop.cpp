@@ -1,5 +1,6 @@
 #include "relay/control_loop.hpp"
 
+#include "common/cpu_time.hpp"
 #include "control/prefetch.hpp"
 #include "relay/event_log.hpp"
 #include "relay/poll_loop.hpp"
@@ -31,12 +32,13 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
                  }),
       controller_(config.control, *this),
       connections_(loop_, config, controller_),
-      inline_http_(loop_.get_context(), api_server) {}
+      inline_http_(loop_.get_context(), api_server),
+      busy_poll_policy_(config.control_busy_poll_duration, [] { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }) {}
 
 void ControlLoop::run(const std::function<void()>& send_keepalives, const std::stop_token& stop_token) {
   run_poll_loop(loop_, stop_token, [&] {
     send_keepalives();
-    return run_iteration();
+    return poll_for_input(run_iteration());
   });
 }
 
@@ -87,6 +89,16 @@ TimePoint ControlLoop::run_iteration() {
   connections_.flush_engine_messages();
   for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
   return has_more_requests ? now : next_poll_time;
+}
+
+TimePoint ControlLoop::poll_for_input(TimePoint next_time) {
+  TimePoint now = Clock::now();
+  const TimePoint end_time = busy_poll_policy_.compute_poll_end_time(controller_.get_last_log_index(), now);
+  for (; now < std::min(end_time, next_time); now = Clock::now()) {
+    if (loop_.run_ready_handlers(0s)) return now;
+    std::this_thread::yield();
+  }
+  return next_time;
 }
 
 void ControlLoop::handle_dataplane_events(TimePoint now) {

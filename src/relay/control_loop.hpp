@@ -6,6 +6,7 @@
 
 #include "api/batch_queue.hpp"
 #include "dataplane/dataplane.hpp"
+#include "relay/busy_poll_policy.hpp"
 #include "relay/control_connections.hpp"
 #include "relay/inline_http.hpp"
 #include "relay/request_queue.hpp"
@@ -48,6 +49,8 @@ class ControlLoop final : private control::Effects {
  private:
   // Returns the time of the next iteration, unless an input arrives first.
   TimePoint run_iteration();
+  // Polls for as long as the policy allows. Returns `next_time`, or the current time if an input has arrived.
+  TimePoint poll_for_input(TimePoint next_time);
   void handle_dataplane_events(TimePoint now);
   void publish_status(TimePoint now);
 
@@ -67,6 +70,7 @@ class ControlLoop final : private control::Effects {
   control::Controller controller_;
   ControlConnections connections_;
   InlineHttp inline_http_;
+  BusyPollPolicy busy_poll_policy_;
 
   // A relay that has just started holds requests until it can redirect them, or until this time.
   TimePoint first_view_deadline_ = Clock::now() + 500ms;

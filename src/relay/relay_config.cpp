@@ -269,12 +269,14 @@ RelayConfig read_relay_config(const Table& root) {
   read_peers(root, config);
   read_groups(root, config);
   read_ng(root.get_table("ng"), config.dataplane);
+  config.control_busy_poll_duration =
+      root.get_duration("control_busy_poll_us", config.control_busy_poll_duration, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
 
   config.fixed_values["secret_file"] = config.control.secret;
-  for (const char* key :
-       {"group", "id", "listen", "etcd", "port", "virtual_endpoints", "media", "ng", "timers", "calls"}) {
+  for (const char* key : {"group", "id", "control_busy_poll_us", "listen", "etcd", "port", "virtual_endpoints", "media",
+                          "ng", "timers", "calls"}) {
     config.fixed_values[key] = root.format_value(key);
   }
   return config;

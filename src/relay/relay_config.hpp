@@ -31,6 +31,8 @@ struct RelayConfig {
   std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
   Duration stall_timeout = kDefaultStallTimeout;
+  // See BusyPollPolicy.
+  Duration control_busy_poll_duration = 1ms;
 
   etcd::ClientConfig etcd;
   port::PortConfig port;

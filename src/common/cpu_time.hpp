@@ -2,13 +2,15 @@
 
 #include <ctime>
 
+#include "common/time.hpp"
+
 namespace pomona {
 
 // `clock` is CLOCK_THREAD_CPUTIME_ID or CLOCK_PROCESS_CPUTIME_ID.
-inline double read_cpu_seconds(clockid_t clock) {
+inline Duration read_cpu_time(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
-  return time.tv_sec + time.tv_nsec * 1e-9;
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 }  // namespace pomona
