@@ -16,6 +16,7 @@
 #include "lab/cluster/state_directory.hpp"
 #include "lab/segment/forwarder.hpp"
 #include "port/port.hpp"
+#include "port/timestamp_converter.hpp"
 
 #include "lab/segment/segment_node.hpp"
 
@@ -52,10 +53,12 @@ port::Descriptor open_redirect_socket(const std::string& name, const std::filesy
 }
 
 // Returns how long ago the kernel received the frame that was last read. The first call turns the timestamps on.
-Duration get_last_frame_age(const port::Descriptor& socket) {
+Duration get_last_frame_age(const port::Descriptor& socket, port::TimestampConverter& converter) {
   timespec time{};
   check_system_call(::ioctl(socket.get(), SIOCGSTAMPNS, &time), "read a frame's arrival time");
-  return std::chrono::system_clock::now().time_since_epoch() - (time.tv_sec * 1s + time.tv_nsec * 1ns);
+  const port::TimestampConverter::WallTime timestamp{time.tv_sec * 1s + time.tv_nsec * 1ns};
+  const TimePoint now = Clock::now();
+  return now - converter.convert_timestamp(timestamp, std::chrono::system_clock::now(), now);
 }
 
 SwitchConfig make_redirect_config(const GroupPlan& group) {
@@ -105,6 +108,7 @@ class BridgeNode final : public Node, FrameSink {
   void forward_frames(const std::stop_token& stop_token) {
     Forwarder forwarder(switch_, *this, plan_.settings.seed, &records_);
     port::Waiter waiter;
+    port::TimestampConverter timestamp_converter;
     std::array<std::uint8_t, port::kMaxFrameSize> buffer{};
     while (!stop_token.stop_requested()) {
       for (ssize_t size = 0; (size = ::recv(arp_socket_.get(), buffer.data(), buffer.size(), 0)) > 0;) {
@@ -116,7 +120,7 @@ class BridgeNode final : public Node, FrameSink {
       if (size < ETH_HLEN) {
         waiter.wait_until_readable(socket_.get(), std::min<Duration>(forwarder.get_deadline() - now, 100ms));
       } else if (const auto ingress = ports_.find(packet::load_mac_address(&buffer[ETH_ALEN]));
-                 ingress != ports_.end() && get_last_frame_age(socket_) <= kMaxTransitDelay) {
+                 ingress != ports_.end() && get_last_frame_age(socket_, timestamp_converter) <= kMaxTransitDelay) {
         forwarder.forward_frame(ingress->second, Bytes(buffer).first(size));
       }
     }
