@@ -125,12 +125,11 @@ class LocalCluster::AddressLock {
 };
 
 std::uint32_t count_cores() {
-  cpu_set_t cores;
-  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "read the CPU affinity");
+  const std::size_t cpu_count = list_cpus().size();
   double quota = 0;
   double period = 0;
   const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
-  return has_quota ? std::min<int>(CPU_COUNT(&cores), std::ceil(quota / period)) : CPU_COUNT(&cores);
+  return has_quota ? std::min<std::size_t>(cpu_count, std::ceil(quota / period)) : cpu_count;
 }
 
 LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {

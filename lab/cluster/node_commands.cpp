@@ -32,6 +32,19 @@ std::string format_port_keys(const ClusterPlan& plan, const NodePlan& node, cons
                      get_transport_name(plan.settings.transport));
 }
 
+// On a host of its own, a worker stays on one CPU. Among the lab's threads it would migrate at most wake-ups, so each
+// worker of a heavily loaded relay gets one of the highest CPUs.
+std::string format_worker_cpus(const ClusterPlan& plan, const RelayPlan& relay) {
+  const std::vector<std::uint32_t> cpus = list_cpus();
+  const std::size_t offset = std::size_t{relay.index} * relay.thread_count;
+  if (!plan.has_spare_cores() || plan.settings.network != NetworkType::segment || relay.thread_count == 1 ||
+      offset + relay.thread_count > cpus.size()) {
+    return "";
+  }
+  return fmt::format("worker_cpus = [{}]\n",
+                     fmt::join(std::span(cpus).last(offset + relay.thread_count).first(relay.thread_count), ", "));
+}
+
 std::string format_peer_tables(const ClusterPlan& plan, const GroupPlan& group, const RelayPlan& relay) {
   std::string text;
   for (const RelayPlan& peer : group.relays) {
@@ -163,6 +176,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   text += fmt::format("\n[port]\n{}\n", format_port_keys(plan, relay, group));
   text += fmt::format("\n[media]\naddress = \"{}/{}\"\nworkers = {}\nguard = true\n", to_string(relay.media_address),
                       kMediaNetwork.length, relay.thread_count);
+  text += format_worker_cpus(plan, relay);
   text += fmt::format("\n[virtual_endpoints]\nfirst_address = {:?}\naddress_count = {}\n",
                       to_string(group.virtual_endpoints.first_address), group.virtual_endpoints.address_count);
   text += format_group_tables(plan);

@@ -32,6 +32,14 @@ std::jthread start_thread(std::string name, Priority priority, std::function<voi
   });
 }
 
+void pin_worker(std::jthread& thread, std::uint16_t cpu) {
+  cpu_set_t cpus{};
+  CPU_SET(cpu, &cpus);
+  if (pthread_setaffinity_np(thread.native_handle(), sizeof(cpus), &cpus) != 0) {
+    throw std::runtime_error(fmt::format("media.worker_cpus: CPU {} is not available to this process", cpu));
+  }
+}
+
 api::Role get_api_role(const failover::Status& status) {
   if (status.role == failover::Role::active) return api::Role::active;
   if (status.role == failover::Role::standby) return api::Role::standby;
@@ -67,6 +75,7 @@ void Relay::start_threads() {
     threads_.push_back(
         start_thread(fmt::format("worker-{}", index), Priority::high,
                      std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index, send_keepalives)));
+    if (!config_.worker_cpus.empty()) pin_worker(threads_.back(), config_.worker_cpus[index]);
   }
   threads_.push_back(
       start_thread("control", Priority::high, std::bind_front(&ControlLoop::run, &control_, send_keepalives)));

@@ -31,6 +31,9 @@ struct RelayConfig {
   std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
   Duration stall_timeout = kDefaultStallTimeout;
+  // The CPU of each worker. Where other threads make workers migrate, this saves 14% of their CPU time. Empty by
+  // default, because only the operator knows which CPUs are free; set it if some are. See journal/worker-cost.md.
+  std::vector<std::uint16_t> worker_cpus;
   // See BusyPollPolicy.
   Duration control_busy_poll_duration = 1ms;
 
