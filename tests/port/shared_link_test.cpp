@@ -64,6 +64,21 @@ TEST_F(SharedLinkTest, DropsOnlyTheDatagramsBeyondItsChunksOrDescriptors) {
   }
 }
 
+TEST_F(SharedLinkTest, ReadsDatagramsOfMixedSizesWhilePrefetching) {
+  // They extend beyond the mapped chunks.
+  std::vector<std::uint32_t> expected;
+  for (std::uint32_t index = 0; index < 150; ++index) {
+    write_serial_number(*segment, cursor, expected.emplace_back(index), 4 + index * 12'348UL % kMaxRingDatagramSize);
+  }
+  std::vector<std::uint32_t> serial_numbers;
+  for (std::size_t batch_index = 0; port.get_reader().has_datagram(); ++batch_index) {
+    const auto batch = port.get_reader().read_datagrams();
+    for (std::size_t count = 0; count < batch_index * 20; ++count) port.get_reader().prefetch_next_frame();
+    std::ranges::copy(parse_serial_numbers(batch), std::back_inserter(serial_numbers));
+  }
+  EXPECT_EQ(serial_numbers, expected);
+}
+
 TEST_F(SharedLinkTest, ANewWriterKeepsTheDatagramsThatAreUnreadOrInUse) {
   write_serial_number(*segment, cursor, 1);
   const auto batch = port.get_reader().read_datagrams();
