@@ -59,9 +59,15 @@ std::optional<Mapping> Stream::take_proposal(const Context& context) {
 }
 
 bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, Epoch epoch) const {
-  const std::int32_t step = subtract_serial(map_sequence(header), hot_.highest_sequence);
-  return local_.epoch == epoch && !local_.is_position_inherited && is_current_source(header.ssrc) && step <= 0 &&
-         step > -kMaxMisorder;
+  if (local_.epoch != epoch || local_.is_position_inherited) return false;
+  const auto is_behind = [&](std::uint16_t sequence_offset) {
+    return static_cast<std::uint16_t>(hot_.highest_sequence - header.sequence_number - sequence_offset) < kMaxMisorder;
+  };
+  if (is_current_source(header.ssrc)) return is_behind(hot_.sequence_offset);
+  // start_source may have sent the first packet of the pending anchor.
+  return local_.proposal && local_.proposal->anchor.source_ssrc == header.ssrc &&
+         local_.proposal->anchor.first_sequence == hot_.highest_sequence &&
+         is_behind(local_.proposal->anchor.sequence_offset);
 }
 
 std::optional<SourceView> Stream::find_source(const Context& context) {
@@ -98,7 +104,7 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   const Verdict verdict = header.payload_type == hot_.event_payload_type
                               ? translate_event(header, payload, context)
                               : translate_audio(header, payload.size(), context.now);
-  local_.is_blocked = verdict == Verdict::hold;
+  local_.is_blocked |= verdict == Verdict::hold;
   disable_fast_path();
   if (is_anchored() && !local_.proposal && !local_.is_position_inherited && !local_.needs_marker &&
       !mapping_->is_provisional() && get_highest_timestamp(context.now) == hot_.highest_timestamp) {
@@ -112,7 +118,7 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
     return confirm_source(header) ? propose_anchor(header, now) : Verdict::unconfirmed_source;
   };
   if (is_previous_source(header.ssrc)) return restart_if_confirmed();
-  if (!is_current_source(header.ssrc)) return propose_anchor(header, now);
+  if (!is_current_source(header.ssrc)) return start_source(header, payload_size, now);
 
   const std::uint32_t sequence = map_sequence(header);
   const std::uint32_t timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
@@ -142,9 +148,7 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
   if (lead >= kTimestampThreshold) advance_checkpoint(sequence, timestamp, now);
   if (!admit_to_band(sequence, timestamp, now)) return Verdict::hold;
 
-  header.marker |= std::exchange(local_.needs_marker, false);
-  set_audio_position(timestamp, now);
-  emit_packet(header, sequence, timestamp, payload_size);
+  emit_audio(header, sequence, timestamp, payload_size, now);
   if (mapping_->is_provisional() && !local_.proposal) {
     Mapping mapping = *mapping_;
     mapping.band = Band::full;
@@ -216,6 +220,27 @@ std::uint32_t Stream::get_next_timestamp(StreamTime now) const {
   const StreamTime min_step = is_top_of_band ? 1ms : StreamTime{parameters_.ptime_ms};
   return get_later_serial(hot_.highest_timestamp + to_ticks(elapsed_time, clock_rate),
                           get_highest_timestamp(now) + to_ticks(min_step, clock_rate));
+}
+
+// The first packet under a new pin need not wait for its anchor. The pin is committed, so no relay resumes the previous
+// source, and one that lacks the anchor starts above the band. See journal/repin.md.
+Verdict Stream::start_source(packet::RtpHeader& header, std::size_t payload_size, StreamTime now) {
+  const bool may_precede_anchor = has_anchor_of_earlier_pin() && mapping_->anchor.pin_token != PinToken::none &&
+                                  mapping_->checkpoint.clock_rate == parameters_.clock_rate &&
+                                  !mapping_->is_provisional() && !local_.is_position_inherited && !local_.proposal;
+  propose_anchor(header, now);
+  const Checkpoint& start = local_.proposal->checkpoint;
+  if (!may_precede_anchor || !mapping_->permits_packet(start.sequence, start.timestamp, now)) return Verdict::hold;
+  local_.is_blocked = true;
+  emit_audio(header, start.sequence, start.timestamp, payload_size, now);
+  return Verdict::forward;
+}
+
+void Stream::emit_audio(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
+                        std::size_t payload_size, StreamTime now) {
+  header.marker |= std::exchange(local_.needs_marker, false);
+  set_audio_position(timestamp, now);
+  emit_packet(header, sequence, timestamp, payload_size);
 }
 
 Verdict Stream::propose_anchor(const packet::RtpHeader& header, StreamTime now) {

@@ -207,6 +207,9 @@ class Stream {
   bool confirm_lag(StreamTime lead, StreamTime now);
   std::uint32_t map_sequence(const packet::RtpHeader& header) const;
   std::uint32_t get_next_timestamp(StreamTime now) const;
+  Verdict start_source(packet::RtpHeader& header, std::size_t payload_size, StreamTime now);
+  void emit_audio(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp, std::size_t payload_size,
+                  StreamTime now);
   Verdict propose_anchor(const packet::RtpHeader& header, StreamTime now);
   Mapping copy_mapping() const;
   void propose_mapping(const Mapping& mapping, StreamTime now);
