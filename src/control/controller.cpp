@@ -294,7 +294,12 @@ TimePoint Controller::get_repin_batch_time() const {
 }
 
 void Controller::append_repin_batch(TimePoint now) {
-  // Pins go first: packets toward a dead engine are lost, while those that wait for an anchor are held.
+  for (const rules::Engine& engine : state_.get_table().get_engines()) {
+    if (executor_->engines.has_planned_moves() && executor_->engines.has_silent_calls(engine)) {
+      effects_.send_to_dataplane(dataplane::ExpectRepin{engine.get_index()});
+    }
+  }
+  // Pins go first: a call has no audio without one, while an anchor is needed only by the second packet.
   std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize);
   if (size == 0) size = executor_->repin_anchors.take_proposals(RepinWindow::kBatchSize, executor_->deferred_proposals);
   commit_deferred_mappings(now);

@@ -53,6 +53,11 @@ struct SetEngine {
   Ipv4Address address{};
 };
 
+// The calls of a silent engine are about to be re-pinned. For a short time, their RTP waits for that.
+struct ExpectRepin {
+  EngineIndex engine{};
+};
+
 struct SetRole {
   // An active announces the virtual IPs and forwards. Other nodes stay silent on the virtual IPs.
   bool is_active = false;
@@ -101,7 +106,7 @@ struct ControlDatagram {
   std::string payload;
 };
 
-using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, SetRole, PrefaultFramePool,
+using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
                              SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`

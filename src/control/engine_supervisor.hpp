@@ -26,6 +26,10 @@ class EngineSupervisor {
   void add_engine_errors(std::span<CallRecord> calls, TimePoint now) const;
 
   bool has_planned_moves() const { return !planned_moves_.empty(); }
+  // Returns whether `engine` has calls, and is down because its media is silent.
+  bool has_silent_calls(const rules::Engine& engine) const {
+    return !engine.calls.rules.empty() && !engine.record.is_up() && health_.is_suspect(engine);
+  }
   // Executes the next moves of a re-pin until they have `max_leg_count` legs. Returns their number of legs.
   std::size_t execute_planned_moves(std::size_t max_leg_count);
 

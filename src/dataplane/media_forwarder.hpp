@@ -3,6 +3,7 @@
 
 #include "dataplane/engine_table.hpp"
 #include "dataplane/leg_manager.hpp"
+#include "dataplane/repin_hold.hpp"
 
 namespace pomona::dataplane {
 
@@ -28,11 +29,13 @@ inline constexpr std::size_t kMaxGroupSize = 320;
 
 class MediaForwarder {
  public:
-  MediaForwarder(WorkerContext& context, FlowTable& table, LegManager& legs, EngineTable& engines,
-                 NeighborTable& neighbors, LinkMonitor& link_monitor, FramePool& pool, Transmitter& transmitter)
+  MediaForwarder(WorkerContext& context, FlowTable& table, LegManager& legs, RepinHold& repin_hold,
+                 EngineTable& engines, NeighborTable& neighbors, LinkMonitor& link_monitor, FramePool& pool,
+                 Transmitter& transmitter)
       : context_(context),
         table_(table),
         legs_(legs),
+        repin_hold_(repin_hold),
         engines_(engines),
         neighbors_(neighbors),
         link_monitor_(link_monitor),
@@ -61,6 +64,7 @@ class MediaForwarder {
   WorkerContext& context_;
   FlowTable& table_;
   LegManager& legs_;
+  RepinHold& repin_hold_;
   EngineTable& engines_;
   NeighborTable& neighbors_;
   LinkMonitor& link_monitor_;

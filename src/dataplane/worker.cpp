@@ -42,6 +42,7 @@ Duration Worker::poll_queues() {
     apply_command(SendProbes{});
   }
 
+  repin_hold_.release_due_frames();
   replay_backlog(disposition);
   receive_frames(disposition);
 

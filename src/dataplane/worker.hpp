@@ -27,6 +27,7 @@ class Worker {
   void apply_command(const ClearLeg& command) { legs_.clear_leg(command.slot); }
   void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
   void apply_command(const SetEngine& command) { engines_.set_engine(command); }
+  void apply_command(const ExpectRepin& command) { repin_hold_.add_engine(command.engine); }
   void apply_command(const SetGroupClock& command) { group_clock_ = command.clock; }
   void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }
   void apply_command(ControlDatagram& command) { control_socket_.queue_datagram(std::move(command)); }
@@ -77,7 +78,9 @@ class Worker {
   ControlSocket control_socket_{context_, transmitter_, neighbors_};
   FlowTable table_{context_.config.endpoint_space.get_slot_count()};
   LegManager legs_{context_, table_, neighbors_, pool_, backlog_};
-  MediaForwarder forwarder_{context_, table_, legs_, engines_, neighbors_, link_monitor_, pool_, transmitter_};
+  RepinHold repin_hold_{context_, table_, pool_, backlog_};
+  MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_, engines_,
+                            neighbors_, link_monitor_, pool_, transmitter_};
 
   GroupClock group_clock_{context_.now};
   // The latest epoch in which this relay was active.

@@ -1,0 +1,72 @@
+#include "dataplane/repin_hold.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/dataplane/relay_harness.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class RepinHoldTest : public testing::Test, protected RelayHarness {
+ protected:
+  RepinHoldTest() {
+    submit_command(SetEngine{EngineIndex{1}, kEngine.address});
+    submit_command(leg);
+    activate_relay();
+    submit_command(ExpectRepin{leg.engine});
+    moved_leg.engine = EngineIndex{1};
+    moved_leg.pin_token = PinToken{999};
+  }
+
+  // Returns the pin token and the sequence number of each packet that was sent to an engine.
+  std::vector<std::pair<PinToken, int>> list_sent_packets() const {
+    std::vector<std::pair<PinToken, int>> packets;
+    for (const SentDatagram& datagram : sent.to_engine) {
+      const auto [header, rtp] = packet::parse_tunnel(datagram.payload).value();
+      packets.emplace_back(header.pin_token, packet::parse_rtp(rtp).value().header.sequence_number);
+    }
+    return packets;
+  }
+
+  const SetLeg leg = make_leg(6);
+  SetLeg moved_leg = leg;
+};
+
+TEST_F(RepinHoldTest, TheNewEngineGetsTheHeldPacketsFirst) {
+  receive_frame(make_remote_frame(leg, make_rtp(1)));
+  EXPECT_THAT(list_sent_packets(), IsEmpty());
+  inject_frame(make_remote_frame(leg, make_rtp(2)));
+  submit_command(moved_leg);
+  advance_time(2 * RepinHold::kDuration);
+  EXPECT_THAT(list_sent_packets(), ElementsAre(Pair(moved_leg.pin_token, 1), Pair(moved_leg.pin_token, 2)));
+}
+
+TEST_F(RepinHoldTest, ACallThatIsNotMovedLosesNothing) {
+  receive_frame(make_remote_frame(leg, make_rtp(1)));
+  advance_time(RepinHold::kDuration);
+  receive_frame(make_remote_frame(leg, make_rtp(2)));
+  EXPECT_THAT(list_sent_packets(), ElementsAre(Pair(leg.pin_token, 1), Pair(leg.pin_token, 2)));
+}
+
+TEST_F(RepinHoldTest, TheNextCallInTheSlotGetsNoHeldPacket) {
+  receive_frame(make_remote_frame(leg, make_rtp(1)));
+  submit_command(ClearLeg{leg.slot});
+  submit_command(moved_leg);
+  advance_time(2 * RepinHold::kDuration);
+  EXPECT_THAT(list_sent_packets(), IsEmpty());
+}
+
+TEST_F(RepinHoldTest, TheHoldEndsAtItsFrameLimit) {
+  for (std::size_t index = 0; index < RepinHold::kMaxFrameCount; ++index) {
+    receive_frame(make_remote_frame(leg, make_rtp(index)));
+  }
+  EXPECT_EQ(sent.to_engine.size(), RepinHold::kMaxFrameCount);
+  EXPECT_TRUE(std::ranges::is_sorted(list_sent_packets()));
+}
+
+}  // namespace
+}  // namespace pomona::dataplane
