@@ -58,6 +58,10 @@ std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
 }  // namespace
 }  // namespace pomona
 
+// jemalloc's options. By default it returns free pages to the kernel on the allocating thread, which has delayed a
+// re-pin by 6 ms (journal/repin.md).
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+
 int main(int argc, char** argv) {
   CLI::App app("Highly available voice relay", "pomona");
   app.set_version_flag("--version", "pomona " POMONA_VERSION);
