@@ -27,6 +27,7 @@ bool is_same_anchor(Anchor left, const Anchor& right) {
 
 void Stream::set_parameters(const StreamParameters& parameters) {
   if (parameters.pin_token != parameters_.pin_token) {
+    local_.is_digit_of_earlier_pin = true;
     local_.proposal.reset();
     local_.is_blocked = false;
     hot_.has_unsent_proposal = false;

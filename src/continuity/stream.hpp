@@ -161,7 +161,9 @@ class Stream {
     // The latest output position at which a digit was in progress, or may have been under an earlier active.
     std::uint32_t digit_sequence = 0;
     // An earlier active may have sent packets of this stream.
-    bool has_predecessor = false;
+    bool has_predecessor : 1 = false;
+    // A re-pin has followed `digit`, so its source has ended, even if the next one has the same SSRC.
+    bool is_digit_of_earlier_pin : 1 = false;
     // The position is the top of an earlier active's band, not that of a packet.
     bool is_position_inherited = false;
     bool is_blocked = false;

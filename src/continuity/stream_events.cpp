@@ -74,6 +74,7 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
   if (is_inserted) ++hot_.sequence_offset;
   if (local_.digit && local_.digit->anchor.output_timestamp == *timestamp) header.marker = false;
   local_.digit = SentDigit{digit, truncate_time(context.now), *event, header.sequence_number};
+  local_.is_digit_of_earlier_pin = false;
   local_.digit_sequence = sequence;
   emit_packet(header, sequence, *timestamp, payload.size());
   return Verdict::forward;
@@ -145,7 +146,7 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
     const StreamTime earliest_start_time = start_time - (header.marker ? 0ms : kStartTimeTolerance);
     may_repeat =
         local_.has_predecessor && (earliest_start_time < context.predecessor_end_time || may_be_within_digit());
-  } else if (sent->anchor.source_ssrc != header.ssrc) {
+  } else if (sent->anchor.source_ssrc != header.ssrc || local_.is_digit_of_earlier_pin) {
     const StreamTime elapsed_time = get_elapsed_time(sent->time, context.now);
     if (continues_event(sent->event, elapsed_time, header, event, duration)) {
       return sent->anchor.output_timestamp;

@@ -78,6 +78,31 @@ TEST_F(RepinTest, UncommittedPacketsStayInsideTheBand) {
   send_audio(second_source, 2);
 }
 
+TEST_F(RepinTest, ANewClockRateWaitsForTheAnchor) {
+  parameters.clock_rate = 16'000;
+  stream.set_parameters(parameters);
+  EXPECT_EQ(send_packet(second_source.make_audio(context.now)), Verdict::hold);
+}
+
+TEST_F(RepinTest, APendingCheckpointIsNotTakenForTheAnchor) {
+  advance_time(5s);
+  ASSERT_TRUE(proposal);
+  EXPECT_EQ(send_packet(second_source.make_audio(context.now)), Verdict::hold);
+}
+
+TEST_F(RepinTest, AnEngineWithTheSameSsrcContinuesADigit) {
+  commits_at_once = true;
+  send_audio(first_source, 2);
+  second_source.ssrc = first_source.ssrc;
+  const StreamTime start_time = context.now + 20ms;
+  for (int index = 0; index < 12; ++index) {
+    advance_time(20ms);
+    if (index == 4) repin_call();
+    send_packet((index < 4 ? first_source : second_source).make_event(5, start_time, index));
+  }
+  EXPECT_EQ(count_digits(), 1);
+}
+
 TEST_F(RepinTest, ANewActiveWaitsForTheAnchor) {
   take_over();
   EXPECT_EQ(send_packet(second_source.make_audio(context.now)), Verdict::hold);
