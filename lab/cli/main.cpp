@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
+#include "common/cpus.hpp"
 #include "config/reader.hpp"
 #include "lab/cli/commands.hpp"
 #include "lab/scenario/generator.hpp"

@@ -1,6 +1,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "common/cpus.hpp"
 #include "lab/cli/commands.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/orchestrator/orchestrator.hpp"

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <fstream>
 
+#include "common/cpus.hpp"
 #include "common/keyed_hash.hpp"
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/load_estimate.hpp"
@@ -123,14 +124,6 @@ class LocalCluster::AddressLock {
   boost::asio::ip::udp::socket socket_{context_, boost::asio::ip::udp::v4()};
   Ipv4Address address_{};
 };
-
-std::uint32_t count_cores() {
-  const std::size_t cpu_count = list_cpus().size();
-  double quota = 0;
-  double period = 0;
-  const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
-  return has_quota ? std::min<std::size_t>(cpu_count, std::ceil(quota / period)) : cpu_count;
-}
 
 LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   const Scenario scenario = require_valid(parse_scenario(options.scenario_text, options.scenario_path));

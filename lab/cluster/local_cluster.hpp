@@ -26,9 +26,6 @@ struct LabOptions {
   std::optional<TimePoint> start_time;
 };
 
-// Returns the number of cores that the process's affinity mask and cgroup allow.
-std::uint32_t count_cores();
-
 class LocalCluster {
  public:
   // Starts this machine's nodes. It forks, so the process must have no other thread yet.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/cpus.hpp"
 #include "lab/cluster/control_links.hpp"
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/planner.hpp"
@@ -36,7 +37,12 @@ std::string format_port_keys(const ClusterPlan& plan, const NodePlan& node, cons
 // worker of a heavily loaded relay gets one of the highest CPUs.
 std::string format_worker_cpus(const ClusterPlan& plan, const RelayPlan& relay) {
   const std::vector<std::uint32_t> cpus = list_cpus();
-  const std::size_t offset = std::size_t{relay.index} * relay.thread_count;
+  std::size_t offset = 0;
+  for (const NodePlan* node : plan.list_nodes()) {
+    if (node->type == NodeType::relay && node->host_index == relay.host_index && node->index < relay.index) {
+      offset += node->thread_count;
+    }
+  }
   if (!plan.has_spare_cores() || plan.settings.network != NetworkType::segment || relay.thread_count == 1 ||
       offset + relay.thread_count > cpus.size()) {
     return "";

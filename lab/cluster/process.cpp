@@ -72,14 +72,4 @@ void check_interrupt() {
   if (is_interrupted) throw LabError(ExitCode::interrupted, "interrupted");
 }
 
-std::vector<std::uint32_t> list_cpus() {
-  cpu_set_t affinity;
-  check_system_call(::sched_getaffinity(0, sizeof(affinity), &affinity), "read the CPU affinity");
-  std::vector<std::uint32_t> cpus;
-  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &affinity)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
 }  // namespace pomona::lab

@@ -37,7 +37,4 @@ class CleanupProcess {
 void install_interrupt_handler();
 void check_interrupt();
 
-// Returns the CPUs on which the calling thread may run, in ascending order.
-std::vector<std::uint32_t> list_cpus();
-
 }  // namespace pomona::lab

@@ -7,6 +7,8 @@
 
 namespace pomona {
 
+inline constexpr std::size_t kCacheLineSize = 64;
+
 // A prefetch that misses the TLB blocks until its page walk ends, and only adjacent ones walk in parallel.
 inline constexpr std::size_t kPrefetchBurstSize = 8;
 
@@ -21,9 +23,8 @@ inline constexpr int kPrefetchDistance = 8;
 
 // Starts to load every cache line of the `size` bytes at `data`. `size` must be positive.
 inline void prefetch_bytes(const void* data, std::size_t size) {
-  constexpr std::size_t kLineSize = 64;
   const auto* bytes = static_cast<const char*>(data);
-  for (std::size_t offset = 0; offset < size; offset += kLineSize) prefetch_line(bytes + offset);
+  for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) prefetch_line(bytes + offset);
   prefetch_line(bytes + size - 1);
 }
 

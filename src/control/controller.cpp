@@ -294,8 +294,9 @@ TimePoint Controller::get_repin_batch_time() const {
 }
 
 void Controller::append_repin_batch(TimePoint now) {
-  for (const rules::Engine& engine : state_.get_table().get_engines()) {
-    if (executor_->engines.has_planned_moves() && executor_->engines.has_silent_calls(engine)) {
+  if (executor_->engines.has_planned_moves()) {
+    for (const rules::Engine& engine : state_.get_table().get_engines()) {
+      if (!executor_->engines.has_silent_calls(engine)) continue;
       effects_.send_to_dataplane(dataplane::ExpectRepin{engine.get_index()});
     }
   }

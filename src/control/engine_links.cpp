@@ -88,7 +88,7 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   if (message.has_session_failure()) store_session_failure(message.session_failure());
   if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
   if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
-    link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_advance;
+    link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_lead_time;
   }
   if (message.has_demand_receipt() || message.has_inventory()) {
     link.has_answered = true;
@@ -182,7 +182,7 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
     if (!link.silence) link.request_time = state_.get_time();
     link.silence = link.silence.value_or(0s);
     link.demand_delay = kDemandRepeatInterval;
-    link.demand_advance = (kDemandInterval - kDemandRepeatInterval) * demand_count++ / links_.size();
+    link.demand_lead_time = (kDemandInterval - kDemandRepeatInterval) * demand_count++ / links_.size();
     if (link.reported_quota > link.offer.quota() && get_quota_in_use(link) < link.reported_quota) {
       report_quota(connection, link);
     }

@@ -76,7 +76,7 @@ class EngineLinks {
     // Until the next Demand, counted in rounds.
     Duration demand_delay{};
     // How much earlier the next routine Demand is due. It spreads those of one round, whose writes would delay a setup.
-    Duration demand_advance{};
+    Duration demand_lead_time{};
     // When the oldest unanswered Activate or Demand was sent, and the latest one that has been answered.
     GroupTime request_time = GroupTime::min();
     GroupTime confirmed_time = GroupTime::min();

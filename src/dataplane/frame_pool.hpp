@@ -48,8 +48,6 @@ class FramePool {
   // Returns false if there was nothing left to do.
   bool continue_prefault();
 
-  std::size_t get_frame_count() const { return frame_count_; }
-
  private:
   // Precedes each frame.
   struct Cell {

@@ -78,9 +78,9 @@ void LegManager::clear_legs() {
 
 void LegManager::release_all_held_frames() {
   // A standby's legs hold nothing, so a takeover does not visit them.
-  if (!context_.role.is_active || pool_.get_frame_count() == backlog_.frame_count) return;
+  if (!context_.role.is_active) return;
   for (Leg& leg : table_.get_entries()) {
-    if (leg.held_frames.is_empty()) continue;
+    if (leg.held_frames.is_empty() && !leg.stream.is_blocked()) continue;
     pool_.prepend_frames(leg.held_frames, backlog_);
     // A canceled switchover resumes the same epoch, and its proposals were discarded.
     leg.stream.repeat_proposal();

@@ -80,7 +80,7 @@ constexpr Duration kWarmUpDuration = 80ms;
   const MacAddress* const next_hop = resolve_engine(frame, flow);
   if (next_hop == nullptr) return;
   if (repin_hold_.has_engine(flow.engine)) [[unlikely]] {
-    return repin_hold_.hold_frame(leg, frame.frame);
+    if (repin_hold_.hold_frame(leg, frame.frame)) return;
   }
   const bool is_event = flow.dtmf_payload_type != 0 && rtp->header.payload_type == flow.dtmf_payload_type;
   flow.statistics.record_packet(rtp->header, frame.media.size(), arrival_time_us_ * flow.clock_rate / 1'000'000,

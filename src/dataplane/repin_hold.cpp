@@ -2,21 +2,24 @@
 
 namespace pomona::dataplane {
 
-void RepinHold::add_engine(EngineIndex engine) {
-  engines_.set(to_underlying(engine));
-  end_time_ = context_.now + kDuration;
-}
-
-void RepinHold::hold_frame(Leg& leg, Bytes frame) {
-  if (slots_.size() == kMaxFrameCount) return context_.count_drop(DropReason::hold_overflow);
-  slots_.push_back(*leg.slot);
+bool RepinHold::hold_frame(Leg& leg, Bytes frame) {
+  if (slots_.size() < kMaxFrameCount) {
+    slots_.push_back(*leg.slot);
+  } else if (leg.held_frames.is_empty()) {
+    return false;
+  }
+  release_time_ = std::min(release_time_, end_times_[to_underlying(leg.inbound.engine)]);
   pool_.hold_frame(leg.held_frames, frame, kReplyHoldTimeout);
+  return true;
 }
 
 void RepinHold::release_due_frames() {
-  if (context_.now < end_time_ && slots_.size() < kMaxFrameCount) return;
-  end_time_ = TimePoint::max();
-  engines_.reset();
+  if (slots_.size() == kMaxFrameCount) {
+    end_times_ = {};
+  } else if (context_.now < release_time_) {
+    return;
+  }
+  release_time_ = TimePoint::max();
   for (const LegSlot slot : slots_) {
     if (Leg* const leg = table_.find_leg(slot)) pool_.prepend_frames(leg->held_frames, backlog_);
   }

@@ -2,8 +2,6 @@
 // journal/repin.md.
 #pragma once
 
-#include <bitset>
-
 #include "dataplane/flow_table.hpp"
 
 namespace pomona::dataplane {
@@ -20,12 +18,13 @@ class RepinHold {
     slots_.reserve(kMaxFrameCount);
   }
 
-  // Holds frames for `engine`, and for those added before, until kDuration from now.
-  void add_engine(EngineIndex engine);
-  bool has_engine(EngineIndex engine) const { return engines_[to_underlying(engine)]; }
-  // Adds `frame` to the leg's held frames, which its next SetLeg releases.
-  void hold_frame(Leg& leg, Bytes frame);
-  // Once the time has passed, moves the frames of the legs that kept their pin to the front of the backlog.
+  // Holds frames for `engine` until kDuration from now.
+  void add_engine(EngineIndex engine) { end_times_.at(to_underlying(engine)) = context_.now + kDuration; }
+  bool has_engine(EngineIndex engine) const { return context_.now < end_times_[to_underlying(engine)]; }
+  // Adds `frame` to the leg's held frames, which its next SetLeg releases. Returns false if it should be forwarded.
+  bool hold_frame(Leg& leg, Bytes frame);
+  // Moves all frames to the front of the backlog at the end of an engine's hold, and ends all holds at kMaxFrameCount.
+  // Frames for an engine whose hold continues are then held again.
   void release_due_frames();
 
  private:
@@ -33,8 +32,9 @@ class RepinHold {
   FlowTable& table_;
   FramePool& pool_;
   FrameList& backlog_;
-  std::bitset<kMaxEngineCount> engines_;
-  TimePoint end_time_ = TimePoint::max();
+  std::array<TimePoint, kMaxEngineCount> end_times_{};
+  TimePoint release_time_ = TimePoint::max();
+  // Of each frame since the last release.
   std::vector<LegSlot> slots_;
 };
 

@@ -4,6 +4,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <functional>
 
+#include "common/prefetch.hpp"
 #include "control/dataplane_messages.hpp"
 #include "dataplane/config.hpp"
 #include "dataplane/counters.hpp"
@@ -11,8 +12,6 @@
 #include "port/port.hpp"
 
 namespace pomona::dataplane {
-
-inline constexpr std::size_t kCacheLineSize = 64;
 
 struct NeighborBinding {
   Ipv4Address address{};

@@ -116,7 +116,9 @@ class RingReader {
   // overlaps their cache misses with that work.
   void prefetch_next_frame() {
     if (unprefetched_bytes_.size() < kPrefetchStepSize) return start_next_prefetch();
-    for (std::size_t offset = 0; offset < kPrefetchStepSize; offset += 64) prefetch_line(&unprefetched_bytes_[offset]);
+    for (std::size_t offset = 0; offset < kPrefetchStepSize; offset += kCacheLineSize) {
+      prefetch_line(&unprefetched_bytes_[offset]);
+    }
     unprefetched_bytes_ = unprefetched_bytes_.subspan(kPrefetchStepSize);
   }
   bool has_datagram() const { return peek_descriptor().has_value(); }

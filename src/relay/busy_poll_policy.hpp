@@ -12,7 +12,8 @@ namespace pomona::relay {
 
 class BusyPollPolicy {
  public:
-  // Polling pauses above this CPU use, because Linux stops a real-time thread that never sleeps for 50 ms.
+  // Polling pauses above this CPU use. If the relay is started under a real-time policy, Linux would otherwise throttle
+  // the thread for 50 ms per second.
   static constexpr int kMaxCpuPercent = 90;
 
   // `get_cpu_time` returns the polling thread's CPU time.

@@ -10,8 +10,9 @@ constexpr Duration kPollInterval = 2ms;
 
 void InlineHttp::poll_server(std::size_t response_count, TimePoint now) {
   policy_.record_responses(response_count);
-  if (apply_policy(now) && (has_events_ || response_count > 0 || now >= last_poll_time_ + kPollInterval))
+  if (apply_policy(now) && (has_events_ || response_count > 0 || now >= last_poll_time_ + kPollInterval)) {
     run_handlers();
+  }
 }
 
 bool InlineHttp::apply_policy(TimePoint now) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "common/cpus.hpp"
 #include "common/random.hpp"
 
 namespace pomona::relay {
@@ -123,6 +124,11 @@ void read_media(const Table& table, RelayConfig& config) {
   if (!config.worker_cpus.empty() && config.worker_cpus.size() != config.port.queue_count) {
     table.report_error("worker_cpus", fmt::format("has {} entries, but media.workers is {}", config.worker_cpus.size(),
                                                   config.port.queue_count));
+  }
+  for (const std::uint16_t cpu : config.worker_cpus) {
+    if (std::ranges::count(config.worker_cpus, cpu) > 1) {
+      table.report_error("worker_cpus", fmt::format("{} is listed twice", cpu));
+    }
   }
   config.port.local_addresses = {{address}, media.endpoint_space.get_addresses()};
 }
@@ -274,8 +280,9 @@ RelayConfig read_relay_config(const Table& root) {
   read_peers(root, config);
   read_groups(root, config);
   read_ng(root.get_table("ng"), config.dataplane);
-  config.control_busy_poll_duration =
-      root.get_duration("control_busy_poll_us", config.control_busy_poll_duration, {0us, 5ms});
+  // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
+  const bool has_spare_core = count_cores() >= config.port.queue_count + 3;
+  config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
 

@@ -35,7 +35,7 @@ struct RelayConfig {
   // default, because only the operator knows which CPUs are free; set it if some are. See journal/worker-cost.md.
   std::vector<std::uint16_t> worker_cpus;
   // See BusyPollPolicy.
-  Duration control_busy_poll_duration = 1ms;
+  Duration control_busy_poll_duration{};
 
   etcd::ClientConfig etcd;
   port::PortConfig port;

@@ -75,6 +75,15 @@ TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
   EXPECT_EQ(get_status().counters.repinned_call_count, kCallCount);
 }
 
+TEST_F(LargeRepinTest, EachBatchOfPinsExtendsTheHoldOfTheSilentEngine) {
+  const std::vector<EngineIndex>& held_engines = cluster.get_relay(cluster.get_active_host()).held_engines;
+  const control::Status status = get_status();
+  const EngineIndex silent_engine = status.engines.front().name == "engine-0" ? EngineIndex{0} : EngineIndex{1};
+  start_repin();
+  scheduler.advance_time(200ms);
+  EXPECT_EQ(held_engines, std::vector(2UL * kCallCount / RepinWindow::kBatchSize, silent_engine));
+}
+
 TEST_F(LargeRepinTest, MovesDoNotUseRoomThatANewCallHasTaken) {
   start_repin();
   EXPECT_EQ(create_emergency_call(11), Outcome::ok);

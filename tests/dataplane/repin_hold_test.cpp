@@ -60,11 +60,33 @@ TEST_F(RepinHoldTest, TheNextCallInTheSlotGetsNoHeldPacket) {
   EXPECT_THAT(list_sent_packets(), IsEmpty());
 }
 
+TEST_F(RepinHoldTest, AnotherEngineDoesNotExtendTheHold) {
+  receive_frame(make_remote_frame(leg, make_rtp(1)));
+  advance_time(RepinHold::kDuration - 1ms);
+  submit_command(ExpectRepin{EngineIndex{1}});
+  advance_time(1ms);
+  EXPECT_EQ(sent.to_engine.size(), 1U);
+}
+
+TEST_F(RepinHoldTest, ACanceledSwitchoverRepeatsTheAnchorOfASentPacket) {
+  receive_frame(make_engine_frame(leg, make_rtp(1)));
+  submit_command(moved_leg);
+  commits_at_once = false;
+  receive_frame(make_engine_frame(moved_leg, make_rtp(100)));
+  submit_command(SetRole{false, kEpoch, kPeer.mac});
+  commits_at_once = true;
+  activate_relay();
+  receive_frame(make_engine_frame(moved_leg, make_rtp(101)));
+  EXPECT_EQ(sent.to_remote.size(), 3U);
+}
+
 TEST_F(RepinHoldTest, TheHoldEndsAtItsFrameLimit) {
-  for (std::size_t index = 0; index < RepinHold::kMaxFrameCount; ++index) {
-    receive_frame(make_remote_frame(leg, make_rtp(index)));
-  }
-  EXPECT_EQ(sent.to_engine.size(), RepinHold::kMaxFrameCount);
+  // The limit falls inside a batch.
+  constexpr std::size_t kFrameCount = RepinHold::kMaxFrameCount + 500;
+  receive_frame(make_remote_frame(leg, make_rtp(0)));
+  for (std::size_t index = 1; index < kFrameCount; ++index) inject_frame(make_remote_frame(leg, make_rtp(index)));
+  run_until_idle();
+  EXPECT_EQ(sent.to_engine.size(), kFrameCount);
   EXPECT_TRUE(std::ranges::is_sorted(list_sent_packets()));
 }
 

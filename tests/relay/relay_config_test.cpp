@@ -56,6 +56,7 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
       {"128/26\"", "128/26\", '198.51.100.130/26'", "sbc_prefixes: 198.51.100.128/26 is listed twice"},
       {"# workers = 1", "gateway = '192.0.2.1'", "media.gateway: 192.0.2.1 is outside 198.51.100.0/24"},
       {"# workers = 1", "worker_cpus = [2, 3]", "media.worker_cpus: has 2 entries, but media.workers is 1"},
+      {"# workers = 1", "workers = 2\nworker_cpus = [3, 3]", "media.worker_cpus: 3 is listed twice"},
       {"# first_port = 16384", "first_port = 10000", "first_port: expected a multiple of 128, got 10000"},
       {"# port_count = 49152", "port_count = 49280", "port_count: expected an integer from 128 to 49152"},
       {"# port = 2223", "port = 22222", "ng.port: 22222 is a tunnel port or a virtual endpoint's port"},

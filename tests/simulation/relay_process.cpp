@@ -223,6 +223,7 @@ void RelayProcess::send_to_dataplane(dataplane::Command command) {
     threads_[kFirstWorkerThread + scheduler.draw_index(environment_.topology.worker_count)].preempt_thread(
         *std::exchange(role_change_preemption, {}));
   }
+  if (const auto* body = std::get_if<dataplane::ExpectRepin>(&command)) held_engines.push_back(body->engine);
   dataplane_.submit_command(command);
   wake_workers();
 }

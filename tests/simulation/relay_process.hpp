@@ -39,6 +39,8 @@ class RelayProcess final : public Process, private control::Effects {
 
   // A worker is preempted for this long around the time at which it applies the next change of role.
   std::optional<Duration> role_change_preemption;
+  // The engine of each ExpectRepin.
+  std::vector<EngineIndex> held_engines;
 
  private:
   Duration poll_heartbeat_thread();

@@ -131,6 +131,14 @@ def test_ctl_recovers_a_group_that_has_lost_its_table(cluster: Cluster, start_pr
     create_call(cluster.description, 0)
 
 
+def test_unavailable_worker_cpu_fails_the_start(cluster: Cluster) -> None:
+    command = stop_process(cluster.description["relays"][-1]["pid"], signal.SIGKILL)
+    config_path = Path(command[-1])
+    config_path.write_text(config_path.read_text().replace("workers = 1\n", "worker_cpus = [1023]\n"))
+    result = subprocess.run(command, capture_output=True, text=True, timeout=10)
+    assert result.returncode == 1 and "media.worker_cpus: CPU 1023 is not available" in result.stderr
+
+
 def test_lab_listens_on_loopback_only(cluster: Cluster) -> None:
     pids = [*cluster.list_pids(), cluster.description["pid"]]
     lines = subprocess.check_output(["ss", "--listening", "--numeric", "--processes", "-tu"], text=True).splitlines()
