@@ -107,12 +107,16 @@ bool Cluster::is_group_settled(std::size_t group) const {
   return status.is_serving && status.engines.size() >= required_count && std::ranges::all_of(status.engines, is_usable);
 }
 
-bool Cluster::is_pool_full(std::uint32_t cost) const {
+bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashed_engine_index) const {
   const std::vector<std::uint32_t>& capacities = environment.topology.engine_capacities;
   std::uint32_t free_cost = 0;
-  for (std::size_t index = 0; index < engines_.size(); ++index)
+  std::uint32_t max_capacity = 0;
+  for (std::size_t index = 0; index < engines_.size(); ++index) {
+    if (index == crashed_engine_index && engines_.size() > 2) continue;
     free_cost += capacities[index] - engines_[index]->get_load();
-  return free_cost < std::ranges::max(capacities) + cost;
+    max_capacity = std::max(max_capacity, capacities[index]);
+  }
+  return free_cost < max_capacity + cost;
 }
 
 void Cluster::detect_table_loss(std::size_t group) {

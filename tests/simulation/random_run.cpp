@@ -61,6 +61,7 @@ class RandomRun {
       scheduler_.draw_event(0.5) ? start_timed_episode(group) : start_chaotic_episode();
       scheduler_.advance_time(faults_.get_remaining_time());
       wait_until_settled();
+      crashed_engine_index_.reset();
     }
     audit_all_calls();
     return checker_.get_packet_count();
@@ -88,9 +89,9 @@ class RandomRun {
           call, [this, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
                  start_time = scheduler_.get_time()](const control::Response& response) {
             if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
-            const bool may_refuse =
-                !must_succeed || !checker_.get_expectations().forbids_refusals ||
-                (!is_emergency && response.outcome == control::Outcome::no_capacity && cluster_.is_pool_full(cost));
+            const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals ||
+                                    (!is_emergency && response.outcome == control::Outcome::no_capacity &&
+                                     cluster_.is_pool_full(cost, crashed_engine_index_));
             if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome)))
               return;
             cluster_.trace_status();
@@ -140,6 +141,8 @@ class RandomRun {
         return cluster_.get_relay(active).request_switchover();
       case 6:
         expect_service(kEngineDeadline, false, true);
+        // A setup waits out a shorter outage.
+        if (duration > control::Config{}.admission_timeout) crashed_engine_index_ = engine_index;
         return faults_.crash_host(engine, duration);
       case 7:
         return crash_both(active, engine, kRelayDeadline);
@@ -192,6 +195,8 @@ class RandomRun {
   Scheduler& scheduler_;
   // Calls then exceed the engines' capacity, so refusals are justified, and so are gaps after an engine fails.
   bool is_capacity_short_;
+  // Set in an episode in which one engine's capacity is missing.
+  std::optional<std::size_t> crashed_engine_index_;
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;
