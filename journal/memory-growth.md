@@ -49,4 +49,14 @@ the limit is 2%.
 ## Ten minutes at peak
 
 The growth is smaller, but not gone. In three runs of `steady_state` the largest relay grew by 8 to 12 MiB after the first minute, by 0.3 MiB in the last, and ended
-at 217.2 to 217.4 MiB. Equal end values suggest one structure that fills at a fixed rate. It has not been identified.
+at 217.2 to 217.4 MiB. Equal end values suggest one structure that fills at a fixed rate.
+
+Jemalloc's statistics could not show it, because nothing was being allocated. `/proc/PID/smaps`, once a minute, did:
+
+| Growth | Structure | Fix (`425cae7`) |
+|---|---|---|
+| 114 KiB per minute and worker, exactly 4 bytes per call | The circular buffer of legs with a proposal. It nearly always holds a few, but its position passes through all 1.5 MiB in 13 minutes | A vector, which reuses its start |
+| 644 KiB per worker, until the third minute | The flow table's index | Resident from the start |
+| About 0.1 MiB per minute and worker, on standbys | Probably the event queue, which a standby uses slowly | Resident from the start, as is the command queue |
+
+A test now counts a data plane's page faults while it replaces 300,000 legs.

@@ -108,3 +108,24 @@ A first re-pin takes about 1,000 page faults on the control thread, and I expect
 
 The goal of 50 ms is still missed whenever the flow table changes later than 40 ms after the crash. Schedule 45 passed twice, with worst
 unaffected gaps of 50 and 43 ms, but this machine passes it with the old code too (58 ms).
+
+## Taking both deadlines away
+
+Timestamps on the control thread, shared machine: the last batch of pins commits 12 to 18 ms after detection, and the anchors take about 10 ms more.
+Tuning had not moved either enough, so both waits were changed instead.
+
+**Toward the engine, hold instead of losing.** From the first batch of a re-pin, workers hold the RTP of a silent, down engine with its leg, and the leg's
+new pin releases it. A pin that is 2 ms late then costs 2 ms instead of 20. Holding is always safe, so the command needs no commit. A call that does not move gets its frames
+15 ms after the last batch. Holding from the first suspicion was not built: it would save a packet, but the gap ends only when the session exists, and every
+false suspicion would delay audio.
+
+**Toward the SBC, send the first packet before its anchor commits.** The design forbids that, because a standby without the anchor could resume the
+previous source and reuse sequence numbers. After a re-pin it cannot: the pin is committed, so that source is dead for every relay. A standby without
+the anchor starts above the band, and the packet is sent only if it is inside it. Later packets wait as before, and the commit has a ptime to finish.
+A source change under one pin still waits. The cost is that a takeover within those 10 ms shows the SBC a sequence step, as it did before.
+
+A review found what I had missed. A canceled switchover repeated only the proposals of legs that held a frame. This leg holds none, so it stayed silent
+for 1.9 s. Thirty thousand simulation seeds had not shown that. The hold's first version also dropped frames at its limit, and had one deadline for all engines.
+The same review found an older defect: a digit was heard twice if the new engine had the old one's SSRC. Each has a unit test.
+
+**The allocator.** In one of three profiled re-pins, jemalloc spent about 6 ms in `madvise` on the control thread. It now does that on a background thread.

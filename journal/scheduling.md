@@ -91,4 +91,20 @@ Stopping one thread for 70 ms with `ptrace`, at 12 M packets/s, one run each:
 | A worker of the active | 74 | 75 | 0 |
 | The busiest of the segment | 106, and 7,117 gaps above 100 | 63 | 7 |
 
-The second row has the same signature, except for the re-pins, which a thread that serves no engine might not cause. That is as far as I got.
+The second row has the same signature, except for the re-pins, which a thread that serves no engine might not cause.
+
+I next suspected the guest's kernel, which compacts memory and evicts cold pages in the background. So I traced a run with `bpftrace`: uninterruptible
+waits, run-queue waits, and intervals in which a busy vCPU took no timer interrupt. The trace ended early, after 21 s, but it holds one event. At least four vCPUs
+took no interrupt for 50 to 76 ms, and resumed within 5 ms of each other, amid 1.3 s of shorter stalls. No thread was blocked in the guest
+for more than 9 ms. The segment then dropped 1,831 datagrams for their age and 6,590 for full rings, its only drops in the first minute.
+So that event was the host's. The two failed runs fit it, but were not traced.
+
+`SIGSTOP` for 70 ms shows why a partial stall is worse than a whole one:
+
+| Stopped | Worst gap, ms | Loss in 6 s | Verdict |
+|---|---|---|---|
+| Every process, two runs | 94; 94 | 1.7e-4; 2.1e-4 | Passed |
+| The segment | 102 | 3.9e-3 | 441 gaps |
+
+Stopped senders skip their packets. Running ones fill a ring in about 46 ms, and the segment drops what is 60 ms old. That limit keeps P2 under the drain
+interval, so I left it. A relay cannot hide a switch that stands still; such runs need a host that does not withhold CPUs.

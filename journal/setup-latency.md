@@ -31,7 +31,7 @@ time. Three runs under `SCHED_RR`:
 | API thread, control thread, two standbys | 309 / 349 / 304 | 684 / 568 / 488 |
 | Without the API thread | 217 / 232 / 230 | 346 / 433 / 792 |
 
-So this guest spends half to two thirds of the target before any TCP, TLS, parsing or queueing. **The target is missed.** On a separate,
+So this guest spends half to two thirds of the target before any TCP, TLS, parsing or queueing. The target was missed at this point. On a separate,
 quiet machine at 12 M packets/s, the work of [setup-path.md](setup-path.md#a-second-round), which includes confirming before applying, gave a p99 of
 1.46 / 2.22 / 1.51 ms against 4.57 / 1.31 / 1.91, and a median of 0.74 to 0.83 against 0.74 to 1.06: no gain beyond the spread.
 
@@ -84,6 +84,53 @@ below 1.6 ms. So the table has only runs with less than 1, except for the third 
 
 The two earlier objections are met by a budget. The API threads sleep only at 200 to 10,000 requests/s, and resume for 100 ms if one poll
 takes 2 ms, or all of them a third of the time. They also resume by themselves 20 ms after the control thread's last poll.
+
+## Polling with a budget
+
+Whole runs could not separate variants, because the host's load changes faster. Commit `972730f`, removed by the next, switches between them every 400 ms.
+It also timestamps each step of the control threads. The slowest 1% of setups had met one of four things:
+
+- A late wake-up of a control thread, by 0.3 to 0.8 ms.
+- The `Demand` messages to all 20 engines, which fell in one round: 0.3 ms.
+- The teardowns of all connections, which I had aligned on purpose to share wake-ups: 0.4 ms.
+- A committed response waiting while new requests were parsed and sent to the standbys: 0.15 ms.
+
+One run of 100 s at 12 M packets/s, with 71 CPU-seconds of steal time, which hides the p99. Three runs on another loaded host ranked the polling variants alike.
+
+| Variant | p50, µs | p90, µs |
+|---|---|---|
+| Before | 634 | 1,325 |
+| Only `Demand` messages spread over the rounds | 648 | 1,333 |
+| Only a phase per connection for teardowns | 648 | 1,420 |
+| Only responses first | 630 | 1,308 |
+| Those three | 616 | 1,184 |
+| Only polling while a commit is outstanding | 526 | 1,147 |
+| Those four | 535 | 1,152 |
+| And writes to engines at most every 2 ms; not kept | 531 | 1,076 |
+| The four, and the standbys poll | 441 | 1,016 |
+| And the active polls between requests | 325 | 793 |
+
+So every control thread now polls for 1 ms after a log entry, if entries are that frequent. What failed before is avoided by a budget of 90% of a
+core, from the thread's CPU clock; under it, a sleep is rare. A quieter run of that code shows that the three small changes matter once wake-ups are gone:
+
+| Variant | p50, µs | p99, µs |
+|---|---|---|
+| Before | 597 | 2,252 |
+| Polling | 284 | 1,657 |
+| **Polling and the three** | 291 | 1,122 |
+| The same without `sched_yield` between polls | 289 | 1,130 |
+
+The active's control thread goes from 0.5 to 0.9 cores, and a standby's from 0.2 to about as much. That would have broken the limit of 3 cores, had
+[the workers](worker-cost.md#workers-that-migrate) not become cheaper. Polling for 0.6 ms saves 0.09 cores and adds 60 µs to the median.
+
+Quiet machine, 15 s of `steady_state`, alternating:
+
+| | `db47a79` | `7e7ebd6` |
+|---|---|---|
+| Setup p50, ms | 0.47 / 0.46 / 0.52 | 0.29 / 0.27 / 0.32 |
+| Setup p99, ms | 1.03 / 1.17 / 1.29 | 0.81 / 0.73 / 1.27 |
+| Active, cores | 2.36 / 2.30 / 2.46 | 2.48 / 2.32 / 2.51 |
+| Steal time, CPU-seconds | 0.5 / 0.4 / 2.6 | 1.4 / 0.2 / 6.1 |
 
 ## CPU
 

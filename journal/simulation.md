@@ -70,3 +70,6 @@ that one may not have been fenced yet. Each of the first four has a unit test.
 
 My fix for the second had a defect that no seed showed, and [a review](code-review.md) found: it took a relay's start-up for a stall, so that
 tombstones did not expire. With that corrected, seeds 1 to 100,000 all passed at `1361aa6`.
+
+Later changes shifted the draws, and seed 15451 then showed the last finding's twin: a refusal at a load of 450, with engines of 400 and 800 units up and
+one of 1,200 cut off for 900 ms. Only the reserve was free, but the test counted the dead engine. It now leaves that one out, unless a single engine remains.

@@ -102,9 +102,61 @@ miss per packet and 15 MiB; that was not built.
 
 ## Other hosts
 
-Three runs each, in M packets/s. The first row is in [performance.md](../docs/performance.md#roofline); the packet path is the same in all.
+Three runs each, in M packets/s, before the changes of the next section.
 
 | Host | Worker, shared memory | Bare | Worker, UDP | Bare |
 |---|---|---|---|---|
 | Family 25, a later instance of the quiet machine | 7.8 to 9.5 | 10.7 to 13.8 | 4.7 to 6.5 | 5.7 to 7.8 |
 | Family 26 (`b62ace7`) | 13.2 to 15.3 | 19.4 to 21.6 | 10.2 to 11.1 | 12.2 to 13.4 |
+
+## Variants within one run
+
+The trials above could not resolve less than about 15%, and some of their conclusions were wrong. Commit `a4d8c71`, removed by the next, switches
+between variants every 50,000 packets, and divides each sample by the adjacent one of the reference. The ratios then repeat within 2 or 3%, while
+the reference itself moves between 100 and 180 ns. All are for shared memory on family 25.
+
+The profile had shown that a leg's first load still took a third of `forward_frames`, although its line had been prefetched.
+
+| Change | Time, relative to the variant without it | |
+|---|---|---|
+| Prefetch the next batch, 256 bytes per transmitted frame | 0.965 | Kept |
+| With that, no burst over the whole datagram | 0.985 | Kept |
+| Ring datagrams of 32 KiB instead of 16: half the store fences and publications | 0.955 | Kept. 64 KiB gained at most 0.03 more |
+| Prefetch each leg twice | 0.955 | Kept |
+| Bursts of 8 instead of 16 | 0.97 to 0.99 | Kept |
+| Groups of 320 frames instead of 128 | 0.97 to 0.985 | Kept |
+| **All six** | **0.85 to 0.865** | |
+| `prefetcht1` or `prefetcht2` for legs | 0.94, but 1.3 to 2.0 in about one process of 100 | Rejected: the cause is unknown, and half the rate would overload a worker |
+| Ordinary loads instead of leg prefetches | 1.12 to 1.18 | |
+| One leg prefetch per packet, 12 or 32 ahead | 1.02 to 1.08 | |
+| Non-temporal stores spread over the batch | 1.03 to 1.07 | |
+| `memcpy` into the ring | 2.2 to 2.4 | |
+| The index on a huge page | 1.01 | |
+| AVX2, BMI2 and `movbe` for the packet path | 1.03 to 1.05 | |
+
+Quiet machine, alternating, M packets/s:
+
+| | `db47a79` | `7e7ebd6` |
+|---|---|---|
+| Shared memory: worker | 10.6 / 10.7 / 9.8 | 13.4 / 13.6 / 12.3 |
+| Bare forwarder | 15.0 / 13.7 / 14.7 | 18.6 / 19.2 / 18.0 |
+| UDP: worker | 9.9 / 9.4 / 7.7 | 7.1 / 7.7 / 8.7 |
+| Bare forwarder | 8.2 / 8.9 / 8.5 | 8.5 / 11.2 / 9.9 |
+
+UDP looks worse there, but 36 further runs of each on the shared machine had equal means. On that machine, with a loaded host, shared memory went from
+7.3 to 8.5 M packets/s: the target holds only on a quiet one. In the lab, the p99.9 of one-way latency rose by about 0.3 ms, perhaps from the larger datagrams.
+
+## Workers that migrate
+
+In the lab a packet cost 170 ns, far more than in the benchmark. I switched variants every 400 ms within one run of 50 s at 12 M packets/s:
+
+| Variant | Four workers, cores |
+|---|---|
+| With the changes above | 2.06 |
+| Without the prefetch of the next batch | 2.15 |
+| With output datagrams of 16 KiB | 2.11 |
+| A batch interval of 750 µs; of 1,000 µs | 1.94; 1.85 |
+| **Each worker on a fixed CPU** | **1.78** |
+
+A real-time thread that wakes while another runs on its last CPU is moved, and leaves its cache and TLB behind. Pinning costs no latency, unlike a longer interval, so it became
+`media.worker_cpus`. A relay cannot know which CPUs are free, so it has no default; the lab sets it, as it sets `workers`.
