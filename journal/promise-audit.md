@@ -216,3 +216,61 @@ arrived at 1.550 s, and all of them came back by 1.555 s. No relay can prevent t
 beforehand. Calls on them then start with a stale MAC, which the old incident never tested; the limits and durations are the same.
 That incident alone then passed, and its capture has the reply for the next address. The change was checked independently. The whole of
 seed 304 then **passed** at `1361aa6`, which has the last change of code, with gaps of 25 ms for `relay_kill` and 63 ms for `engine_kill`.
+
+## The repetition with the re-pin hold
+
+The code of `b9dee9c`, on a 32-vCPU guest and the batched segment. I had written none of it. The seeds were chosen in advance, and each ran once.
+
+The audit's checks of order, counters, digits and endpoints apply to the re-pin hold and to the packet that precedes its anchor, so I added none.
+Only unit tests aim at a new engine with the previous SSRC, the hold's limits, and a switchover that is canceled during a re-pin. The audit's
+relays have one worker and a scaled packet rate, so it covers neither `media.worker_cpus` nor loss in a switchover at the full rate.
+
+| Run | Requests | RTP packets | Relay kill | Engine kill | Engine, then relay | Violations |
+|---|---|---|---|---|---|---|
+| Seed 401 | 35,602 | 849,875 | 91 ms | 41 ms | 62 ms | **P3: 193 gaps**, 188 of them in `engine_stall`, of up to 328 ms |
+| Seed 402 | 36,941 | 867,422 | 44 ms | 79 ms | 45 ms | **P3: 61 gaps** of up to 204 ms, and **13 losses** in `rolling_restart` and `drain` |
+| Seed 403 | 35,496 | 830,816 | 24 ms | 52 ms | 181 ms | None |
+| `--pauses`, seed 7 | 14,180 | 314,006 | | | | None |
+
+The probable cause of both failures is steal time: 17% of all vCPUs over 85 s of seed 402, and 0.2% in seed 403. I did not sample it in seed 401.
+The three records have 762, 623 and no run queue delays of 40 ms or more, and each group of violations is next to one. These runs do not show whether polling makes that worse.
+In seed 402, twelve streams lost two packets each just after a switchover, in the second in which the segment expired 58 datagrams. I did not trace the drain's loss.
+The 181 ms of seed 403 span exactly one digit that began between the two failures. docs/guarantees.md allows its loss. A build ran at low priority beside the first 50 s of `--pauses`.
+
+### A second fault during the re-pin
+
+Twenty runs of `pomona-lab run`, seeds 501 to 520: 120,000 calls, a quarter of them bridged, 15 M packets/s, 20 digits per minute and no refusal window.
+An engine is killed, and the second fault follows at the offset. All passed, with no refusal and no unplanned failover. Worst gaps, in ms:
+
+| Second fault | 25 ms | 30 ms | 35 ms | 40 ms | 50 ms |
+|---|---|---|---|---|---|
+| Kill the active | 107 | 145 | 157 | 73 | 74 |
+| Pause the active for 1 s | 105 | 142 | 154 | 188 | 50 |
+| Switchover | 62 | 143 | 162 | 71 | 174 |
+| Kill another engine | 104 | 106 | 104 | 128 | 78 |
+
+The switchovers completed 100 to 210 ms after the re-pin, so they did not test a change of epoch during it.
+
+### A switchover at the full rate loses packets
+
+Those five runs lost 0.11 to 1.73 M packets, although docs/guarantees.md promises that a switchover loses none. The lab passes them, because it applies only the 500 ms deadline.
+So I ran the switchover without an engine failure, with seeds 521 to 523. At 12 M packets/s no call is bridged.
+
+| Code | Packets/s | Lost packets | Worst gap, ms |
+|---|---|---|---|
+| `b9dee9c` | 15 M | 1,364,119 / 1,669,807 / 1,553,691 | 178 / 177 / 171 |
+| `b9dee9c` | 12 M | 885,744 / 1,044,546 / 170,853 | 150 / 161 / 102 |
+| `db47a79`, before these changes | 12 M | 1,339,803 / 757,040 / 1,307,131 | 191 / 137 / 173 |
+| `b9dee9c` on 23 vCPUs, so without polling or worker CPUs | 12 M | 26 / 16 / 341,568 | 16 / 33 / 109 |
+
+This is **open**. It is older than these changes, and steal time was low. In each of these runs that lost over 26 packets, the segment reports expired datagrams and receive overflows.
+In the three worst of the five earlier runs, it saved the new epoch 114 to 140 ms after the takeover. That suggests a long `Segment::resolve_backlogs`, in which one thread drains all relay inputs,
+as in [the earlier defect](scheduling.md#the-switchover). I did not profile it. The other two lost 111,000 and 152,000 packets with no drop in the segment; the engine's failure explains about 29,000.
+
+### The simulation's `is_pool_full`
+
+The test was wrong. A refusal is justified from 0.95 × (live capacity − largest live engine), which for seed 15451 is 0.95 × (1,200 − 800) = 380, and the load was 450.
+I reproduced the failure at `f0f8e3f`. With only the test change applied, the trace is the same up to that refusal, and the seed passes.
+
+The replacement is stricter than the rule: it accepts this refusal only from a load of 399, never for an emergency call, and still counts the engine in a short outage or a pool of two.
+It counts a returned engine once the cluster has settled. That can take 5.3 s, against the rule's 5 s, but only in a run that is at its recovery timeout.
