@@ -28,6 +28,8 @@ struct Attachment {
   // Datagrams that precede all unread ones. Between a worker's rounds it is empty, or its first frame
   // names an epoch that the guard has not learned.
   std::deque<DeferredDatagram> backlog;
+  // Of the latest datagram that was read.
+  TimePoint last_arrival_time;
 
   std::optional<port::SharedFileAddress> get_link_address() const {
     return link ? std::optional(link->get_address()) : std::nullopt;

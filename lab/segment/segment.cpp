@@ -117,9 +117,12 @@ std::vector<std::unique_lock<SegmentWorker>> Segment::lock_workers(std::size_t w
 void Segment::resolve_backlogs() {
   // Several workers meet a new epoch at once. If each drained all inputs in turn, one thread would carry all the load.
   if (std::ranges::all_of(relay_attachments_, [](const Attachment* input) { return input->backlog.empty(); })) return;
+  // A previous active that passes frames on never lets its input become empty, so later arrivals wait.
+  const TimePoint start_time = Clock::now();
   for (Attachment* input : relay_attachments_) {
     SegmentWorker& worker = workers_[input->worker_index];
     for (int batch_count = 0; batch_count < kMaxDrainBatchCount && worker.forward_batch(*input); ++batch_count) {
+      if (input->last_arrival_time > start_time) break;
     }
     worker.flush_output();
   }

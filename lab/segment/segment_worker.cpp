@@ -108,6 +108,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
       ++forwarder_.get_counters()[SegmentCounter::rejected_datagrams];
       continue;
     }
+    input.last_arrival_time = datagram.arrival_time;
     if (Clock::now() - datagram.arrival_time >
         (is_overloaded_ ? kMaxInputDelayInOverload : max_transit_delay_ - kInputDelayMargin)) {
       ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
