@@ -60,10 +60,14 @@ std::optional<Mapping> Stream::take_proposal(const Context& context) {
 }
 
 bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, Epoch epoch) const {
-  if (local_.epoch != epoch || local_.is_position_inherited) return false;
   const auto is_behind = [&](std::uint16_t sequence_offset) {
     return static_cast<std::uint16_t>(hot_.highest_sequence - header.sequence_number - sequence_offset) < kMaxMisorder;
   };
+  // A steady stream needs only its hot state.
+  if (has_fast_path() && hot_.epoch == static_cast<std::uint16_t>(epoch)) {
+    return header.ssrc == hot_.source_ssrc && is_behind(hot_.sequence_offset);
+  }
+  if (local_.epoch != epoch || local_.is_position_inherited) return false;
   if (is_current_source(header.ssrc)) return is_behind(hot_.sequence_offset);
   // start_source may have sent the first packet of the pending anchor.
   return local_.proposal && local_.proposal->anchor.source_ssrc == header.ssrc &&

@@ -226,6 +226,7 @@ class Stream {
   void propose_checkpoint(const Checkpoint& checkpoint);
   std::int32_t get_sequence_threshold() const;
   void enable_fast_path(StreamTime now);
+  bool has_fast_path() const { return hot_.sequence_limit != static_cast<std::uint16_t>(hot_.highest_sequence); }
   void disable_fast_path() { hot_.sequence_limit = static_cast<std::uint16_t>(hot_.highest_sequence); }
 
   // stream_events.cpp: RFC 4733.

@@ -130,12 +130,25 @@ void Worker::handle_group(std::span<const MutableBytes> frames) {
     tunnel_count += is_tunneled;
   }
   std::copy_n(tunnel_frames.begin(), tunnel_count, ordered_frames.begin() + other_count);
+  if (disposition_ == Disposition::pass_to_successor) [[unlikely]] {
+    prefetch_outbound_flows(std::span(tunnel_frames).first(tunnel_count));
+  }
 
   MediaFrame* media_end = media_frames_.data();
   for (const MutableBytes* frame : std::span(ordered_frames).first(frames.size())) {
     if (dispatch_frame(*frame, *media_end)) table_.prefetch_index(media_end++->slot);
   }
   forwarder_.forward_frames({media_frames_.data(), media_end});
+}
+
+// For is_overtaken. Without it, passing frames on is slower than they arrive at peak load.
+void Worker::prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames) const {
+  for (const MutableBytes* frame : tunnel_frames) {
+    if (!frame_matcher_.matches_frame(*frame)) continue;
+    const auto tunnel = packet::parse_tunnel(frame_matcher_.read_datagram(*frame).payload);
+    if (!tunnel || !table_.contains(tunnel->header.slot)) continue;
+    if (const Leg* const leg = table_.find_leg(tunnel->header.slot)) prefetch_line(&leg->outbound);
+  }
 }
 
 void Worker::receive_frames(Disposition disposition) {
