@@ -129,3 +129,15 @@ for 1.9 s. Thirty thousand simulation seeds had not shown that. The hold's first
 The same review found an older defect: a digit was heard twice if the new engine had the old one's SSRC. Each has a unit test.
 
 **The allocator.** In one of three profiled re-pins, jemalloc spent about 6 ms in `madvise` on the control thread. It now does that on a background thread.
+
+Quiet machine, 12 M packets/s, `b9dee9c` with each change disabled in turn; three alternating runs of three crashes:
+
+| Variant | Worst gaps, ms |
+|---|---|
+| None of them | 63, 62, 61; 61, 42, 61; 60, 43, 61 |
+| Only the early first packet | 62, 61, 61; 43, 43, 60; 62, 60, 61 |
+| Only the hold | 50, 52, 51; 51, 52, 50; 50, 49, 50 |
+| Both | 45, 50, 43; 50, 42, 46; 44, 45, 43 |
+| **Both, and the background thread** | 45, 42, 44; 44, 45, 48; 44, 43, 44 |
+
+The floor is now 40 ms: a stream whose packet is due just after the crash loses two before detection.

@@ -44,6 +44,22 @@ first had already changed the epoch.
 With the later ones returning at once, ten switchovers of ten lost no packet, and delayed audio by 11 to 24 ms. The fault was in the
 lab's switch, not in the relay. Takeovers pass through the same code; its share of their gap was not measured.
 
+That was half of it. On a slower host (family 25), [an audit](promise-audit.md) lost up to 1.3 million packets again. The same plot showed one segment thread running
+alone for 70 ms. It drains the previous epoch's frames until each input is empty, and an active that passes frames on never lets that happen. It now stops at
+the frames that arrived after it began. The plot also showed the previous active's workers saturated, by cache misses in the duplicate check of each passed-on frame.
+
+Two alternating runs of four switchovers each, with 20 digits per minute and stream, on the shared machine:
+
+| Variant | Worst gaps, ms | Switchovers that lost over 100,000 packets |
+|---|---|---|
+| Before | 114, 108, 15, 10; 19, 161, 12, 12 | 3 |
+| The relay prefetches, and checks only the hot line | 111, 17, 30, 17; 60, 13, 14, 13 | 2 |
+| The segment's drain is bounded | 17, 17, 13, 14; 13, 15, 15, 13 | 0 |
+| **Both** | 17, 13, 14, 14; 15, 14, 14, 16 | 0 |
+
+The others lost 16 to 31 packets in their 500 ms, as does any 500 ms without a fault. The prefetch does not change the gap; it stays because it
+cut that check from 173 profile samples to 69.
+
 ## Replacing the 4 ms time slice
 
 A machine-wide `SCHED_RR` slice of 4 ms had given the best results in [random-schedules.md](random-schedules.md), but the lab

@@ -132,6 +132,8 @@ Quiet machine, 15 s of `steady_state`, alternating:
 | Active, cores | 2.36 / 2.30 / 2.46 | 2.48 / 2.32 / 2.51 |
 | Steal time, CPU-seconds | 0.5 / 0.4 / 2.6 | 1.4 / 0.2 / 6.1 |
 
+I feared that polling or pinning provokes steal time. Switched within one run, it was 0.68 CPU-seconds with neither, 0.68 with polling, 0.67 with pinning and 0.76 with both.
+
 ## CPU
 
 Two alternating runs per row:

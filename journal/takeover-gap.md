@@ -163,6 +163,10 @@ They cost 45 ns more on average than later ones (55 to 67 ns on the quiet machin
 workers that are about half idle absorb that within the 20 ms, as the unchanged median shows. It would also have needed a second
 copy of the rule for resuming a stream, on which P4 depends.
 
+Two quiet runs of `pocatel_full_rate` have since had a crash with a gap of 44 ms; the second lost hardly more packets than usual (176,000 against 157,000 to 174,000). I suspected a source change or a digit
+at the takeover. With 60 of each per minute on 6,000 calls, eight takeovers all stayed within 23.3 ms. The outage is about 15 ms, so one thread on a packet's path that is 5 ms late
+would explain it; those two were not traced.
+
 ## Switchover at 12 M packets/s
 
 Idle machine, `f515454`, six switchovers: five lost 15 to 33 packets in their 500 ms window and delayed audio by 26 to 31 ms. The
