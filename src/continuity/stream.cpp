@@ -5,8 +5,6 @@
 namespace pomona::continuity {
 namespace {
 
-// A packet is taken for a reordered one only if it is at most this late.
-constexpr StreamTime kMaxReorderDelay = 500ms;
 // After a source change, packets of the previous source are taken for reordered ones for this long.
 constexpr StreamTime kSourceOverlap = 200ms;
 // The second packet of a restarted source may follow the first by this many sequence numbers.

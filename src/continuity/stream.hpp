@@ -176,6 +176,8 @@ class Stream {
   static constexpr StreamTime kMaxTimestampLead = 400ms;
   // A checkpoint falls due at this lead, which leaves the rest of the band as time to commit it.
   static constexpr StreamTime kTimestampThreshold = kTimestampBand / 2;
+  // A packet is taken for a reordered one only if it is at most this late.
+  static constexpr StreamTime kMaxReorderDelay = 500ms;
   // MAX_MISORDER of RFC 3550.
   static constexpr std::int32_t kMaxMisorder = 100;
 

@@ -138,8 +138,7 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
   if (sent && matches_digit(sent->anchor, header)) return sent->anchor.output_timestamp;
 
   const StreamTime duration = to_stream_time(event.duration, parameters_.clock_rate);
-  const bool is_first_packet =
-      header.marker && duration <= std::max(StreamTime{parameters_.ptime_ms}, kMaxFirstDuration);
+  bool starts_digit = header.marker && duration <= std::max(StreamTime{parameters_.ptime_ms}, kMaxFirstDuration);
   const StreamTime start_time = context.now - duration;
   bool may_repeat = false;
   if (!sent) {
@@ -153,9 +152,12 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
     }
     const bool starts_after_end = sent->event.is_end && !event.is_end && elapsed_time >= duration;
     may_repeat = may_be_within_digit() && !starts_after_end;
+    // The first packet of an unfinished digit may have been overtaken by the source that continued it.
+    starts_digit &= local_.is_digit_of_earlier_pin || sent->event.is_end || sent->event.code != event.code ||
+                    elapsed_time > kMaxReorderDelay;
   }
   if (const auto timestamp = map_digit_timestamp(header, event, context.now)) return timestamp;
-  if (may_repeat && !is_first_packet) return std::nullopt;
+  if (may_repeat && !starts_digit) return std::nullopt;
   // One tick less keeps it below the next audio packet of the anchored source.
   return get_next_timestamp(context.now) - 1;
 }

@@ -118,5 +118,20 @@ TEST(Event, MayBeTheFirstPacketOfAStream) {
             to_ticks(harness.output[kDigitPacketCount].time - start_time, 8000));
 }
 
+TEST(Digit, AnOvertakenFirstPacketDoesNotRepeatIt) {
+  StreamHarness harness;
+  Source audio_source{Ssrc{1}};
+  Source first_source{Ssrc{2}};
+  Source second_source{Ssrc{3}, 900, 70'000};
+  harness.send_audio(audio_source, 10);
+  const StreamTime start_time = harness.context.now;
+  harness.advance_time(40ms);
+  harness.send_packet(second_source.make_event(5, start_time, 1));
+  harness.advance_time(200ms);
+  EXPECT_EQ(harness.send_packet(first_source.make_event(5, start_time, 0)), Verdict::repeated_digit);
+  EXPECT_EQ(harness.send_packet(first_source.make_event(6, harness.context.now, 0)), Verdict::forward);
+  EXPECT_EQ(harness.count_digits(), 2);
+}
+
 }  // namespace
 }  // namespace pomona::continuity
