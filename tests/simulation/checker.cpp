@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/config.hpp"
 #include "packet/rtcp.hpp"
 
 namespace pomona::simulation {
@@ -56,7 +57,13 @@ void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
 
 void Checker::check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send_time) {
   const Tag tag = get_tag(packet);
-  calls_[tag.call].legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time);
+  Call& call = calls_[tag.call];
+  // A setup whose response was lost is reaped as idle. If it is still retried after its tombstone, it starts a new
+  // call.
+  if (call.leg_count == 0 && call.reap_time && send_time >= *call.reap_time + control::Config{}.tombstone_lifetime) {
+    call = {.is_deleted = call.is_deleted};
+  }
+  call.legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time);
 }
 
 void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet) {

@@ -241,6 +241,7 @@ void RelayProcess::report_progress(failover::Progress progress) {
 void RelayProcess::report_event(control::Event event) {
   scheduler.add_trace("host {}: event {} subject={} cause={} call_count={}", host, to_underlying(event.type),
                       event.subject, event.cause, event.call_count);
+  if (event.type == control::Event::Type::call_reaped) environment_.checker.record_reaping(std::stoul(event.subject));
   events_.push_back(std::move(event));
 }
 
