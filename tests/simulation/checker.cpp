@@ -49,6 +49,10 @@ void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
 
 void Checker::record_deletion(CallNumber call) { calls_[call].is_deleted = true; }
 
+void Checker::record_reaping(CallNumber call) {
+  if (calls_[call].leg_count == 0) calls_[call].reap_time = scheduler_.get_time();
+}
+
 void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
   std::uint16_t& highest_epoch = highest_epochs_[group];
   check_promise(epoch >= highest_epoch, "P5: a frame of epoch {} followed one of epoch {}", epoch, highest_epoch);
@@ -60,8 +64,9 @@ void Checker::check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send
   Call& call = calls_[tag.call];
   // A setup whose response was lost is reaped as idle. If it is still retried after its tombstone, it starts a new
   // call.
-  if (call.leg_count == 0 && call.reap_time && send_time >= *call.reap_time + control::Config{}.tombstone_lifetime) {
-    call = {.is_deleted = call.is_deleted};
+  if (call.reap_time && send_time >= *call.reap_time + control::Config{}.tombstone_lifetime) {
+    call.reap_time.reset();
+    for (Leg& leg : call.legs) leg.continuity = {};
   }
   call.legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time);
 }

@@ -29,7 +29,7 @@ class Checker {
   // The border has stopped sending; it is about to delete the call or to lose its teardown.
   void record_call_end(CallNumber call);
   void record_deletion(CallNumber call);
-  void record_reaping(CallNumber call) { calls_[call].reap_time = scheduler_.get_time(); }
+  void record_reaping(CallNumber call);
 
   // A frame from a virtual IP of `group` has passed the guard.
   void check_epoch(std::size_t group, std::uint16_t epoch);
@@ -62,6 +62,7 @@ class Checker {
     // 0 until the setup is acknowledged.
     std::size_t leg_count = 0;
     bool is_deleted = false;
+    // Set if it was reaped before its setup was acknowledged.
     std::optional<TimePoint> reap_time;
   };
 
