@@ -274,3 +274,51 @@ I reproduced the failure at `f0f8e3f`. With only the test change applied, the tr
 
 The replacement is stricter than the rule: it accepts this refusal only from a load of 399, never for an emergency call, and still counts the engine in a short outage or a pool of two.
 It counts a returned engine once the cluster has settled. That can take 5.3 s, against the rule's 5 s, but only in a run that is at its recovery timeout.
+
+## The repetition after the switchover and digit fixes
+
+The code of `ec2dd68`, on a 32-vCPU guest and the batched segment. I had written none of it. The seeds were chosen in advance, and each ran once.
+Neither the promises nor the audit had changed, and every incident that docs/guarantees.md names ran. Small low-priority builds ran beside seed 602 and the first 12 s of seed 603.
+
+| Run | Steal time | Requests | RTP packets | Relay kill | Engine kill | Violations |
+|---|---|---|---|---|---|---|
+| Seed 601 | 0.2% | 34,945 | 763,297 | 46 ms | 44 ms | None |
+| Seed 602 | 0.03% | 35,281 | 792,953 | 25 ms | 43 ms | None |
+| Seed 603 | 31% | 39,072 | 660,189 | | | **All calls lost twice.** P1: 3,744; P2: 478; P3: 12,545; P4: 9; 503 refusals; 2 incidents |
+| `--pauses`, seed 7 | 21% | 13,167 | 282,865 | | | **P3: 11 gaps** of up to 127 ms before the first pause; the client waited 136 ms for a CPU |
+
+In seed 603, threads waited 100 ms and more for a CPU, and the active evicted both standbys as silent. In `engine_then_relay` it stored a view without
+standbys, and was killed within 64 ms. The same happened 5 s later in `two_relays`. Each time the group started empty, with `table_lost`.
+P1 assumes that a listed relay survives, so this is outside the documented promise. But it shows that **a stall of both standbys followed by one crash loses every call**, although both are alive.
+
+No violation precedes the first loss. P5, P6 and the payload check have none. The 31 printed examples of misdelivery come from virtual endpoints that no response named,
+which fits duplicate setups after the loss of rules and tombstones. The first P4 violation is a timestamp error of 504 ms beside a CPU wait of 226 ms. I did not trace the violations one by one.
+
+The switchover at 12 M packets/s, seed 521, had lost 885,744 packets. Three runs now lost 91, 46 and 41, with worst gaps of 28, 25 and 20 ms, at 16%, 10% and 7% steal time.
+That is about what each run lost in an average 500 ms. The bulk loss is fixed; these runs cannot show a loss of zero.
+
+### The changes
+
+I found no new way to break P2, P4 or P5. The segment's bounded drain leaves frames to the guard, so it can only lose them. The prefetch checks the slot and
+changes no state. The duplicate check on the hot state equals the full one, since the fast path implies an anchored source, an own position and no proposal.
+
+**Open: the digit fix is incomplete.** I varied `AnOvertakenFirstPacketDoesNotRepeatIt`, in which a digit's first packet arrives after another source has continued it:
+
+| Before the late first packet | Its delay | Digits heard at `b9dee9c` | At `ec2dd68` |
+|---|---|---|---|
+| Nothing, or 10 audio packets | 240 ms | 2 | 1 |
+| 11 audio packets | 260 ms | 2 | **2** |
+| The digit's end | 200 ms | 2 | **2** |
+| Nothing | 560 ms | 2 | **2** |
+
+It takes a source change within a digit and that much reordering. docs/guarantees.md says without such a limit that a digit is never repeated.
+
+### The simulation
+
+`record_reaping`: the test was wrong. In seeds 64453 and 66398, a setup that was never acknowledged took effect again 38 and 65 s after it was reaped. A request may be
+retried for only 32 s, so that is a new call. The replacement is as strict within the promises: it resets continuity once, only for a call reaped before its acknowledgment,
+and only after the tombstone's lifetime. The checks of endpoints and of the acknowledged SSRC remain. Both seeds pass, as does 64709, which showed the repeated digit.
+
+Seed 72577 still fails, with a forward step of 4,194. It fits the last sentence of the [first limit](../docs/media.md#limits), not the first, since the engine survived.
+The successor was stalled for 79 s, and the previous active could not commit. The stream stopped after 5 s, probably at a source change, while the engine kept sending,
+so it was still probed. The checker's `is_history_lost` and the limit in docs/guarantees.md cover only the loss of the engine.
