@@ -96,7 +96,7 @@ backlogs. The lab itself does not have this tail on the quiet machine.
 
 ## Gaps in ten minutes of steady state
 
-Two of [three runs](../docs/performance.md#steady-state) each lost about 500,000 packets, and had gaps of up to 192 ms. Their logs were not kept. No packet took
+Two of three runs at `1e88cfb` each lost about 500,000 packets, and had gaps of up to 192 ms. Their logs were not kept. No packet took
 longer than 84 ms, no setup longer than 23 ms, and nothing failed over. A stalled worker delivers its queue late, so that points to the segment,
 which drops old frames.
 
@@ -124,3 +124,11 @@ So that event was the host's. The two failed runs fit it, but were not traced.
 
 Stopped senders skip their packets. Running ones fill a ring in about 46 ms, and the segment drops what is 60 ms old. That limit keeps P2 under the drain
 interval, so I left it. A relay cannot hide a switch that stands still; such runs need a host that does not withhold CPUs.
+
+The six runs since then have all passed. Three are in [performance.md](../docs/performance.md#steady-state); the others were at `b9dee9c`:
+
+| Steal time, CPU-seconds | Worst gap, ms | Latency p99.9, ms | Setup p99, ms | Active after 3 and 10 minutes, MiB |
+|---|---|---|---|---|
+| 144 | 40 | 6.3 | 1.10 | 207.3, 207.1 |
+| 38 | 24 | 3.4 | 0.84 | 206.8, 206.5 |
+| 24 | 35 | 3.2 | 0.80 | 207.1, 206.8 |

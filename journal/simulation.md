@@ -84,3 +84,6 @@ The whole range was then run again at `95b0a0c`. Since every seed now draws diff
 
 For the last, the new active knows only that between 0 and 3,700 packets were sent, so no start is within 3,000 of both. Silencing an active that cannot commit would
 remove the case, at the price of every call whenever a standby and etcd are lost together.
+
+The digit fix is [incomplete](promise-audit.md). With it, seeds 1 to 20,000 had one failure, which is **open**. In seed 11012, after a worker's stall and a cut, a stream's
+first audio packet is followed by the rest of a digit whose timestamp is 122 ms earlier. The digit's anchor was probably committed before that audio was anchored.
