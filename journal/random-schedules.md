@@ -79,3 +79,22 @@ have been stopped in the middle of writing its record. It did not recur.
 
 At `f0c6443`, over shared memory and with the default time slice, **all 50 passed** at the first attempt. Two ran at a time, each on 16
 vCPUs of one guest (family 25). None had an unplanned takeover or re-pin, and the worst gap of an unaffected stream was 63 ms.
+
+## Two open failures
+
+At `ec2dd68`, on two sets of 16 vCPUs, 48 of the 50 schedules passed. Neither failure is fixed.
+
+**Schedule 15** isolates the active 40 ms after an engine's crash, in the middle of the re-pin. Some calls got their new session about 600 ms after the takeover, and the
+worst gap was 668 ms. The new active logged no re-pin, so their pins were probably committed and only the sessions were missing. I took it for a
+regression, but six further runs of each version show the delay in both. The last three had a limit of 110 ms, to print the late calls.
+
+| Code | Worst gap of that incident, ms |
+|---|---|
+| `db47a79` | 92, 91, 91, 278, 92, 311 |
+| `ec2dd68` | 90, 274, 279, 274, 284, 125 |
+
+Most of the printed sessions started about 200 ms after the takeover. That is TCP's minimum retransmission timeout, but it is also when the isolation ends. The reconciliation
+of those engines has not been traced.
+
+**Schedule 26** lost 469 packets in a switchover that was canceled by its timeout after 500 ms; a packet took up to 604 ms. The successor was perhaps still prefaulting its frame pool. One further run of each
+version passed.
