@@ -17,6 +17,11 @@ constexpr Duration kDemandRepeatInterval = 12ms;
 // Covers each stream's first packet after a takeover. One that needs an anchor would otherwise wait behind the
 // inventories, and lengthen the gap. See journal/takeover-gap.md.
 constexpr Duration kActivationDelay = 26ms;
+// The anchors of a re-pin arrive for as long as its streams take to send again, which has no bound. A call whose setup
+// committed just before the takeover may be waiting for its session meanwhile.
+constexpr Duration kMaxActivationDelay = 120ms;
+// The sessions of a re-pin this recent may not have left the previous active. See journal/random-schedules.md.
+constexpr GroupTime kSessionDeliveryTime = 500ms;
 constexpr std::size_t kActivationRoundCount = 12;
 // A longer list of sessions is split, to stay far below the transport's limit.
 constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
@@ -106,9 +111,11 @@ void EngineLinks::handle_disconnection(ConnectionId connection) {
 void EngineLinks::activate_links(Epoch epoch) {
   active_epoch_ = epoch;
   activation_delay_ = state_.get_table().get_call_count() > 0 ? kActivationDelay : Duration{};
+  max_activation_delay_ = kMaxActivationDelay;
+  has_interrupted_repin_ = state_.get_last_repin_time() >= state_.get_time() - kSessionDeliveryTime;
 }
 
-void EngineLinks::defer_activation() { activation_delay_ = kActivationDelay; }
+void EngineLinks::defer_activation() { activation_delay_ = std::min(kActivationDelay, max_activation_delay_); }
 
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
@@ -157,11 +164,13 @@ std::optional<ConnectionId> EngineLinks::prepare_connection(EngineIndex engine, 
 
 void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {
   activation_delay_ -= std::min(activation_delay_, probe_interval);
+  max_activation_delay_ -= std::min(max_activation_delay_, probe_interval);
   // Staggers the engines' messages after a takeover or a stall.
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
   std::size_t demand_count = 0;
   for (auto& [connection, link] : links_) {
+    if (has_interrupted_repin_) activate_link(connection, link);
     if (activation_delay_ > 0s && !link.is_activated && !link.is_suspect && !has_waiting_requests) continue;
     if (!link.is_suspect && !link.silence && !is_confirmed(link)) {
       if (may_confirm()) {

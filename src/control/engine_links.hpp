@@ -33,10 +33,10 @@ class EngineLinks {
   Result<> handle_message(ConnectionId connection, std::string_view payload);
   void handle_disconnection(ConnectionId connection);
 
-  // Starts acting as the active of `epoch`. Engines are told after a delay and over several rounds, unless a call or
-  // a suspicion needs them sooner: their inventories would delay the commits that the media waits for.
+  // Starts acting as the active of `epoch`. Engines are told after a delay and over several rounds, unless a call, a
+  // suspicion or a recent re-pin needs them sooner: their inventories would delay the commits that the media waits for.
   void activate_links(Epoch epoch);
-  // Keeps the inventories that nothing waits for from delaying a re-pin.
+  // Keeps the inventories that nothing waits for from delaying a re-pin, for a limited time.
   void defer_activation();
   void deactivate_links();
 
@@ -111,6 +111,8 @@ class EngineLinks {
   std::optional<Epoch> active_epoch_;
   // Until engines are activated without need, counted in rounds.
   Duration activation_delay_{};
+  Duration max_activation_delay_{};
+  bool has_interrupted_repin_ = false;
   std::map<ConnectionId, Link> links_;
   std::map<LegSlot, SessionFailure> session_failures_;
   absl::flat_hash_map<std::uint64_t, ConnectionId> connections_by_incarnation_;

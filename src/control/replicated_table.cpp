@@ -106,6 +106,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
   }
   if (previous_pin.is_set() && previous_pin != rule.pin) {
     transaction_.session_changes.push_back({previous_pin});
+    last_repin_time_ = time_;
   }
   if (rule.pin.is_set()) transaction_.session_changes.push_back({rule.pin, rule.get_first_slot()});
 }

@@ -19,6 +19,8 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   // Sets the time of the next log entry, unless it already has commands: all commands of an entry share one time.
   void advance_time(GroupTime now);
   GroupTime get_time() const { return time_; }
+  // Returns when this relay last applied a change of a call's pin.
+  GroupTime get_last_repin_time() const { return last_repin_time_; }
 
   // Applies the command that `fill_command` fills in, and adds it to the next log entry.
   template <typename Function>
@@ -61,6 +63,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   ResponseQueue& responses_;
   std::unique_ptr<rules::RuleTable> table_;
   GroupTime time_{};
+  GroupTime last_repin_time_ = GroupTime::min();
   // Of the latest stall, whose queued requests are judged by its start.
   GroupTime stall_start_time_{};
   GroupTime backlog_end_time_{};

@@ -2,6 +2,8 @@
 #include "control/anchor_queue.hpp"
 #include "control/repin_window.hpp"
 #include "tests/control/cluster_fixture.hpp"
+#include "tests/control/discarded_effects.hpp"
+#include "tests/support/engine_registration.hpp"
 
 namespace pomona::simulation {
 namespace {
@@ -97,6 +99,76 @@ TEST_F(LargeRepinTest, EngineThatResumesKeepsItsRemainingCalls) {
   scheduler.advance_time(100ms);
   EXPECT_GT(count_calls("engine-0"), 0U);
   EXPECT_TRUE(std::ranges::all_of(get_status().engines, &control::EngineStatus::is_up));
+}
+
+// The active commits sessions, and fails before any of them reaches its engine.
+class UndeliveredSessionTest : public ClusterTest {
+ protected:
+  static constexpr std::size_t kEngineCount = 20;
+  static constexpr std::size_t kCallCount = 20 * kEngineCount;
+
+  UndeliveredSessionTest() : ClusterTest({.engine_capacities = std::vector<std::uint32_t>(kEngineCount, 100)}) {}
+
+  void SetUp() override {
+    ClusterTest::SetUp();
+    for (std::size_t count = 0; count < kCallCount; ++count) start_call(border.describe_call(1));
+    previous_active = cluster.get_active_host();
+  }
+
+  void cut_engine_connections() {
+    for (std::size_t index = 0; index < kEngineCount; ++index) {
+      faults.cut_link({Plane::control, previous_active, environment.topology.get_engine_host(index)}, 10s);
+    }
+  }
+
+  void kill_active() {
+    cluster.kill_process(previous_active);
+    ASSERT_TRUE(scheduler.wait_until(
+        [&] { return cluster.get_active_host() != previous_active && get_status().is_serving; }, 1s));
+  }
+
+  // Excludes engine-0.
+  std::size_t count_sessions() {
+    std::size_t count = 0;
+    for (std::size_t index = 1; index < kEngineCount; ++index) count += cluster.get_engine(index).get_session_count();
+    return count;
+  }
+
+  HostIndex previous_active = 0;
+};
+
+TEST_F(UndeliveredSessionTest, SessionsOfARepinDoNotWaitForTheActivationDelay) {
+  cut_engine_connections();
+  cluster.kill_process(environment.topology.get_engine_host(0));
+  ASSERT_TRUE(scheduler.wait_until([&] { return get_status().counters.repinned_call_count > 0; }, 100ms));
+  ASSERT_LT(count_sessions(), kCallCount);
+  kill_active();
+  scheduler.advance_time(5ms);
+  EXPECT_EQ(count_sessions(), kCallCount);
+}
+
+TEST(EngineLinks, RepinDefersActivationForALimitedTime) {
+  struct CountingEffects : control::DiscardedEffects {
+    void send_to_engine(control::ConnectionId /*connection*/, std::string /*message*/) override { ++message_count; }
+    std::size_t message_count = 0;
+  } effects;
+  const control::Config config{.virtual_endpoints = {.address_count = 1, .port_count = 128}};
+  control::ResponseQueue responses(config, effects);
+  control::ReplicatedTable state(config, responses);
+  control::EngineOutbox outbox(effects);
+  control::EngineLinks links(config, state, outbox, effects);
+  proto::EngineMessage message;
+  *message.mutable_registration() = test::make_registration(0, 100);
+  ASSERT_TRUE(links.handle_message({}, message.SerializeAsString()));
+  links.activate_links(Epoch{1});
+
+  Duration delay{};
+  for (; effects.message_count == 0 && delay < 1s; delay += 3ms) {
+    links.defer_activation();
+    links.finish_round({}, 3ms, /*has_waiting_requests=*/false);
+  }
+  EXPECT_GT(delay, 50ms);
+  EXPECT_LT(delay, 150ms);
 }
 
 TEST(RepinWindow, FullWindowOpensWithABarrierOrAfterATimeout) {
