@@ -74,7 +74,8 @@ struct SetRole {
   bool operator==(const SetRole&) const = default;
 };
 
-// Makes the memory resident that holds frames during a switchover. Later commands wait until that is done.
+// Makes the memory resident that holds frames during a switchover. Later commands wait until that is done, or
+// until a SetRole is submitted.
 struct PrefaultFramePool {};
 
 struct SetGroupClock {

@@ -99,6 +99,8 @@ void Dataplane::submit_command(const Command& command) {
       state_->shared.is_probe_requested = true;
       links[0].request_wake();
     } else {
+      if constexpr (std::is_same_v<Body, PrefaultFramePool>) state_->shared.may_prefault = true;
+      if constexpr (std::is_same_v<Body, SetRole>) state_->shared.may_prefault = false;
       for (WorkerLink& link : links) link.submit_command(command);
     }
   };

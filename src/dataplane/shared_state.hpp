@@ -58,6 +58,8 @@ struct SharedState {
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
   std::atomic<std::uint64_t> probe_sequence_number = 0;
   std::atomic<bool> is_probe_requested = false;
+  // Cleared when a SetRole is submitted, so that a takeover does not wait for an earlier PrefaultFramePool.
+  std::atomic<bool> may_prefault = false;
   // The latest epoch under which a probe has crossed the guard, which has then fenced all earlier actives.
   std::atomic<Epoch> fenced_epoch{};
   // When that became known. It is stored before `fenced_epoch`.

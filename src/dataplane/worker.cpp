@@ -70,7 +70,7 @@ bool Worker::apply_commands() {
   std::size_t index = 0;
   // A command emits at most one event.
   for (; index < command_count && channel.events.write_available() > 0; ++index) {
-    if (pool_.continue_prefault()) return true;
+    if (context_.shared.may_prefault && pool_.continue_prefault()) return true;
     channel.commands.consume_one(
         [&](Command& command) { std::visit([&](auto& body) { apply_command(body); }, command); });
   }

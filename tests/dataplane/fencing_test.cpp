@@ -86,6 +86,23 @@ TEST_F(FencingTest, ChecksTheLeaseAgainAfterBuildingABatch) {
   }
 }
 
+TEST(Prefaulting, DelaysABarrierButNoTakeover) {
+  RelayHarness relay(make_config(), 1);
+  // Their share of the frame pool takes eight polls to prefault.
+  for (std::uint32_t slot = 0; slot < 32768; ++slot) relay.dataplane.submit_command(make_leg(slot));
+  relay.run_until_idle();
+  const auto count_barriers_after = [&](const Command& command, std::uint64_t sequence_number) {
+    relay.dataplane.submit_command(command);
+    relay.dataplane.submit_command(Barrier{sequence_number});
+    relay.dataplane.flush_commands();
+    relay.dataplane.poll_worker(0);
+    relay.dataplane.poll_events(relay.events);
+    return relay.get_events<BarrierReached>().size();
+  };
+  EXPECT_EQ(count_barriers_after(PrefaultFramePool{}, 1), 0U);
+  EXPECT_EQ(count_barriers_after(SetRole{true, kEpoch}, 2), 2U);
+}
+
 TEST_F(FencingTest, StopsAtAnAuthenticHigherEpochDespiteItsLease) {
   activate_relay();
   const packet::ArpMessage claim{
