@@ -80,9 +80,9 @@ have been stopped in the middle of writing its record. It did not recur.
 At `f0c6443`, over shared memory and with the default time slice, **all 50 passed** at the first attempt. Two ran at a time, each on 16
 vCPUs of one guest (family 25). None had an unplanned takeover or re-pin, and the worst gap of an unaffected stream was 63 ms.
 
-## Two open failures
+## Schedules 15 and 26
 
-At `ec2dd68`, on two sets of 16 vCPUs, 48 of the 50 schedules passed. Neither failure is fixed.
+At `ec2dd68`, on two sets of 16 vCPUs, 48 of the 50 schedules passed.
 
 **Schedule 15** isolates the active 40 ms after an engine's crash, in the middle of the re-pin. Some calls got their new session about 600 ms after the takeover, and the
 worst gap was 668 ms. The new active logged no re-pin, so their pins were probably committed and only the sessions were missing. I took it for a
@@ -93,8 +93,26 @@ regression, but six further runs of each version show the delay in both. The las
 | `db47a79` | 92, 91, 91, 278, 92, 311 |
 | `ec2dd68` | 90, 274, 279, 274, 284, 125 |
 
-Most of the printed sessions started about 200 ms after the takeover. That is TCP's minimum retransmission timeout, but it is also when the isolation ends. The reconciliation
-of those engines has not been traced.
+Most of the printed sessions started about 200 ms after the takeover, and the worst after 600 ms. Those are TCP's first two retransmission times, so I looked at
+window probes and BBR first. Temporary log lines then showed every `Activate` answered within 4 ms: the relay sent them late. It defers them during a re-pin, and each
+anchor of a re-pinned stream restarted that delay. Silent and scaled streams ask for their anchors for seconds. The deferral also assumed that nothing waits for
+those inventories, which is wrong when the previous active committed pins and did not send their sessions.
 
-**Schedule 26** lost 469 packets in a switchover that was canceled by its timeout after 500 ms; a packet took up to 604 ms. The successor was perhaps still prefaulting its frame pool. One further run of each
-version passed.
+A new active that has applied a re-pin in the last 500 ms now activates all engines in its first round, and any other deferral ends after 120 ms. The incident ten times in one run, with
+the isolation 36 to 44 ms after the crash (16 vCPUs, shared memory, one run each):
+
+| Code | Worst gaps, ms |
+|---|---|
+| Before | 91, 90, 271, 310, 93, 378, 205, 92, 235, 95 |
+| After | 108, 82, 91, 96, 98, 89, 94, 91, 100, 98 |
+
+The gain is the first change's. The second is for a setup that commits just before the takeover, and has only a unit test.
+
+**Schedule 26** lost 469 packets in a switchover that its timeout canceled. The printed ones were sent in the last 3 ms of the 500: the successor had become ready just before the timeout, and the
+active had begun to pass frames on. That phase now gets at least 200 ms. I did not establish why the successor was slow; prefaulting its frame pool normally takes 130 ms.
+The latency of 604 ms that I had blamed on the switchover fits an engine that the same schedule pauses for 573 ms.
+
+Reading that code and testing the fix showed two more faults:
+
+- A worker applied no command while it prefaulted, so a crash of the active at that time would have delayed the takeover by the rest of it. A change of role now ends the prefaulting.
+- When both standbys lag, the timeout is 250 ms. It fell back to 60 ms as soon as one caught up, which evicted the other within the same millisecond. The second now has 30 ms more.

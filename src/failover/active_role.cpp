@@ -34,8 +34,10 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
     return make_error("successor {} has health {}", to_underlying(peer->get_member().relay),
                       to_string(peer->get_health()));
   }
-  switchover_ =
-      Switchover{.successor = peer->get_member(), .successor_mac = peer->get_media_mac(), .started_at = state_.now};
+  switchover_ = Switchover{.successor = peer->get_member(),
+                           .successor_mac = peer->get_media_mac(),
+                           .started_at = state_.now,
+                           .deadline = state_.now + state_.config.timers.switchover_timeout};
   ++switchover_id_;
   return {};
 }
@@ -77,8 +79,7 @@ void ActiveRole::advance_switchover() {
   // Until frames are passed on, waiting for a successor that has stalled costs nothing. A relay that is leaving selects
   // another one instead.
   const bool can_wait = !switchover_->is_draining && !state_.is_leaving;
-  if ((is_successor_lost && !can_wait) ||
-      state_.now >= switchover_->started_at + state_.config.timers.switchover_timeout) {
+  if ((is_successor_lost && !can_wait) || state_.now >= switchover_->deadline) {
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
                       to_underlying(successor.relay), is_successor_lost ? "successor_lost" : "timeout");
     if (switchover_->is_draining) earliest_switchover_time_ = state_.now + state_.config.timers.switchover_retry_delay;
@@ -94,6 +95,9 @@ void ActiveRole::advance_switchover() {
   }
   if (!switchover_->is_draining) {
     switchover_->is_draining = switchover_->is_successor_ready;
+    if (switchover_->is_draining) {
+      switchover_->deadline = std::max(switchover_->deadline, state_.now + state_.config.timers.min_draining_timeout);
+    }
   } else if (state_.progress.is_switchover_ready) {
     View view = state_.make_successor_view(successor, EpochCause::switchover);
     // This relay has applied only committed entries and appends no more, so it qualifies as a standby.

@@ -30,6 +30,7 @@ class ActiveRole {
     Member successor;
     MacAddress successor_mac{};
     TimePoint started_at;
+    TimePoint deadline;
     bool is_successor_ready = false;
     bool is_draining = false;
   };

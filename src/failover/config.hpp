@@ -52,6 +52,8 @@ struct Timers {
   Duration flap_interval = 5s;
   // A switchover that has not reached its compare-and-swap after this long is cancelled.
   Duration switchover_timeout = 500ms;
+  // A cancellation loses the frames that were passed on, so it waits at least this long from the first one.
+  Duration min_draining_timeout = 200ms;
   // After a switchover is cancelled while passing frames on, the next waits this long. It exceeds the time for which
   // the successor keeps those frames (kMaxStallDelay plus kRoleHoldTimeout), which the active has overtaken since.
   Duration switchover_retry_delay = 600ms;

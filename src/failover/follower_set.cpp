@@ -124,7 +124,7 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
        state_.check_timeout(answered_at, timers.partial_silence_timeout / 2))) {
     return "silent";
   }
-  if (get_progress(follower.member).lag >= get_lag_timeout() + peer->get_round_trip() + delay) {
+  if (get_progress(follower.member).lag >= update_lag_timeout() + peer->get_round_trip() + delay) {
     return "log_lag";
   }
   if (is_slower_than_a_standby(*peer)) {
@@ -144,12 +144,15 @@ bool FollowerSet::is_slower_than_a_standby(const Peer& peer) const {
   });
 }
 
-Duration FollowerSet::get_lag_timeout() const {
+Duration FollowerSet::update_lag_timeout() {
   const Timers& timers = state_.config.timers;
   const std::vector<Member>& standbys = state_.get_view().standbys;
   const auto is_lagging = [&](Member standby) { return get_progress(standby).lag >= timers.log_lag_timeout / 2; };
-  return standbys.size() > 1 && std::ranges::all_of(standbys, is_lagging) ? timers.common_lag_timeout
-                                                                          : timers.log_lag_timeout;
+  // Standbys that lag together do not catch up at the same instant.
+  if (standbys.size() > 1 && std::ranges::all_of(standbys, is_lagging)) {
+    common_lag_end_time_ = state_.get_running_time() + timers.log_lag_timeout / 2;
+  }
+  return state_.get_running_time() < common_lag_end_time_ ? timers.common_lag_timeout : timers.log_lag_timeout;
 }
 
 bool FollowerSet::can_require(const FollowerState& follower) {

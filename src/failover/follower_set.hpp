@@ -41,12 +41,13 @@ class FollowerSet {
   // Every commit, and so each new source's audio, waits for the slowest standby. That is accepted only if there is no
   // faster one.
   bool is_slower_than_a_standby(const Peer& peer) const;
-  Duration get_lag_timeout() const;
+  Duration update_lag_timeout();
   bool can_require(const FollowerState& follower);
   FollowerProgress get_progress(Member member) const;
 
   GroupState& state_;
   std::map<RelayId, FollowerState> followers_;
+  RunningTime common_lag_end_time_;
 };
 
 }  // namespace pomona::failover

@@ -252,6 +252,16 @@ TEST_F(GroupTest, EquallyUnhealthyRelaysKeepTheirRoles) {
   EXPECT_FALSE(is_service_interrupted());
 }
 
+TEST_F(GroupTest, StandbyThatIsSecondToRecoverFromACommonLagStaysListed) {
+  links[0][1].is_stream_stalled = links[0][2].is_stream_stalled = true;
+  advance_time(100ms);
+  links[0][1].is_stream_stalled = false;
+  advance_time(15ms);
+  links[0][2].is_stream_stalled = false;
+  advance_time(100ms);
+  EXPECT_EQ(get_stored_view(), initial_view);
+}
+
 TEST_F(GroupTest, SwitchoverPreparesTheSuccessorFirstAndKeepsBothStandbys) {
   const auto get_phase = [&](int index) { return get_relay(index).assignment.switchover_phase; };
   ASSERT_TRUE(get_coordinator(0).start_switchover(RelayId{2}, get_local_time(0)));
@@ -281,6 +291,21 @@ TEST_F(GroupTest, SwitchoverIsCancelledWhileTheStoreIsDown) {
   ASSERT_TRUE(get_coordinator(0).start_switchover(std::nullopt, get_local_time(0)));
   EXPECT_EQ(wait_until([&] { return !is_serving(0) || !get_relay(0).replica.can_append(); }), Duration::max());
   EXPECT_FALSE(get_coordinator(0).get_status().is_switchover_in_progress);
+}
+
+TEST_F(GroupTest, SwitchoverThatBeginsToDrainJustBeforeItsTimeoutCompletes) {
+  store.is_reachable = {};
+  ASSERT_TRUE(get_coordinator(0).start_switchover(RelayId{2}, get_local_time(0)));
+  advance_time(Timers{}.switchover_timeout - 100ms);
+  links[0][1].is_stream_stalled = links[0][2].is_stream_stalled = true;
+  advance_time(5ms);
+  store.is_reachable = {true, true, true};
+  advance_time(90ms);
+  ASSERT_EQ(get_relay(0).assignment.switchover_phase, SwitchoverPhase::draining);
+  advance_time(20ms);
+  links[0][1].is_stream_stalled = links[0][2].is_stream_stalled = false;
+  EXPECT_LT(wait_until([&] { return is_serving(2); }), 20ms);
+  EXPECT_EQ(get_stored_view().cause, EpochCause::switchover);
 }
 
 TEST_F(GroupTest, OperatorCommandsSayWhyTheyAreRefused) {
