@@ -50,7 +50,7 @@ class Worker {
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
   void handle_group(std::span<const MutableBytes> frames);
-  void prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames) const;
+  void prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames, std::size_t ipv4_offset) const;
   bool dispatch_frame(Bytes frame, MediaFrame& media_frame);
   bool dispatch_unmatched_frame(Bytes frame, MediaFrame& media_frame);
   bool dispatch_datagram(Bytes frame, const packet::UdpDatagram& datagram, MediaFrame& media_frame);

@@ -16,6 +16,14 @@ bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
   return frame.size() >= port_offset + 2 && is_tunnel_port(packet::load_big_endian<std::uint16_t>(&frame[port_offset]));
 }
 
+// Requires has_tunnel_port(frame, ipv4_offset). Checks bounds, but no length field or checksum.
+std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
+  const std::size_t payload_offset =
+      ipv4_offset + packet::get_ipv4_header_size(&frame[ipv4_offset]) + packet::kUdpHeaderSize;
+  const auto tunnel = packet::parse_tunnel(frame.subspan(std::min(payload_offset, frame.size())));
+  return tunnel ? std::optional(tunnel->header.slot) : std::nullopt;
+}
+
 }  // namespace
 
 // Returns whether to handle a frame now. Otherwise it has been dropped, held or passed on.
@@ -131,7 +139,7 @@ void Worker::handle_group(std::span<const MutableBytes> frames) {
   }
   std::copy_n(tunnel_frames.begin(), tunnel_count, ordered_frames.begin() + other_count);
   if (disposition_ == Disposition::pass_to_successor) [[unlikely]] {
-    prefetch_outbound_flows(std::span(tunnel_frames).first(tunnel_count));
+    prefetch_outbound_flows(std::span(tunnel_frames).first(tunnel_count), ipv4_offset);
   }
 
   MediaFrame* media_end = media_frames_.data();
@@ -142,12 +150,11 @@ void Worker::handle_group(std::span<const MutableBytes> frames) {
 }
 
 // For is_overtaken. Without it, passing frames on is slower than they arrive at peak load.
-void Worker::prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames) const {
+void Worker::prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames, std::size_t ipv4_offset) const {
   for (const MutableBytes* frame : tunnel_frames) {
-    if (!frame_matcher_.matches_frame(*frame)) continue;
-    const auto tunnel = packet::parse_tunnel(frame_matcher_.read_datagram(*frame).payload);
-    if (!tunnel || !table_.contains(tunnel->header.slot)) continue;
-    if (const Leg* const leg = table_.find_leg(tunnel->header.slot)) prefetch_line(&leg->outbound);
+    const std::optional<LegSlot> slot = peek_tunnel_slot(*frame, ipv4_offset);
+    if (!slot || !table_.contains(*slot)) continue;
+    if (const Leg* const leg = table_.find_leg(*slot)) prefetch_line(&leg->outbound);
   }
 }
 
