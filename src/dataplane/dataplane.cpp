@@ -51,6 +51,14 @@ class WorkerLink {
   bool needs_wake_ = false;
 };
 
+// A queue uses all of its memory in time. This makes it resident now, so that no takeover has to.
+template <typename Element>
+void prefault_queue(boost::lockfree::spsc_queue<Element>& queue) {
+  while (queue.push(Element{})) {
+  }
+  queue.reset();
+}
+
 std::uint64_t load_count(std::uint64_t& counter) { return std::atomic_ref(counter).load(std::memory_order_relaxed); }
 
 }  // namespace

@@ -18,14 +18,6 @@ struct NeighborBinding {
   MacAddress mac{};
 };
 
-// A queue uses all of its memory in time. This makes it resident now, so that no takeover has to.
-template <typename Element>
-void prefault_queue(boost::lockfree::spsc_queue<Element>& queue) {
-  while (queue.push(Element{})) {
-  }
-  queue.reset();
-}
-
 struct WorkerChannel {
   static constexpr std::size_t kCommandCapacity = 8192;
   static constexpr std::size_t kEventCapacity = 8192;
