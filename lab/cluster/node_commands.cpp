@@ -36,17 +36,15 @@ std::string format_port_keys(const ClusterPlan& plan, const NodePlan& node, cons
 // On a host of its own, a worker stays on one CPU. Among the lab's threads it would migrate at most wake-ups, so each
 // worker of a heavily loaded relay gets one of the highest CPUs.
 std::string format_worker_cpus(const ClusterPlan& plan, const RelayPlan& relay) {
-  const std::vector<std::uint32_t> cpus = list_cpus();
+  if (!plan.has_spare_cores() || plan.settings.network != NetworkType::segment || relay.thread_count == 1) return "";
   std::size_t offset = 0;
   for (const NodePlan* node : plan.list_nodes()) {
     if (node->type == NodeType::relay && node->host_index == relay.host_index && node->index < relay.index) {
       offset += node->thread_count;
     }
   }
-  if (!plan.has_spare_cores() || plan.settings.network != NetworkType::segment || relay.thread_count == 1 ||
-      offset + relay.thread_count > cpus.size()) {
-    return "";
-  }
+  const std::vector<std::uint32_t> cpus = list_cpus();
+  if (offset + relay.thread_count > cpus.size()) return "";
   return fmt::format("worker_cpus = [{}]\n",
                      fmt::join(std::span(cpus).last(offset + relay.thread_count).first(relay.thread_count), ", "));
 }
