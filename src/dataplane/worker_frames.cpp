@@ -150,7 +150,8 @@ void Worker::handle_group(std::span<const MutableBytes> frames) {
 }
 
 // For is_overtaken. Without it, passing frames on is slower than they arrive at peak load.
-void Worker::prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames, std::size_t ipv4_offset) const {
+void Worker::prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames,
+                                     std::size_t ipv4_offset) const {
   for (const MutableBytes* frame : tunnel_frames) {
     const std::optional<LegSlot> slot = peek_tunnel_slot(*frame, ipv4_offset);
     if (!slot || !table_.contains(*slot)) continue;
