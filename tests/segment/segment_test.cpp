@@ -172,6 +172,56 @@ TEST_P(SegmentTest, NoFrameOfAZombieFollowsTheAnnouncement) {
   }
 }
 
+// A queue that is filled before a segment with `config` starts, so that the test sets each frame's arrival time.
+class PrefilledQueue {
+ public:
+  PrefilledQueue(const SegmentConfig& config, const MacAddress& mac_address) {
+    const port::SharedFileAddress& address = link_.get_address();
+    std::ofstream(config.attachment_file, std::ios::app)
+        << fmt::format("{} {} {} 0 1 {} {} {}\n", to_string(config.endpoint), to_string(allocate_loopback_endpoint()),
+                       pomona::to_string(mac_address), address.process_id, address.descriptor, address.token);
+  }
+
+  void append_frames(const Frame& frame, int frame_count, TimePoint arrival_time) {
+    port::DatagramWriter writer({}, port::kMinDatagramSize);
+    std::ranges::copy(frame, writer.allocate_frame(frame.size()));
+    for (int index = 0; index < frame_count; ++index) {
+      link_.get_writer().write_datagram(cursor_, writer.get_datagram(), arrival_time);
+    }
+  }
+
+ private:
+  port::SharedLink link_{1 << 20};
+  port::RingWriter::Cursor cursor_;
+};
+
+// At peak load the previous active's input never becomes empty, and all relay workers are locked while it is drained.
+TEST_P(SegmentTest, AnAnnouncementWaitsOnlyForFramesThatHaveAlreadyArrived) {
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
+  segment.reset();
+  config.switch_config.relay_ports = {make_mac_address(3), make_mac_address(4)};
+  PrefilledQueue previous_active(config, make_mac_address(3));
+  PrefilledQueue successor(config, make_mac_address(4));
+  // Several batches each. An arrival time in the future represents an arrival during the drain.
+  constexpr int kFrameCount = 100;
+  const Frame announcement = build_announcement(make_broadcast_header(4), 2);
+  const Frame frame = build_relay_frame(make_broadcast_header(3), 1);
+  previous_active.append_frames(frame, kFrameCount, Clock::now());
+  previous_active.append_frames(frame, kFrameCount, Clock::now() + 1h);
+  successor.append_frames(announcement, 1, Clock::now());
+  segment.emplace(config);
+
+  std::vector<Frame> frames;
+  while (std::ranges::find(frames, announcement) == frames.end()) {
+    const std::vector<Frame> batch = receive_frames(get_host_queue(), 1);
+    ASSERT_FALSE(batch.empty());
+    frames.insert(frames.end(), batch.begin(), batch.end());
+  }
+  const auto announcement_index = std::ranges::find(frames, announcement) - frames.begin();
+  EXPECT_GE(announcement_index, kFrameCount);
+  EXPECT_LT(announcement_index, 2 * kFrameCount);
+}
+
 class SegmentWorkerTest : public testing::Test {
  protected:
   SegmentWorkerTest() {
