@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sdp/description.hpp"
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::lab {
@@ -104,8 +105,8 @@ void AudioCall::forward_rtp(const Leg& source, Leg& destination, const packet::R
     send_unchanged(match->payload_type());
   } else if (samples && destination.encoder) {
     destination.send_audio(destination.encoder->encode_samples(*samples), rtp.header.timestamp, now, output);
-  } else if (destination.description.has_codec()) {
-    report_unsupported_codec(codec->name(), destination.description.codec().name());
+  } else if (destination.description.has_codec() && sdp::is_voice_codec(*codec)) {
+    report_unsupported_codec(codec->name(), destination.description.codec().name(), now);
   }
 }
 
@@ -121,14 +122,19 @@ void AudioCall::play_prompt(TimePoint now, engine::MediaOutput& output) {
       if (leg.encoder) {
         leg.send_audio(leg.encoder->encode_samples(frame->samples), frame->timestamp, now, output);
       } else {
-        report_unsupported_codec("L16", leg.description.codec().name());
+        report_unsupported_codec("L16", leg.description.codec().name(), now);
       }
     }
   }
 }
 
-void AudioCall::report_unsupported_codec(const std::string& source_name, const std::string& destination_name) {
-  if (std::exchange(has_reported_codec_, true)) return;
+void AudioCall::report_unsupported_codec(const std::string& source_name, const std::string& destination_name,
+                                         TimePoint now) {
+  if (now < next_failure_time_) return;
+  next_failure_time_ = now + 1s;
+  resources_.handle_failure(
+      address_, fmt::format("the reference engine cannot transcode {} to {}", source_name, destination_name));
+  if (std::exchange(has_logged_codec_, true)) return;
   spdlog::error("event=transcoding_unsupported call={:?} from={:?} to={:?}", call_id_, source_name, destination_name);
 }
 

@@ -48,7 +48,7 @@ class AudioCall {
   void forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,
                    const std::optional<audio::Samples>& samples, TimePoint now, engine::MediaOutput& output);
   void play_prompt(TimePoint now, engine::MediaOutput& output);
-  void report_unsupported_codec(const std::string& source_name, const std::string& destination_name);
+  void report_unsupported_codec(const std::string& source_name, const std::string& destination_name, TimePoint now);
 
   const AudioResources& resources_;
   std::uint32_t seed_;
@@ -57,7 +57,8 @@ class AudioCall {
   proto::Service service_;
   std::vector<Leg> legs_;
   std::optional<audio::PromptPlayer> prompt_;
-  bool has_reported_codec_ = false;
+  TimePoint next_failure_time_;
+  bool has_logged_codec_ = false;
 };
 
 }  // namespace pomona::lab

@@ -13,6 +13,7 @@
 namespace pomona::test {
 namespace {
 
+using testing::Each;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -80,7 +81,11 @@ class AudioCallTest : public testing::Test {
   TemporaryDirectory directory;
   audio::DiskThread disk_thread;
   audio::PromptLibrary prompts{directory.get_path(), disk_thread};
-  lab::AudioResources resources{disk_thread, prompts, directory.get_path()};
+  std::vector<std::string> failure_reasons;
+  lab::AudioResources resources{disk_thread, prompts, directory.get_path(),
+                                [this](const engine::SessionAddress& /*address*/, const std::string& reason) {
+                                  failure_reasons.push_back(reason);
+                                }};
   std::optional<lab::AudioCall> call;
   CapturedOutput output;
 };
@@ -119,10 +124,35 @@ TEST_F(AudioCallTest, TranslatesTheDtmfPayloadType) {
   EXPECT_EQ(output.list_rtp(1).at(0).header.payload_type, 97);
 }
 
-TEST_F(AudioCallTest, SendsNothingThatItCannotTranscode) {
+TEST_F(AudioCallTest, ReportsAudioThatItCannotTranscodeEverySecond) {
   start_call(make_call({make_leg("PCMU"), make_leg("opus")}));
   send_tone("PCMU");
+  EXPECT_THAT(failure_reasons, SizeIs(1));
+  send_tone("PCMU", 30);
+  EXPECT_THAT(failure_reasons, SizeIs(2));
+  EXPECT_THAT(failure_reasons, Each("the reference engine cannot transcode PCMU to opus"));
   EXPECT_THAT(output.packets, IsEmpty());
+}
+
+TEST_F(AudioCallTest, ReportsAPromptThatItCannotEncodeEverySecond) {
+  proto::Call description = make_prompt_call("");
+  *description.mutable_legs(0) = make_leg("G729");
+  start_call(description);
+  run_ticks(1500ms);
+  EXPECT_THAT(failure_reasons, SizeIs(2));
+  EXPECT_THAT(failure_reasons, Each("the reference engine cannot transcode L16 to G729"));
+}
+
+TEST_F(AudioCallTest, DropsComfortNoiseThatOnlyOneLegNegotiatedWithoutAFailure) {
+  proto::Leg source = make_leg("PCMU");
+  proto::Codec& comfort_noise = *source.add_other_codecs();
+  comfort_noise.set_name("CN");
+  comfort_noise.set_payload_type(13);
+  comfort_noise.set_clock_rate(8000);
+  start_call(make_call({source, make_leg("PCMA")}));
+  send_rtp(13, 1, Buffer{60});
+  EXPECT_THAT(output.packets, IsEmpty());
+  EXPECT_THAT(failure_reasons, IsEmpty());
 }
 
 TEST_F(AudioCallTest, ResumesAStereoPromptAtTheElapsedTimeAndEnds) {

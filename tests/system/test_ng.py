@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from kamailio import make_rtpengine_scenario
-from lab import IDLE_SCENARIO, Cluster, parse_endpoint
+from lab import IDLE_SCENARIO, Cluster, parse_endpoint, wait_until
 from phone import Message, RtpEndpoint
 
 OPUS_FORMATS = "111 110\r\na=rtpmap:111 opus/48000/2\r\na=rtpmap:110 telephone-event/48000"
@@ -162,3 +162,17 @@ def test_digits_between_different_clock_rates(cluster: Cluster) -> None:
     assert "110 telephone-event/48000" in call.send_sdp("answer", "ab", f"0 {match[1]}\r\n{match[0]}")
     assert exchange_digit(caller, callee, 110) == {(int(match[1]), 7)}
     assert exchange_digit(callee, caller, int(match[1])) == {(110, 7)}
+
+
+@pytest.mark.parametrize("cluster", ["segment"], indirect=True)
+def test_call_shows_that_the_reference_engine_cannot_transcode(cluster: Cluster) -> None:
+    call = NgCall(cluster)
+    call.send_sdp("offer", "ab", "0", "codec-transcode-G729")
+    call.send_sdp("answer", "ab", "18")
+
+    def send_audio_and_get_error() -> object:
+        call.parties["a"].send_audio(b"\xff" * 160)
+        return cluster.call_api("GET", f"/v1/calls/{call.call_id}").get("engine_error")
+
+    wait_until(lambda: send_audio_and_get_error() == "the reference engine cannot transcode PCMU to G729",
+               "GET names the codecs")
