@@ -17,11 +17,14 @@ from calls import Client
 from checker import check_directory
 from cluster import Cluster, record_scheduling_delays, start_cluster
 from incidents import IncidentRunner
+from lifetimes import MAX_LIFETIME_CALL_COUNT, LifetimeRunner
 from media import write_prompt
-from record import FRAME_FILE, Recorder
+from record import FRAME_FILE, Recorder, Timers
 
 # Short calls reuse ports in every incident, and long ones cross many incidents.
 MEAN_HOLD_TIMES_S = (0.7, 5, 60)
+# Short enough to expire between takeovers. It exceeds the delay of a duplicate, so a query still finds a revived call.
+IDLE_TIMEOUT_S = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -31,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--background-calls", type=int, default=120000, help="concurrent calls of the lab's SBCs")
     parser.add_argument("--seed", type=int, default=1, help="of the calls and of the order and timing of incidents")
     parser.add_argument("--duration-s", type=float, default=0, help="repeat the round of incidents for this long")
+    parser.add_argument("--tombstone-lifetime-s", type=int, default=Timers.tombstone_lifetime_s,
+                        help="of the relays; a run that is shorter has no late duplicates")
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--incidents", nargs="+", metavar="NAME", help="run only these; see incidents.py")
     mode.add_argument("--pauses", action="store_true", help="instead, pause and restart random sets of nodes")
@@ -64,15 +69,17 @@ async def run_incidents(runner: IncidentRunner, arguments: argparse.Namespace) -
             return
 
 
-async def record_traffic(cluster: Cluster, recorder: Recorder, arguments: argparse.Namespace) -> None:
+async def record_traffic(cluster: Cluster, recorder: Recorder, timers: Timers, arguments: argparse.Namespace) -> None:
     async with asyncio.TaskGroup() as services:
         async with asyncio.TaskGroup() as calls:
-            client = Client(cluster, recorder, calls)
+            client = Client(cluster, recorder, calls, timers)
             service_tasks = [services.create_task(client.media.exchange_packets()),
                              services.create_task(record_scheduling_delays(cluster, recorder))]
             for index in range(arguments.calls):
                 hold_time_s = MEAN_HOLD_TIMES_S[index % len(MEAN_HOLD_TIMES_S)]
                 calls.create_task(client.make_calls(Random(f"{arguments.seed}/{index}"), hold_time_s))
+            if not arguments.pauses:
+                calls.create_task(LifetimeRunner(client, Random(f"{arguments.seed}/lifetimes")).make_calls())
             await asyncio.sleep(2)
             runner = IncidentRunner(cluster, client, Random(arguments.seed))
             await run_incidents(runner, arguments)
@@ -89,10 +96,15 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
-    with (start_cluster(directory, arguments.background_calls, arguments.calls, arguments.seed) as cluster,
+    # A long pause would outlast a short idle timeout, and delay a late duplicate beyond its tombstone.
+    timers = Timers() if arguments.pauses else Timers(IDLE_TIMEOUT_S, arguments.tombstone_lifetime_s)
+    lifetime_call_count = 0 if arguments.pauses else MAX_LIFETIME_CALL_COUNT
+    with (start_cluster(directory, arguments.background_calls, arguments.calls, lifetime_call_count, arguments.seed,
+                        timers) as cluster,
           capture_frames(cluster, directory / FRAME_FILE), closing(Recorder(directory)) as recorder):
         write_prompt(Path(cluster.read_description()["prompt_directory"]))
-        asyncio.run(record_traffic(cluster, recorder, arguments))
+        recorder.add_event(timers)
+        asyncio.run(record_traffic(cluster, recorder, timers, arguments))
     return 0 if arguments.record_only else check_directory(directory)
 
 

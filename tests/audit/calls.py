@@ -9,20 +9,20 @@ from random import Random
 
 from cluster import Cluster
 from media import PROMPT_NAME, MediaHost, Sender
-from record import Call, Endpoint, Exchange, Recorder, parse_endpoint
+from record import Call, Endpoint, Exchange, Recorder, Timers, parse_endpoint
 from signaling import NG_TAGS, HttpClient, NgClient, format_http_request
 
 DUPLICATE_FRACTION = 0.2
 MAX_DUPLICATE_DELAY_S = 3
-# A client that has stalled drops a later duplicate. With its retries, it could outlive the relay's 32 s tombstone.
-MAX_DUPLICATE_AGE_S = 20
+# Of the tombstone lifetime. A client that has stalled drops a later duplicate, whose retries could outlive it.
+MAX_DUPLICATE_AGE_FRACTION = 20 / 32
 LOST_TEARDOWN_FRACTION = 0.1
 SEPARATE_RTCP_FRACTION = 0.15
 
 
 class Client:
-    def __init__(self, cluster: Cluster, recorder: Recorder, tasks: asyncio.TaskGroup) -> None:
-        self.recorder, self.tasks = recorder, tasks
+    def __init__(self, cluster: Cluster, recorder: Recorder, tasks: asyncio.TaskGroup, timers: Timers) -> None:
+        self.recorder, self.tasks, self.timers = recorder, tasks, timers
         self.media = MediaHost(cluster, recorder)
         self.http, self.ng = HttpClient(cluster), NgClient(cluster)
         # Stacks of even ports, so that a released port is reused at once.
@@ -65,6 +65,11 @@ class Dialog(ABC):
         self._duplicates: list[asyncio.Task[None]] = []
         # A change went unanswered, so the client cannot know the relay's rule, and ends the call.
         self._has_unknown_rule = False
+        # Every request so far, except queries and duplicates.
+        self.changes: list[Exchange] = []
+        self.duplicate_fraction = DUPLICATE_FRACTION
+        # The first answer of an ng call waits for this.
+        self.answer_event: asyncio.Event | None = None
 
     async def start_call(self, direction: str = "sendrecv") -> bool:
         self._direction = direction
@@ -74,7 +79,7 @@ class Dialog(ABC):
         if self._has_unknown_rule:
             await self.end_call()
         else:
-            self._release_call(verifies_absence=True)
+            self.release_call(verifies_absence=True)
         return False
 
     async def continue_call(self, duration_s: float) -> None:
@@ -84,34 +89,49 @@ class Dialog(ABC):
             await self.query_call()
             action, = self._random.choices(["none", "digit", "source", "hold", "move"], [55, 25, 10, 5, 5])
             if action == "hold" or self._direction == "inactive":
-                self._direction = "inactive" if self._direction == "sendrecv" else "sendrecv"
-                await self._send_update()
-                self._update_routes()
+                await self.set_direction("inactive" if self._direction == "sendrecv" else "sendrecv")
             elif action == "move":
-                previous_ports, self._ports[0] = self._ports[0], self._allocate_ports()
-                await self._send_update()
-                self._update_routes()
-                self._release_ports(previous_ports)
+                await self.move_call()
             elif action == "digit":
                 self._random.choice(self._senders).start_digit()
             elif action == "source":
                 self._random.choice(self._senders).restart_source()
 
-    async def query_call(self) -> None:
-        await self._send_request("get", self._format_query())
+    async def set_direction(self, direction: str) -> None:
+        self._direction = direction
+        await self._send_update()
+        self._update_routes()
+
+    async def move_call(self) -> None:
+        previous_ports, self._ports[0] = self._ports[0], self._allocate_ports()
+        await self._send_update()
+        self._update_routes()
+        self._release_ports(previous_ports)
+
+    def mute_leg(self, index: int) -> None:
+        self._client.media.routes.pop(self._senders[index], None)
+
+    async def query_call(self) -> bool:
+        return await self._send_request("get", self._format_query())
+
+    def abandon_call(self) -> None:
+        """Stops the media without a teardown, and keeps the ports."""
+        now = time.time()
+        self._client.recorder.add_event(
+            Exchange(self._call.number, "abandon", "", self._ports, start_time=now, end_time=now, outcome="ok"))
+        for index in range(len(self._senders)):
+            self.mute_leg(index)
 
     async def end_call(self, loses_teardown: bool = False) -> None:
         if loses_teardown and not self._has_unknown_rule:
-            now = time.time()
-            self._client.recorder.add_event(
-                Exchange(self._call.number, "abandon", "", self._ports, start_time=now, end_time=now, outcome="ok"))
+            self.abandon_call()
         else:
             await self._send_request("delete", self._format_teardown())
         self._direction = "inactive"
         self._update_routes()
-        self._release_call(verifies_absence=not loses_teardown)
+        self.release_call(verifies_absence=not loses_teardown)
 
-    def _release_call(self, verifies_absence: bool) -> None:
+    def release_call(self, verifies_absence: bool) -> None:
         for ports in self._ports:
             self._release_ports(ports)
         if verifies_absence:
@@ -145,28 +165,34 @@ class Dialog(ABC):
             if self._direction == "sendrecv":
                 self._client.media.routes[sender] = self._ports[index], self._destinations[index]
             else:
-                self._client.media.routes.pop(sender, None)
+                self.mute_leg(index)
 
     async def _send_request(self, operation: str, request: str, completes_negotiation: bool = False) -> bool:
         expects_audio = completes_negotiation and self._direction == "sendrecv"
         exchange = await self._record_exchange(
             Exchange(self._call.number, operation, request, list(self._ports), expects_audio))
         self._has_unknown_rule |= exchange.has_unknown_effect()
+        if operation != "get":
+            self.changes.append(exchange)
         for index, endpoint in enumerate(exchange.local_endpoints):
             if endpoint:
                 self._destinations.setdefault(index, parse_endpoint(endpoint))
         # HTTP cannot tell a copy of a refused PUT from the retry that Retry-After invites.
         is_repeatable = operation != "get" and (exchange.outcome != "refused" or self._call.protocol == "ng")
-        if is_repeatable and self._random.random() < DUPLICATE_FRACTION:
+        if is_repeatable and self._random.random() < self.duplicate_fraction:
             delay_s = self._random.uniform(0, MAX_DUPLICATE_DELAY_S)
-            self._duplicates.append(self._client.tasks.create_task(self._send_duplicate(exchange, delay_s)))
+            self._duplicates.append(self._client.tasks.create_task(self.send_duplicate(exchange, delay_s)))
         return exchange.outcome == "ok"
 
-    async def _send_duplicate(self, original: Exchange, delay_s: float) -> None:
+    async def send_duplicate(self, original: Exchange, delay_s: float) -> None:
         await asyncio.sleep(delay_s)
-        if time.time() - original.start_time <= MAX_DUPLICATE_AGE_S:
+        if time.time() - original.start_time <= MAX_DUPLICATE_AGE_FRACTION * self._client.timers.tombstone_lifetime_s:
             await self._record_exchange(
                 Exchange(original.call_number, original.operation, original.request, original.ports, is_duplicate=True))
+
+    async def send_late_duplicate(self, original: Exchange, retry_deadline: float) -> None:
+        await self._record_exchange(Exchange(original.call_number, original.operation, original.request, original.ports,
+                                             is_duplicate=True, retry_deadline=retry_deadline))
 
     async def _record_exchange(self, exchange: Exchange) -> Exchange:
         exchange.start_time = time.time()
@@ -228,6 +254,8 @@ class NgDialog(Dialog):
         self._ports.append(self._allocate_ports())
         if not await self._send_request("create", self._format_description(0)):
             return False
+        if self.answer_event:
+            await self.answer_event.wait()
         self._ports.append(self._allocate_ports())
         return await self._send_answer()
 

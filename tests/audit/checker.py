@@ -9,6 +9,7 @@ from pathlib import Path
 
 from control_checks import check_capacity, check_epochs, check_protocols, check_quarantine, check_responses
 from history import History
+from lifetime_checks import check_reaping, check_tombstones
 from media_checks import LegChecker
 from record import Fault, Pause, Record, SchedulingDelay, read_record
 from rule_checks import RuleChecker
@@ -29,6 +30,8 @@ def judge_record(record: Record) -> Verdict:
         verdict.judge_item("P2 endpoint belongs to the call", history.is_from_unnamed_leg(datagram), datagram.time,
                            "packet on port {} from {}, which no response named", datagram.port, datagram.peer)
     check_responses(history, verdict)
+    check_reaping(history, verdict)
+    check_tombstones(history, verdict)
     check_quarantine(history, verdict)
     check_protocols(history, verdict)
     check_epochs(history, verdict)

@@ -9,11 +9,11 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from record import Recorder, SchedulingDelay
+from record import Recorder, SchedulingDelay, Timers
 
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
@@ -57,14 +57,18 @@ async def run_command(*command: str | Path) -> str:
 
 
 @contextmanager
-def start_cluster(directory: Path, background_call_count: int, call_count: int, seed: int) -> Iterator[Cluster]:
+def start_cluster(directory: Path, background_call_count: int, call_count: int, lifetime_call_count: int, seed: int,
+                  timers: Timers) -> Iterator[Cluster]:
     engine_count = max(5, min(20, background_call_count // 6000))
     # A call whose teardown is lost keeps its capacity until the idle timeout.
-    capacity = round((background_call_count * 1.1 + 6 * call_count) / (engine_count - 3))
+    capacity = round((background_call_count * 1.1 + 6 * call_count + lifetime_call_count) / (engine_count - 3))
     cluster = Cluster(directory / "lab", f"pomona-audit-{os.getpid()}", engine_count, capacity)
+    # A documented default is left to the relay, so that the audit checks it too.
+    settings = "".join(f"{key} = {value}\n" for key, value in asdict(timers).items() if value != getattr(Timers, key))
     scenario_path = directory / "scenario.toml"
     scenario_path.write_text(
         f"seed = {seed}\n[cluster]\nengines = {engine_count}\nengine_capacity = {capacity}\n"
+        f"relay_config = '''\n[calls]\n{settings}'''\n"
         f"[traffic]\ncalls = {background_call_count}\nsetups_per_s = {background_call_count // 60}\n"
         f"packet_rate_scale = 0.05\nfull_rate_calls = {background_call_count // 30}\n")
     subprocess.run([POMONA_LAB, "up", scenario_path, "--state-dir", cluster.state_directory,

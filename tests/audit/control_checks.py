@@ -21,7 +21,7 @@ def check_responses(history: History, verdict: Verdict) -> None:
         call = history.calls[exchange.call_number].call
         context = exchange.end_time, "call {}: {} returned {}", call.number, exchange.operation, exchange.attempts[-1:]
         if exchange.outcome == "unanswered":
-            is_answered = any(fault.is_outage_at(exchange.end_time) for fault in faults)
+            is_answered = exchange.is_late_duplicate() or any(fault.is_outage_at(exchange.end_time) for fault in faults)
         else:
             is_answered = exchange.outcome != "error" or exchange.is_duplicate
         verdict.judge_item("request is answered", is_answered, *context)

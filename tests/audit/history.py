@@ -143,7 +143,7 @@ class History:
             # The relay takes the first ng delete after a re-INVITE without an answer as its rejection.
             is_deleted = exchange.outcome != "unanswered" and not call.may_have_open_offer()
         else:
-            is_deleted = exchange.outcome == "not_found" and "delete" in changes
+            is_deleted = exchange.outcome == "not_found" and ("delete" in changes or "abandon" in changes)
         if not is_deleted:
             return
         bindings = list(self._open_bindings[exchange.call_number].values())

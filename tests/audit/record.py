@@ -29,6 +29,14 @@ Endpoint = tuple[str, int]
 
 
 @dataclass
+class Timers:
+    """The relays' `[calls]` settings, with their documented defaults."""
+
+    idle_timeout_s: float = 60
+    tombstone_lifetime_s: float = 32
+
+
+@dataclass
 class Call:
     number: int
     protocol: str  # http or ng
@@ -61,6 +69,11 @@ class Exchange:
     ssrcs: list[int | None] = field(default_factory=list)
     # 0 for a detached leg.
     remote_ports: list[int] = field(default_factory=list)
+    # Only for a duplicate near the end of the tombstone lifetime: no attempt starts later, so it may stay unanswered.
+    retry_deadline: float | None = None
+
+    def is_late_duplicate(self) -> bool:
+        return self.retry_deadline is not None
 
     def has_unknown_effect(self) -> bool:
         return self.outcome == "unanswered" and self.operation != "get"
@@ -137,7 +150,7 @@ class Frame(NamedTuple):
     content: bytes
 
 
-Event = Call | Exchange | Fault | Pause | Status | Assertion | SchedulingDelay
+Event = Timers | Call | Exchange | Fault | Pause | Status | Assertion | SchedulingDelay
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {type_.__name__: type_ for type_ in get_args(Event)}
 

@@ -2,6 +2,7 @@
 
 An answered request takes effect before its response. An unanswered one takes effect at most once, at any later time.
 The checker tracks every state that is still possible. While all requests are answered, there is exactly one.
+An abandoned call is reaped at some later time, which lifetime_checks.py judges.
 """
 
 from collections.abc import Iterator
@@ -35,7 +36,7 @@ class RuleChecker:
 
     def check_rule(self) -> None:
         for index, exchange in enumerate(self._call.exchanges):
-            if exchange.has_unknown_effect():
+            if exchange.has_unknown_effect() or exchange.operation == "abandon":
                 self._states = {replace(state, pending_indexes=state.pending_indexes | {index})
                                 for state in self._states}
             elif exchange.outcome != "unanswered":
@@ -55,7 +56,7 @@ class RuleChecker:
             other for other in state.pending_indexes if other >= first_pending_index and other != index))
         if exchange.operation == "create" or (exchange.operation == "update" and state.exists):
             yield RuleState(True, list_rtp_ports(exchange), False, state.pending_indexes)
-        elif exchange.operation == "delete":
+        elif exchange.operation in ("delete", "abandon"):
             yield RuleState(pending_indexes=state.pending_indexes)
             if state.has_open_offer:
                 yield replace(state, has_open_offer=False)

@@ -22,6 +22,10 @@ def format_http_request(method: str, path: str, body: object = None, headers: st
     return f"{method} {path} HTTP/1.1\r\n{headers}Content-Length: {len(content)}\r\n\r\n{content}"
 
 
+def may_send_attempt(exchange: Exchange) -> bool:
+    return time.time() < (exchange.retry_deadline or exchange.start_time + REQUEST_TIMEOUT_S)
+
+
 class HttpClient:
     def __init__(self, cluster: Cluster) -> None:
         description = cluster.read_description()
@@ -47,7 +51,7 @@ class HttpClient:
 
     async def complete_exchange(self, exchange: Exchange) -> None:
         server = self.active_server
-        while time.time() < exchange.start_time + REQUEST_TIMEOUT_S:
+        while may_send_attempt(exchange):
             status, body, response = await self.send_request(server, exchange.request)
             exchange.attempts.append((time.time(), str(server), response))
             if location := re.search(r"(?i)location: (http://[^/]+)", response):
@@ -80,7 +84,7 @@ class NgClient:
     async def complete_exchange(self, exchange: Exchange) -> None:
         cookie, _, command = exchange.request.partition(" ")
         reply = self._replies[cookie] = asyncio.get_running_loop().create_future()
-        while not reply.done() and time.time() < exchange.start_time + REQUEST_TIMEOUT_S:
+        while not reply.done() and may_send_attempt(exchange):
             self._socket.sendto(exchange.request.encode(), self._server)
             await asyncio.wait([reply], timeout=NG_ATTEMPT_TIMEOUT_S)
             exchange.attempts.append((time.time(), str(self._server), reply.result() if reply.done() else "timeout"))

@@ -14,9 +14,10 @@ import pytest
 
 from checker import judge_record, print_violations
 from control_checks import is_virtual_ipv4, parse_epoch
-from history import History
+from history import CallHistory, History
 from media_checks import get_rtp_payload, is_digit
-from record import FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Fault, Frame, Pause, Record, Status, read_record
+from record import (FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Exchange, Fault, Frame, Pause, Record, Status,
+                    Timers, read_record)
 
 INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs", "engine_address_conflict"]
 
@@ -31,7 +32,14 @@ def record_audit(directory: Path, *options: str) -> Record:
 
 @pytest.fixture(scope="module")
 def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
-    return record_audit(tmp_path_factory.mktemp("audit"), "--incidents", *INCIDENTS)
+    return record_audit(tmp_path_factory.mktemp("audit"), "--tombstone-lifetime-s=8", "--incidents", *INCIDENTS)
+
+
+def list_reaped_calls(calls: list[CallHistory]) -> list[tuple[CallHistory, Exchange, Exchange]]:
+    """Returns each with its abandonment and the first query that did not find it."""
+    return [(call, abandonment, next(query for query in call.exchanges if query.outcome == "not_found"))
+            for call in calls for abandonment in call.exchanges
+            if abandonment.operation == "abandon" and call.exchanges[-1].outcome == "not_found"]
 
 
 class RecordEditor:
@@ -98,12 +106,53 @@ class RecordEditor:
         call = next(call for call in self.calls if call.call.service == "prompt")
         self.add_to_field(12, 1, 50, call.legs[0].received_rtp[0])
 
+    def find_reaped_call(self, service: str = "bridge") -> tuple[CallHistory, Exchange]:
+        """Returns the last call that was reaped, and the first query that shows it."""
+        return max(((call, query) for call, _, query in list_reaped_calls(self.calls) if call.call.service == service),
+                   key=lambda item: item[1].end_time)
+
+    def send_before_reaping(self) -> None:
+        call, query = self.find_reaped_call()
+        time = query.end_time - self.record.list_events(Timers)[0].idle_timeout_s + 1
+        self.record.datagrams.append(call.legs[1].sent_rtp[-1]._replace(time=time))
+
+    def take_over_before_reaping(self) -> None:
+        self.append_frame(1)
+        self.record.frames[-1] = self.record.frames[-1]._replace(time=self.find_reaped_call()[1].end_time - 2)
+
+    def delay_reaping(self) -> None:
+        call, query = self.find_reaped_call()
+        for exchange in call.exchanges[call.exchanges.index(query) - 1:]:
+            exchange.start_time += 10
+            exchange.end_time += 10
+
+    def play_prompt_after_reaping(self) -> None:
+        call, query = self.find_reaped_call("prompt")
+        self.record.datagrams.append(call.legs[0].received_rtp[-1]._replace(time=query.end_time + 1.1))
+
+    def reap_held_call(self) -> None:
+        call = next(call for call in self.calls if any("sendonly" in exchange.request for exchange in call.exchanges))
+        call.exchanges[2].outcome = "not_found"
+
+    def expire_tombstone(self, protocol: str, outcome: str, response: str) -> None:
+        protocols = {call.call.number: call.call.protocol for call in self.calls}
+        for exchange in self.record.list_events(Exchange):
+            if exchange.is_late_duplicate() and protocols[exchange.call_number] == protocol:
+                exchange.outcome, exchange.attempts = outcome, [(exchange.end_time, "", response)]
+
 
 DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P1 call exists", lambda editor: setattr(editor.query, "outcome", "not_found")),
     ("P1 ended call stays absent", lambda editor: setattr(editor.call.exchanges[0], "outcome", "refused")),
     ("P1 rule is as acknowledged", lambda editor: setattr(editor.query, "remote_ports", [0, 0])),
     ("P1 rule is as acknowledged", lambda editor: editor.query.local_endpoints.reverse()),
+    ("P1 call exists", RecordEditor.reap_held_call),
+    ("P1 call is not reaped early", RecordEditor.send_before_reaping),
+    ("P1 call is not reaped early", RecordEditor.take_over_before_reaping),
+    ("silent call is reaped", RecordEditor.delay_reaping),
+    ("P1 tombstone lasts", lambda editor: editor.expire_tombstone("http", "error", "HTTP/1.1 409 Conflict")),
+    ("P1 tombstone lasts", lambda editor: editor.expire_tombstone("ng", "ok", '{"result": "ok"}')),
+    ("P2 endpoint belongs to the call", RecordEditor.play_prompt_after_reaping),
     ("P2 endpoint belongs to the call", RecordEditor.reuse_port),
     ("P2 endpoint belongs to the call", lambda editor: editor.record.datagrams.append(editor.packet._replace(port=2))),
     ("P2 endpoint belongs to the call",
@@ -153,6 +202,15 @@ def test_every_promise_holds(record: Record) -> None:
     print_violations(record, verdict.violations)
     assert len(verdict.violations) == 0
     assert set(verdict.item_counts) == {check for check, _ in DEFECTS}
+
+
+def test_idle_timeouts_and_tombstones_span_a_takeover(record: Record) -> None:
+    calls = History(record).calls
+    times = [fault.start_time for fault in record.list_events(Fault) if fault.name in ("relay_kill", "switchover")]
+    assert any(abandonment.end_time < time < query.start_time
+               for _, abandonment, query in list_reaped_calls(list(calls.values())) for time in times)
+    assert any(calls[exchange.call_number].exchanges[0].end_time < time < exchange.start_time
+               for exchange in record.list_events(Exchange) if exchange.is_late_duplicate() for time in times)
 
 
 def test_every_promise_holds_under_random_pauses(tmp_path: Path) -> None:
