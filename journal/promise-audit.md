@@ -322,3 +322,36 @@ and only after the tombstone's lifetime. The checks of endpoints and of the ackn
 Seed 72577 still fails, with a forward step of 4,194. It fits the last sentence of the [first limit](../docs/media.md#limits), not the first, since the engine survived.
 The successor was stalled for 79 s, and the previous active could not commit. The stream stopped after 5 s, probably at a source change, while the engine kept sending,
 so it was still probed. The checker's `is_history_lost` and the limit in docs/guarantees.md cover only the loss of the engine.
+
+## Idle timeouts and tombstones
+
+Two promises had no check. No call of the audit was silent for the 60 s of the idle timeout, and no duplicate was over 3 s late, against the promised 32 s.
+I had written none of the relay or the audit.
+
+An incident for each would have added over 90 s of waiting. Instead, `lifetimes.py` makes such calls beside all incidents, which adds about 2 s after the last one.
+The tombstones keep their 32 s, and a late duplicate follows 6 to 14 takeovers. The idle timeout had to shrink to 4 s, because each takeover restarts it.
+That applies to every call, so "P1 call exists" became stricter. Only a call that the client has abandoned may be absent, and no earlier run queried one.
+
+A late duplicate is not retried into the last 0.5 s of its tombstone, as a later copy may rightly revive the call. So it alone may go unanswered; 10 of 366 did.
+A query is not enough to show a tombstone over HTTP, where a newer call on the same port also rejects the setup. The check requires status 410.
+
+Seeds 701 to 703, with 3,000 background calls and every incident, each ran once on the code of `ab13ff0` and passed. Their 67 silent calls lasted through
+up to nine takeovers. Most were found absent 4.2 to 6.6 s after their last packet or takeover. One was gone at the first query after a takeover, by which it had been silent for 4.5 s.
+Eight took up to 9.6 s, each about 5 s from a `segment_restart` or `segment_pause`, which also restart the timer.
+
+Seeded defects show only that the checker can fail. To test the traffic too, I broke a copy of the relay and ran the short audit of `test_audit.py`:
+
+| Defect in the relay | Reported by |
+|---|---|
+| One silent leg reaps a bridge | P1 call exists |
+| A held call gets the idle timeout | P1 call exists |
+| A takeover does not restart the idle timer | P1 call is not reaped early |
+| Nothing is reaped after a takeover | silent call is reaped |
+| Reaping leaves no tombstone (with the lifetime of 32 s) | P1 ended call stays absent |
+| Tombstones expire 2 s early | P1 tombstone lasts |
+| A snapshot omits tombstones (with `rolling_restart`) | P1 tombstone lasts |
+
+Two of these passed at first. The relay restarts the timer in three places, and I had removed two. And **a short audit transfers no snapshot**:
+a relay catches up from the log until that exceeds 16 MiB. The last defect was reported with a retention of 64 KiB, with which the relay otherwise passed.
+
+Still not in the audit: the expiry of the hold timeout, the default of 60 s, and a call that sends only RTCP.
