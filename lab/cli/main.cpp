@@ -12,6 +12,7 @@
 #include "lab/scenario/reader.hpp"
 #include "net/asio_address.hpp"
 #include "port/datagram_socket.hpp"
+#include "port/descriptor.hpp"
 #include "port/port_config.hpp"
 
 namespace pomona::lab {
@@ -250,6 +251,7 @@ void add_node_command(CLI::App& program, Arguments& arguments, const std::string
 }
 
 ExitCode run_program(int argument_count, char** argument_values) {
+  port::reserve_descriptor_table();
   Arguments arguments;
   CLI::App program("Runs a Pomona cluster under load and faults, and checks its promises", "pomona-lab");
   program.footer(

@@ -1,5 +1,6 @@
 #include "port/descriptor.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/epoll.h>
@@ -22,6 +23,13 @@ std::size_t raise_descriptor_limit() {
   limit.rlim_cur = limit.rlim_max;
   check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
   return limit.rlim_max;
+}
+
+void reserve_descriptor_table() {
+  // Takes 512 KiB of kernel memory.
+  constexpr int kMaxTableSize = 65536;
+  const Descriptor last_descriptor(
+      fcntl(create_epoll().get(), F_DUPFD_CLOEXEC, std::min(getdtablesize(), kMaxTableSize) - 1));
 }
 
 Descriptor create_epoll() {

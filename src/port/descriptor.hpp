@@ -30,6 +30,9 @@ class Descriptor {
 
 // Raises the soft RLIMIT_NOFILE to the hard one, and returns it.
 std::size_t raise_descriptor_limit();
+// Grows the process's descriptor table in advance. Call it before starting a thread: afterwards, each growth blocks
+// the thread that opens or accepts a descriptor for an RCU grace period. See journal/takeover-gap.md.
+void reserve_descriptor_table();
 
 Descriptor create_epoll();
 // Watches `descriptor` for input; its events carry `context`.
