@@ -8,6 +8,9 @@
 namespace pomona::simulation {
 namespace {
 
+// An engine stops sending after this long without a probe from an active, and reports that to the next one.
+constexpr Duration kEngineTimeout = 15s;
+
 Tag get_tag(Bytes packet) {
   const std::optional<Tag> tag = read_tag(packet);
   check_promise(tag.has_value(), "P2: a packet of {} bytes was never sent", packet.size());
@@ -53,13 +56,21 @@ void Checker::record_reaping(CallNumber call) {
   if (calls_[call].leg_count == 0) calls_[call].reap_time = scheduler_.get_time();
 }
 
+void Checker::record_stored_epoch(std::size_t group, std::uint16_t epoch) {
+  TimePoint& replacement_time = epoch_times_[{group, epoch - 1}].replacement_time;
+  replacement_time = std::min(replacement_time, scheduler_.get_time());
+}
+
 void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
   std::uint16_t& highest_epoch = highest_epochs_[group];
   check_promise(epoch >= highest_epoch, "P5: a frame of epoch {} followed one of epoch {}", epoch, highest_epoch);
   highest_epoch = epoch;
+  EpochTimes& times = epoch_times_[{group, epoch}];
+  const TimePoint now = scheduler_.get_time();
+  if (now < times.replacement_time || now - times.last_frame_time < kEngineTimeout) times.last_frame_time = now;
 }
 
-void Checker::check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send_time) {
+void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time) {
   const Tag tag = get_tag(packet);
   Call& call = calls_[tag.call];
   // A setup whose response was lost is reaped as idle. If it is still retried after its tombstone, it starts a new
@@ -68,7 +79,11 @@ void Checker::check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send
     call.reap_time.reset();
     for (Leg& leg : call.legs) leg.continuity = {};
   }
-  call.legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time);
+  const auto get_uncommitted_duration = [&](std::uint16_t previous_epoch, TimePoint previous_time) {
+    const EpochTimes& times = epoch_times_[{group, previous_epoch}];
+    return times.last_frame_time - std::min(times.last_frame_time, std::max(times.replacement_time, previous_time));
+  };
+  call.legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time, get_uncommitted_duration);
 }
 
 void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet) {

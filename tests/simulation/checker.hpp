@@ -30,11 +30,12 @@ class Checker {
   void record_call_end(CallNumber call);
   void record_deletion(CallNumber call);
   void record_reaping(CallNumber call);
+  void record_stored_epoch(std::size_t group, std::uint16_t epoch);
 
   // A frame from a virtual IP of `group` has passed the guard.
   void check_epoch(std::size_t group, std::uint16_t epoch);
   // RTP or RTCP toward an SBC has passed the guard; the network may still lose, duplicate or reorder it.
-  void check_continuity(Bytes packet, std::uint16_t epoch, TimePoint send_time);
+  void check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time);
   void check_border_packet(Endpoint source, Endpoint destination, Bytes packet);
   void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
   // Checks the gaps that no packet has ended yet.
@@ -66,6 +67,13 @@ class Checker {
     std::optional<TimePoint> reap_time;
   };
 
+  struct EpochTimes {
+    // When the store accepted the next epoch. The active of this one cannot commit from then on.
+    TimePoint replacement_time = TimePoint::max();
+    // After the replacement, frames count only until the first silence that makes the engines stop.
+    TimePoint last_frame_time;
+  };
+
   void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
 
@@ -77,6 +85,8 @@ class Checker {
   // The call that was last acknowledged with each SBC endpoint and each virtual endpoint.
   std::map<Endpoint, std::pair<CallNumber, std::size_t>> endpoint_owners_;
   std::map<std::size_t, std::uint16_t> highest_epochs_;
+  // By group and epoch.
+  std::map<std::pair<std::size_t, std::uint16_t>, EpochTimes> epoch_times_;
   std::uint64_t packet_count_ = 0;
 };
 

@@ -17,12 +17,14 @@ Duration get_timestamp_step(const packet::RtpHeader& previous, const packet::Rtp
 
 }  // namespace
 
-void ContinuityChecker::check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time) {
+void ContinuityChecker::check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time,
+                                     const UncommittedDurationGetter& get_uncommitted_duration) {
   if (packet::is_rtcp(packet)) return check_rtcp(packet, tag);
   const auto [header, payload] = packet::parse_rtp(packet).value();
   check_ssrc(header.ssrc, tag);
   history_.push_back({header, packet::parse_telephone_event(payload).value(), tag, epoch, send_time});
-  if (history_.size() > 1) check_sequence_step(history_[history_.size() - 2], history_.back());
+  if (history_.size() > 1)
+    check_sequence_step(history_[history_.size() - 2], history_.back(), get_uncommitted_duration);
   tag.digit_number == 0 ? check_audio(history_.back()) : check_event(history_.back());
 }
 
@@ -42,14 +44,20 @@ void ContinuityChecker::check_ssrc(Ssrc ssrc, const Tag& tag) {
   ssrc_ = ssrc;
 }
 
-void ContinuityChecker::check_sequence_step(const SentPacket& previous, const SentPacket& packet) const {
+void ContinuityChecker::check_sequence_step(const SentPacket& previous, const SentPacket& packet,
+                                            const UncommittedDurationGetter& get_uncommitted_duration) const {
   const std::uint16_t step = packet.header.sequence_number - previous.header.sequence_number;
   const Duration elapsed = packet.time - previous.time;
   // The limit in docs/media.md: if relay and engine are both gone after a long outage, no node knows what they sent.
   // The step then allows for an audio and an event packet per ptime.
   const bool is_history_lost =
       elapsed > 20s && packet.epoch != previous.epoch && packet.tag.sender != previous.tag.sender;
-  check_rule(step >= 1 && step <= (is_history_lost ? 1000 + 2 * elapsed / kPtime : kMaxSequenceStep),
+  // Nor does any node know what an active has sent while it went on probing but could not commit.
+  Duration unknown_duration = is_history_lost ? elapsed : 0s;
+  if (!is_history_lost && packet.epoch != previous.epoch) {
+    unknown_duration = get_uncommitted_duration(previous.epoch, previous.time);
+  }
+  check_rule(step >= 1 && step <= (unknown_duration > 20s ? 1000 + 2 * unknown_duration / kPtime : kMaxSequenceStep),
              "a sequence step is out of range");
 }
 

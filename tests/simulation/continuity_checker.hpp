@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <functional>
 
 #include "tests/simulation/tagged_stream.hpp"
 #include "tests/simulation/violation.hpp"
@@ -10,8 +11,12 @@ namespace pomona::simulation {
 // Checks P4 on all that the relays send to one leg, in the order in which it passes the guard.
 class ContinuityChecker {
  public:
+  // Returns for how long after a time the active of an epoch went on sending although it could not commit.
+  using UncommittedDurationGetter = std::function<Duration(std::uint16_t epoch, TimePoint time)>;
+
   // `packet` is RTP or compound RTCP.
-  void check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time);
+  void check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time,
+                    const UncommittedDurationGetter& get_uncommitted_duration);
 
  private:
   struct SentPacket {
@@ -24,7 +29,8 @@ class ContinuityChecker {
 
   void check_rtcp(Bytes packet, const Tag& tag);
   void check_ssrc(Ssrc ssrc, const Tag& tag);
-  void check_sequence_step(const SentPacket& previous, const SentPacket& packet) const;
+  void check_sequence_step(const SentPacket& previous, const SentPacket& packet,
+                           const UncommittedDurationGetter& get_uncommitted_duration) const;
   void check_audio(const SentPacket& packet);
   void check_event(const SentPacket& packet);
   // Throws a Violation that lists the latest packets, unless `holds`.

@@ -64,7 +64,7 @@ bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Durat
     checker.check_epoch(group, udp->header.identification);
   }
   if (is_toward_border)
-    checker.check_continuity(udp->payload, udp->header.identification, scheduler.get_time() - transmit_delay);
+    checker.check_continuity(group, udp->payload, udp->header.identification, scheduler.get_time() - transmit_delay);
   return true;
 }
 
@@ -75,6 +75,7 @@ failover::StoreResult Environment::execute_store_request(std::size_t group, cons
     if (request.expected_value != stored.value) return {request.id, Outcome::conflict, stored.value};
     stored.value = stored.history.emplace_back(request.new_value);
     stored.latest_view = failover::decode_view(request.new_value).value();
+    checker.record_stored_epoch(group, to_underlying(stored.latest_view.epoch));
     scheduler.add_trace("group {} stores {}", group, request.new_value);
     handle_view_change(group);
   }
