@@ -108,5 +108,24 @@ TEST_F(RepinTest, ANewActiveWaitsForTheAnchor) {
   EXPECT_EQ(send_packet(second_source.make_audio(context.now)), Verdict::hold);
 }
 
+// The pin has not changed, so it does not exclude the previous source.
+TEST_F(RepinTest, AnAnchorWithoutAPinIsNotTakenForARepin) {
+  StreamHarness harness;
+  harness.send_packet(first_source.make_event(5, harness.context.now, 0));
+  ASSERT_EQ(harness.output.size(), 1U);
+  harness.advance_time(40ms);
+  EXPECT_EQ(harness.send_packet(first_source.make_audio(harness.context.now)), Verdict::hold);
+}
+
+TEST_F(RepinTest, AProvisionalBandWaitsForTheAnchor) {
+  take_over();
+  send_packet(second_source.make_audio(context.now));
+  // The band stays provisional, and its one timestamp is still unused.
+  expire_held_packets();
+  commit_proposal();
+  repin_call();
+  EXPECT_EQ(send_packet(first_source.make_audio(context.now)), Verdict::hold);
+}
+
 }  // namespace
 }  // namespace pomona::continuity

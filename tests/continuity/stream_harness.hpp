@@ -81,6 +81,8 @@ class StreamHarness {
     proposal = stream.take_proposal(context);
   }
 
+  void expire_held_packets() { held_packets_.clear(); }
+
   void repin_call() {
     parameters.pin_token = PinToken{to_underlying(parameters.pin_token) + 1};
     stream.set_parameters(parameters);
