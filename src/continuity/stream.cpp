@@ -26,6 +26,7 @@ bool is_same_anchor(Anchor left, const Anchor& right) {
 void Stream::set_parameters(const StreamParameters& parameters) {
   if (parameters.pin_token != parameters_.pin_token) {
     local_.is_digit_of_earlier_pin = true;
+    local_.split_digit = {};
     local_.proposal.reset();
     local_.is_blocked = false;
     hot_.has_unsent_proposal = false;
@@ -241,7 +242,8 @@ Verdict Stream::start_source(packet::RtpHeader& header, std::size_t payload_size
 
 void Stream::emit_audio(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
                         std::size_t payload_size, StreamTime now) {
-  header.marker |= std::exchange(local_.needs_marker, false);
+  header.marker |= local_.needs_marker;
+  local_.needs_marker = false;
   set_audio_position(timestamp, now);
   emit_packet(header, sequence, timestamp, payload_size);
 }
@@ -264,7 +266,8 @@ Verdict Stream::propose_anchor(const packet::RtpHeader& header, StreamTime now) 
                     .sequence_offset = static_cast<std::uint16_t>(sequence - header.sequence_number)};
   mapping.checkpoint = make_checkpoint(sequence, timestamp, now);
   mapping.checkpoint.clock_rate = parameters_.clock_rate;
-  if (std::exchange(local_.is_position_inherited, false)) mapping.band = Band::provisional;
+  if (local_.is_position_inherited) mapping.band = Band::provisional;
+  local_.is_position_inherited = false;
   propose_mapping(mapping, now);
   local_.needs_marker = true;
   return Verdict::hold;
@@ -276,7 +279,7 @@ Mapping Stream::copy_mapping() const {
 
 void Stream::propose_mapping(const Mapping& mapping, StreamTime now) {
   local_.proposal = mapping;
-  local_.proposal_time = truncate_time(now);
+  local_.proposal_time = static_cast<std::uint16_t>(now.count());
   hot_.has_unsent_proposal = true;
   disable_fast_path();
 }

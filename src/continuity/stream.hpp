@@ -130,8 +130,36 @@ class Stream {
   struct SentDigit {
     DigitAnchor anchor;
     std::uint32_t time = 0;
-    packet::TelephoneEvent event;
-    std::uint16_t input_sequence = 0;
+    std::uint16_t duration = 0;
+    std::uint8_t code = 0;
+    bool is_end = false;
+  };
+
+  // The latest digit that a source took over from another one, whose packets may still arrive.
+  struct SplitDigit {
+    // What is known of the superseded source.
+    enum class Origin : std::uint8_t {
+      // There is no such digit under this pin.
+      none,
+      // Packets of the digit were sent from it.
+      known,
+      // No packet has arrived from it, so it may have any SSRC.
+      any_source,
+      // The same, but a later digit has begun. Only a source that was in use before the split still counts.
+      earlier_source,
+      // A packet that may be from it was dropped.
+      suspected,
+    };
+
+    // Hashes of the superseded source's values. Until one of its packets arrives, the SSRC is the previous digit's.
+    std::uint16_t ssrc_hash = 0;
+    std::uint16_t timestamp_hash = 0;
+    // Of the first packet from the source that took over.
+    std::uint16_t duration = 0;
+    std::uint8_t code = 0;
+    Origin origin = Origin::none;
+
+    bool matches_packet(const packet::RtpHeader& header, packet::TelephoneEvent event) const;
   };
 
   // The latest packet that did not fit, and the output position when it arrived.
@@ -151,23 +179,28 @@ class Stream {
   // Unreplicated state that is valid for one epoch.
   struct LocalState {
     Epoch epoch{};
-    std::uint32_t proposal_time = 0;
+    // The latest output position at which a digit was in progress, or may have been under an earlier active.
+    std::uint32_t digit_sequence = 0;
     std::optional<Mapping> proposal;
     std::optional<SentDigit> digit;
+    std::uint16_t digit_input_sequence = 0;
+    SplitDigit split_digit;
     std::optional<Candidate> candidate;
     std::optional<StaleAudio> stale_audio;
     // Low bits of HotState::audio_time at the previous check_band(), if the timestamps were then behind the band.
     std::optional<std::uint16_t> lagging_audio_time;
-    // The latest output position at which a digit was in progress, or may have been under an earlier active.
-    std::uint32_t digit_sequence = 0;
+    // Milliseconds modulo 2^16.
+    std::uint16_t proposal_time = 0;
     // An earlier active may have sent packets of this stream.
     bool has_predecessor : 1 = false;
     // A re-pin has followed `digit`, so its source has ended, even if the next one has the same SSRC.
     bool is_digit_of_earlier_pin : 1 = false;
+    // This relay has proposed a new DigitAnchor, and sent no event since.
+    bool is_digit_anchor_unused : 1 = false;
     // The position is the top of an earlier active's band, not that of a packet.
-    bool is_position_inherited = false;
-    bool is_blocked = false;
-    bool needs_marker = false;
+    bool is_position_inherited : 1 = false;
+    bool is_blocked : 1 = false;
+    bool needs_marker : 1 = false;
   };
 
   // A source may skip this many sequence numbers and keep its anchor.
@@ -239,7 +272,11 @@ class Stream {
                                                    StreamTime now) const;
   std::uint32_t get_highest_timestamp(StreamTime now) const;
   std::optional<std::uint32_t> choose_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
-                                                      const Context& context) const;
+                                                      const Context& context);
+  std::optional<std::uint32_t> choose_first_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
+                                                      const Context& context);
+  bool continues_sent_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, StreamTime now) const;
+  bool may_precede_split(const packet::RtpHeader& header, packet::TelephoneEvent event) const;
   bool has_reserved_sequence() const;
   Verdict propose_digit(const DigitAnchor& digit, bool ends_anchor, StreamTime now);
 

@@ -67,7 +67,8 @@ void Stream::check_band(const Context& context) {
   enter_epoch(context);
   const StreamTime now = context.now;
   if (local_.proposal) {
-    if (get_elapsed_time(local_.proposal_time, now) >= kProposalRetryInterval) propose_mapping(*local_.proposal, now);
+    const StreamTime age{static_cast<std::uint16_t>(now.count() - local_.proposal_time)};
+    if (age >= kProposalRetryInterval) propose_mapping(*local_.proposal, now);
     return;
   }
   if (!mapping_) return;

@@ -5,8 +5,7 @@
 // lags real time and its source may carry no audio.
 //
 // A stall upstream delays the rest of a digit by any time. So elapsed time alone never shows that a digit is new.
-#include <utility>
-
+// Nor does the marker: if a digit is split between two sources, the first one's packets may arrive last.
 #include "continuity/stream.hpp"
 
 namespace pomona::continuity {
@@ -23,22 +22,18 @@ constexpr std::int32_t kMaxInterleavedPacketCount = 10;
 // The packet with the marker reports at most this duration, or one ptime, unless a new source continues the digit.
 constexpr StreamTime kMaxFirstDuration = 50ms;
 
-// Returns whether `event`, which has lasted for `duration`, continues what another source sent `elapsed_time` ago.
-bool continues_event(packet::TelephoneEvent previous, StreamTime elapsed_time, const packet::RtpHeader& header,
-                     packet::TelephoneEvent event, StreamTime duration) {
-  if (event.code != previous.code) return false;
-  if (previous.is_end) {
-    return event.is_end && event.duration == previous.duration && !header.marker && elapsed_time < kStartTimeTolerance;
-  }
-  const bool is_later = event.duration > previous.duration || event.is_end;
-  return elapsed_time < duration + (is_later ? kStartTimeTolerance : kMinDigitPause);
-}
-
 bool matches_digit(const DigitAnchor& digit, const packet::RtpHeader& header) {
   return digit.source_ssrc == header.ssrc && digit.input_timestamp == header.timestamp;
 }
 
+std::uint16_t hash_word(std::uint32_t word) { return word * 2654435761U >> 16; }
+
 }  // namespace
+
+bool Stream::SplitDigit::matches_packet(const packet::RtpHeader& header, packet::TelephoneEvent event) const {
+  return code == event.code && ssrc_hash == hash_word(to_underlying(header.ssrc)) &&
+         timestamp_hash == hash_word(header.timestamp);
+}
 
 Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const Context& context) {
   const auto event = packet::parse_telephone_event(payload);
@@ -72,9 +67,18 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
   if (!admit_to_band(sequence, *timestamp, context.now)) return Verdict::hold;
 
   if (is_inserted) ++hot_.sequence_offset;
-  if (local_.digit && local_.digit->anchor.output_timestamp == *timestamp) header.marker = false;
-  local_.digit = SentDigit{digit, truncate_time(context.now), *event, header.sequence_number};
+  if (local_.digit && local_.digit->anchor.output_timestamp == *timestamp) {
+    header.marker = false;
+  } else if (auto& split = local_.split_digit;
+             split.origin == SplitDigit::Origin::suspected && split.matches_packet(header, *event)) {
+    // The packet with the marker was dropped.
+    header.marker = true;
+    split.origin = SplitDigit::Origin::earlier_source;
+  }
+  local_.digit = SentDigit{digit, truncate_time(context.now), event->duration, event->code, event->is_end};
+  local_.digit_input_sequence = header.sequence_number;
   local_.is_digit_of_earlier_pin = false;
+  local_.is_digit_anchor_unused = false;
   local_.digit_sequence = sequence;
   emit_packet(header, sequence, *timestamp, payload.size());
   return Verdict::forward;
@@ -83,7 +87,7 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
 bool Stream::is_repeated_event_packet(const packet::RtpHeader& header) const {
   const auto& digit = local_.digit;
   return digit && digit->anchor.source_ssrc == header.ssrc &&
-         static_cast<std::uint16_t>(digit->input_sequence - header.sequence_number) < kMaxMisorder &&
+         static_cast<std::uint16_t>(local_.digit_input_sequence - header.sequence_number) < kMaxMisorder &&
          digit->anchor.input_timestamp - header.timestamp <= to_ticks(1s, parameters_.clock_rate);
 }
 
@@ -126,40 +130,107 @@ std::optional<std::uint32_t> Stream::map_digit_timestamp(const packet::RtpHeader
 
 // Returns nullopt if the start of this digit may have been sent under a timestamp that is not known, or too old to use.
 std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHeader& header,
-                                                            packet::TelephoneEvent event,
-                                                            const Context& context) const {
-  if (!mapping_) return get_next_timestamp(context.now);
+                                                            packet::TelephoneEvent event, const Context& context) {
+  if (!mapping_) {
+    if (!header.marker) local_.split_digit = {0, 0, event.duration, event.code, SplitDigit::Origin::any_source};
+    return get_next_timestamp(context.now);
+  }
   const auto& sent = local_.digit;
   if (const auto& digit = mapping_->digit; digit && matches_digit(*digit, header)) {
-    const bool is_overtaken = sent && subtract_serial(sent->anchor.output_timestamp, digit->output_timestamp) > 0 &&
-                              get_elapsed_time(sent->time, context.now) < 1min;
-    return is_overtaken ? std::nullopt : std::optional(digit->output_timestamp);
+    const std::uint32_t timestamp = digit->output_timestamp;
+    if (sent && sent->anchor.output_timestamp == timestamp) return timestamp;
+    if (sent && subtract_serial(sent->anchor.output_timestamp, timestamp) > 0 &&
+        get_elapsed_time(sent->time, context.now) < 1min) {
+      return std::nullopt;
+    }
+    // Audio overtakes an unused timestamp if the packets that waited for its commit have expired.
+    const bool is_obsolete = local_.is_digit_anchor_unused && subtract_serial(hot_.highest_timestamp, timestamp) > 0;
+    return is_obsolete ? get_next_timestamp(context.now) - 1 : timestamp;
   }
   if (sent && matches_digit(sent->anchor, header)) return sent->anchor.output_timestamp;
+  return choose_first_timestamp(header, event, context);
+}
+
+// The part of choose_digit_timestamp for an SSRC and input timestamp that have no output timestamp yet. It updates
+// `split_digit`.
+std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHeader& header,
+                                                            packet::TelephoneEvent event, const Context& context) {
+  using Origin = SplitDigit::Origin;
+  const auto& sent = local_.digit;
+  SplitDigit& split = local_.split_digit;
+  if (split.origin == Origin::known && split.matches_packet(header, event)) return std::nullopt;
+  const bool is_suspected = split.origin == Origin::suspected && split.matches_packet(header, event);
+  const bool is_other_source = sent && (sent->anchor.source_ssrc != header.ssrc || local_.is_digit_of_earlier_pin);
+  if (is_other_source && !is_suspected && continues_sent_digit(header, event, context.now)) {
+    // If audio is beyond the reported duration, this packet is late, or belongs to the next digit after a loss.
+    const std::int32_t audio_lead = subtract_serial(hot_.highest_timestamp, sent->anchor.output_timestamp);
+    if (!sent->is_end && audio_lead > event.duration) return std::nullopt;
+    if (!local_.is_digit_of_earlier_pin && (event.duration > sent->duration || event.is_end)) {
+      split = {hash_word(to_underlying(sent->anchor.source_ssrc)), hash_word(sent->anchor.input_timestamp),
+               event.duration, event.code, Origin::known};
+    }
+    return sent->anchor.output_timestamp;
+  }
+  if (is_other_source && may_precede_split(header, event)) {
+    split = {hash_word(to_underlying(header.ssrc)), hash_word(header.timestamp), split.duration, split.code,
+             Origin::suspected};
+    return std::nullopt;
+  }
 
   const StreamTime duration = to_stream_time(event.duration, parameters_.clock_rate);
-  bool starts_digit = header.marker && duration <= std::max(StreamTime{parameters_.ptime_ms}, kMaxFirstDuration);
-  const StreamTime start_time = context.now - duration;
+  // A suspected source that passes the split is not the superseded one.
+  const bool starts_digit =
+      is_suspected || (header.marker && duration <= std::max(StreamTime{parameters_.ptime_ms}, kMaxFirstDuration));
   bool may_repeat = false;
   if (!sent) {
-    const StreamTime earliest_start_time = start_time - (header.marker ? 0ms : kStartTimeTolerance);
+    const StreamTime earliest_start_time = context.now - duration - (header.marker ? 0ms : kStartTimeTolerance);
     may_repeat =
         local_.has_predecessor && (earliest_start_time < context.predecessor_end_time || may_be_within_digit());
-  } else if (sent->anchor.source_ssrc != header.ssrc || local_.is_digit_of_earlier_pin) {
-    const StreamTime elapsed_time = get_elapsed_time(sent->time, context.now);
-    if (continues_event(sent->event, elapsed_time, header, event, duration)) {
-      return sent->anchor.output_timestamp;
-    }
-    const bool starts_after_end = sent->event.is_end && !event.is_end && elapsed_time >= duration;
+  } else if (is_other_source) {
+    const bool starts_after_end =
+        sent->is_end && !event.is_end && get_elapsed_time(sent->time, context.now) >= duration;
     may_repeat = may_be_within_digit() && !starts_after_end;
-    // The first packet of an unfinished digit may have been overtaken by the source that continued it.
-    starts_digit &= local_.is_digit_of_earlier_pin || sent->event.is_end || sent->event.code != event.code ||
-                    elapsed_time > kMaxReorderDelay;
   }
-  if (const auto timestamp = map_digit_timestamp(header, event, context.now)) return timestamp;
-  if (may_repeat && !starts_digit) return std::nullopt;
+  const auto mapped_timestamp = map_digit_timestamp(header, event, context.now);
+  if (!mapped_timestamp && may_repeat && !starts_digit) return std::nullopt;
+
+  if (!mapped_timestamp && !starts_digit && (!sent || is_other_source)) {
+    split = {hash_word(to_underlying(sent ? sent->anchor.source_ssrc : mapping_->anchor.source_ssrc)), 0,
+             event.duration, event.code, Origin::any_source};
+  } else if (split.origin == Origin::any_source) {
+    split.origin = Origin::earlier_source;
+  }
   // One tick less keeps it below the next audio packet of the anchored source.
-  return get_next_timestamp(context.now) - 1;
+  return mapped_timestamp.value_or(get_next_timestamp(context.now) - 1);
+}
+
+// Returns whether a packet of another source continues the latest digit sent.
+bool Stream::continues_sent_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, StreamTime now) const {
+  const SentDigit& sent = *local_.digit;
+  if (event.code != sent.code) return false;
+  const StreamTime elapsed_time = get_elapsed_time(sent.time, now);
+  if (sent.is_end) {
+    return event.is_end && event.duration == sent.duration && !header.marker && elapsed_time < kStartTimeTolerance;
+  }
+  const bool is_later = event.duration > sent.duration || event.is_end;
+  return elapsed_time <
+         to_stream_time(event.duration, parameters_.clock_rate) + (is_later ? kStartTimeTolerance : kMinDigitPause);
+}
+
+// Returns whether a packet may belong to the part of `split_digit` that has not been sent. A new digit can start with
+// the same packets, but it passes the split's duration or ends, and is sent from there on.
+bool Stream::may_precede_split(const packet::RtpHeader& header, packet::TelephoneEvent event) const {
+  using Origin = SplitDigit::Origin;
+  const SplitDigit& split = local_.split_digit;
+  if (split.origin == Origin::none || split.origin == Origin::known || is_current_source(header.ssrc) ||
+      event.code != split.code || event.is_end || event.duration >= split.duration) {
+    return false;
+  }
+  if (is_previous_source(header.ssrc) || split.ssrc_hash == hash_word(to_underlying(header.ssrc))) return true;
+  // If the audio's source has changed since the digit, an unknown SSRC is the event source that came with it.
+  const bool has_later_source = mapping_->anchor.source_ssrc != local_.digit->anchor.source_ssrc &&
+                                get_elapsed_time(local_.digit->time, mapping_->anchor.time) > 0ms;
+  return split.origin == Origin::any_source && !has_later_source;
 }
 
 // Each inserted packet raises the anchored source's sequence offset by one, up to the committed offset. A new active
@@ -172,6 +243,8 @@ bool Stream::has_reserved_sequence() const {
 Verdict Stream::propose_digit(const DigitAnchor& digit, bool ends_anchor, StreamTime now) {
   if (local_.proposal) return Verdict::hold;
   Mapping mapping = copy_mapping();
+  // An earlier active may have sent a digit of the anchored source without a DigitAnchor.
+  if (mapping.digit != digit) local_.is_digit_anchor_unused = !is_current_source(digit.source_ssrc);
   mapping.digit = digit;
   mapping.anchor.sequence_offset = hot_.sequence_offset + kSequenceReservation;
   if (ends_anchor) mapping.anchor.pin_token = PinToken::none;
@@ -183,7 +256,8 @@ Verdict Stream::propose_digit(const DigitAnchor& digit, bool ends_anchor, Stream
     mapping.checkpoint.sequence = hot_.highest_sequence + 1;
     mapping.checkpoint.packets_per_kilosecond = 0;
   }
-  if (std::exchange(local_.is_position_inherited, false)) mapping.band = Band::provisional;
+  if (local_.is_position_inherited) mapping.band = Band::provisional;
+  local_.is_position_inherited = false;
   propose_mapping(mapping, now);
   return Verdict::hold;
 }
