@@ -34,6 +34,29 @@ Arrival time can show that a packet continues a digit, but never that it starts 
 mapped whatever its age. Any other gets a fresh timestamp only if it has the marker, follows an end packet, or follows more than
 10 audio packets. Otherwise it is dropped: failover may lose a digit, but not repeat one.
 
+### Digits that change source
+
+The marker is no proof either. If source B continues a digit and A's first packet arrives afterwards, that packet can equal the
+start of a new digit bit for bit. No rule about that packet alone can be right.
+
+| Option | Result |
+|---|---|
+| Ignore the marker while the digit is unfinished, under 500 ms old and within 10 audio packets (the first fix) | Each of the three bounds left a repeated digit. It also dropped the start of a real digit whose predecessor had lost its end: seed 11012 |
+| Remember superseded SSRCs | Not enough: an event source whose only packet is the late one has never been seen |
+| Hold the packet until a second one follows | Not built. It delays the audio behind it, and two late packets confirm each other |
+| Send it under the old timestamp | Not built. A receiver gains nothing over a drop |
+| Record the duration at which B took over (built) | A sent only shorter durations, and a real digit gets past it or ends. It needs no timeout, and costs a real digit only packets that its later ones make redundant |
+
+The record has 8 bytes. `Leg` was full, so they came from bit-fields, a 16-bit proposal time and an unused volume field.
+
+Two wrong guesses about seed 11012, a digit 122 ms behind the audio:
+
+- That its `DigitAnchor` was committed before the audio. A trace of the verdicts showed otherwise: the first fix dropped four packets, and the fifth had lasted
+  long enough to pass for the rest of the previous digit. A continuation is now dropped if audio has passed its duration. The guessed case exists too, when held
+  packets expire, and gets a fresh timestamp.
+- That any `DigitAnchor` far behind the audio can be refused. After a switchover the audio restarts 170 ms ahead, so about 3% of the seeds lost a packet.
+  Only an anchor that this relay proposed and never used is replaced.
+
 ## Long outages
 
 After 60 s without an active, the last sequence number sent is either where it was or 3,000 further, and no value is valid after

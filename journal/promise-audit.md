@@ -302,7 +302,7 @@ That is about what each run lost in an average 500 ms. The bulk loss is fixed; t
 I found no new way to break P2, P4 or P5. The segment's bounded drain leaves frames to the guard, so it can only lose them. The prefetch checks the slot and
 changes no state. The duplicate check on the hot state equals the full one, since the fast path implies an anchored source, an own position and no proposal.
 
-**Open: the digit fix is incomplete.** I varied `AnOvertakenFirstPacketDoesNotRepeatIt`, in which a digit's first packet arrives after another source has continued it:
+**The digit fix was incomplete** ([since replaced](continuity-under-stalls.md#digits-that-change-source)). I varied `AnOvertakenFirstPacketDoesNotRepeatIt`, in which a digit's first packet arrives after another source has continued it:
 
 | Before the late first packet | Its delay | Digits heard at `b9dee9c` | At `ec2dd68` |
 |---|---|---|---|
