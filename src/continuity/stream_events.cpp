@@ -200,8 +200,13 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
   } else if (split.origin == Origin::any_source) {
     split.origin = Origin::earlier_source;
   }
+  // A digit whose start no relay has sent follows the audio. The next segment of a long event has no marker either.
+  const bool lacks_start = !header.marker && (sent ? sent->duration != UINT16_MAX : !local_.has_predecessor);
+  if (mapped_timestamp && (!lacks_start || subtract_serial(*mapped_timestamp, hot_.highest_timestamp) >= 0)) {
+    return mapped_timestamp;
+  }
   // One tick less keeps it below the next audio packet of the anchored source.
-  return mapped_timestamp.value_or(get_next_timestamp(context.now) - 1);
+  return get_next_timestamp(context.now) - 1;
 }
 
 // Returns whether a packet of another source continues the latest digit sent.

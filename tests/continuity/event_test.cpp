@@ -103,6 +103,23 @@ TEST(Event, NextDigitIsHeardIfARepinLosesItsFirstPacket) {
   EXPECT_EQ(harness.count_digits(), 2);
 }
 
+TEST(Event, DigitWithoutItsFirstPacketsIsNotBehindTheAudio) {
+  StreamHarness harness;
+  Source source{Ssrc{1}, 5, 6};
+  harness.send_audio(source, 10);
+  const StreamTime start_time = harness.context.now - 20ms;
+  for (int index = 2; index < kDigitPacketCount; ++index) {
+    harness.advance_time(20ms);
+    if (index == 6) harness.take_over();
+    harness.send_packet(source.make_event(9, start_time, index));
+  }
+  harness.send_audio(source, 3);
+  EXPECT_GT(harness.get_timestamp_step(10), 0);
+  EXPECT_EQ(harness.output.size(), 23U);
+  EXPECT_EQ(harness.count_digits(), 1);
+  EXPECT_EQ(harness.find_violation(), "");
+}
+
 TEST(Event, MayBeTheFirstPacketOfAStream) {
   StreamHarness harness;
   Source source{Ssrc{1}, 5, 6};
