@@ -38,6 +38,11 @@ bool Stream::SplitDigit::matches_packet(const packet::RtpHeader& header, packet:
 Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const Context& context) {
   const auto event = packet::parse_telephone_event(payload);
   if (!event) return Verdict::malformed_event;
+  if (local_.split_digit.origin == SplitDigit::Origin::any_source && header.marker && local_.digit &&
+      matches_digit(local_.digit->anchor, header)) {
+    // The digit began on this source after all.
+    local_.split_digit = {};
+  }
   if (is_repeated_event_packet(header)) return Verdict::late_or_duplicate;
   const auto timestamp = choose_digit_timestamp(header, *event, context);
   if (!timestamp) {
@@ -232,10 +237,12 @@ bool Stream::may_precede_split(const packet::RtpHeader& header, packet::Telephon
     return false;
   }
   if (is_previous_source(header.ssrc) || split.ssrc_hash == hash_word(to_underlying(header.ssrc))) return true;
+  if (split.origin != Origin::any_source) return false;
+  // A source of both audio and digits has superseded the previous audio source, if there is one.
+  const Anchor& anchor = mapping_->anchor;
+  if (anchor.source_ssrc == local_.digit->anchor.source_ssrc) return anchor.previous_ssrc == anchor.source_ssrc;
   // If the audio's source has changed since the digit, an unknown SSRC is the event source that came with it.
-  const bool has_later_source = mapping_->anchor.source_ssrc != local_.digit->anchor.source_ssrc &&
-                                get_elapsed_time(local_.digit->time, mapping_->anchor.time) > 0ms;
-  return split.origin == Origin::any_source && !has_later_source;
+  return anchor.pin_token == PinToken::none || get_elapsed_time(local_.digit->time, anchor.time) <= 0ms;
 }
 
 // Each inserted packet raises the anchored source's sequence offset by one, up to the committed offset. A new active

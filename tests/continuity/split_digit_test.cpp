@@ -111,6 +111,21 @@ TEST_F(SplitDigitTest, MayStartAStream) {
   EXPECT_EQ(harness.count_digits(), 1);
 }
 
+TEST_F(SplitDigitTest, LateFirstPacketOfTheSameSourceShowsThatThereIsNoSplit) {
+  const TestPacket first_packet = second_source.make_event(kCode, start_time, 0);
+  send_events(second_source, start_time, 1, 11);
+  send_packet(first_packet);
+  send_events(first_source, context.now + 60ms, 0, 11);
+  EXPECT_EQ(output.size(), 10U + 11 + 12);
+}
+
+TEST_F(SplitDigitTest, UnknownSourceLosesNoPacketIfTheSupersededOneIsKnown) {
+  send_events(second_source, start_time, 1, 11);
+  send_audio(second_source, 3);
+  send_events(first_source, context.now + 20ms, 0, 11);
+  EXPECT_EQ(output.size(), 10U + 11 + 3 + 12);
+}
+
 // The parameter is the index of the first packet of the second digit that arrives.
 class LostEndTest : public SplitDigitTest, public testing::WithParamInterface<int> {};
 
