@@ -147,6 +147,8 @@ class Stream {
       any_source,
       // The same, but a later digit has begun. Only a source that was in use before the split still counts.
       earlier_source,
+      // The digit came from the pin's first source, which explains its missing start. It counts only until its end.
+      pin_start,
       // A packet that may be from it was dropped.
       suspected,
     };

@@ -137,7 +137,7 @@ std::optional<std::uint32_t> Stream::map_digit_timestamp(const packet::RtpHeader
 std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHeader& header,
                                                             packet::TelephoneEvent event, const Context& context) {
   if (!mapping_) {
-    if (!header.marker) local_.split_digit = {0, 0, event.duration, event.code, SplitDigit::Origin::any_source};
+    if (!header.marker) local_.split_digit = {0, 0, event.duration, event.code, SplitDigit::Origin::pin_start};
     return get_next_timestamp(context.now);
   }
   const auto& sent = local_.digit;
@@ -201,8 +201,8 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
 
   if (!mapped_timestamp && !starts_digit && (!sent || is_other_source)) {
     split = {hash_word(to_underlying(sent ? sent->anchor.source_ssrc : mapping_->anchor.source_ssrc)), 0,
-             event.duration, event.code, Origin::any_source};
-  } else if (split.origin == Origin::any_source) {
+             event.duration, event.code, is_anchored() ? Origin::any_source : Origin::pin_start};
+  } else if (split.origin == Origin::any_source || split.origin == Origin::pin_start) {
     split.origin = Origin::earlier_source;
   }
   // A digit whose start no relay has sent follows the audio. The next segment of a long event has no marker either.
@@ -237,12 +237,13 @@ bool Stream::may_precede_split(const packet::RtpHeader& header, packet::Telephon
     return false;
   }
   if (is_previous_source(header.ssrc) || split.ssrc_hash == hash_word(to_underlying(header.ssrc))) return true;
+  if (split.origin == Origin::pin_start) return !local_.digit->is_end;
   if (split.origin != Origin::any_source) return false;
-  // A source of both audio and digits has superseded the previous audio source, if there is one.
+  // A source of both audio and digits has superseded the previous audio source.
   const Anchor& anchor = mapping_->anchor;
-  if (anchor.source_ssrc == local_.digit->anchor.source_ssrc) return anchor.previous_ssrc == anchor.source_ssrc;
+  if (anchor.source_ssrc == local_.digit->anchor.source_ssrc) return false;
   // If the audio's source has changed since the digit, an unknown SSRC is the event source that came with it.
-  return anchor.pin_token == PinToken::none || get_elapsed_time(local_.digit->time, anchor.time) <= 0ms;
+  return get_elapsed_time(local_.digit->time, anchor.time) <= 0ms;
 }
 
 // Each inserted packet raises the anchored source's sequence offset by one, up to the committed offset. A new active

@@ -126,6 +126,15 @@ TEST_F(SplitDigitTest, UnknownSourceLosesNoPacketIfTheSupersededOneIsKnown) {
   EXPECT_EQ(output.size(), 10U + 11 + 3 + 12);
 }
 
+TEST_F(SplitDigitTest, StreamThatStartsWithinADigitLosesNoPacketOfTheNextOne) {
+  StreamHarness harness;
+  const StreamTime time = harness.context.now - 160ms;
+  for (const int index : {8, 9}) harness.send_packet(second_source.make_event(kCode, time, index));
+  harness.send_audio(second_source, 30);
+  harness.send_packet(first_source.make_event(kCode, harness.context.now, 0));
+  EXPECT_EQ(harness.output.size(), 33U);
+}
+
 // The parameter is the index of the first packet of the second digit that arrives.
 class LostEndTest : public SplitDigitTest, public testing::WithParamInterface<int> {};
 
