@@ -78,15 +78,17 @@ TimePoint ControlLoop::run_iteration() {
   const TimePoint next_poll_time = controller_.poll(Clock::now());
 
   // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
-  // commands without a wake-up when a packet arrives, and an engine holds a packet that is ahead of its session.
+  // commands without a wake-up when a packet arrives.
   connections_.flush_peer_messages(now);
+  // A session leaves before its acknowledgment. After a crash between the two, the call would be silent until the next
+  // active has reconciled its engine. See journal/takeover-gap.md.
+  connections_.flush_engine_messages();
   requests_.count_responses();
   publish_status(now);
   const std::size_t response_count = requests_.get_response_count();
   requests_.deliver_responses();
   inline_http_.poll_server(response_count, now);
   dataplane_.flush_commands();
-  connections_.flush_engine_messages();
   for (control::Event& event : std::exchange(events_, {})) outputs_.report_event(std::move(event));
   return has_more_requests ? now : next_poll_time;
 }
