@@ -80,10 +80,22 @@ The whole range was then run again at `95b0a0c`. Since every seed now draws diff
 |---|---|---|
 | A digit's first packet was reordered by 300 ms, behind the source that had continued it, and was heard as a second digit | 64709 | Fixed, with a unit test: it is dropped while that digit is unfinished and under 500 ms old |
 | A setup's response was lost in a cut of 100 s. The call was reaped as idle, and a retry after its tombstone created it again, with another SSRC | 64453, 66398 | The test's: no promise covers a retry after 32 s. A call that was acknowledged, or revived sooner, still fails |
-| An active was cut off from the control network for 79 s while its successor's worker stood still. It stopped forwarding one stream after 5 s, probably for lack of a commit, but went on probing. The step was 4,193 | 72577 | **Not fixed.** It is [a documented limit](../docs/media.md#limits), and the checker still reports it |
+| An active was cut off from the control network for 79 s while its successor's worker stood still. It stopped forwarding one stream after 5 s, probably for lack of a commit, but went on probing. The step was 4,193 | 72577 | **Not fixed.** It is [a documented limit](../docs/media.md#limits), which the checker now accepts |
 
 For the last, the new active knows only that between 0 and 3,700 packets were sent, so no start is within 3,000 of both. Silencing an active that cannot commit would
 remove the case, at the price of every call whenever a standby and etcd are lost together.
 
-The digit fix is [incomplete](promise-audit.md). With it, seeds 1 to 20,000 had one failure, which is **open**. In seed 11012, after a worker's stall and a cut, a stream's
-first audio packet is followed by the rest of a digit whose timestamp is 122 ms earlier. The digit's anchor was probably committed before that audio was anchored.
+Forwarding a new source without a commit is unsound too: if the old source returns, the next active resumes its anchor and steps back. So the checker accepts the step, but only if the
+store had replaced the previous packet's active, and that active then sent other frames for over 20 s of the stream's silence. That time bounds the step. With only this change, the seed passed.
+
+The digit fix was [incomplete](promise-audit.md), and caused the one failure among seeds 1 to 20,000, seed 11012. [Its replacement](continuity-under-stalls.md#digits-that-change-source)
+took three more corrections. Each of those runs was stopped after roughly 10,000 seeds, and each finding has a unit test.
+
+| Finding | Seed | Fix |
+|---|---|---|
+| An engine whose clock had paused joined a digit with a timestamp below its own last audio, and the relay passed that on | 303758 | A digit without its first packet starts after the audio |
+| A new source lost a digit's first packet, because the previous digit's had been reordered | 409224 | An unknown SSRC is not suspected once that packet has arrived, or if the superseded source is known |
+| The same loss, because the call had started within the previous digit | 508218 | That digit counts only until its end |
+
+Seeds 600001 to 630000 then all passed at `45a3fe8`. The last two findings are rarer now, not impossible: a digit on a second SSRC can lose its first packet, and the next one, with the same code,
+can be the first packet of a new source. The relay then drops a packet rather than risk a repeated digit, and the checker reports that loss if no fault is in progress.
