@@ -118,7 +118,10 @@ class StreamAnalyzer {
     for (auto next = times.begin(); next != times.end();) {
       const TimePoint start_time = *next++ + interval_;
       const TimeRange silence{start_time, next == times.end() ? end_time : *next};
-      const auto starts_in_silence = [&](const AppliedFault& fault) { return silence.contains(fault.start_time); };
+      // A fault also loses the packet that is in flight at its start.
+      const auto starts_in_silence = [&](const AppliedFault& fault) {
+        return TimeRange{silence.start, silence.end + interval_}.contains(fault.start_time);
+      };
       if (silence.end - silence.start <= kMaxUnaffectedGap || measure_audio(silence) > 2 * interval_ ||
           (next != times.end() && std::ranges::none_of(log_.faults, starts_in_silence))) {
         continue;
