@@ -106,6 +106,9 @@ the isolation 36 to 44 ms after the crash (16 vCPUs, shared memory, one run each
 | Before | 91, 90, 271, 310, 93, 378, 205, 92, 235, 95 |
 | After | 108, 82, 91, 96, 98, 89, 94, 91, 100, 98 |
 
+`benchmarks/takeover/interrupted_repins.toml` has five of them. On an idle machine, alternating, its worst gap fell from 217 / 131 / 187 ms to 91 / 97 / 100 ms.
+My first version of it had the default traffic, and did not show the delay on the old code.
+
 The gain is the first change's. The second is for a setup that commits just before the takeover, and has only a unit test.
 
 **Schedule 26** lost 469 packets in a switchover that its timeout canceled. The printed ones were sent in the last 3 ms of the 500: the successor had become ready just before the timeout, and the
@@ -116,3 +119,18 @@ Reading that code and testing the fix showed two more faults:
 
 - A worker applied no command while it prefaulted, so a crash of the active at that time would have delayed the takeover by the rest of it. A change of role now ends the prefaulting.
 - When both standbys lag, the timeout is 250 ms. It fell back to 60 ms as soon as one caught up, which evicted the other within the same millisecond. The second now has 30 ms more.
+
+## Schedules 51 to 118
+
+63 of these 68 passed, on 16 vCPUs beside a simulation on the other 16.
+
+**Schedule 101 was the lab's fault.** One stream seemed to lose six packets 700 ms after a takeover. I suspected a wrong detachment, and then a port reused too early, since the time fitted a
+retry timeout plus the late media. Repeating the incident eight times per run gave two or three reports each, mostly on calls younger than 500 ms. A sender omits a digit at that age, but its fast path sent
+audio instead, which the schedule does not have. The checker dates lost packets by the schedule, so it placed them in the next talkspurt. The sender now stays silent there.
+The remaining reports joined two outages across a silence, because the talkspurt began just before the second fault. Both have tests, and the same three runs now pass.
+
+**Schedules 85, 90, 91 and 116** lost or delayed packets of many streams at once, with no event in any relay's log at that time. In three of them a real-time thread of the lab stalled for 63 to 67 ms,
+and the segment drops frames after 60. The fourth had 54 CPU-seconds of steal time. That fits stalls of the host, but they were not traced.
+
+The ten-fold repeat of schedule 15 also lost one packet on each of three streams, 22 s after their calls began. That fits a limit: the band of a silent stream is stopped only after 4 to 8 s within one epoch,
+so with a takeover every 2 s it moves on, until the stream's next packet looks like restarted counters. Stopping it sooner would cost two commits per silent stream and takeover, so I left it.

@@ -165,7 +165,26 @@ copy of the rule for resuming a stream, on which P4 depends.
 
 Two quiet runs of `pocatel_full_rate` have since had a crash with a gap of 44 ms; the second lost hardly more packets than usual (176,000 against 157,000 to 174,000). I suspected a source change or a digit
 at the takeover. With 60 of each per minute on 6,000 calls, eight takeovers all stayed within 23.3 ms. The outage is about 15 ms, so one thread on a packet's path that is 5 ms late
-would explain it; those two were not traced.
+would explain it; those two were not traced. The next section has a likelier cause.
+
+## One new call sets the worst gap
+
+Three quiet runs of `pocatel_full_rate` had gaps of 68 and 53 ms across takeovers that lasted 15 ms.
+
+**A wrong guess that found something else.** The standbys logged a silence of 29 to 34 ms about 130 ms after the start, in three runs of three of a scaled scenario. That raised the adaptive timeout,
+and takeovers took 33 ms instead of 15 for the rest of the run. In a process with threads, Linux waits for an RCU grace period when it grows the descriptor table: a `dup` at a
+boundary took 22 and 40 ms here. The lab's proxy crosses such boundaries when the engines connect. A standby has 57 descriptors and an active 66, so a
+relay crosses 64 when the SBCs connect after a takeover, possibly on its control thread. Both programs now grow the table at their start (`50a7efc`). But the outliers remained.
+
+**The cause.** With the limit lowered to 45 ms, the lab printed the streams. In 14 runs there were two, of 55 and 56 ms, one with and one without that change. Each was a single call, acknowledged within 2 ms of the fault.
+The relay wrote responses before sessions, to save setup latency, so it could stop between the two. The session then waited for the deferred reconciliation.
+
+| Option | Cost |
+|---|---|
+| Activate the engines of the log's last entries at once | One or two inventories inside the 20 ms that the deferral protects. Not built |
+| Write sessions first (`449613e`) | One more socket write before each response. Chosen |
+
+A smaller scenario with 20,000 calls and 8,000 setups/s hardly reproduces it: one gap of 41 ms in 40 takeovers before the change, and none above 27 ms in 40 after.
 
 ## Switchover at 12 M packets/s
 
