@@ -176,7 +176,7 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
     }
     return sent->anchor.output_timestamp;
   }
-  if (is_other_source && may_precede_split(header, event)) {
+  if (is_other_source && may_precede_split(header, event) && !map_digit_timestamp(header, event, context.now)) {
     split = {hash_word(to_underlying(header.ssrc)), hash_word(header.timestamp), split.duration, split.code,
              Origin::suspected};
     return std::nullopt;
@@ -232,8 +232,8 @@ bool Stream::continues_sent_digit(const packet::RtpHeader& header, packet::Telep
 bool Stream::may_precede_split(const packet::RtpHeader& header, packet::TelephoneEvent event) const {
   using Origin = SplitDigit::Origin;
   const SplitDigit& split = local_.split_digit;
-  if (split.origin == Origin::none || split.origin == Origin::known || is_current_source(header.ssrc) ||
-      event.code != split.code || event.is_end || event.duration >= split.duration) {
+  if (split.origin == Origin::none || split.origin == Origin::known || event.code != split.code || event.is_end ||
+      event.duration >= split.duration) {
     return false;
   }
   if (is_previous_source(header.ssrc) || split.ssrc_hash == hash_word(to_underlying(header.ssrc))) return true;

@@ -166,5 +166,13 @@ TEST_F(SplitDigitTest, CommittedTimestampIsReplacedIfAudioOvertakesItBeforeItsFi
   EXPECT_EQ(count_digits(), 1);
 }
 
+TEST_F(SplitDigitTest, LateFirstPacketFromTheAudioSourceDoesNotRepeatTheDigit) {
+  send_events(second_source, start_time, 1, 3);
+  advance_time(200ms);
+  send_events(audio_source, start_time, 0, 0);
+  send_events(second_source, start_time, 4, 11);
+  EXPECT_EQ(count_digits(), 1);
+}
+
 }  // namespace
 }  // namespace pomona::continuity
