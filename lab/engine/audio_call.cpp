@@ -8,6 +8,8 @@
 namespace pomona::lab {
 namespace {
 
+constexpr Duration kFailureInterval = 1s;
+
 template <typename Predicate>
 const proto::Codec* find_codec(const proto::Leg& leg, Predicate predicate) {
   if (predicate(leg.codec())) return &leg.codec();
@@ -106,8 +108,10 @@ void AudioCall::forward_rtp(const Leg& source, Leg& destination, const packet::R
   } else if (samples && destination.encoder) {
     destination.send_audio(destination.encoder->encode_samples(*samples), rtp.header.timestamp, now, output);
   } else if (destination.description.has_codec() && sdp::is_voice_codec(*codec)) {
-    report_unsupported_codec(codec->name(), destination.description.codec().name(), now);
+    return report_unsupported_codec(codec->name(), destination, now);
   }
+  // A failure re-pins the call, so stray packets of another codec must not cause one.
+  if (sdp::is_voice_codec(*codec)) destination.next_failure_time = now + kFailureInterval;
 }
 
 void AudioCall::handle_tick(TimePoint now, engine::MediaOutput& output) {
@@ -122,16 +126,16 @@ void AudioCall::play_prompt(TimePoint now, engine::MediaOutput& output) {
       if (leg.encoder) {
         leg.send_audio(leg.encoder->encode_samples(frame->samples), frame->timestamp, now, output);
       } else {
-        report_unsupported_codec("L16", leg.description.codec().name(), now);
+        report_unsupported_codec("L16", leg, now);
       }
     }
   }
 }
 
-void AudioCall::report_unsupported_codec(const std::string& source_name, const std::string& destination_name,
-                                         TimePoint now) {
-  if (now < next_failure_time_) return;
-  next_failure_time_ = now + 1s;
+void AudioCall::report_unsupported_codec(const std::string& source_name, Leg& destination, TimePoint now) {
+  if (now < destination.next_failure_time) return;
+  destination.next_failure_time = now + kFailureInterval;
+  const std::string& destination_name = destination.description.codec().name();
   resources_.handle_failure(
       address_, fmt::format("the reference engine cannot transcode {} to {}", source_name, destination_name));
   if (std::exchange(has_logged_codec_, true)) return;

@@ -43,12 +43,13 @@ class AudioCall {
     // Sends `payload`, in the leg's codec, in packets of the leg's ptime.
     void send_audio(Bytes payload, std::uint32_t timestamp, TimePoint now, engine::MediaOutput& output);
     void send_pending_audio(std::size_t size, TimePoint now, engine::MediaOutput& output);
+    TimePoint next_failure_time;
   };
 
   void forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,
                    const std::optional<audio::Samples>& samples, TimePoint now, engine::MediaOutput& output);
   void play_prompt(TimePoint now, engine::MediaOutput& output);
-  void report_unsupported_codec(const std::string& source_name, const std::string& destination_name, TimePoint now);
+  void report_unsupported_codec(const std::string& source_name, Leg& destination, TimePoint now);
 
   const AudioResources& resources_;
   std::uint32_t seed_;
@@ -57,7 +58,6 @@ class AudioCall {
   proto::Service service_;
   std::vector<Leg> legs_;
   std::optional<audio::PromptPlayer> prompt_;
-  TimePoint next_failure_time_;
   bool has_logged_codec_ = false;
 };
 

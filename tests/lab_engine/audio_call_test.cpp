@@ -155,6 +155,15 @@ TEST_F(AudioCallTest, DropsComfortNoiseThatOnlyOneLegNegotiatedWithoutAFailure) 
   EXPECT_THAT(failure_reasons, IsEmpty());
 }
 
+TEST_F(AudioCallTest, StrayPacketOfAnotherCodecIsNoFailureWhileAudioIsForwarded) {
+  proto::Leg source = make_leg("PCMU");
+  const proto::Codec& other_codec = *source.add_other_codecs() = make_leg("G729").codec();
+  start_call(make_call({source, make_leg("PCMU")}));
+  send_tone("PCMU");
+  send_rtp(other_codec.payload_type(), 30, Buffer{1, 2});
+  EXPECT_THAT(failure_reasons, IsEmpty());
+}
+
 TEST_F(AudioCallTest, ResumesAStereoPromptAtTheElapsedTimeAndEnds) {
   write_prompt(directory.get_path() / "menu.wav", 44100, 2);
   start_call(make_prompt_call("menu.wav"), 2 * kPromptPartDuration - 1s);
