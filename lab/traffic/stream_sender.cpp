@@ -59,7 +59,7 @@ TimePoint StreamSender::send_with_events(TimePoint now, const LegRoute& route, S
   }
   event_time_ = std::min({schedule.find_talkspurt(audio_time_).end, digit_time_ - profile_.get_ptime(),
                           source_change_time_, report_time_, end_time_});
-  // A digit that is omitted still replaces the audio, because the checker dates lost packets by the schedule.
+  // A digit that is omitted still replaces the audio, because the checker computes loss times from the schedule.
   if (const auto digit = schedule.find_digit({audio_time_, std::min(event_time_, audio_time_ + kFirstDigitDelay)})) {
     event_time_ = digit->start_time;
   }

@@ -1,10 +1,14 @@
 #include "lab/verdict/interruptions.hpp"
 
+#include "lab/verdict/fault_windows.hpp"
+
 namespace pomona::lab {
 namespace {
 
 // A tag's send time is rounded down by up to this much.
 constexpr Duration kSendTimeResolution{1 << kSendTimeShift};
+// A fault also loses the packets that are in flight at its start.
+constexpr Duration kMaxFlightTime = 5ms;
 
 Duration get_latency(const Reception& reception) { return reception.arrival_time - reception.send_time; }
 
@@ -118,12 +122,12 @@ class StreamAnalyzer {
     for (auto next = times.begin(); next != times.end();) {
       const TimePoint start_time = *next++ + interval_;
       const TimeRange silence{start_time, next == times.end() ? end_time : *next};
-      // A fault also loses the packet that is in flight at its start.
-      const auto starts_in_silence = [&](const AppliedFault& fault) {
-        return TimeRange{silence.start, silence.end + interval_}.contains(fault.start_time);
+      const auto starts_in_silence = [&](const FaultWindow& window) {
+        return window.affects_streams() &&
+               TimeRange{silence.start, silence.end + kMaxFlightTime}.contains(window.start_time);
       };
       if (silence.end - silence.start <= kMaxUnaffectedGap || measure_audio(silence) > 2 * interval_ ||
-          (next != times.end() && std::ranges::none_of(log_.faults, starts_in_silence))) {
+          (next != times.end() && std::ranges::none_of(find_fault_windows(log_, call_), starts_in_silence))) {
         continue;
       }
       Interruption first{.changes_path = interruption.changes_path};

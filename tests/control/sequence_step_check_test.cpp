@@ -40,7 +40,7 @@ TEST(SequenceStepCheck, RejectsItIfAnyConditionIsMissing) {
 
 TEST(SequenceStepCheck, RejectsAStepThatTheDurationDoesNotExplain) {
   EXPECT_THROW(check_silence({.last_frame_second = 25}), Violation);
-  EXPECT_THROW(check_silence({.sequence_step = 65535}), Violation);
+  EXPECT_THROW(check_silence({.sequence_step = 5100}), Violation);
 }
 
 }  // namespace

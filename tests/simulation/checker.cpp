@@ -3,13 +3,11 @@
 #include <algorithm>
 
 #include "control/config.hpp"
+#include "engine/media_plane.hpp"
 #include "packet/rtcp.hpp"
 
 namespace pomona::simulation {
 namespace {
-
-// An engine stops sending after this long without a probe from an active, and reports that to the next one.
-constexpr Duration kEngineTimeout = 15s;
 
 Tag get_tag(Bytes packet) {
   const std::optional<Tag> tag = read_tag(packet);
@@ -67,7 +65,9 @@ void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
   highest_epoch = epoch;
   EpochTimes& times = epoch_times_[{group, epoch}];
   const TimePoint now = scheduler_.get_time();
-  if (now < times.replacement_time || now - times.last_frame_time < kEngineTimeout) times.last_frame_time = now;
+  if (now < times.replacement_time || now - times.last_frame_time < engine::MediaPlane::kReturnPathTimeout) {
+    times.last_frame_time = now;
+  }
 }
 
 void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time) {

@@ -52,13 +52,14 @@ void ContinuityChecker::check_sequence_step(const SentPacket& previous, const Se
   // The step then allows for an audio and an event packet per ptime.
   const bool is_history_lost =
       elapsed > 20s && packet.epoch != previous.epoch && packet.tag.sender != previous.tag.sender;
-  // Nor does any node know what an active has sent while it went on probing but could not commit.
-  Duration unknown_duration = is_history_lost ? elapsed : 0s;
-  if (!is_history_lost && packet.epoch != previous.epoch) {
-    unknown_duration = get_uncommitted_duration(previous.epoch, previous.time);
+  std::int64_t max_step = kMaxSequenceStep;
+  if (is_history_lost) {
+    max_step = 1000 + 2 * elapsed / kPtime;
+  } else if (packet.epoch != previous.epoch) {
+    // Nor does any node know what an active has sent while it went on probing but could not commit.
+    max_step = std::max(max_step, 1000 + get_uncommitted_duration(previous.epoch, previous.time) / kPtime);
   }
-  check_rule(step >= 1 && step <= (unknown_duration > 20s ? 1000 + 2 * unknown_duration / kPtime : kMaxSequenceStep),
-             "a sequence step is out of range");
+  check_rule(step >= 1 && step <= max_step, "a sequence step is out of range");
 }
 
 void ContinuityChecker::check_audio(const SentPacket& packet) {

@@ -229,7 +229,7 @@ TEST_F(GapCheck, JudgesALossAndADelayAfterSilenceSeparately) {
 }
 
 // The sender omits a digit in a stream's first 500 ms. Audio in its place would be counted in the next talkspurt.
-TEST_F(GapCheck, DatesTheLossesAroundAnOmittedDigit) {
+TEST_F(GapCheck, ComputesLossTimesAroundAnOmittedDigit) {
   for (int count = 0; count < 300; ++count) start_call({.cost = 0, .silence_fraction = 0.7, .dtmf_per_minute = 120});
   advance_time(100ms);
   apply_fault(FaultAction::kill, get_relay(), 500ms);
@@ -241,11 +241,11 @@ TEST_F(GapCheck, DatesTheLossesAroundAnOmittedDigit) {
 }
 
 TEST_F(GapCheck, SeparatesTwoFaultsWhenATalkspurtStartsJustBeforeTheSecond) {
-  for (int count = 0; count < 300; ++count) start_call({.cost = 0, .silence_fraction = 0.5});
+  for (int count = 0; count < 900; ++count) start_call({.cost = 0, .silence_fraction = 0.5});
   advance_time(3s);
   for (int count = 0; count < 8; ++count) {
     // These packets are in flight when the fault starts.
-    advance_time(10ms, drop_packet);
+    advance_time(4ms, drop_packet);
     apply_fault(FaultAction::kill, get_relay(), 500ms);
     advance_time(300ms, drop_packet);
     advance_time(900ms);
