@@ -126,7 +126,7 @@ Reading that code and testing the fix showed two more faults:
 
 **Schedule 101 was the lab's fault.** One stream seemed to lose six packets 700 ms after a takeover. I suspected a wrong detachment, and then a port reused too early, since the time fitted a
 retry timeout plus the late media. Repeating the incident eight times per run gave two or three reports each, mostly on calls younger than 500 ms. A sender omits a digit at that age, but its fast path sent
-audio instead, which the schedule does not have. The checker dates lost packets by the schedule, so it placed them in the next talkspurt. The sender now stays silent there.
+audio instead, which the schedule does not have. The checker computes loss times from the schedule, so it placed them in the next talkspurt. The sender now stays silent there.
 The remaining reports joined two outages across a silence, because the talkspurt began just before the second fault. Both have tests, and the same three runs now pass.
 
 **Schedules 85, 90, 91 and 116** lost or delayed packets of many streams at once, with no event in any relay's log at that time. In three of them a real-time thread of the lab stalled for 63 to 67 ms,

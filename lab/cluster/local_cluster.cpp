@@ -147,8 +147,6 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   std::filesystem::create_directories(plan_.get_record_directory());
   write_state_directory(plan_, options.scenario_text);
 
-  // The proxy and the relays hold a connection per engine and relay, which exceeds the usual soft limit of 1,024.
-  port::raise_descriptor_limit();
   // The relays raise their own threads to this priority, and would starve the nodes that stand for other machines.
   // Without the privilege, neither succeeds. The nodes inherit it. See journal/random-schedules.md.
   ::setpriority(PRIO_PROCESS, 0, std::min(-10, ::getpriority(PRIO_PROCESS, 0)));

@@ -111,11 +111,11 @@ void EngineLinks::handle_disconnection(ConnectionId connection) {
 void EngineLinks::activate_links(Epoch epoch) {
   active_epoch_ = epoch;
   activation_delay_ = state_.get_table().get_call_count() > 0 ? kActivationDelay : Duration{};
-  max_activation_delay_ = kMaxActivationDelay;
+  remaining_deferral_ = kMaxActivationDelay;
   has_interrupted_repin_ = state_.get_last_repin_time() >= state_.get_time() - kSessionDeliveryTime;
 }
 
-void EngineLinks::defer_activation() { activation_delay_ = std::min(kActivationDelay, max_activation_delay_); }
+void EngineLinks::defer_activation() { activation_delay_ = std::min(kActivationDelay, remaining_deferral_); }
 
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
@@ -164,7 +164,7 @@ std::optional<ConnectionId> EngineLinks::prepare_connection(EngineIndex engine, 
 
 void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {
   activation_delay_ -= std::min(activation_delay_, probe_interval);
-  max_activation_delay_ -= std::min(max_activation_delay_, probe_interval);
+  remaining_deferral_ -= std::min(remaining_deferral_, probe_interval);
   // Staggers the engines' messages after a takeover or a stall.
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };

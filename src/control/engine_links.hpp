@@ -111,7 +111,7 @@ class EngineLinks {
   std::optional<Epoch> active_epoch_;
   // Until engines are activated without need, counted in rounds.
   Duration activation_delay_{};
-  Duration max_activation_delay_{};
+  Duration remaining_deferral_{};
   bool has_interrupted_repin_ = false;
   std::map<ConnectionId, Link> links_;
   std::map<LegSlot, SessionFailure> session_failures_;

@@ -27,9 +27,9 @@ std::size_t raise_descriptor_limit() {
 
 void reserve_descriptor_table() {
   // Takes 512 KiB of kernel memory.
-  constexpr int kMaxTableSize = 65536;
-  const Descriptor last_descriptor(
-      fcntl(create_epoll().get(), F_DUPFD_CLOEXEC, std::min(getdtablesize(), kMaxTableSize) - 1));
+  constexpr std::size_t kMaxTableSize = 65536;
+  const int size = static_cast<int>(std::min(raise_descriptor_limit(), kMaxTableSize));
+  const Descriptor last_descriptor(fcntl(create_epoll().get(), F_DUPFD_CLOEXEC, size - 1));
 }
 
 Descriptor create_epoll() {

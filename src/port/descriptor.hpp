@@ -30,7 +30,7 @@ class Descriptor {
 
 // Raises the soft RLIMIT_NOFILE to the hard one, and returns it.
 std::size_t raise_descriptor_limit();
-// Grows the process's descriptor table in advance. Call it before starting a thread: afterwards, each growth blocks
+// Raises the limit and grows the descriptor table. Call it before starting a thread: afterwards, each growth blocks
 // the thread that opens or accepts a descriptor for an RCU grace period. See journal/takeover-gap.md.
 void reserve_descriptor_table();
 

@@ -171,7 +171,7 @@ TEST_F(RelayProcessTest, SigtermHandsOverBeforeExit) {
       wait_for_log(wait_for_active(1), "event=takeover epoch=[0-9]+ cause=\"switchover\" call_count=0 duration_ms="));
 }
 
-TEST_F(RelayProcessTest, DescriptorTableHasRoomForTheConnectionsOfATakeover) {
+TEST_F(RelayProcessTest, DescriptorTableHasCapacityForTheConnectionsOfATakeover) {
   const pid_t pid = relays[start_group(2)].process->get_pid();
   EXPECT_THAT(config::load_file(fmt::format("/proc/{}/status", pid)).value(),
               testing::ContainsRegex("FDSize:\t[0-9]{4,}"));
