@@ -133,6 +133,7 @@ Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_s
     if (step <= 0 && step > -kMaxMisorder && std::chrono::abs(lead) <= kMaxReorderDelay) {
       return Verdict::late_or_duplicate;
     }
+    if (is_overtaken_by_backlog(step, timestamp, now)) return Verdict::late_or_duplicate;
     if (step <= 0 || step > kMaxSequenceStep) return restart_if_confirmed();
     if (subtract_serial(timestamp, hot_.highest_timestamp) <= 0) {
       // The next sequence number shows that this is no stray packet.
@@ -181,6 +182,16 @@ bool Stream::confirm_source(const packet::RtpHeader& header) {
   }
   local_.candidate = current;
   return false;
+}
+
+// A backlog arrives in a burst, so a short delay puts one of its packets far behind. Restarted counters can look the
+// same, so this holds only just after stale audio has been dropped.
+bool Stream::is_overtaken_by_backlog(std::int32_t sequence_step, std::uint32_t timestamp, StreamTime now) const {
+  constexpr StreamTime kMaxBacklogDuration = 10s;
+  return sequence_step < 0 && sequence_step > -kMaxSequenceStep &&
+         hot_.highest_timestamp - timestamp <= to_ticks(kMaxBacklogDuration, parameters_.clock_rate) &&
+         local_.stale_audio &&
+         StreamTime{static_cast<std::uint16_t>(now.count() - local_.stale_audio->time)} <= kMaxReorderDelay;
 }
 
 bool Stream::is_stale(std::uint32_t timestamp, StreamTime now) const {

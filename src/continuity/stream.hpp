@@ -241,6 +241,7 @@ class Stream {
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
   bool confirm_source(const packet::RtpHeader& header);
+  bool is_overtaken_by_backlog(std::int32_t sequence_step, std::uint32_t timestamp, StreamTime now) const;
   bool is_stale(std::uint32_t timestamp, StreamTime now) const;
   bool is_dropping_stale_audio() const;
   bool confirm_lag(StreamTime lead, StreamTime now);
@@ -270,6 +271,7 @@ class Stream {
   Verdict translate_event(packet::RtpHeader& header, Bytes payload, const Context& context);
   bool is_repeated_event_packet(const packet::RtpHeader& header) const;
   bool may_be_within_digit() const;
+  std::uint32_t get_insertion_timestamp(StreamTime now) const;
   std::optional<std::uint32_t> map_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
                                                    StreamTime now) const;
   std::uint32_t get_highest_timestamp(StreamTime now) const;

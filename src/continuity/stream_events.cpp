@@ -63,7 +63,10 @@ Verdict Stream::translate_event(packet::RtpHeader& header, Bytes payload, const 
     const std::uint32_t mapped_timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
     const bool is_resumed = resume_position(sequence, mapped_timestamp, context.now);
     const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
-    if (is_resumed && step <= 0 && step > -kMaxMisorder) return Verdict::late_or_duplicate;
+    if (is_resumed && step <= 0 &&
+        (step > -kMaxMisorder || is_overtaken_by_backlog(step, mapped_timestamp, context.now))) {
+      return Verdict::late_or_duplicate;
+    }
     if (!is_resumed || step <= 0 || step > kMaxSequenceStep) {
       return confirm_source(header) ? propose_digit(digit, true, context.now) : Verdict::unconfirmed_source;
     }
@@ -113,6 +116,13 @@ std::uint32_t Stream::get_highest_timestamp(StreamTime now) const {
   return timestamp;
 }
 
+// Returns a timestamp for a digit that starts at `now`. It is one tick below that of the anchored source's next audio
+// packet, even if that is slightly late.
+std::uint32_t Stream::get_insertion_timestamp(StreamTime now) const {
+  const StreamTime jitter = std::max(get_elapsed_time(hot_.audio_time, now), 0ms) % StreamTime{parameters_.ptime_ms};
+  return get_next_timestamp(now - jitter) - 1;
+}
+
 // Returns the timestamp that the Anchor gives a digit, unless the digit began before the Anchor or does not fit the
 // stream. Every relay gets the same timestamp, however late the packet is.
 std::optional<std::uint32_t> Stream::map_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
@@ -150,7 +160,7 @@ std::optional<std::uint32_t> Stream::choose_digit_timestamp(const packet::RtpHea
     }
     // Audio overtakes an unused timestamp if the packets that waited for its commit have expired.
     const bool is_obsolete = local_.is_digit_anchor_unused && subtract_serial(hot_.highest_timestamp, timestamp) > 0;
-    return is_obsolete ? get_next_timestamp(context.now) - 1 : timestamp;
+    return is_obsolete ? get_insertion_timestamp(context.now) : timestamp;
   }
   if (sent && matches_digit(sent->anchor, header)) return sent->anchor.output_timestamp;
   return choose_first_timestamp(header, event, context);
@@ -210,8 +220,7 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
   if (mapped_timestamp && (!lacks_start || subtract_serial(*mapped_timestamp, hot_.highest_timestamp) >= 0)) {
     return mapped_timestamp;
   }
-  // One tick less keeps it below the next audio packet of the anchored source.
-  return get_next_timestamp(context.now) - 1;
+  return get_insertion_timestamp(context.now);
 }
 
 // Returns whether a packet of another source continues the latest digit sent.

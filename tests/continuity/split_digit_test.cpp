@@ -174,5 +174,21 @@ TEST_F(SplitDigitTest, LateFirstPacketFromTheAudioSourceDoesNotRepeatTheDigit) {
   EXPECT_EQ(count_digits(), 1);
 }
 
+TEST_F(SplitDigitTest, InsertedDigitStaysBehindAudioThatIsSlightlyLate) {
+  advance_time(23ms);
+  send_packet(first_source.make_event(kCode, start_time, 0));
+  EXPECT_EQ(send_packet(audio_source.make_audio(start_time)), Verdict::forward);
+}
+
+TEST_F(SplitDigitTest, TwoPacketsThatABacklogHasOvertakenAreNoRestart) {
+  const std::array late_packets{audio_source.make_event(kCode, start_time, 0),
+                                audio_source.make_event(kCode, start_time, 1)};
+  send_events(audio_source, start_time, 2, 11);
+  send_delayed_audio(audio_source, 100, 0ms);
+  send_events(audio_source, context.now + 20ms, 0, 11);
+  for (const TestPacket& packet : late_packets) send_packet(packet);
+  EXPECT_EQ(count_digits(), 2);
+}
+
 }  // namespace
 }  // namespace pomona::continuity
