@@ -51,10 +51,11 @@ of an unanchored source this way also removed the need to anchor on an event, wh
   its own state. And a relay that was active again within 200 ms released frames held from its earlier epoch (2 of 1,500
   seeds). An engine packet of an older epoch is now accepted only from a peer, after a handover.
 
-## Two more seeds, and a review
+## More seeds, and a review
 
 - An independent review found that the rule for split digits had exempted the audio's own source, whose late first packet then repeated the digit. It is now exempt only if the anchor maps that digit.
 - Seed 21007: a digit on a second SSRC arrived 1 ms late, so its timestamp was seven ticks ahead of the next audio packet. That forced a new anchor, after which the digit's continuation was behind the audio and was dropped.
   Elapsed time is now rounded down to whole ptimes for an inserted digit.
 - Seed 19250: a resumed engine sent 2 s of backlog in one burst, and the network delayed a third of it by 40 ms. Those packets were over 100 behind, so two of them confirmed a restart, and a digit was repeated.
   My first fix covered only events, and two audio packets then did the same. The second ignored recent counters for 75 ms, which cost a real restart three more packets. The rule now applies only just after stale audio was dropped.
+- Seed 22929: relay and engine changed within the millisecond in which a digit began. The digit then seemed no older than the new anchor, and was mapped again. Without its first packet, it must now be younger.

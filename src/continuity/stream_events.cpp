@@ -207,7 +207,10 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
     may_repeat = may_be_within_digit() && !starts_after_end;
   }
   const auto mapped_timestamp = map_digit_timestamp(header, event, context.now);
-  if (!mapped_timestamp && may_repeat && !starts_digit) return std::nullopt;
+  // A digit that is as old as its anchor may have begun on the previous source.
+  const bool follows_anchor =
+      mapped_timestamp && mapping_->checkpoint.get_timestamp_lead(*mapped_timestamp, mapping_->anchor.time) > 0ms;
+  if (!follows_anchor && may_repeat && !starts_digit) return std::nullopt;
 
   if (!mapped_timestamp && !starts_digit && (!sent || is_other_source)) {
     split = {hash_word(to_underlying(sent ? sent->anchor.source_ssrc : mapping_->anchor.source_ssrc)), 0,

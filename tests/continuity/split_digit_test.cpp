@@ -190,5 +190,14 @@ TEST_F(SplitDigitTest, TwoPacketsThatABacklogHasOvertakenAreNoRestart) {
   EXPECT_EQ(count_digits(), 2);
 }
 
+TEST_F(SplitDigitTest, DigitThatStartsWithTheAnchorOfANewRelayAndEngineIsHeardOnce) {
+  send_events(audio_source, start_time, 0, 0);
+  take_over();
+  repin_call();
+  send_packet(second_source.make_audio(start_time));
+  send_events(second_source, start_time, 1, 11);
+  EXPECT_EQ(count_digits(), 1);
+}
+
 }  // namespace
 }  // namespace pomona::continuity
