@@ -21,8 +21,12 @@ std::optional<TimePoint> find_pin_end_time(const CallEvidence& call, const NodeP
     end_time = get_start_time(0);
   }
   for (std::size_t index = 0; index < sessions.size(); ++index) {
+    // A resumed engine opens stale sessions. They end no pin under which media is still forwarded afterwards.
+    const Reception& last = sessions[index].last_reception;
+    std::size_t next_index = index + 1;
+    while (last.has_arrived() && get_start_time(next_index) < last.send_time - kMaxUnaffectedGap) ++next_index;
     const TimeRange pin{index == 0 ? call.request_time : sessions[index].lifetime.start,
-                        std::min(sessions[index].lifetime.end, get_start_time(index + 1))};
+                        std::min(sessions[index].lifetime.end, get_start_time(next_index))};
     if (sessions[index].process->node == &engine && range.overlaps(pin)) end_time = pin.end;
   }
   return end_time;

@@ -85,6 +85,12 @@ void FakeRun::pin_call(FakeCall& call, std::uint32_t engine_index) {
       profile, GroupId{}, PinToken{to_underlying(profile.call)}, {&call.slot, 1}, now);
 }
 
+void FakeRun::open_stale_session(const FakeCall& call, std::uint32_t engine_index) {
+  FakeCall copy = call;
+  pin_call(copy, engine_index);
+  engines_[engine_index].traffic.close_session(copy.sessions[engine_index], now);
+}
+
 void FakeRun::end_call(FakeCall& call, bool is_teardown_lost) {
   call.record->end_time = now;
   border_.end_leg(call.slot, now);

@@ -61,6 +61,8 @@ class FakeRun : public testing::Test {
   // Prepares a call on a new endpoint, opens its session and acknowledges it.
   FakeCall& start_call(const CallProfile& profile = {}, std::uint32_t engine_index = 0);
   void pin_call(FakeCall& call, std::uint32_t engine_index);
+  // The engine starts a session of an earlier pin and ends it at once, as when it resumes from a pause.
+  void open_stale_session(const FakeCall& call, std::uint32_t engine_index);
   void end_call(FakeCall& call, bool is_teardown_lost = false);
   // Only logs the fault, except that a killed or paused engine stops.
   void apply_fault(FaultAction action, const NodePlan& target, Duration max_recovery, Duration duration = 1h);

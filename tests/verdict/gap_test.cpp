@@ -218,6 +218,17 @@ TEST_F(GapCheck, IgnoresTheQueueOfAnEngineThatWasReplacedDuringSilence) {
   EXPECT_EQ(count_violations(), Violations{});
 }
 
+TEST_F(GapCheck, StaleSessionOnAnotherEngineDoesNotEndThePin) {
+  FakeCall& call = establish_call();
+  open_stale_session(call, 2);
+  advance_time(1s);
+  apply_fault(FaultAction::kill, plan.engines[0], 300ms);
+  advance_time(200ms);
+  pin_call(call, 1);
+  advance_time(1s);
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
 TEST_F(GapCheck, JudgesALossAndADelayAfterSilenceSeparately) {
   for (int count = 0; count < 300; ++count) start_call({.cost = 0, .silence_fraction = 0.7});
   advance_time(3s);
