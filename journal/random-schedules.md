@@ -134,3 +134,15 @@ and the segment drops frames after 60. The fourth had 54 CPU-seconds of steal ti
 
 The ten-fold repeat of schedule 15 also lost one packet on each of three streams, 22 s after their calls began. That fits a limit: the band of a silent stream is stopped only after 4 to 8 s within one epoch,
 so with a takeover every 2 s it moves on, until the stream's next packet looks like restarted counters. Stopping it sooner would cost two commits per silent stream and takeover, so I left it.
+
+## At `534f465`
+
+Schedules 1 to 50 and those five ran once each, two at a time on 16 vCPUs each. **52 of 55 passed**, including 15, 26 and the five.
+
+| Schedule | Steal time, CPU-seconds | Report | Cause |
+|---|---|---|---|
+| 25 | 86 | One call lost packets as an unaffected one, although its engine was killed | The checker took a stale session of a resumed engine for the end of the call's pin. Fixed, with a test |
+| 39 | 113 | Three new calls had their first audio after 100.4 to 100.9 ms | In a burst of setups; not traced |
+| 45 | 51 | 12 gaps over 100 ms, and 18 lost digits | In a burst of setups at 2.3 M packets/s; not traced |
+
+An earlier round at `161e95b`, beside builds and a simulation, was stopped after eight schedules. Schedule 2 failed in it: from its start, before any fault, packets took up to 537 ms or were lost.
