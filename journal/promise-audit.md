@@ -355,3 +355,39 @@ Two of these passed at first. The relay restarts the timer in three places, and 
 a relay catches up from the log until that exceeds 16 MiB. The last defect was reported with a retention of 64 KiB, with which the relay otherwise passed.
 
 Still not in the audit: the expiry of the hold timeout, the default of 60 s, and a call that sends only RTCP.
+
+## The repetition at `9cbcccb`
+
+On a 32-vCPU guest and the batched segment. I had written none of the code. The seeds were chosen in advance, and each ran once, one at a time. **Seed 802 failed.**
+
+| Run | Steal time, CPU-seconds | Requests | RTP packets | Relay kill | Engine kill | Violations |
+|---|---|---|---|---|---|---|
+| Seed 801 | 48 | 38,046 | 789,851 | 45 ms | 43 ms | None |
+| Seed 802 | 184 | 38,214 | 784,852 | 45 ms | **770 ms** | **P3: 520 gaps, 5 prompt offsets; 2 refusals** |
+| Seed 803 | 4 | 36,625 | 763,506 | 45 ms | 49 ms | None |
+| `--pauses`, seed 7 | 5 | 14,067 | 303,721 | | | None |
+
+In seed 802, threads waited 40 to 127 ms for a CPU in two periods, of 5 and 8 s, and at no other time. Every violation lies in those. P1, P2 and P4 to P6 held.
+
+- The longest gaps began before `engine_kill`. Audio sent 0.5 s before it took 644 ms in the median, against 3 ms a second earlier, and most was lost. I did not find which queue held it.
+- The refusals came in `relay_kill_in_catch_up`, where the view had no standby for 760 ms; in the other seeds, for 420 and 360 ms. The documents permit such a refusal, but the incident allows none.
+
+That fits the limit "P3 needs a host that runs its nodes", but is a correlation.
+
+P1 to P6 have checks, and every incident that docs/guarantees.md names ran. Besides the exclusions listed there, the record does not show:
+P3 at 12 M packets/s or for the last of 120,000 calls, since background calls are scaled and not judged; the priority of teardowns in a full request queue;
+that a late heartbeat or one lost link causes no takeover, since the cuts allow a gap of 500 ms; operation without a guard; and the default idle timeout.
+
+### Two changes to the checkers
+
+I read both, and judged nine `FakeRun` cases with the lab's old and new checker.
+
+**`83fdb44`, stale sessions: the old expectation was wrong.** A call whose engine still received its media counted as unaffected by that engine's crash.
+The new checker still reports a recovery after 400 ms, and a gap when only the stale session's engine is killed. It is less strict in one case, because it does not test that the skipped session is stale.
+If media moves over 100 ms after a real re-pin and the old session stays open, a later fault of the old engine excuses a gap (3 violations before, 1 now, for the late move itself).
+And a kill within 100 ms of the stale session is still reported wrongly.
+
+**`9899480`, two exemptions: both were too wide.** The simulation's new bound on a sequence step is nowhere above the old one. The lab splits a gap at silence in a subset of the old cases;
+the commit adds no test for the excluded ones. Splitting less is not always stricter (990 violations before, 988 now), because of an older defect:
+**`meets_deadline` accepts a gap that starts long before the fault.** An outage from 400 ms before a relay kill to 40 ms after it passes both versions.
+The audit's checker allows 100 ms there. None of this is fixed yet.
