@@ -111,6 +111,8 @@ class StreamJudge {
       }
     }
     if (!recovery || interruption.gap > recovery->end - recovery->start) return false;
+    const Duration gap_before_fault = interruption.gap - (interruption.range.end - recovery->start);
+    if (gap_before_fault > kMaxUnaffectedGap) return false;
     // A stream that has recovered may have an ordinary short gap across the deadline.
     return interruption.range.end <= recovery->end + call_.profile.get_ptime() || interruption.gap <= kMaxUnaffectedGap;
   }

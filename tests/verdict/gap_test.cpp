@@ -229,6 +229,14 @@ TEST_F(GapCheck, StaleSessionOnAnotherEngineDoesNotEndThePin) {
   EXPECT_EQ(count_violations(), Violations{});
 }
 
+TEST_F(GapCheck, FaultDoesNotExcuseAnOutageThatBeganLongBeforeIt) {
+  establish_call();
+  advance_time(400ms, drop_packet);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  interrupt_media(40ms);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
+}
+
 TEST_F(GapCheck, JudgesALossAndADelayAfterSilenceSeparately) {
   for (int count = 0; count < 300; ++count) start_call({.cost = 0, .silence_fraction = 0.7});
   advance_time(3s);
