@@ -132,3 +132,27 @@ The six runs since then have all passed. Three are in [performance.md](../docs/p
 | 144 | 40 | 6.3 | 1.10 | 207.3, 207.1 |
 | 38 | 24 | 3.4 | 0.84 | 206.8, 206.5 |
 | 24 | 35 | 3.2 | 0.80 | 207.1, 206.8 |
+
+Three later runs at `161e95b` met a much busier host. In two, the lab reported that it could not generate the load (exit status 3). None had a false takeover or re-pin.
+
+| Steal time, CPU-seconds | Verdict | Worst gap, ms | Latency p99.9, ms | Setup p99, ms | Active's peak, MiB |
+|---|---|---|---|---|---|
+| 4,812 | 2.4 M gaps; a lab thread stalled for 348 ms | 467 | 168 | 85 | 281 |
+| 4 | Passed | 14 | 3.1 | 0.73 | 210 |
+| 529 | 11,320 gaps; a lab thread stalled for 131 ms | 223 | 55 | 28 | 263 |
+
+The active's resident set stayed high after the stalls. That is probably the rings and the frame pool, whose pages a backlog touches; I did not check.
+
+## A starved worker
+
+Seed 802 of the [audit](promise-audit.md) and one run of schedule 2 had latencies above 500 ms, although no thread waited more than 127 ms for a CPU. I suspected an overload that sustains
+itself, through anchors for all the late streams. So a real-time task took part of each 20 ms from the only worker, for 1 s. The load was 2.4 M packets/s, which takes half of its time. One run each:
+
+| Taken from the worker | Worst gap, ms | Longest latency, ms | Delivered meanwhile, M packets/s | Normal again after |
+|---|---|---|---|---|
+| 50% | 23 | 38 | 2.4 | At once |
+| 85% | 1,209 | 503 | 1.2, falling to 0.2 | 200 ms |
+
+The overload does not sustain itself. But the second row has the signature of those failures, and delivery falls far below the worker's remaining capacity. The likely reason is that the queue grows beyond
+300 ms, after which the worker drops engine audio as stale. Dropping early would keep the queue short and spread the loss over all streams. It needs each frame's queueing time, which ports do not report,
+and it would still lose half the packets. It is not built.
