@@ -125,13 +125,16 @@ So that event was the host's. The two failed runs fit it, but were not traced.
 Stopped senders skip their packets. Running ones fill a ring in about 46 ms, and the segment drops what is 60 ms old. That limit keeps P2 under the drain
 interval, so I left it. A relay cannot hide a switch that stands still; such runs need a host that does not withhold CPUs.
 
-The six runs since then have all passed. Three are in [performance.md](../docs/performance.md#steady-state); the others were at `b9dee9c`:
+The next six runs all passed, three at `b9dee9c` and three at `0e4b92a`:
 
 | Steal time, CPU-seconds | Worst gap, ms | Latency p99.9, ms | Setup p99, ms | Active after 3 and 10 minutes, MiB |
 |---|---|---|---|---|
 | 144 | 40 | 6.3 | 1.10 | 207.3, 207.1 |
 | 38 | 24 | 3.4 | 0.84 | 206.8, 206.5 |
 | 24 | 35 | 3.2 | 0.80 | 207.1, 206.8 |
+| 104 | 30 | 6.8 | 1.09 | 209.2, 208.6 |
+| 17 | 16 | 3.4 | 0.81 | 208.0, 207.6 |
+| 49 | 75 | 3.7 | 0.87 | 207.4, 206.8 |
 
 Three later runs at `161e95b` met a much busier host. In two, the lab reported that it could not generate the load (exit status 3). None had a false takeover or re-pin.
 

@@ -99,3 +99,6 @@ took three more corrections. Each of those runs was stopped after roughly 10,000
 
 Seeds 600001 to 630000 then all passed at `45a3fe8`. The last two findings are rarer now, not impossible: a digit on a second SSRC can lose its first packet, and the next one, with the same code,
 can be the first packet of a new source. The relay then drops a packet rather than risk a repeated digit, and the checker reports that loss if no fault is in progress.
+
+Seeds from 1 then found [three more faults](continuity.md#more-seeds-and-a-review): 19250, 21007 and 22929. With those fixed, **seeds 1 to 100,000 all passed at `534f465`**.
+An independent review also narrowed the checker's allowance for an active that cannot commit to one sequence number per ptime.

@@ -185,6 +185,20 @@ The relay wrote responses before sessions, to save setup latency, so it could st
 | Write sessions first (`449613e`) | One more socket write before each response. Chosen |
 
 A smaller scenario with 20,000 calls and 8,000 setups/s hardly reproduces it: one gap of 41 ms in 40 takeovers before the change, and none above 27 ms in 40 after.
+In `pocatel_full_rate`, 4 of 34 takeovers had such an outlier before it, and none of 6 since. That is too few to prove the gain.
+
+On an idle machine, alternating, `a543ed5` against `449613e`. Each row can be affected by only one of the two changes.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| Descriptor table | Longest of five takeovers in `interrupted_repins.toml`, ms | 34.5 / 34.4 / 34.2 | 16.0 / 15.5 / 16.3 |
+| Sessions first | Setup p50 in 30 s of `steady_state`, ms | 0.27 / 0.29 / 0.28 | 0.31 / 0.31 / 0.33 |
+| | Setup p99, ms | 0.74 / 0.83 / 0.77 | 0.81 / 0.80 / 0.87 |
+
+The first gain is the lab proxy's; the relay's own was not measured.
+
+Those 14 runs had up to 105 CPU-seconds of steal time. Apart from the outlier, the relay crash exceeded 25 ms in four (25.1, 25.3, 25.7 and 34.4 ms), and the engine crash exceeded 50 ms in two (52 and 108 ms).
+All of these had 14 CPU-seconds or more.
 
 ## Switchover at 12 M packets/s
 
