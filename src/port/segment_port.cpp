@@ -37,10 +37,15 @@ class SegmentQueue final : public Queue {
   }
 
   std::span<const MutableBytes> receive_frames() override {
+    constexpr Duration kMaxQueueDelay = 150ms;
+    if (const TimePoint limit = Clock::now() - kMaxQueueDelay; link_ && !frames_.empty() && arrival_time_ < limit) {
+      link_->get_reader().drop_datagrams_before(limit);
+    }
     frames_.clear();
     const auto datagrams = link_ ? link_->get_reader().read_datagrams() : receiver_.receive_datagrams(socket_);
     for (const ReceivedDatagram& datagram : datagrams) {
       if (!append_frames(datagram.bytes)) ++malformed_datagram_count_;
+      arrival_time_ = datagram.arrival_time;
     }
     return frames_;
   }
@@ -104,6 +109,7 @@ class SegmentQueue final : public Queue {
   Waiter waiter_;
   DatagramReceiver receiver_;
   std::vector<MutableBytes> frames_;
+  TimePoint arrival_time_;
   DatagramWriter writer_;
   const std::vector<std::uint8_t> keepalive_;
   std::atomic<bool> has_transmitted_ = false;
