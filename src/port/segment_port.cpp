@@ -33,14 +33,11 @@ class SegmentQueue final : public Queue {
         link_(create_link(config)),
         writer_(header, link_ ? std::min(config.max_datagram_size, kMaxRingDatagramSize) : config.max_datagram_size),
         keepalive_(build_keepalive(header, link_.get())) {
+    if (!link_) socket_.enable_timestamps();
     socket_.connect_to(config.segment);
   }
 
   std::span<const MutableBytes> receive_frames() override {
-    constexpr Duration kMaxQueueDelay = 150ms;
-    if (const TimePoint limit = Clock::now() - kMaxQueueDelay; link_ && !frames_.empty() && arrival_time_ < limit) {
-      link_->get_reader().drop_datagrams_before(limit);
-    }
     frames_.clear();
     const auto datagrams = link_ ? link_->get_reader().read_datagrams() : receiver_.receive_datagrams(socket_);
     for (const ReceivedDatagram& datagram : datagrams) {
@@ -49,6 +46,8 @@ class SegmentQueue final : public Queue {
     }
     return frames_;
   }
+
+  TimePoint get_arrival_time() const override { return arrival_time_; }
 
   std::uint8_t* allocate_frame(std::size_t size) override {
     check_frame_size(size);

@@ -21,12 +21,6 @@ std::uint16_t get_generation(std::uint64_t index) { return index / kRingDescript
 
 std::size_t get_record_size(RingDescriptor descriptor) { return kTimestampSize + descriptor.datagram_size; }
 
-TimePoint read_timestamp(Bytes record) {
-  TimePoint time;
-  std::memcpy(&time, record.data(), kTimestampSize);
-  return time;
-}
-
 std::optional<RingDescriptor> find_published_descriptor(const RingHeader& header, std::uint64_t index) {
   const RingDescriptor descriptor = header.descriptors[index % kRingDescriptorCount];
   return descriptor.generation == get_generation(index) ? std::optional(descriptor) : std::nullopt;
@@ -176,24 +170,14 @@ std::span<const ReceivedDatagram> RingReader::read_datagrams() {
     // Otherwise the walk from one frame's size to the next would take its cache misses one at a time.
     if (read_index_ > prefetch_index_) prefetch_bytes(record.data(), record.size());
     batch_size += record.size();
-    datagrams_.push_back({.bytes = record.subspan(kTimestampSize), .arrival_time = read_timestamp(record)});
+    datagrams_.push_back({.bytes = record.subspan(kTimestampSize)});
+    std::memcpy(&datagrams_.back().arrival_time, record.data(), kTimestampSize);
   }
   if (prefetch_index_ <= read_index_) {
     prefetch_index_ = read_index_;
     unprefetched_bytes_ = {};
   }
   return {datagrams_.data(), datagrams_.size()};
-}
-
-void RingReader::drop_datagrams_before(TimePoint time) {
-  RingHeader& header = storage_.get_header();
-  for (std::size_t count = 0; count < kRingDescriptorCount; ++count) {
-    const std::optional<RingDescriptor> descriptor = peek_descriptor();
-    const MutableBytes timestamp = descriptor ? load_record({descriptor->offset, 0, 0}, 0) : MutableBytes();
-    if (timestamp.empty() || read_timestamp(timestamp) >= time) return;
-    header.read_index.store(++read_index_, std::memory_order_relaxed);
-    ++header.drop_count;
-  }
 }
 
 void RingReader::start_next_prefetch() {

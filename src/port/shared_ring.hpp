@@ -112,8 +112,6 @@ class RingReader {
 
   // The datagrams are valid and writable until the next call. Their `arrival_time` is the writer's `now`.
   std::span<const ReceivedDatagram> read_datagrams();
-  // Drops the pending datagrams that were written before `time`, and reads only their timestamps.
-  void drop_datagrams_before(TimePoint time);
   // Starts to load about one more frame of the datagrams behind the current batch. Called once per processed frame, it
   // overlaps their cache misses with that work.
   void prefetch_next_frame() {
