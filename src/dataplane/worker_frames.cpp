@@ -8,10 +8,6 @@ namespace {
 constexpr std::size_t kFramesPerPoll = 2048;
 // A poll replays this many frames more than the previous one received, so that the backlog shrinks.
 constexpr std::size_t kReplaySurplus = 2048;
-// Bounds the queue of a worker that lacks CPU time. At kMaxTimestampLag, all engine audio would be stale instead of
-// only the excess. See journal/scheduling.md.
-constexpr Duration kMaxQueueDelay = 200ms;
-static_assert(kMaxQueueDelay < continuity::kMaxTimestampLag);
 
 // Validates nothing, but gives one result for all frames of a stream.
 bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
@@ -179,9 +175,7 @@ void Worker::receive_frames(Disposition disposition) {
     last_batch_size_ += unhandled_frames_.size();
     WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());
     disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
-    if (remaining_discard_time_ > Duration::zero() || queue.get_arrival_time() < context_.now - kMaxQueueDelay) {
-      disposition_ = Disposition::discard;
-    }
+    if (remaining_discard_time_ > Duration::zero()) disposition_ = Disposition::discard;
     handle_frames(std::exchange(unhandled_frames_, {}));
   }
 }

@@ -27,9 +27,6 @@ class Queue {
   // Returns a batch of frames without blocking. They stay valid and writable until the next call.
   virtual std::span<const MutableBytes> receive_frames() = 0;
 
-  // Returns when the newest frame of the latest batch entered this queue, or TimePoint::max() if the port cannot tell.
-  virtual TimePoint get_arrival_time() const { return TimePoint::max(); }
-
   // Appends a frame of `size` bytes, at most kMaxFrameSize, to the transmit batch and returns its buffer. Returns
   // nullptr when the batch is full. It never transmits, so the caller can check its lease before every transmission.
   virtual std::uint8_t* allocate_frame(std::size_t size) = 0;

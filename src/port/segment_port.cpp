@@ -33,7 +33,6 @@ class SegmentQueue final : public Queue {
         link_(create_link(config)),
         writer_(header, link_ ? std::min(config.max_datagram_size, kMaxRingDatagramSize) : config.max_datagram_size),
         keepalive_(build_keepalive(header, link_.get())) {
-    if (!link_) socket_.enable_timestamps();
     socket_.connect_to(config.segment);
   }
 
@@ -42,12 +41,9 @@ class SegmentQueue final : public Queue {
     const auto datagrams = link_ ? link_->get_reader().read_datagrams() : receiver_.receive_datagrams(socket_);
     for (const ReceivedDatagram& datagram : datagrams) {
       if (!append_frames(datagram.bytes)) ++malformed_datagram_count_;
-      arrival_time_ = datagram.arrival_time;
     }
     return frames_;
   }
-
-  TimePoint get_arrival_time() const override { return arrival_time_; }
 
   std::uint8_t* allocate_frame(std::size_t size) override {
     check_frame_size(size);
@@ -108,7 +104,6 @@ class SegmentQueue final : public Queue {
   Waiter waiter_;
   DatagramReceiver receiver_;
   std::vector<MutableBytes> frames_;
-  TimePoint arrival_time_;
   DatagramWriter writer_;
   const std::vector<std::uint8_t> keepalive_;
   std::atomic<bool> has_transmitted_ = false;
