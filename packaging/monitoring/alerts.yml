@@ -85,7 +85,7 @@ groups:
       - alert: PomonaPacketLoss
         expr: >-
           sum without (reason) (rate(pomona_dropped_packets_total{
-          reason=~"(receive|transmit|hold)_overflow|hold_timeout|no_lease|unresolved_neighbor"}[1m]))
+          reason=~"(receive|transmit|hold)_overflow|hold_timeout|no_lease|unresolved_neighbor|queued_during_stall"}[1m]))
           > 0.001 * rate(pomona_received_frames_total[1m])
         for: 2m
         labels: {severity: warning}

@@ -114,7 +114,8 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'pomona_received_frames_total{group="0",instance="a"}', values: 0+1000x120}
-      - {series: 'pomona_dropped_packets_total{group="0",instance="a",reason="receive_overflow"}', values: 0x100 0+2x20}
+      - {series: 'pomona_dropped_packets_total{group="0",instance="a",reason="receive_overflow"}', values: 0x100 0+0.75x20}
+      - {series: 'pomona_dropped_packets_total{group="0",instance="a",reason="queued_during_stall"}', values: 0x100 0+0.75x20}
       - {series: 'pomona_dropped_packets_total{group="0",instance="a",reason="wrong_source"}', values: 0+500x120}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PomonaPacketLoss"})', eval_time: 100m, exp_samples: []}
