@@ -6,6 +6,16 @@ namespace {
 // The length of the window of a fault that must affect no stream.
 constexpr Duration kObservationTime = 1s;
 
+bool has_media_sent_after(const LegEvidence& session, TimePoint time) {
+  return session.last_reception.has_arrived() && session.last_reception.send_time > time;
+}
+
+// A resumed engine opens sessions whose pin has ended. New media goes on to `current`, and never reaches them.
+bool is_stale_session(const LegEvidence& session, const LegEvidence& current) {
+  return has_media_sent_after(current, session.lifetime.start + kMaxUnaffectedGap) &&
+         !has_media_sent_after(session, session.lifetime.start);
+}
+
 // Returns when `call` left `engine`, if it was pinned there during `range`.
 std::optional<TimePoint> find_pin_end_time(const CallEvidence& call, const NodePlan& engine, TimeRange range) {
   const std::span<const LegEvidence> sessions = call.find_sessions();
@@ -21,10 +31,8 @@ std::optional<TimePoint> find_pin_end_time(const CallEvidence& call, const NodeP
     end_time = get_start_time(0);
   }
   for (std::size_t index = 0; index < sessions.size(); ++index) {
-    // A resumed engine opens stale sessions. They end no pin under which media is still forwarded afterwards.
-    const Reception& last = sessions[index].last_reception;
     std::size_t next_index = index + 1;
-    while (last.has_arrived() && get_start_time(next_index) < last.send_time - kMaxUnaffectedGap) ++next_index;
+    while (next_index < sessions.size() && is_stale_session(sessions[next_index], sessions[index])) ++next_index;
     const TimeRange pin{index == 0 ? call.request_time : sessions[index].lifetime.start,
                         std::min(sessions[index].lifetime.end, get_start_time(next_index))};
     if (sessions[index].process->node == &engine && range.overlaps(pin)) end_time = pin.end;

@@ -229,6 +229,16 @@ TEST_F(GapCheck, StaleSessionOnAnotherEngineDoesNotEndThePin) {
   EXPECT_EQ(count_violations(), Violations{});
 }
 
+TEST_F(GapCheck, SessionThatGetsItsMediaLateEndsThePin) {
+  FakeCall& call = establish_call();
+  pin_call(call, 1);
+  advance_time(150ms, [](FakePacket& packet) { packet.engine_index = 0; });
+  advance_time(1s);
+  apply_fault(FaultAction::kill, plan.engines[0], 300ms);
+  advance_time(1s);
+  EXPECT_EQ(judge_records().faults[0].affected_streams, 0U);
+}
+
 TEST_F(GapCheck, FaultDoesNotExcuseAnOutageThatBeganLongBeforeIt) {
   establish_call();
   advance_time(400ms, drop_packet);
