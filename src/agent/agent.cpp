@@ -5,17 +5,6 @@
 namespace pomona::agent {
 namespace {
 
-// For the tunnel ports, the relay connections and the event loops.
-constexpr std::size_t kFixedDescriptorCount = 256;
-
-void reserve_descriptors(std::uint32_t capacity) {
-  const std::size_t required_count = kPartyCount * capacity + kFixedDescriptorCount;
-  if (const std::size_t limit = port::raise_descriptor_limit(); limit <= required_count) {
-    throw std::runtime_error(fmt::format("capacity {} needs more than {} file descriptors, but RLIMIT_NOFILE is {}",
-                                         capacity, required_count, limit));
-  }
-}
-
 std::vector<std::unique_ptr<engine::Transport>> open_transports(Ipv4Address media_address) {
   std::vector<std::unique_ptr<engine::Transport>> transports;
   transports.push_back(std::make_unique<engine::SocketTransport>(media_address));
@@ -35,8 +24,6 @@ Agent::Agent(net::EventLoop& loop, const Config& config)
                     [this, &loop](std::uint32_t capacity) {
                       loop.post_task([=, this] { runtime_.limit_capacity(capacity); });
                     }}),
-      runtime_(loop, config.engine, {config.secret}, open_transports(config.engine.media_address), adapter_) {
-  reserve_descriptors(config.engine.capacity);
-}
+      runtime_(loop, config.engine, {config.secret}, open_transports(config.engine.media_address), adapter_) {}
 
 }  // namespace pomona::agent

@@ -6,9 +6,21 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "agent/agent.hpp"
+#include "port/descriptor.hpp"
 
 namespace pomona::agent {
 namespace {
+
+// For the tunnel ports, the relay connections and the event loops.
+constexpr std::size_t kFixedDescriptorCount = 256;
+
+void reserve_descriptors(std::uint32_t capacity) {
+  const std::size_t required_count = kPartyCount * capacity + kFixedDescriptorCount;
+  if (const std::size_t limit = port::reserve_descriptor_table(); limit <= required_count) {
+    throw std::runtime_error(fmt::format("capacity {} needs more than {} file descriptors, but RLIMIT_NOFILE is {}",
+                                         capacity, required_count, limit));
+  }
+}
 
 void reload_groups(const std::filesystem::path& config_path, engine::Runtime& runtime) {
   const Result<Config> config = config::read_file(config_path, read_config);
@@ -19,6 +31,7 @@ void reload_groups(const std::filesystem::path& config_path, engine::Runtime& ru
 
 void run_agent(const std::string& config_path) {
   const Config config = get_value_or_throw(config::read_file(config_path, read_config));
+  reserve_descriptors(config.engine.capacity);
   const net::LoggingScope logging(config.log_level);
   net::EventLoop loop;
   boost::asio::signal_set signals(loop.get_context(), SIGHUP, SIGINT, SIGTERM);

@@ -5,7 +5,6 @@
 #include "ctl/command.hpp"
 #include "guard/command.hpp"
 #include "guard/guard_config.hpp"
-#include "port/descriptor.hpp"
 #include "relay/command.hpp"
 #include "relay/relay_config.hpp"
 
@@ -74,7 +73,6 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.failure_message(pomona::format_usage_error);
   try {
-    pomona::port::reserve_descriptor_table();
     CLI11_PARSE(app, argc, argv);
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

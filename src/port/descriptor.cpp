@@ -17,19 +17,16 @@ int check_system_call(int result, std::string_view operation) {
   return result;
 }
 
-std::size_t raise_descriptor_limit() {
+std::size_t reserve_descriptor_table() {
   rlimit limit{};
   check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "read RLIMIT_NOFILE");
   limit.rlim_cur = limit.rlim_max;
   check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
-  return limit.rlim_max;
-}
-
-void reserve_descriptor_table() {
   // Takes 512 KiB of kernel memory.
-  constexpr std::size_t kMaxTableSize = 65536;
-  const int size = static_cast<int>(std::min(raise_descriptor_limit(), kMaxTableSize));
+  constexpr rlim_t kMaxTableSize = 65536;
+  const int size = static_cast<int>(std::min(limit.rlim_max, kMaxTableSize));
   const Descriptor last_descriptor(fcntl(create_epoll().get(), F_DUPFD_CLOEXEC, size - 1));
+  return limit.rlim_max;
 }
 
 Descriptor create_epoll() {

@@ -28,11 +28,10 @@ class Descriptor {
   int value_;
 };
 
-// Raises the soft RLIMIT_NOFILE to the hard one, and returns it.
-std::size_t raise_descriptor_limit();
-// Raises the limit and grows the descriptor table. Call it before starting a thread: afterwards, each growth blocks
-// the thread that opens or accepts a descriptor for an RCU grace period. See journal/takeover-gap.md.
-void reserve_descriptor_table();
+// Raises the soft RLIMIT_NOFILE to the hard one, which it returns, and grows the descriptor table. Call it before
+// starting a thread: afterwards, each growth blocks the thread that opens or accepts a descriptor for an RCU grace
+// period. See journal/takeover-gap.md.
+std::size_t reserve_descriptor_table();
 
 Descriptor create_epoll();
 // Watches `descriptor` for input; its events carry `context`.

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "port/descriptor.hpp"
 #include "relay/relay.hpp"
 
 #include "common/signal_waiter.hpp"
@@ -22,6 +23,7 @@ void reload_config(Relay& relay, const std::string& config_path) {
 
 void run_relay(const std::string& config_path) {
   const RelayConfig config = get_value_or_throw(load_relay_config(config_path));
+  port::reserve_descriptor_table();
   const SignalWaiter signals({SIGTERM, SIGINT, SIGHUP});
   const net::LoggingScope logging(config.log_level);
   Relay relay(config);
