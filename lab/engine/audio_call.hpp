@@ -37,13 +37,13 @@ class AudioCall {
     std::vector<std::uint8_t> pending_payload;
     std::uint32_t pending_timestamp = 0;
     bool pending_marker = true;
+    TimePoint next_failure_time;
 
     std::size_t get_packet_sample_count() const { return audio::count_packet_samples(description); }
     std::optional<audio::Samples> decode_payload(const proto::Codec& codec, Bytes payload);
     // Sends `payload`, in the leg's codec, in packets of the leg's ptime.
     void send_audio(Bytes payload, std::uint32_t timestamp, TimePoint now, engine::MediaOutput& output);
     void send_pending_audio(std::size_t size, TimePoint now, engine::MediaOutput& output);
-    TimePoint next_failure_time;
   };
 
   void forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,

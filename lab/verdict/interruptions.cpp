@@ -1,7 +1,5 @@
 #include "lab/verdict/interruptions.hpp"
 
-#include "lab/verdict/fault_windows.hpp"
-
 namespace pomona::lab {
 namespace {
 
@@ -14,10 +12,12 @@ Duration get_latency(const Reception& reception) { return reception.arrival_time
 
 class StreamAnalyzer {
  public:
-  StreamAnalyzer(const RunLog& log, const Evidence& evidence, const CallEvidence& call, StreamId stream)
+  StreamAnalyzer(const RunLog& log, const Evidence& evidence, const CallEvidence& call,
+                 std::span<const FaultWindow> windows, StreamId stream)
       : log_(log),
         evidence_(evidence),
         call_(call),
+        windows_(windows),
         stream_(stream),
         schedule_(call.profile, stream),
         interval_(call.profile.get_interval()),
@@ -127,7 +127,7 @@ class StreamAnalyzer {
                TimeRange{silence.start, silence.end + kMaxFlightTime}.contains(window.start_time);
       };
       if (silence.end - silence.start <= kMaxUnaffectedGap || measure_audio(silence) > 2 * interval_ ||
-          (next != times.end() && std::ranges::none_of(find_fault_windows(log_, call_), starts_in_silence))) {
+          (next != times.end() && std::ranges::none_of(windows_, starts_in_silence))) {
         continue;
       }
       Interruption first{.changes_path = interruption.changes_path};
@@ -244,6 +244,7 @@ class StreamAnalyzer {
   const RunLog& log_;
   const Evidence& evidence_;
   const CallEvidence& call_;
+  std::span<const FaultWindow> windows_;
   StreamId stream_;
   StreamSchedule schedule_;
   Duration interval_;
@@ -257,8 +258,8 @@ class StreamAnalyzer {
 }  // namespace
 
 std::vector<Interruption> find_interruptions(const RunLog& log, const Evidence& evidence, const CallEvidence& call,
-                                             StreamId stream) {
-  return StreamAnalyzer(log, evidence, call, stream).analyze_stream();
+                                             std::span<const FaultWindow> windows, StreamId stream) {
+  return StreamAnalyzer(log, evidence, call, windows, stream).analyze_stream();
 }
 
 }  // namespace pomona::lab

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/verdict/evidence.hpp"
+#include "lab/verdict/fault_windows.hpp"
 
 namespace pomona::lab {
 
@@ -19,8 +20,8 @@ struct Interruption {
 };
 
 // Returns the interruptions of `stream` while the acknowledged `call` was live in the measured phase, including those
-// before its first packet and after its last.
+// before its first packet and after its last. `windows` are the call's.
 std::vector<Interruption> find_interruptions(const RunLog& log, const Evidence& evidence, const CallEvidence& call,
-                                             StreamId stream);
+                                             std::span<const FaultWindow> windows, StreamId stream);
 
 }  // namespace pomona::lab

@@ -23,7 +23,8 @@ class StreamJudge {
     }
     std::uint64_t lost_packet_count = 0;
     bool is_lossless = std::ranges::none_of(windows_, &FaultWindow::affects_streams);
-    for (const Interruption& interruption : find_interruptions(judgment_.log, judgment_.evidence, call_, stream)) {
+    for (const Interruption& interruption :
+         find_interruptions(judgment_.log, judgment_.evidence, call_, windows_, stream)) {
       const std::vector<TimePoint> unexplained_losses = attribute_losses(interruption);
       lost_packet_count += unexplained_losses.size();
       is_lossless &= interruption.loss_times.empty() && !interruption.changes_path;

@@ -190,8 +190,7 @@ bool Stream::is_overtaken_by_backlog(std::int32_t sequence_step, std::uint32_t t
   constexpr StreamTime kMaxBacklogDuration = 10s;
   return sequence_step < 0 && sequence_step > -kMaxSequenceStep &&
          hot_.highest_timestamp - timestamp <= to_ticks(kMaxBacklogDuration, parameters_.clock_rate) &&
-         local_.stale_audio &&
-         StreamTime{static_cast<std::uint16_t>(now.count() - local_.stale_audio->time)} <= kMaxReorderDelay;
+         local_.stale_audio && get_age(local_.stale_audio->time, now) <= kMaxReorderDelay;
 }
 
 bool Stream::is_stale(std::uint32_t timestamp, StreamTime now) const {
@@ -214,7 +213,7 @@ bool Stream::confirm_lag(StreamTime lead, StreamTime now) {
   const auto& previous = local_.stale_audio;
   if (is_dropping_stale_audio() &&
       StreamTime{static_cast<std::int16_t>(current.lead - previous->lead)} <= kLagTolerance) {
-    return StreamTime{static_cast<std::uint16_t>(current.time - previous->time)} >= kMinLagDuration;
+    return get_age(previous->time, now) >= kMinLagDuration;
   }
   local_.stale_audio = current;
   return false;

@@ -220,6 +220,10 @@ class Stream {
   static StreamTime get_elapsed_time(std::uint32_t truncated_time, StreamTime now) {
     return StreamTime{subtract_serial(truncate_time(now), truncated_time)};
   }
+  // For a time in milliseconds modulo 2^16, which is not after `now`.
+  static StreamTime get_age(std::uint16_t truncated_time, StreamTime now) {
+    return StreamTime{static_cast<std::uint16_t>(now.count() - truncated_time)};
+  }
 
   void set_audio_position(std::uint32_t timestamp, StreamTime time) {
     hot_.highest_timestamp = timestamp;
@@ -279,6 +283,8 @@ class Stream {
                                                       const Context& context);
   std::optional<std::uint32_t> choose_first_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
                                                       const Context& context);
+  bool has_digit_of_other_source(Ssrc ssrc) const;
+  bool may_repeat_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, const Context& context) const;
   bool continues_sent_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, StreamTime now) const;
   bool may_precede_split(const packet::RtpHeader& header, packet::TelephoneEvent event) const;
   bool has_reserved_sequence() const;

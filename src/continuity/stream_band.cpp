@@ -67,8 +67,7 @@ void Stream::check_band(const Context& context) {
   enter_epoch(context);
   const StreamTime now = context.now;
   if (local_.proposal) {
-    const StreamTime age{static_cast<std::uint16_t>(now.count() - local_.proposal_time)};
-    if (age >= kProposalRetryInterval) propose_mapping(*local_.proposal, now);
+    if (get_age(local_.proposal_time, now) >= kProposalRetryInterval) propose_mapping(*local_.proposal, now);
     return;
   }
   if (!mapping_) return;

@@ -175,7 +175,7 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
   SplitDigit& split = local_.split_digit;
   if (split.origin == Origin::known && split.matches_packet(header, event)) return std::nullopt;
   const bool is_suspected = split.origin == Origin::suspected && split.matches_packet(header, event);
-  const bool is_other_source = sent && (sent->anchor.source_ssrc != header.ssrc || local_.is_digit_of_earlier_pin);
+  const bool is_other_source = has_digit_of_other_source(header.ssrc);
   if (is_other_source && !is_suspected && continues_sent_digit(header, event, context.now)) {
     // If audio is beyond the reported duration, this packet is late, or belongs to the next digit after a loss.
     const std::int32_t audio_lead = subtract_serial(hot_.highest_timestamp, sent->anchor.output_timestamp);
@@ -186,7 +186,8 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
     }
     return sent->anchor.output_timestamp;
   }
-  if (is_other_source && may_precede_split(header, event) && !map_digit_timestamp(header, event, context.now)) {
+  const auto mapped_timestamp = map_digit_timestamp(header, event, context.now);
+  if (is_other_source && !mapped_timestamp && may_precede_split(header, event)) {
     split = {hash_word(to_underlying(header.ssrc)), hash_word(header.timestamp), split.duration, split.code,
              Origin::suspected};
     return std::nullopt;
@@ -196,21 +197,10 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
   // A suspected source that passes the split is not the superseded one.
   const bool starts_digit =
       is_suspected || (header.marker && duration <= std::max(StreamTime{parameters_.ptime_ms}, kMaxFirstDuration));
-  bool may_repeat = false;
-  if (!sent) {
-    const StreamTime earliest_start_time = context.now - duration - (header.marker ? 0ms : kStartTimeTolerance);
-    may_repeat =
-        local_.has_predecessor && (earliest_start_time < context.predecessor_end_time || may_be_within_digit());
-  } else if (is_other_source) {
-    const bool starts_after_end =
-        sent->is_end && !event.is_end && get_elapsed_time(sent->time, context.now) >= duration;
-    may_repeat = may_be_within_digit() && !starts_after_end;
-  }
-  const auto mapped_timestamp = map_digit_timestamp(header, event, context.now);
   // A digit that is as old as its anchor may have begun on the previous source.
   const bool follows_anchor =
       mapped_timestamp && mapping_->checkpoint.get_timestamp_lead(*mapped_timestamp, mapping_->anchor.time) > 0ms;
-  if (!follows_anchor && may_repeat && !starts_digit) return std::nullopt;
+  if (!follows_anchor && !starts_digit && may_repeat_digit(header, event, context)) return std::nullopt;
 
   if (!mapped_timestamp && !starts_digit && (!sent || is_other_source)) {
     split = {hash_word(to_underlying(sent ? sent->anchor.source_ssrc : mapping_->anchor.source_ssrc)), 0,
@@ -224,6 +214,23 @@ std::optional<std::uint32_t> Stream::choose_first_timestamp(const packet::RtpHea
     return mapped_timestamp;
   }
   return get_insertion_timestamp(context.now);
+}
+
+bool Stream::has_digit_of_other_source(Ssrc ssrc) const {
+  return local_.digit && (local_.digit->anchor.source_ssrc != ssrc || local_.is_digit_of_earlier_pin);
+}
+
+// Returns whether the start of this packet's digit may have been sent by an earlier active or from another source.
+bool Stream::may_repeat_digit(const packet::RtpHeader& header, packet::TelephoneEvent event,
+                              const Context& context) const {
+  const StreamTime duration = to_stream_time(event.duration, parameters_.clock_rate);
+  const auto& sent = local_.digit;
+  if (!sent) {
+    const StreamTime earliest_start_time = context.now - duration - (header.marker ? 0ms : kStartTimeTolerance);
+    return local_.has_predecessor && (earliest_start_time < context.predecessor_end_time || may_be_within_digit());
+  }
+  const bool starts_after_end = sent->is_end && !event.is_end && get_elapsed_time(sent->time, context.now) >= duration;
+  return has_digit_of_other_source(header.ssrc) && may_be_within_digit() && !starts_after_end;
 }
 
 // Returns whether a packet of another source continues the latest digit sent.

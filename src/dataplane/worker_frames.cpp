@@ -9,17 +9,20 @@ constexpr std::size_t kFramesPerPoll = 2048;
 // A poll replays this many frames more than the previous one received, so that the backlog shrinks.
 constexpr std::size_t kReplaySurplus = 2048;
 
+std::size_t get_udp_offset(Bytes frame, std::size_t ipv4_offset) {
+  return ipv4_offset + packet::get_ipv4_header_size(&frame[ipv4_offset]);
+}
+
 // Validates nothing, but gives one result for all frames of a stream.
 bool has_tunnel_port(Bytes frame, std::size_t ipv4_offset) {
   if (frame.size() <= ipv4_offset) return false;
-  const std::size_t port_offset = ipv4_offset + packet::get_ipv4_header_size(&frame[ipv4_offset]) + 2;
+  const std::size_t port_offset = get_udp_offset(frame, ipv4_offset) + 2;
   return frame.size() >= port_offset + 2 && is_tunnel_port(packet::load_big_endian<std::uint16_t>(&frame[port_offset]));
 }
 
 // Requires has_tunnel_port(frame, ipv4_offset). Checks bounds, but no length field or checksum.
 std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
-  const std::size_t payload_offset =
-      ipv4_offset + packet::get_ipv4_header_size(&frame[ipv4_offset]) + packet::kUdpHeaderSize;
+  const std::size_t payload_offset = get_udp_offset(frame, ipv4_offset) + packet::kUdpHeaderSize;
   const auto tunnel = packet::parse_tunnel(frame.subspan(std::min(payload_offset, frame.size())));
   return tunnel ? std::optional(tunnel->header.slot) : std::nullopt;
 }
