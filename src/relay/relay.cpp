@@ -16,12 +16,17 @@ enum class Priority : std::uint8_t {
 };
 
 bool set_thread_priority(Priority priority) {
-  if (priority == Priority::high) {
-    // A process that was started with a higher priority keeps it.
-    return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
+  // The inherited real-time priority is 0 under the default policy.
+  sched_param parameters{};
+  sched_getparam(0, &parameters);
+  if (priority == Priority::real_time) {
+    parameters.sched_priority = std::max(10, parameters.sched_priority + 2);
+    return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
   }
-  const sched_param parameters{.sched_priority = 10};
-  return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
+  // A real-time policy ignores the nice value. See journal/setup-latency.md.
+  if (parameters.sched_priority++ > 0) return sched_setparam(0, &parameters) == 0;
+  // A process that was started with a higher priority keeps it.
+  return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
 }
 
 std::jthread start_thread(std::string name, Priority priority, std::function<void(const std::stop_token&)> body) {

@@ -139,6 +139,15 @@ def test_unavailable_worker_cpu_fails_the_start(cluster: Cluster) -> None:
     assert result.returncode == 1 and "media.worker_cpus: CPU 1023 is not available" in result.stderr
 
 
+def test_threads_keep_their_ranks_under_a_real_time_policy(cluster: Cluster) -> None:
+    pid = cluster.description["relays"][0]["pid"]
+    if os.sched_getscheduler(pid) != os.SCHED_RR:
+        pytest.skip("the lab uses SCHED_RR only with the privilege and 8 cores")
+    priorities = {(task / "comm").read_text().strip(): os.sched_getparam(int(task.name)).sched_priority
+                  for task in Path(f"/proc/{pid}/task").iterdir()}
+    assert priorities["api"] < priorities["worker-0"] == priorities["control"] < priorities["heartbeat"]
+
+
 def test_lab_listens_on_loopback_only(cluster: Cluster) -> None:
     pids = [*cluster.list_pids(), cluster.description["pid"]]
     lines = subprocess.check_output(["ss", "--listening", "--numeric", "--processes", "-tu"], text=True).splitlines()
