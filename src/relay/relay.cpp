@@ -16,15 +16,19 @@ enum class Priority : std::uint8_t {
 };
 
 bool set_thread_priority(Priority priority) {
+  // LimitRTPRIO of the systemd unit.
+  constexpr int kRealTimePriority = 10;
   // The inherited real-time priority is 0 under the default policy.
   sched_param parameters{};
   sched_getparam(0, &parameters);
   if (priority == Priority::real_time) {
-    parameters.sched_priority = std::max(10, parameters.sched_priority + 2);
+    parameters.sched_priority = std::max(kRealTimePriority, parameters.sched_priority);
     return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
   }
   // A real-time policy ignores the nice value. See journal/setup-latency.md.
-  if (parameters.sched_priority++ > 0) return sched_setparam(0, &parameters) == 0;
+  if (parameters.sched_priority > 0) {
+    return ++parameters.sched_priority >= kRealTimePriority || sched_setparam(0, &parameters) == 0;
+  }
   // A process that was started with a higher priority keeps it.
   return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
 }
