@@ -21,6 +21,12 @@ bool has_offer_from(const std::string& tag, const proto::Branch& branch, int par
   return party.tag() == tag && (party.has_offer() || (party_index == 0 && branch.has_initial_offer()));
 }
 
+// An answer in an ACK or PRACK has a via-branch of its own, so only a known earlier one shows this.
+bool answers_earlier_offer(const Command& command, const proto::Branch& branch, const proto::Party& offerer) {
+  return !command.via_branch.empty() && !offerer.reoffer_via_branch().empty() &&
+         (command.via_branch == branch.via_branch() || command.via_branch == offerer.previous_reoffer_via_branch());
+}
+
 // Returns the dialog of another answerer to the request that started `sibling`.
 proto::Branch make_fork(const proto::Branch& sibling, int offerer_index) {
   proto::Branch branch;
@@ -140,6 +146,7 @@ Result<ForwardedMedia> CallSession::apply_offer(const Command& command, proto::M
   // Without a to-tag, this is the first INVITE again, sent to the next target after one that gave early media.
   if (command.to_tag.empty()) {
     branch->clear_initial_offer();
+    branch->mutable_parties(offerer_index)->clear_reoffer_via_branch();
   } else if (is_answered(*branch)) {
     start_reoffer(*match, command);
   }
@@ -161,7 +168,9 @@ void CallSession::start_reoffer(const Match& match, const Command& command) {
   party.clear_offer();
   party.set_reoffer_time_ms(age_ / 1ms);
   // A proxy may send one via-branch for a whole dialog. That one does not identify the re-INVITE.
-  party.set_reoffer_via_branch(command.via_branch == match.branch->via_branch() ? "" : command.via_branch);
+  const std::string via_branch = command.via_branch == match.branch->via_branch() ? "" : command.via_branch;
+  if (via_branch != party.reoffer_via_branch()) party.set_previous_reoffer_via_branch(party.reoffer_via_branch());
+  party.set_reoffer_via_branch(via_branch);
 }
 
 const proto::Media& CallSession::get_answered_offer(const Command& command) {
@@ -199,7 +208,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
   if (!match) return tl::make_unexpected(match.error());
   const auto [branch, offerer_index] = *match;
   proto::Party& offerer = *branch->mutable_parties(offerer_index);
-  if (!offerer.has_offer()) {
+  if (!offerer.has_offer() || answers_earlier_offer(command, *branch, offerer)) {
     // A later exchange has replaced this one. For example, a 200 repeats the SDP of its 183 after an UPDATE.
     connect_branch(branch);
     return ForwardedMedia{describe_repeated_answer(branch->legs(offerer_index), std::move(media)), offerer_index};
@@ -220,7 +229,6 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
     forwarded.media = std::move(agreement.forwarded_answer);
   }
   offerer.clear_reoffer_time_ms();
-  offerer.clear_reoffer_via_branch();
   // A retransmitted answer to the other side's earlier offer must not restore the earlier endpoints.
   proto::Party& answerer = *branch->mutable_parties(1 - offerer_index);
   if (!answerer.has_reoffer_time_ms()) answerer.clear_offer();

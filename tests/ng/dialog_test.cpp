@@ -78,6 +78,40 @@ TEST_F(Dialog, RepeatedOldAnswerDoesNotDisturbTheCalleesReinvite) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
 }
 
+TEST_F(Dialog, RepeatedOldAnswerDoesNotAnswerTheSameSidesReinvite) {
+  send_offer({"a", "", "invite"}, make_sdp(4000));
+  send_answer({"a", "b", "invite"}, make_sdp(5000));
+  send_offer({"a", "b", "first"}, make_sdp(4002));
+  send_answer({"a", "b", "invite"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  send_answer({"a", "b", "first"}, make_sdp(5002));
+  send_answer({"a", "b", "invite"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+
+  for (int count = 0; count < 2; ++count) send_offer({"a", "b", "second"}, make_sdp(4004));
+  send_answer({"a", "b", "first"}, make_sdp(5002));
+  send_command("delete", {"a", "b", "second"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
+TEST_F(Dialog, AnswerInAnAckHasItsOwnViaBranch) {
+  send_offer({"a", "", "invite"}, make_sdp(4000));
+  send_answer({"a", "b", "invite"}, make_sdp(5000));
+  send_offer({"b", "a", "reinvite"}, make_sdp(5002));
+  send_answer({"b", "a", "ack"}, make_sdp(4002));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
+TEST_F(Dialog, ReinviteThatFailsAfterItsAnswerKeepsCall) {
+  establish_call();
+  send_offer({"a", "b", "reinvite"}, make_sdp(4002));
+  send_answer({"a", "b", "reinvite"}, make_sdp(5002));
+  send_command("delete", {"a", "b", "reinvite"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+  send_command("delete", {"a", "b", "bye"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
 TEST_F(Dialog, FinalResponseRepeatsItsAnswerAfterAnEarlyUpdate) {
   const std::string formats = "8 101\r\na=rtpmap:101 telephone-event/8000\r\na=rtcp-mux";
   send_offer({"a"}, make_sdp(4000, "0 " + formats));
