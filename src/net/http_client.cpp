@@ -10,6 +10,8 @@
 #include <boost/beast/http.hpp>
 #include <list>
 
+#include "net/host_resolver.hpp"
+
 namespace pomona::net {
 namespace {
 
@@ -40,8 +42,9 @@ Result<asio::ssl::context> create_tls_context(const TlsClientConfig& config) {
 // Carries one request at a time, and connects on the first.
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
-  HttpConnection(asio::io_context& context, Url server, std::optional<asio::ssl::context>& tls_context)
-      : server_(std::move(server)), resolver_(context), socket_(context) {
+  HttpConnection(asio::io_context& context, Url server, HostResolver& resolver,
+                 std::optional<asio::ssl::context>& tls_context)
+      : server_(std::move(server)), resolver_(resolver), socket_(context) {
     if (!tls_context) return;
     tls_stream_.emplace(socket_, *tls_context);
     tls_stream_->set_verify_callback(asio::ssl::host_name_verification(server_.host));
@@ -72,7 +75,6 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     handler_ = nullptr;
     error_code ignored;
     socket_.close(ignored);
-    resolver_.cancel();
   }
 
  private:
@@ -93,13 +95,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     const asio::ip::address address = asio::ip::make_address(server_.host, error);
     if (!error) return connect_socket({{address, server_.port}});
     if (tls_stream_) SSL_set_tlsext_host_name(tls_stream_->native_handle(), server_.host.c_str());
-    resolver_.async_resolve(server_.host, std::to_string(server_.port),
-                            continue_with([this](const tcp::resolver::results_type& results) {
-                              connect_socket({results.begin(), results.end()});
-                            }));
+    resolver_.resolve_host(continue_with([this](const auto& endpoints) { connect_socket(endpoints); }));
   }
 
-  void connect_socket(const std::vector<tcp::endpoint>& endpoints) {
+  void connect_socket(const HostResolver::Endpoints& endpoints) {
     asio::async_connect(socket_, endpoints, continue_with([this](const auto& /*endpoint*/) {
                           socket_.set_option(tcp::no_delay(true));
                           if (!tls_stream_) return write_request();
@@ -130,7 +129,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   const Url server_;
-  tcp::resolver resolver_;
+  HostResolver& resolver_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_stream_;
   boost::beast::flat_buffer buffer_;
@@ -150,7 +149,10 @@ bool contains_line_break(const HttpRequest& request) {
 class HttpClient::State {
  public:
   State(EventLoop& loop, const Url& server, const HttpClientOptions& options)
-      : loop_(loop), server_(server), options_(options) {
+      : loop_(loop),
+        server_(server),
+        options_(options),
+        resolver_(std::make_shared<HostResolver>(loop.get_context(), server.host, server.port)) {
     if (server.uses_tls) tls_context_.emplace(get_value_or_throw(create_tls_context(options.tls)));
   }
 
@@ -204,7 +206,7 @@ class HttpClient::State {
       idle_connections_.pop_back();
       if (connection->is_reusable()) return connection;
     }
-    return std::make_shared<HttpConnection>(loop_.get_context(), server_, tls_context_);
+    return std::make_shared<HttpConnection>(loop_.get_context(), server_, *resolver_, tls_context_);
   }
 
   void finish_exchange(ExchangeIterator exchange, Result<HttpResponse> response) {
@@ -224,6 +226,7 @@ class HttpClient::State {
   EventLoop& loop_;
   const Url server_;
   const HttpClientOptions options_;
+  const std::shared_ptr<HostResolver> resolver_;
   std::optional<asio::ssl::context> tls_context_;
   std::list<Exchange> exchanges_;
   std::list<ExchangeIterator> waiting_exchanges_;

@@ -1,5 +1,6 @@
 #include "net/http_client.hpp"
 
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -9,6 +10,20 @@
 
 #include "net/asio_address.hpp"
 #include "tests/support/loopback.hpp"
+
+namespace {
+
+// What every host name resolves to. If empty, lookups fail.
+std::atomic<const char*> resolved_address = "";
+
+}  // namespace
+
+// Replaces the C library's function, so that no test asks a name server.
+extern "C" int getaddrinfo(const char* /*name*/, const char* service, const addrinfo* req, addrinfo** pai) {
+  const char* const address = resolved_address;
+  if (*address == '\0') return EAI_AGAIN;
+  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(address, service, req, pai);
+}
 
 namespace pomona::net {
 namespace {
@@ -50,6 +65,26 @@ TEST_F(HttpClientTest, ReusesConnectionAndReplacesClosedOne) {
       EXPECT_EQ(response.headers.at("location"), "/next");
       EXPECT_EQ(response.body, "ok");
     }
+  }
+}
+
+TEST_F(HttpClientTest, FollowsAChangedAddressAndKeepsItWhileLookupsFail) {
+  static const std::string kAddress = to_string(endpoint.address);
+  BlockingHttpClient client(*parse_url(fmt::format("http://member.test:{}", endpoint.port)));
+  EXPECT_THAT(client.send_request({}).error(), HasSubstr("Host not found"));
+  resolved_address = "127.255.255.254";
+  EXPECT_THAT(client.send_request({}).error(), HasSubstr("Connection refused"));
+
+  resolved_address = kAddress.c_str();
+  const std::future<void> first_server = serve_connection(1);
+  while (!client.send_request({.timeout = 30s})) {
+  }
+  first_server.wait();
+
+  resolved_address = "";
+  for (int count = 0; count < 3; ++count) {
+    const std::future<void> server = serve_connection(1);
+    EXPECT_TRUE(client.send_request({.timeout = 30s}));
   }
 }
 
