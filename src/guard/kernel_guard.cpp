@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 #include <epoch_filter.skel.h>
+#include <fmt/ranges.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
@@ -56,36 +57,47 @@ std::optional<Descriptor> find_map(std::uint32_t program_id, std::string_view na
   return std::nullopt;
 }
 
+// The port of a stopped virtual machine is absent, which must not leave the other ports without a filter.
+std::vector<std::string> list_present_interfaces(std::vector<std::string> names) {
+  const std::string all_names = fmt::format("{}", names);
+  std::erase_if(names, [](const std::string& name) {
+    const bool is_absent = if_nametoindex(name.c_str()) == 0;
+    if (is_absent) spdlog::error("event=guard_interface_absent interface={:?}", name);
+    return is_absent;
+  });
+  if (names.empty()) throw std::runtime_error(fmt::format("none of the interfaces {} exists", all_names));
+  return names;
+}
+
 }  // namespace
 
 KernelGuard::KernelGuard(GuardConfig config)
     : config_(std::move(config)), skeleton_(epoch_filter_bpf__open(), epoch_filter_bpf__destroy) {
   check_system_call(skeleton_ ? 0 : -1, "open the BPF filter");
-  load_program();
+  const std::vector<std::string> names = list_present_interfaces(config_.interfaces);
+  load_program(names);
   epoch_writer_.emplace(config_.state_file, [this] { return get_epochs(); });
-  for (const std::string& name : config_.interfaces) install_filter(name);
+  for (const std::string& name : names) install_filter(name);
 }
 
-bool KernelGuard::adopt_group_states() {
+bool KernelGuard::adopt_group_states(const std::vector<std::string>& interface_names) {
   bpf_map* group_states = skeleton_->maps.group_states_v1;
-  bool is_adopted = false;
-  // Every interface is looked up, so that a wrong name is reported before anything changes.
-  for (const std::string& name : config_.interfaces) {
+  for (const std::string& name : interface_names) {
     const auto program_id = find_filter(port::find_interface(name).index);
-    const auto map = program_id && !is_adopted ? find_map(*program_id, bpf_map__name(group_states)) : std::nullopt;
+    const auto map = program_id ? find_map(*program_id, bpf_map__name(group_states)) : std::nullopt;
     if (!map) continue;
     check_system_call(bpf_map__reuse_fd(group_states, map->get()), "reuse the installed filter's state");
-    is_adopted = true;
+    return true;
   }
-  return is_adopted;
+  return false;
 }
 
-void KernelGuard::load_program() {
+void KernelGuard::load_program(const std::vector<std::string>& interface_names) {
   const auto update_map = [](const bpf_map* map, std::uint32_t key, const auto& value) {
     check_system_call(bpf_map__update_elem(map, &key, sizeof(key), &value, sizeof(value), BPF_ANY), "update a BPF map");
   };
   // A running filter's state is at least as new as the file.
-  const EpochTable saved_epochs = adopt_group_states() ? EpochTable{} : load_epochs(config_.state_file);
+  const EpochTable saved_epochs = adopt_group_states(interface_names) ? EpochTable{} : load_epochs(config_.state_file);
   std::uint32_t address_count = 0;
   for (const GuardedGroup& group : config_.groups) address_count += group.virtual_addresses.address_count;
   bpf_map__set_max_entries(skeleton_->maps.address_groups, address_count);

@@ -29,8 +29,8 @@ class KernelGuard {
 
  private:
   // Returns whether an installed filter's state was found.
-  bool adopt_group_states();
-  void load_program();
+  bool adopt_group_states(const std::vector<std::string>& interface_names);
+  void load_program(const std::vector<std::string>& interface_names);
   void install_filter(const std::string& interface_name);
   EpochTable get_epochs() const;
 

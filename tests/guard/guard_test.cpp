@@ -157,6 +157,28 @@ TEST_F(KernelGuardTest, RestoresTheEpochFromItsFileWhenTheKernelHasNone) {
   EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, 5)));
 }
 
+TEST_F(KernelGuardTest, StartsUnlessEveryInterfaceIsAbsent) {
+  guard.reset();
+  remove_filters(config);
+  config.interfaces = {"absent-port"};
+  EXPECT_THAT([&] { guard.emplace(config); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("absent-port")));
+  config.interfaces.emplace_back("relay-port");
+  guard.emplace(config);
+  EXPECT_TRUE(filter_frame(build_announcement(kEthernet, 5)));
+  EXPECT_FALSE(filter_frame(build_announcement(kEthernet, 4)));
+}
+
+// The procedure of docs/runbook.md.
+TEST_F(KernelGuardTest, ForgetsTheEpochWithoutItsFiltersAndItsFile) {
+  ASSERT_TRUE(filter_frame(build_announcement(kEthernet, 50)));
+  guard.reset();
+  remove_filters(config);
+  ASSERT_TRUE(std::filesystem::remove(config.state_file));
+  guard.emplace(config);
+  EXPECT_TRUE(filter_frame(build_announcement(kEthernet, 1)));
+}
+
 TEST_F(KernelGuardTest, FiltersAnInterfaceThatIsCreatedAgain) {
   ASSERT_TRUE(filter_frame(build_announcement(kEthernet, 5)));
   create_relay_interface();
