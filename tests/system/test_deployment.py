@@ -111,6 +111,7 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     check_capture(machines["admin"], crash_time=float(crash_line.split()[0]))
     assert "event=guard_epoch_saved" in machines["switch"].read_log()
     check_open_ports(machines)
+    assert "election = 100ms" in machines["host-1"].run_script("journalctl --quiet -u etcd")
 
     host = machines["host-2"]
     assert host.run_script("ps -o user= -C pomona").split() == ["pomona", "pomona"]
