@@ -54,13 +54,23 @@ std::function<void(Arguments...)> BackendCall::bind_result(void (BackendCall::*m
 }
 
 BackendCall::BackendCall(BackendDriver& driver, CallRequest request, PacketHandler handle_packet)
-    : driver_(driver),
-      name_(fmt::format("{}.{:016x}", request.name, driver.next_call_number_++)),
-      handle_packet_(std::move(handle_packet)) {
+    : driver_(driver), request_(std::move(request)), handle_packet_(std::move(handle_packet)) {
+  create_call();
+}
+
+BackendCall::~BackendCall() {
+  mark_lost();
+  delete_call();
+}
+
+void BackendCall::create_call() {
+  create_time_ = Clock::now();
+  name_ = fmt::format("{}.{:016x}", request_.name, driver_.next_call_number_++);
+  CallRequest request = request_;
   request.name = name_;
   try {
     for (std::size_t index = 0; index < kPartyCount; ++index) {
-      sockets_[index].emplace(driver.sockets_, Endpoint{driver.local_address_},
+      sockets_[index].emplace(driver_.sockets_, Endpoint{driver_.local_address_},
                               std::bind_front(&BackendCall::handle_datagram, this, index));
       request.parties[index].endpoint = sockets_[index]->get_local_endpoint();
     }
@@ -68,11 +78,11 @@ BackendCall::BackendCall(BackendDriver& driver, CallRequest request, PacketHandl
     handle_result(make_error("{}", error.what()));
     return;
   }
-  driver.backend_loop_.post_task(
-      std::bind_front(&Backend::create_call, driver.backend_.get(), request, bind_result(&BackendCall::handle_result)));
+  driver_.backend_loop_.post_task(std::bind_front(&Backend::create_call, driver_.backend_.get(), request,
+                                                  bind_result(&BackendCall::handle_result)));
 }
 
-BackendCall::~BackendCall() {
+void BackendCall::delete_call() {
   driver_.backend_loop_.post_task(std::bind_front(&Backend::delete_call, driver_.backend_.get(), name_));
 }
 
@@ -90,17 +100,37 @@ void BackendCall::send_packet(std::size_t party_index, Bytes packet) {
 void BackendCall::check_existence() {
   if (status_ != Status::ready) return;
   driver_.backend_loop_.post_task(
-      std::bind_front(&Backend::check_call, driver_.backend_.get(), name_, bind_result(&BackendCall::handle_lost)));
+      std::bind_front(&Backend::check_call, driver_.backend_.get(), name_, bind_result(&BackendCall::mark_lost)));
 }
 
 void BackendCall::handle_result(Result<CallBinding> binding) {
   if (!binding) {
     error_ = binding.error();
     spdlog::error("event=engine_call_failed call={:?} reason={:?}", name_, error_);
+  } else if (revoke_endpoints(*binding)) {
+    for (const PartyBinding& party : *binding) driver_.endpoint_uses_[party.endpoint].call = this;
+  } else {
+    delete_call();
+    return create_call();
   }
   status_ = binding ? Status::ready : Status::failed;
   binding_ = std::move(binding).value_or(CallBinding{});
   for (const auto& [party_index, packet] : std::exchange(held_packets_, {})) send_packet(party_index, to_bytes(packet));
+}
+
+bool BackendCall::revoke_endpoints(const CallBinding& binding) {
+  bool is_unused = true;
+  for (const PartyBinding& party : binding) {
+    const BackendDriver::EndpointUse& use = driver_.endpoint_uses_[party.endpoint];
+    if (use.call != nullptr) use.call->mark_lost();
+    is_unused &= use.release_time < create_time_;
+  }
+  return is_unused;
+}
+
+void BackendCall::mark_lost() {
+  if (std::exchange(status_, Status::lost) != Status::ready) return;
+  for (const PartyBinding& party : binding_) driver_.endpoint_uses_[party.endpoint] = {.release_time = Clock::now()};
 }
 
 void BackendCall::handle_datagram(std::size_t party_index, const port::ReceivedDatagram& datagram) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <thread>
 
 #include "agent/backend.hpp"
@@ -11,6 +12,8 @@ namespace pomona::agent {
 
 // Returns a request for a call that the agent makes to test the engine.
 CallRequest make_pcmu_request(std::string name);
+
+class BackendCall;
 
 // Runs a Backend on its own thread, and receives for all BackendCall objects, which it must outlive.
 class BackendDriver {
@@ -24,7 +27,16 @@ class BackendDriver {
  private:
   friend class BackendCall;
 
+  struct EndpointUse {
+    // The ready call that sends to the endpoint, if any.
+    BackendCall* call = nullptr;
+    // When the previous call stopped sending to it.
+    TimePoint release_time;
+  };
+
   Ipv4Address local_address_;
+  // By the engine's endpoint.
+  std::map<Endpoint, EndpointUse> endpoint_uses_;
   // Starts at a random value, because the engine may still have the calls of an earlier agent process.
   std::uint64_t next_call_number_;
   engine::SocketSet sockets_;
@@ -38,6 +50,9 @@ class BackendDriver {
 //
 // Each party has a socket of its own and accepts only its engine endpoint. A late packet of a deleted call therefore
 // reaches no other call, even if the engine reuses the port at once.
+//
+// A call that the engine has lost keeps sending until that is noticed, and the engine may give its ports to a new call
+// and forward those packets. So a call is created again if another could send to one of its endpoints during its setup.
 class BackendCall {
  public:
   enum class Status : std::uint8_t { pending, ready, failed, lost };
@@ -63,12 +78,19 @@ class BackendCall {
   template <typename... Arguments>
   std::function<void(Arguments...)> bind_result(void (BackendCall::*member)(Arguments...));
 
+  // Opens new sockets, and requests a call with a new name.
+  void create_call();
+  void delete_call();
   void handle_result(Result<CallBinding> binding);
-  void handle_lost() { status_ = Status::lost; }
+  // Marks the calls that use an endpoint of `binding` as lost. Returns whether none has used one since `create_time_`.
+  bool revoke_endpoints(const CallBinding& binding);
+  void mark_lost();
   void handle_datagram(std::size_t party_index, const port::ReceivedDatagram& datagram);
 
   BackendDriver& driver_;
+  CallRequest request_;
   std::string name_;
+  TimePoint create_time_;
   PacketHandler handle_packet_;
   Status status_ = Status::pending;
   std::string error_;
