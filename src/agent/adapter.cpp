@@ -28,12 +28,12 @@ Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const Back
       handlers_(std::move(handlers)),
       prompts_(config.prompt_directory, disk_thread_),
       driver_(make_backend, config.local_address),
-      health_check_(driver_, capacity, config.health_timeout, handlers_.handle_restart) {}
+      health_check_(driver_, capacity, config.health_timeout, [this] { handle_restart(); }) {}
 
 void Adapter::start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) {
   Session& session = sessions_[index];
   session.description = description;
-  session.last_receive_time = now;
+  session.last_relay_packet_time = now;
   create_call(session, now);
 }
 
@@ -46,7 +46,7 @@ void Adapter::update_session(engine::SessionIndex index, const engine::SessionDe
 void Adapter::handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now, engine::MediaOutput&) {
   for (const auto& [index, tunnel] : packets) {
     Session& session = sessions_.at(index);
-    if (now - std::exchange(session.last_receive_time, now) > kRepairInterval) session.call->check_existence();
+    if (now - std::exchange(session.last_relay_packet_time, now) > kRepairInterval) session.call->check_existence();
     if (session.call->get_status() == BackendCall::Status::lost) create_call(session, now);
     session.call->send_packet(tunnel.header.leg_index, tunnel.payload);
   }
@@ -69,6 +69,11 @@ void Adapter::handle_tick(TimePoint now, engine::MediaOutput& output) {
   if (is_healthy(now)) refill_pool();
 }
 
+void Adapter::handle_restart() {
+  pool_.limit_size(0);
+  handlers_.handle_restart();
+}
+
 void Adapter::create_call(Session& session, TimePoint now) {
   const proto::Call& call = session.description.call;
   CallRequest& request = session.request;
@@ -77,6 +82,7 @@ void Adapter::create_call(Session& session, TimePoint now) {
              .is_recorded = call.service().record()};
   session.prompt.reset();
   session.is_failure_reported = false;
+  session.last_engine_packet_time = {};
   if (call.service().type() == proto::Service::TYPE_PROMPT) {
     // The engine transcodes from PCMU to the codecs that the agent cannot encode.
     proto::Codec& codec = *request.parties[1].media.mutable_codec();
@@ -87,9 +93,8 @@ void Adapter::create_call(Session& session, TimePoint now) {
                        .payload_type = static_cast<std::uint8_t>(codec.payload_type()),
                        .ssrc = static_cast<Ssrc>(random_())}};
   }
-  const auto handle_packet = std::bind_front(&Adapter::forward_to_relay, this, std::cref(session));
+  const auto handle_packet = std::bind_front(&Adapter::forward_to_relay, this, std::ref(session));
   session.call = pool_.take_call(request);
-  session.needs_check = session.call != nullptr;
   if (session.call) return session.call->set_packet_handler(handle_packet);
   pool_.limit_size(get_max_pool_size());
   session.call = std::make_unique<BackendCall>(driver_, request, handle_packet);
@@ -109,7 +114,8 @@ void Adapter::send_prompt(Session& session, TimePoint now) const {
   }
 }
 
-void Adapter::forward_to_relay(const Session& session, std::size_t party_index, Bytes packet) {
+void Adapter::forward_to_relay(Session& session, std::size_t party_index, Bytes packet) {
+  session.last_engine_packet_time = Clock::now();
   const proto::Call& call = session.description.call;
   const bool is_echo = call.service().type() == proto::Service::TYPE_ECHO;
   const bool is_rtcp = packet::is_rtcp(packet);
@@ -147,12 +153,12 @@ std::uint32_t Adapter::sum_ready_costs() const {
   return sum;
 }
 
-// An engine may delete a call that has been silent, such as one on hold, but only the relay decides when a call ends.
+// An engine may time a call out, on hold or after a stall, but only the relay decides when a call ends.
 void Adapter::repair_calls(TimePoint now) {
   for (auto& [index, session] : sessions_) {
     if (session.call->is_defunct()) {
       create_call(session, now);
-    } else if (std::exchange(session.needs_check, false) || now - session.last_receive_time > kRepairInterval) {
+    } else if (now - session.last_engine_packet_time > kRepairInterval) {
       session.call->check_existence();
     }
   }

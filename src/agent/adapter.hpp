@@ -61,16 +61,17 @@ class Adapter final : public engine::Application {
     engine::SessionDescription description;
     CallRequest request;
     std::unique_ptr<BackendCall> call;
-    // The call came from the pool, and may have timed out in the engine just before.
-    bool needs_check = false;
     bool is_failure_reported = false;
     std::optional<PromptSource> prompt;
-    TimePoint last_receive_time;
+    TimePoint last_relay_packet_time;
+    // Of the current call.
+    TimePoint last_engine_packet_time;
   };
 
+  void handle_restart();
   void create_call(Session& session, TimePoint now);
   void send_prompt(Session& session, TimePoint now) const;
-  void forward_to_relay(const Session& session, std::size_t party_index, Bytes packet);
+  void forward_to_relay(Session& session, std::size_t party_index, Bytes packet);
   void report_failure(Session& session);
   void update_usable_capacity();
   std::uint32_t sum_ready_costs() const;

@@ -173,6 +173,20 @@ TEST_F(RtpengineTest, RestoresACallThatTimedOutInTheEngine) {
   expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
 }
 
+TEST_F(RtpengineTest, RestoresACallThatTheEngineLostWhileMediaArrives) {
+  relay.send_message(make_session(1));
+  exchange_tone(1, "PCMU", 0, 0);
+  agent::NgClient client(loop, ng_endpoint, 1);
+  client.send_command({{"command", "list"}, {"limit", 1500}}, {}, [&](const Result<boost::json::object>& reply) {
+    for (const boost::json::value& name : reply.value().at("calls").as_array()) {
+      if (name.as_string().starts_with("pomona-health")) continue;
+      client.send_command({{"command", "delete"}, {"call-id", name}, {"delete-delay", 0}}, {}, [](const auto&) {});
+    }
+  });
+  run_for(200ms);
+  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
+}
+
 class PreparedCallsTest : public RtpengineTest {
  protected:
   PreparedCallsTest() {
@@ -199,6 +213,20 @@ TEST_F(PreparedCallsTest, AreReplacedAfterTheyTimeOutInTheEngine) {
   EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
   relay.send_message(make_session(2));
   expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+}
+
+TEST_F(PreparedCallsTest, AreDiscardedWhenTheEngineRestarts) {
+  relay.send_message(make_session(1));
+  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
+  relay.inventory.reset();
+  rtpengine.reset();
+  start_rtpengine();
+  ASSERT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
+  // The session starts before the agent is healthy, and so before it queries the prepared calls.
+  relay.send_message(make_session(2));
+  send_payload(2, 0, 0, Buffer(160));
+  EXPECT_TRUE(run_until(
+      loop, [&] { return !relay.get_stream(2).empty(); }, 5s));
 }
 
 TEST_F(RtpengineTest, ReportsNoProgressWhileTheEngineHangs) {
