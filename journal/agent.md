@@ -51,6 +51,45 @@ The agent now sends the prompt as the call's second party, with the reference en
 145 to 181 ms. The backend interface shrank to creating, deleting and checking a bridge. The cost is that prompts are
 limited to 8 kHz.
 
+## Loading prompts
+
+A survivor that was not yet playing a file read and resampled all of it before the first frame, at 3.5 ms per second of
+44.1 kHz audio. The benchmark's 8 kHz file needs no resampling, which hid this. With its file replaced by 3 minutes at 44.1 kHz,
+and offsets 0.5 s apart (three alternating runs of three repetitions, load average 23 to 29):
+
+| | 300 resumed prompts, ms |
+|---|---|
+| Loaded on demand | 657 to 1,235 |
+| **Largest files preloaded** | 56 to 69 |
+
+Resampling blocks on demand was not built. By the rate above, 300 calls at different offsets need a whole core until the file
+is cached, in the moment of the re-pin. Preloading costs up to 128 MiB plus one file, twice that while all files are being
+replaced, and start-up time: the constructor waits, because a rolling restart moves calls to an engine that has just started.
+
+A failed load also stayed cached while calls that named it overlapped, so installing the file never helped. Retrying only failures
+would have cached a half-copied file in the same way. So every result expires after a second, and the disk thread compares the
+file's inode, size and change time before it shares the samples. A new call thus waits for that thread even if its file is playing.
+
+## Calls that rtpengine has lost
+
+rtpengine can lose a call without the health call, as after a stall longer than its timeout. That had two effects.
+
+**The call stayed silent.** Only calls without media from the relay were queried. The condition is now no packet from rtpengine
+for 1 s, which also covers a prepared call that has timed out, and still allows only one query per call and second.
+
+**Its audio reached another call.** Between offer and answer, rtpengine 10.5 forwards from any source despite `strict source`. The lost
+call kept sending to its old port, and the new call with that port read those packets once it was ready. With 8 lost and 8 new calls
+on 49 ports, the two `PortReuseTest` cases that send during the setup failed in 15 of 16 runs, and in 0 of 40 after the fix.
+
+| Option | Assessment |
+|---|---|
+| Discard what the sockets hold when the answer arrives | Misses whatever rtpengine accepts before the answer and sends after it, and leaves the lost call sending. Not built |
+| **Track which call sends to each rtpengine port** | Built. A port that is given out again proves its previous call lost. If that call could send during the setup, the new one is created again, with new sockets |
+
+The second does not depend on when rtpengine checks sources, and costs nothing per packet. It does not cover a late packet of a
+call that was deleted before the setup began; for that to be accepted, the kernel and rtpengine must both give the new call the same
+ports, and the agent must not read the socket during the whole setup.
+
 ## Prepared calls
 
 Creating calls on demand costs a survivor about 0.24 ms each, so 1,000 calls use most of the 300 ms. The alternative that

@@ -80,7 +80,6 @@ void Adapter::create_call(Session& session, TimePoint now) {
   request = {.name = engine::encode_call_id(call.id()),
              .parties = {Party{call.legs(0)}, Party{call.legs(call.legs_size() - 1)}},
              .is_recorded = call.service().record()};
-  session.prompt.reset();
   session.is_failure_reported = false;
   session.last_engine_packet_time = {};
   if (call.service().type() == proto::Service::TYPE_PROMPT) {
@@ -92,6 +91,8 @@ void Adapter::create_call(Session& session, TimePoint now) {
                       {.marker = true,
                        .payload_type = static_cast<std::uint8_t>(codec.payload_type()),
                        .ssrc = static_cast<Ssrc>(random_())}};
+  } else {
+    session.prompt.reset();
   }
   const auto handle_packet = std::bind_front(&Adapter::forward_to_relay, this, std::ref(session));
   session.call = pool_.take_call(request);

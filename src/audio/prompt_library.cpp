@@ -1,30 +1,17 @@
 #include "audio/prompt_library.hpp"
 
-#include <samplerate.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <condition_variable>
 #include <numbers>
-#include <sndfile.hh>
 
 namespace pomona::audio {
 namespace {
 
-// Over all channels, before and after resampling: 69 minutes at 8 kHz, or 5 minutes of stereo at 48 kHz.
-constexpr std::int64_t kMaxSampleCount = 1 << 25;
-
-Result<std::vector<float>> resample_audio(const std::vector<float>& input, double ratio) {
-  if (ratio == 1) return input;
-  std::vector<float> output(static_cast<std::size_t>(input.size() * ratio) + 1);
-  SRC_DATA data{.data_in = input.data(),
-                .data_out = output.data(),
-                .input_frames = std::ssize(input),
-                .output_frames = std::ssize(output),
-                .src_ratio = ratio};
-  if (const int error = src_simple(&data, SRC_SINC_FASTEST, 1)) return make_error("{}", src_strerror(error));
-  output.resize(data.output_frames_gen);
-  return output;
-}
+// 2.3 hours of audio.
+constexpr std::size_t kMaxPreloadedSize = 128 << 20;
+constexpr Duration kRefreshInterval = 1s;
 
 Samples generate_tone() {
   constexpr double kFrequency = 440;
@@ -36,58 +23,45 @@ Samples generate_tone() {
   return samples;
 }
 
+// Holds `files`, and replaces them as the directory changes.
+void refresh_files(const std::stop_token& stop_token, PromptCache& cache, std::vector<SharedSamples> files) {
+  pthread_setname_np(pthread_self(), "prompts");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  while (!condition.wait_for(lock, stop_token, kRefreshInterval, [&] { return stop_token.stop_requested(); })) {
+    files = cache.get_largest_files(kMaxPreloadedSize, stop_token);
+  }
+}
+
 }  // namespace
 
-Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name) {
-  if (directory.empty()) return make_error("no prompt directory is configured");
-  if (name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
-    return make_error("the name contains '/' or a null character");
-  }
-  if (std::error_code error; !is_regular_file(directory / name, error)) {
-    return make_error("there is no such file in {}", directory.string());
-  }
-  SndfileHandle file((directory / name).c_str());
-  if (file.error() != 0) return make_error("{}", file.strError());
-  const double ratio = double{kSampleRate} / file.samplerate();
-  if (file.frames() * std::max<double>(file.channels(), ratio) > kMaxSampleCount) {
-    return make_error("the file has more than {} samples", kMaxSampleCount);
-  }
-
-  std::vector<float> interleaved(file.frames() * file.channels());
-  std::vector<float> mono(file.readf(interleaved.data(), file.frames()));
-  for (std::size_t index = 0; index < mono.size() * file.channels(); ++index) {
-    mono[index / file.channels()] += interleaved[index] / file.channels();
-  }
-  return resample_audio(mono, ratio).map([](const std::vector<float>& resampled) {
-    Samples samples(resampled.size());
-    src_float_to_short_array(resampled.data(), samples.data(), static_cast<int>(samples.size()));
-    return samples;
-  });
-}
-
-PromptLibrary::PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread)
-    : directory_(std::move(directory)), disk_thread_(disk_thread) {
-  tone_->samples = generate_tone();
+PromptLibrary::PromptLibrary(const std::filesystem::path& directory, DiskThread& disk_thread)
+    : cache_(std::make_shared<PromptCache>(directory)), disk_thread_(disk_thread) {
+  tone_->samples = std::make_shared<const Samples>(generate_tone());
   tone_->is_loaded = true;
+  if (directory.empty()) return;
+  preload_thread_ = std::jthread(refresh_files, std::ref(*cache_), cache_->get_largest_files(kMaxPreloadedSize, {}));
 }
 
-std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name) {
+std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name, TimePoint now) {
   if (name.empty()) return tone_;
-  if (std::shared_ptr<Prompt> prompt = prompts_[name].lock()) return prompt;
+  std::shared_ptr<Prompt> prompt = prompts_[name].lock();
+  if (prompt && (!prompt->is_loaded || now - prompt->request_time < kRefreshInterval)) return prompt;
   std::erase_if(prompts_, [](const auto& entry) { return entry.second.expired(); });
 
-  auto prompt = std::make_shared<Prompt>();
-  const auto finish_loading = [prompt, name](Result<Samples> samples) {
-    if (!samples) {
+  prompts_[name] = prompt = std::make_shared<Prompt>();
+  prompt->request_time = now;
+  const auto finish_loading = [prompt, name](const Result<SharedSamples>& samples) {
+    if (samples) {
+      prompt->samples = *samples;
+    } else {
       spdlog::error("event=prompt_failed prompt={:?} reason={:?}", name, samples.error());
       prompt->error = fmt::format("service.prompt: cannot load {:?}: {}", name, samples.error());
     }
-    prompt->samples = std::move(samples).value_or(Samples{});
     prompt->is_loaded = true;
   };
-  if (disk_thread_.post_task([=, directory = directory_] { finish_loading(load_prompt(directory, name)); })) {
-    prompts_[name] = prompt;
-  } else {
+  if (!disk_thread_.post_task([=, cache = cache_] { finish_loading(cache->get_samples(name)); })) {
     finish_loading(make_error("the disk queue is full"));
   }
   return prompt;

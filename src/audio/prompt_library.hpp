@@ -1,38 +1,38 @@
 #pragma once
 
-#include <filesystem>
-#include <map>
-
-#include "audio/audio_codec.hpp"
 #include "audio/disk_thread.hpp"
-#include "common/result.hpp"
+#include "audio/prompt_cache.hpp"
 
 namespace pomona::audio {
 
 struct Prompt {
-  // The other members may be read once this is set.
+  TimePoint request_time;
+  // The members below may be read once this is set.
   std::atomic<bool> is_loaded = false;
-  Samples samples;
-  // Set if the file cannot be loaded. `samples` is then empty.
+  SharedSamples samples;
+  // Set if the file cannot be loaded. `samples` is then null.
   std::optional<std::string> error;
 };
 
-// Reads the file `name` in `directory`, at any sample rate and channel count. `name` may not name another directory.
-Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name);
-
 // Loads prompts in the background, and shares each among the calls that are playing it.
+//
+// Resampling a long file takes longer than a re-pin may, so it keeps the largest files in memory before any call names
+// them. See "Loading prompts" in journal/agent.md.
 class PromptLibrary {
  public:
-  PromptLibrary(std::filesystem::path directory, DiskThread& disk_thread);
+  // Waits until those files are loaded.
+  PromptLibrary(const std::filesystem::path& directory, DiskThread& disk_thread);
 
-  // An empty `name` selects the built-in 440 Hz tone.
-  std::shared_ptr<const Prompt> get_prompt(const std::string& name);
+  // An empty `name` selects the built-in 440 Hz tone. A file is checked for changes at most once per second.
+  std::shared_ptr<const Prompt> get_prompt(const std::string& name, TimePoint now);
 
  private:
-  std::filesystem::path directory_;
+  // Shared with the tasks of `disk_thread_`.
+  std::shared_ptr<PromptCache> cache_;
   DiskThread& disk_thread_;
   std::shared_ptr<Prompt> tone_ = std::make_shared<Prompt>();
   std::map<std::string, std::weak_ptr<Prompt>> prompts_;
+  std::jthread preload_thread_;
 };
 
 }  // namespace pomona::audio

@@ -18,14 +18,16 @@ std::size_t count_packet_samples(const proto::Leg& leg) {
 }
 
 PromptPlayer::PromptPlayer(PromptLibrary& library, const proto::Service& service, TimePoint start_time, TimePoint now)
-    : prompt_(library.get_prompt(service.prompt())),
+    : library_(&library),
+      name_(service.prompt()),
+      prompt_(library.get_prompt(name_, now)),
       is_looping_(service.loop() || service.prompt().empty()),
       start_time_(start_time),
       position_(now - start_time < kMinResumeOffset ? 0 : count_samples(now - start_time)) {}
 
 std::optional<PromptPlayer::Frame> PromptPlayer::take_due_frame(std::size_t sample_count, TimePoint now) {
-  if (!prompt_->is_loaded || prompt_->samples.empty()) return std::nullopt;
-  const Samples& prompt = prompt_->samples;
+  if (!prompt_->is_loaded || prompt_->error || prompt_->samples->empty()) return std::nullopt;
+  const Samples& prompt = *prompt_->samples;
   const std::int64_t end_position = is_looping_ ? std::numeric_limits<std::int64_t>::max() : std::ssize(prompt);
   // However long the file took to load, a new call hears all of it.
   if (position_ == 0) start_time_ = now;
@@ -41,9 +43,9 @@ std::optional<PromptPlayer::Frame> PromptPlayer::take_due_frame(std::size_t samp
 }
 
 std::optional<std::string> PromptPlayer::take_due_error(TimePoint now) {
-  if (!prompt_->is_loaded || now < next_error_time_) return std::nullopt;
+  if (!prompt_->is_loaded || !prompt_->error || now < next_error_time_) return std::nullopt;
   next_error_time_ = now + 1s;
-  return prompt_->error;
+  return std::exchange(prompt_, library_->get_prompt(name_, now))->error;
 }
 
 }  // namespace pomona::audio

@@ -21,10 +21,12 @@ class PromptPlayer {
 
   // Returns the next frame if it is due. The last one is padded with silence.
   std::optional<Frame> take_due_frame(std::size_t sample_count, TimePoint now);
-  // If the prompt cannot be loaded, returns the cause once per second, the interval of a SessionFailure.
+  // If the prompt cannot be loaded, returns the cause and retries once per second, the interval of a SessionFailure.
   std::optional<std::string> take_due_error(TimePoint now);
 
  private:
+  PromptLibrary* library_;
+  std::string name_;
   std::shared_ptr<const Prompt> prompt_;
   bool is_looping_;
   TimePoint start_time_;

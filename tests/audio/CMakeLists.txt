@@ -1,0 +1,1 @@
+pomona_add_test(audio_test pomona_audio pomona_sdp)
