@@ -129,10 +129,19 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   bool releases_endpoint = false;
   for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::Leg& leg = rule->legs[index];
-    const bool keeps_remote = call.legs[index].remote == leg.remote;
-    if (keeps_remote && call.legs[index].remote_rtcp == leg.remote_rtcp) continue;
-    state.mutable_legs(index)->set_is_detached(leg.is_detached && keeps_remote);
-    state.mutable_legs(index)->set_is_rtcp_detached(false);
+    const rules::LegDescription& description = call.legs[index];
+    proto::LegState& leg_state = *state.mutable_legs(index);
+    if (request.claims.renewed_leg_index == index) {
+      leg_state.set_is_detached(false);
+      leg_state.set_is_rtcp_detached(false);
+    }
+    const bool keeps_remote = description.remote == leg.remote;
+    if (keeps_remote && description.remote_rtcp == leg.remote_rtcp) continue;
+    const auto yields_endpoint = [&](Endpoint endpoint) {
+      return request.claims.yields_to_holders && has_other_holder(*rule, description, endpoint);
+    };
+    if (!keeps_remote) leg_state.set_is_detached(yields_endpoint(description.remote));
+    leg_state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp));
     releases_endpoint |= leg.holds_endpoint();
   }
   if (restarts_service(*rule, call)) state.set_service_start_time_us(state_.get_time().count());
@@ -268,6 +277,15 @@ const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& 
     }
   }
   return nullptr;
+}
+
+bool CallService::has_other_holder(const rules::Rule& rule, const rules::LegDescription& leg, Endpoint endpoint) const {
+  return std::ranges::any_of(table_.find_endpoint_holders(endpoint), [&](LegSlot slot) {
+    const rules::Rule& holder = *table_.find_rule(slot);
+    const rules::Leg& other = holder.get_leg(slot);
+    return &holder != &rule && !(leg.shares_endpoint && other.shares_endpoint) &&
+           !rules::is_default_rtcp_endpoint(endpoint, other.remote);
+  });
 }
 
 void CallService::claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint) {

@@ -45,6 +45,8 @@ class CallService {
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
   const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
                                        Endpoint endpoint) const;
+  // Returns true if `leg` of `rule` would displace another call by claiming `endpoint`.
+  bool has_other_holder(const rules::Rule& rule, const rules::LegDescription& leg, Endpoint endpoint) const;
   // Takes `endpoint`, which `leg` of `rule` holds, from the legs of other calls.
   void claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint);
   // Returns a pin with room for `call`, which is that of `rule` if possible.

@@ -83,8 +83,9 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
 }
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
-  const bool expects_media = std::ranges::all_of(
-      rule.legs, [](const rules::Leg& leg) { return leg.direction == proto::SENDRECV && leg.remote.is_specified(); });
+  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.legs, [](const rules::Leg& leg) {
+    return leg.direction == proto::SENDRECV && leg.remote.is_specified();
+  });
   const std::chrono::seconds idle_timeout = expects_media ? config_.idle_timeout : config_.hold_timeout;
   for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
     transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{

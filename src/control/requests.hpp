@@ -23,10 +23,19 @@ struct CreateCall {
   Fingerprint fingerprint = Fingerprint::none;
 };
 
+// By default, an update takes each endpoint that it changes from its holder, and a detached leg stays detached.
+struct EndpointClaims {
+  // The changed endpoints are from earlier signaling. A leg is detached if another call holds its endpoint by now.
+  bool yields_to_holders = false;
+  // This leg's endpoint has been signaled anew, so the leg takes it even if it is unchanged.
+  std::optional<std::uint8_t> renewed_leg_index;
+};
+
 // Replaces the description of a call. Its leg count, virtual endpoints and SSRCs do not change.
 struct UpdateCall {
   rules::CallDescription call;
   std::uint32_t expected_version = 0;
+  EndpointClaims claims;
   Fingerprint fingerprint = Fingerprint::none;
 };
 

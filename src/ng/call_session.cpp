@@ -21,8 +21,9 @@ bool has_offer_from(const std::string& tag, const proto::Branch& branch, int par
   return party.tag() == tag && (party.has_offer() || (party_index == 0 && branch.has_initial_offer()));
 }
 
-// An answer in an ACK or PRACK has a via-branch of its own, so only a known earlier one shows this.
 bool answers_earlier_offer(const Command& command, const proto::Branch& branch, const proto::Party& offerer) {
+  if (offerer.is_offer_canceled()) return command.via_branch != offerer.reoffer_via_branch();
+  // An answer in an ACK or PRACK has a via-branch of its own, so only a known earlier one shows this.
   return !command.via_branch.empty() && !offerer.reoffer_via_branch().empty() &&
          (command.via_branch == branch.via_branch() || command.via_branch == offerer.previous_reoffer_via_branch());
 }
@@ -100,13 +101,23 @@ std::optional<CallSession::Match> CallSession::find_dialog(const Command& comman
   });
 }
 
+// A response may be retransmitted after its dialog has ended, when its endpoint may belong to another call.
+Result<> CallSession::check_not_deleted(const Command& command) const {
+  for (const std::string& tag : state_.deleted_tags()) {
+    if (tag == command.from_tag || tag == command.to_tag) return make_error("the dialog with tag {:?} has ended", tag);
+  }
+  return {};
+}
+
 Result<CallSession::Match> CallSession::select_offer_branch(const Command& command) {
+  if (command.to_tag.empty()) state_.clear_deleted_tags();
   const auto existing = find_branch([&](const proto::Branch& branch, int from_index) {
     if (branch.parties(from_index).tag() != command.from_tag) return false;
     if (!command.to_tag.empty()) return branch.parties(1 - from_index).tag() == command.to_tag;
     return from_index == 1 || branch.via_branch() == command.via_branch;
   });
   if (existing) return *existing;
+  if (const Result<> result = check_not_deleted(command); !result) return tl::make_unexpected(result.error());
 
   // A fork shares one tag with an earlier branch, and that side keeps its leg.
   const auto sibling = find_branch([&](const proto::Branch& branch, int from_index) {
@@ -150,6 +161,7 @@ Result<ForwardedMedia> CallSession::apply_offer(const Command& command, proto::M
   } else if (is_answered(*branch)) {
     start_reoffer(*match, command);
   }
+  branch->mutable_parties(offerer_index)->clear_is_offer_canceled();
   *branch->mutable_parties(offerer_index)->mutable_offer() = std::move(offer);
   return ForwardedMedia{std::move(*forwarded), 1 - offerer_index};
 }
@@ -195,6 +207,11 @@ Result<CallSession::Match> CallSession::select_answer_branch(const Command& comm
     return make_error("from-tag: {:?} has no offer that to-tag {:?} could answer", command.from_tag, command.to_tag);
   }
   const std::string& answerer_tag = match->branch->parties(1 - match->from_index).tag();
+  // One answerer may use the same tag for several forks.
+  const bool names_new_fork =
+      answerer_tag.empty() && !command.via_branch.empty() && command.via_branch == match->branch->via_branch();
+  if (const Result<> result = check_not_deleted(command); !result && !names_new_fork)
+    return tl::make_unexpected(result.error());
   if (!answerer_tag.empty() && answerer_tag != command.to_tag) {
     // The request forked beyond the proxy, so one offer has several answerers.
     match->branch = &(*state_.add_branches() = make_fork(*match->branch, match->from_index));
@@ -210,9 +227,11 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, proto::
   proto::Party& offerer = *branch->mutable_parties(offerer_index);
   if (!offerer.has_offer() || answers_earlier_offer(command, *branch, offerer)) {
     // A later exchange has replaced this one. For example, a 200 repeats the SDP of its 183 after an UPDATE.
-    connect_branch(branch);
+    restore_branch(branch);
     return ForwardedMedia{describe_repeated_answer(branch->legs(offerer_index), std::move(media)), offerer_index};
   }
+  // The first answer of a dialog cannot be a repeat.
+  if (!is_answered(*branch)) claims_.renewed_leg_index = 1 - offerer_index;
   const proto::Offer& offer = offerer.offer();
   ForwardedMedia forwarded{.leg_index = offerer_index};
   if (sdp::is_disabled(media)) {
@@ -243,6 +262,22 @@ void CallSession::connect_branch(const proto::Branch* branch) {
   std::rotate(position, position + 1, branches.pointer_end());
 }
 
+void CallSession::restore_branch(const proto::Branch* branch) {
+  claims_.yields_to_holders = true;
+  connect_branch(branch);
+}
+
+void CallSession::record_response(const Command& command) {
+  if (command.is_provisional)
+    call_.set_is_ringing(std::ranges::none_of(state_.branches(), &proto::Branch::is_confirmed));
+  if (!command.is_final) return;
+  call_.clear_is_ringing();
+  const auto match = command.to_tag.empty() ? std::nullopt : find_dialog(command);
+  if (!match || match->branch->is_confirmed()) return;
+  match->branch->set_is_confirmed(true);
+  if (is_answered(*match->branch) && match->branch != get_connected_branch()) restore_branch(match->branch);
+}
+
 // Kamailio's rtpengine_manage() sends delete for a rejected re-INVITE too. Without a via-branch, that looks like a BYE
 // from the offerer. It is taken as the rejection: if that is wrong, the idle timeout removes the call.
 bool CallSession::is_rejection(const proto::Party& offerer, const Command& command) const {
@@ -256,7 +291,9 @@ bool CallSession::cancel_reoffer(const Command& command) {
   proto::Party& party = *match->branch->mutable_parties(match->from_index);
   if (!is_rejection(party, command)) return false;
   party.clear_reoffer_time_ms();
-  party.clear_offer();
+  // The delete may be for a CANCEL that crosses the 200. Only a via-branch tells that answer from a repeated one.
+  party.set_is_offer_canceled(true);
+  if (party.reoffer_via_branch().empty()) party.clear_offer();
   return true;
 }
 
@@ -282,9 +319,32 @@ CallSession::DeleteEffect CallSession::apply_delete(const Command& command) {
   const auto sender = find_branch(
       [&](const proto::Branch& branch, int index) { return branch.parties(index).tag() == command.from_tag; });
   if (!sender || std::ranges::count(state_.deleted_via_branches(), command.via_branch) > 0) return DeleteEffect::none;
+  if (command.is_final) return end_dialog(command);
   if (cancel_reoffer(command)) return DeleteEffect::updates_call;
 
   return delete_branches(command, 1 - sender->from_index);
+}
+
+// Applies a BYE. If several forks have sent a 2xx, the call continues with another of them.
+CallSession::DeleteEffect CallSession::end_dialog(const Command& command) {
+  if (command.to_tag.empty()) return DeleteEffect::deletes_call;
+  const auto ended = find_dialog(command);
+  const auto remaining = find_branch([&](const proto::Branch& branch, int /*from_index*/) {
+    return branch.is_confirmed() && (!ended || &branch != ended->branch);
+  });
+  if (!remaining) return DeleteEffect::deletes_call;
+  if (!ended) return DeleteEffect::none;
+  // All forks share the caller's tag.
+  const bool is_from_caller = remaining->branch->parties(ended->from_index).tag() == command.from_tag;
+  state_.add_deleted_tags(is_from_caller ? command.to_tag : command.from_tag);
+  if (is_answered(*remaining->branch)) {
+    restore_branch(remaining->branch);
+  } else {
+    std::ranges::for_each(*call_.mutable_legs(), disconnect_leg);
+  }
+  auto& branches = *state_.mutable_branches();
+  branches.erase(std::ranges::find_if(branches, [&](const proto::Branch& branch) { return &branch == ended->branch; }));
+  return DeleteEffect::updates_call;
 }
 
 CallSession::DeleteEffect CallSession::delete_branches(const Command& command, int peer_index) {
@@ -298,7 +358,9 @@ CallSession::DeleteEffect CallSession::delete_branches(const Command& command, i
   if (command.to_tag.empty()) {
     if (!names_fork) return DeleteEffect::deletes_call;
     sdp::erase_elements(branches, has_via_branch);
-  } else if (sdp::erase_elements(branches, has_to_tag) == 0) {
+  } else if (sdp::erase_elements(branches, has_to_tag) > 0) {
+    state_.add_deleted_tags(command.to_tag);
+  } else {
     // A fork that failed without sending SDP has no tag here.
     const auto is_untagged_fork = [&](const proto::Branch& branch) {
       return has_via_branch(branch) && branch.parties(peer_index).tag().empty();
@@ -314,7 +376,7 @@ CallSession::DeleteEffect CallSession::delete_branches(const Command& command, i
     // An earlier answer is known to be current only if the proxy deletes each fork that ends. Otherwise its endpoint
     // may belong to another call by now.
     if (ends_fork && is_answered(remaining)) {
-      *call_.mutable_legs() = remaining.legs();
+      restore_branch(&remaining);
     } else {
       disconnect_leg(*call_.mutable_legs(peer_index));
     }

@@ -25,6 +25,7 @@ class CallSession {
   // Returns the dialog that the legs belong to, or nullptr if ng did not create the call.
   const proto::Branch* get_connected_branch() const;
   const proto::Call& get_call() const { return call_; }
+  control::EndpointClaims get_endpoint_claims() const { return claims_; }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
   // Returns the stream that `command` answers, which is empty if it answers none.
   const proto::Media& get_answered_offer(const Command& command);
@@ -34,6 +35,8 @@ class CallSession {
   // Returns true if the offer was within an answered dialog. The delete for its rejection then keeps the call.
   bool record_refused_offer(const Command& command);
   Result<ForwardedMedia> apply_answer(const Command& command, proto::Media media);
+  // Applies the flags "provisional" and "final" of a command other than delete.
+  void record_response(const Command& command);
   DeleteEffect apply_delete(const Command& command);
 
   // Applies the call-wide options of `command` and returns the description to commit.
@@ -54,14 +57,19 @@ class CallSession {
   Result<Match> select_answer_branch(const Command& command);
   void start_reoffer(const Match& match, const Command& command);
   void connect_branch(const proto::Branch* branch);
+  // Connects a branch whose endpoints the current command has not signaled.
+  void restore_branch(const proto::Branch* branch);
+  Result<> check_not_deleted(const Command& command) const;
   std::string infer_from_tag(const Command& command);
   bool is_rejection(const proto::Party& offerer, const Command& command) const;
   bool cancel_reoffer(const Command& command);
+  DeleteEffect end_dialog(const Command& command);
   // `peer_index` is the leg of the side that did not send the delete.
   DeleteEffect delete_branches(const Command& command, int peer_index);
 
   proto::Call call_;
   proto::SignalingState state_;
+  control::EndpointClaims claims_;
   Duration age_{};
 };
 

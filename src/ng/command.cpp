@@ -32,6 +32,8 @@ const NameTable<std::string Command::*> kIdentifierKeys = {{"call-id", &Command:
 const NameTable<bool Command::*> kFlags = {{"replace-origin", &Command::replaces_origin},
                                            {"supports-load-limit", &Command::supports_load_limit},
                                            {"fatal", &Command::is_fatal},
+                                           {"provisional", &Command::is_provisional},
+                                           {"final", &Command::is_final},
                                            {"emergency", &Command::is_emergency},
                                            {"shares-endpoint", &Command::shares_endpoints}};
 

@@ -45,6 +45,10 @@ struct Command {
   bool is_fatal = false;
   bool is_emergency = false;
   bool shares_endpoints = false;
+  // The command is for a provisional response to the first INVITE.
+  bool is_provisional = false;
+  // The command is for a 2xx to the first INVITE, or for a BYE.
+  bool is_final = false;
   // Set to the reason if an option asks for media that Pomona cannot carry.
   std::optional<std::string> refusal;
 

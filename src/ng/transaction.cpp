@@ -62,19 +62,20 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   }
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
   CallSession session = record != nullptr ? CallSession(*record) : CallSession(command_.call_id);
-  if (command_.type == Type::query) return make_statistics_reply(session, *record, now_);
+  if (command_.type == Type::query && !command_.is_final) return make_statistics_reply(session, *record, now_);
   if (record != nullptr && session.get_connected_branch() == nullptr) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
   if (command_.type == Type::delete_call) return execute_delete(std::move(session), *record);
   if (command_.type != Type::offer && command_.type != Type::answer) {
-    reply_ = make_reply("ok");
+    reply_ = command_.type == Type::query ? make_statistics_reply(session, *record, now_) : make_reply("ok");
   } else if (Result<ForwardedMedia> forwarded = apply_description(session)) {
     forwarded_ = std::move(*forwarded);
   } else {
     reply_ = make_error_reply(forwarded.error());
     if (command_.type != Type::offer || !session.record_refused_offer(command_)) return std::move(*reply_);
   }
+  session.record_response(command_);
   return write_call(std::move(session), record);
 }
 
@@ -98,11 +99,12 @@ Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
 }
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
+  const control::EndpointClaims claims = session.get_endpoint_claims();
   Result<proto::Call> call = std::move(session).build_call(command_);
   if (!call) return make_error_reply(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) return control::CreateCall{*call, fingerprint_};
-  return control::UpdateCall{*call, record->version, fingerprint_};
+  return control::UpdateCall{*call, record->version, claims, fingerprint_};
 }
 
 Transaction::Step Transaction::delete_call(Reply reply) {

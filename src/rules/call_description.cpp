@@ -42,7 +42,10 @@ void SerializedCall::locate_id(std::string_view id) {
 }
 
 CallDescription::CallDescription(const proto::Call& call, SerializedCall serialized_call)
-    : cost(call.cost()), is_emergency(call.is_emergency()), serialized(std::move(serialized_call)) {
+    : cost(call.cost()),
+      is_emergency(call.is_emergency()),
+      is_ringing(call.is_ringing()),
+      serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
 }

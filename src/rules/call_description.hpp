@@ -56,6 +56,7 @@ struct CallDescription {
 
   std::uint32_t cost = 0;
   bool is_emergency = false;
+  bool is_ringing = false;
   std::optional<std::uint64_t> request_order;
   boost::container::static_vector<LegDescription, kMaxLegCount> legs;
   SerializedCall serialized;

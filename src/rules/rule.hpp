@@ -47,6 +47,7 @@ struct Rule {
   Pin pin;
   std::uint32_t cost = 0;
   bool is_emergency = false;
+  bool is_ringing = false;
   // Position in the CallSet of its engine, or in that of the unpinned calls.
   std::uint32_t call_set_index = 0;
   std::uint32_t version = 0;

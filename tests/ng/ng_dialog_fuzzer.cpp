@@ -11,6 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   constexpr std::array kFormats = {"0", "8 0 13\na=sendonly", "96 9\na=rtpmap:96 opus/48000/2\na=rtcp-mux",
                                    "18 101\na=rtpmap:101 telephone-event/8000\na=rtcp:9"};
   constexpr std::array kFlags = {"", "codec-mask-all", "codec-transcode-PCMA", "codec-strip-PCMU"};
+  constexpr std::array kSecondFlags = {"", "final", "codec-transcode-PCMA", "provisional"};
   test::Proxy proxy;
   using TagPair = std::pair<std::string, std::string>;
   // The from-tag and to-tag of each offer that no later command can have replaced or rejected.
@@ -25,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::string sdp = test::make_sdp(port, kFormats[data[1] & 3], variant == 1 ? "0.0.0.0" : "198.18.0.10");
     const auto previous_ports = proxy.get_remote_ports();
     const auto reply = proxy.send_command(
-        command, keys, sdp, {{"flags", boost::json::array{kFlags[data[1] >> 2 & 3], kFlags[data[1] >> 4 & 3]}}});
+        command, keys, sdp, {{"flags", boost::json::array{kFlags[data[1] >> 2 & 3], kSecondFlags[data[1] >> 4 & 3]}}});
     check_invariant(reply.at("result") == "ok" || proxy.get_remote_ports() == previous_ports,
                     "an error changes no leg");
     const TagPair tags{keys.from_tag, keys.to_tag};
