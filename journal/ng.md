@@ -97,6 +97,31 @@ Reading the front end against call flows with early dialogs found more:
 Hold, one-sided rtcp-mux, unequal payload types, a 13 KB offer and retransmissions across takeovers passed unchanged, with audio, on
 both networks.
 
+## Final responses, multipart bodies and PRACK
+
+A second reading against call flows found eight defects. Each was reproduced by a failing test first, six of them through Kamailio 5.6.3.
+
+| Flow | Was | Now |
+|---|---|---|
+| Multipart body | `has_body("application/sdp")` is false, so the SDP bypassed the relay | `sdp_content("1")` |
+| Two forks send 200, and one gets a BYE | The call was deleted | `final` marks confirmed dialogs, and the BYE connects the other |
+| Two reliable 183s, then a 200 without SDP | The loser stayed connected | `query` with `final` |
+| Late offer | Lost `emergency` and the other flags; a refusal bypassed the relay | Same flags; port 0 after a refusal |
+| Silent early media | Reaped after the idle timeout | `provisional` sets `Call.is_ringing` |
+| Offer in a PRACK | Sent as an answer, and its 200 was not rewritten | The proxy remembers which dialogs have an offer in a 1xx |
+| A CANCEL crosses a re-INVITE's 200 | The answer counted as a repeat | The offer is kept for an answer with its via-branch |
+| A new fork names a detached leg's endpoint | No audio | A dialog's first answer claims the endpoint |
+
+Options that were not built:
+
+- One flag. Without `provisional`, "no `final` yet" would give every call of an unchanged proxy the hold timeout.
+- Replaying the stored SDP for a 200 without one. The module needs `read_sdp_pv` for that, which then applies to every command and
+  replaces a whole multipart body. A `delete` with a flag would end the call on an older relay; a `query` is harmless there.
+- Restoring a confirmed fork unconditionally, or within a time limit. If its BYE's `delete` was lost, its port may be another call's. The
+  update now yields to the holder. A test showed that the existing restoration by via-branch could detach a newer call too.
+
+Erasing the loser was not enough: its retransmitted 200 would create the fork again and take the media. Deleted tags are remembered.
+
 ## Speed
 
 The target is 23,000 offer + answer + delete cycles per second. I guessed that one thread would nearly do it.

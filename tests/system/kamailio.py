@@ -11,9 +11,11 @@ CONFIG_PATH = Path(__file__).parents[2] / "examples/kamailio.cfg"
 PROXY_PORT = 5060
 
 
-def make_rtpengine_scenario(engine_count: int, engine_capacity: int, relay_thread_count: int = 1) -> str:
+def make_rtpengine_scenario(engine_count: int, engine_capacity: int, relay_thread_count: int = 1,
+                            relay_config: str = "") -> str:
     return (f"[cluster]\nengine_type = 'rtpengine'\nengines = {engine_count}\nengine_capacity = {engine_capacity}\n"
-            f"relay_threads = {relay_thread_count}\nborder_controllers = 1\n[traffic]\ncalls = 0\n")
+            f"relay_threads = {relay_thread_count}\nborder_controllers = 1\nrelay_config = '''{relay_config}'''\n"
+            "[traffic]\ncalls = 0\n")
 
 
 @contextmanager

@@ -14,6 +14,8 @@ from lab import Cluster
 PCMU, PCMA = 0, 8
 TIMEOUT_S = 3
 RTP_PORTS = itertools.count(10000, 2)
+BOUNDARY = "part"
+LOCATION_PART = f"\r\n--{BOUNDARY}\r\nContent-Type: application/pidf+xml\r\n\r\n<presence/>\r\n--{BOUNDARY}--\r\n"
 
 
 @dataclass
@@ -28,7 +30,7 @@ class Message:
 
     def get_media_endpoint(self) -> tuple[str, int] | None:
         match = re.search(r"c=IN IP4 (\S+).*m=audio (\d+)", self.text, re.DOTALL)
-        return (match[1], int(match[2])) if match else None
+        return (match[1], int(match[2])) if match and match[2] != "0" else None
 
 
 class RtpEndpoint:
@@ -92,8 +94,13 @@ class Phone:
                  f"m=audio {self.media.socket.getsockname()[1]} RTP/AVP {self.media.payload_type}", *attributes]
         return "\r\n".join(lines) + "\r\n"
 
+    def make_multipart_body(self) -> str:
+        return f"--{BOUNDARY}\r\nContent-Type: application/sdp\r\n\r\n{self.make_sdp()}{LOCATION_PART}"
+
     def send_message(self, lines: list[str], sdp: str) -> None:
-        lines += [f"Contact: <{self.make_uri()}>", "Content-Type: application/sdp"][:2 if sdp else 1]
+        content_type = f"multipart/mixed;boundary={BOUNDARY}" if sdp.startswith("--") else "application/sdp"
+        # Like some devices, this sends Content-Type with an empty body too.
+        lines += [f"Contact: <{self.make_uri()}>", f"Content-Type: {content_type}"]
         self.socket.send("\r\n".join([*lines, f"Content-Length: {len(sdp)}", "", sdp]).encode())
 
     def send_request(self, method: str, sdp: str = "", continues_transaction: bool = False) -> None:

@@ -1,5 +1,6 @@
 """Call flows through Kamailio with the example configuration, real relays, and rtpengine behind the agent."""
 
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -7,9 +8,10 @@ import pytest
 
 from kamailio import make_rtpengine_scenario, run_kamailio
 from lab import Cluster, parse_endpoint, wait_until
-from phone import PCMA, Message, Phone, RtpEndpoint
+from phone import LOCATION_PART, PCMA, Message, Phone, RtpEndpoint
 
 ENGINE_CAPACITY = 4
+IDLE_TIMEOUT_S, MAX_REAP_DELAY_S = 2, 3.5
 # examples/kamailio.cfg forks a call for "group" to this port too.
 FORK_PORT = 5072
 # The largest positive sample.
@@ -37,6 +39,24 @@ def connect_call(caller: Phone, callee: Phone, user: str = "phone") -> tuple[Pho
     return caller, callee
 
 
+def connect_late_offer_call(caller: Phone, callee: Phone, user: str = "phone") -> tuple[Phone, Phone]:
+    caller.start_call(callee.make_uri(user), sdp="")
+    callee.receive_request("INVITE")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", caller.make_sdp())
+    callee.receive_request("ACK")
+    return caller, callee
+
+
+def start_forked_call(cluster: Cluster) -> tuple[Phone, Phone, Phone]:
+    caller, *forks = Phone(cluster), Phone(cluster), Phone(cluster, FORK_PORT)
+    caller.start_call(forks[0].make_uri("group"))
+    for fork in forks:
+        fork.receive_request("INVITE")
+    return caller, forks[0], forks[1]
+
+
 def send_reinvite(offerer: Phone, answerer: Phone, *attributes: str) -> Message:
     offerer.send_request("INVITE", offerer.make_sdp(*attributes))
     return answerer.receive_request("INVITE")
@@ -52,12 +72,16 @@ def check_transcoding(pcmu_endpoint: RtpEndpoint, pcma_endpoint: RtpEndpoint) ->
     assert pcma_endpoint.is_heard_by(pcmu_endpoint, PCMA_PAYLOAD, PCMU_PAYLOAD)
 
 
-def end_call(cluster: Cluster, sender: Phone, receiver: Phone) -> None:
-    call_count = cluster.get_status()["call_count"]
+def end_dialog(sender: Phone, receiver: Phone) -> None:
     sender.send_request("BYE")
     receiver.receive_request("BYE")
     receiver.send_response(200)
     sender.receive_response(200, "BYE")
+
+
+def end_call(cluster: Cluster, sender: Phone, receiver: Phone) -> None:
+    call_count = cluster.get_status()["call_count"]
+    end_dialog(sender, receiver)
     wait_until(lambda: cluster.get_status()["call_count"] == call_count - 1, "the relay has deleted the call")
 
 
@@ -110,23 +134,91 @@ def test_late_offer_that_a_prack_answers(cluster: Cluster) -> None:
     check_audio(caller, callee)
 
 
+def test_offer_in_a_prack(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    invite = callee.receive_request("INVITE")
+    callee.send_response(183, callee.make_sdp())
+    caller.store_dialog(caller.receive_response(183), "To")
+    for phone in (caller, callee):
+        phone.media = RtpEndpoint(cluster, relay_endpoint=phone.media.relay_endpoint)
+    caller.send_request("PRACK", caller.make_sdp())
+    callee.receive_request("PRACK")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200, "PRACK")
+    callee.request = invite
+    callee.send_response(200)
+    caller.receive_message("SIP/2.0 200 .*CSeq: 1 INVITE")
+    check_audio(caller, callee)
+
+
 def test_late_offer(cluster: Cluster) -> None:
+    phones = connect_late_offer_call(Phone(cluster), Phone(cluster))
+    check_audio(*phones)
+    end_call(cluster, *phones)
+
+
+def test_late_offer_keeps_its_priority_and_does_not_bypass_a_full_group(cluster: Cluster) -> None:
+    for _ in range(ENGINE_CAPACITY):
+        connect_call(Phone(cluster), Phone(cluster))
+    check_audio(*connect_late_offer_call(Phone(cluster), Phone(cluster), "112"))
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), sdp="")
     callee.receive_request("INVITE")
     callee.send_response(200, callee.make_sdp())
-    caller.receive_response(200)
-    caller.send_request("ACK", caller.make_sdp())
-    callee.receive_request("ACK")
+    assert "m=audio 0 " in caller.receive_response(200).text
+
+
+def test_multipart_bodies(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), caller.make_multipart_body())
+    assert callee.receive_request("INVITE").text.endswith(LOCATION_PART)
+    callee.send_response(200, callee.make_multipart_body())
+    assert caller.receive_response(200).text.endswith(LOCATION_PART)
     check_audio(caller, callee)
-    end_call(cluster, caller, callee)
+
+
+@pytest.mark.parametrize("is_bye_from_caller", [True, False])
+def test_bye_for_one_of_two_accepted_forks_keeps_the_other(cluster: Cluster, is_bye_from_caller: bool) -> None:
+    caller, winner, loser = start_forked_call(cluster)
+    winning_response = accept_invite(caller, winner)
+    accept_invite(caller, loser)
+    end_dialog(*((caller, loser) if is_bye_from_caller else (loser, caller)))
+    check_audio(caller, winner)
+    caller.store_dialog(winning_response, "To")
+    end_call(cluster, caller, winner)
+
+
+def test_final_response_without_sdp_connects_its_fork(cluster: Cluster) -> None:
+    caller, winner, loser = start_forked_call(cluster)
+    for fork in (winner, loser):
+        fork.send_response(183, fork.make_sdp())
+        caller.receive_response(183)
+    winner.send_response(200)
+    caller.receive_response(200)
+    check_audio(caller, winner)
+    end_call(cluster, caller, winner)
+
+
+def test_idle_timeout_starts_with_the_final_response(start_cluster: Callable[..., Cluster]) -> None:
+    scenario = make_rtpengine_scenario(2, ENGINE_CAPACITY, relay_config=f"[calls]\nidle_timeout_s={IDLE_TIMEOUT_S}")
+    cluster = start_cluster(scenario, network="xdp", has_client=True)
+    with run_kamailio(cluster):
+        caller, callee = Phone(cluster), Phone(cluster)
+        caller.start_call(callee.make_uri())
+        callee.receive_request("INVITE")
+        callee.send_response(183, callee.make_sdp())
+        caller.receive_response(183)
+        time.sleep(IDLE_TIMEOUT_S + MAX_REAP_DELAY_S)
+        callee.send_response(200)
+        caller.receive_response(200)
+        check_audio(caller, callee)
+        wait_until(lambda: cluster.get_status()["call_count"] == 0, "the relay has reaped the silent call")
 
 
 def test_answering_fork_replaces_the_fork_with_early_media(cluster: Cluster) -> None:
-    caller, ringing_fork, answering_fork = Phone(cluster), Phone(cluster), Phone(cluster, FORK_PORT)
-    caller.start_call(ringing_fork.make_uri("group"))
-    invite = ringing_fork.receive_request("INVITE")
-    answering_fork.receive_request("INVITE")
+    caller, ringing_fork, answering_fork = start_forked_call(cluster)
+    invite = ringing_fork.request
     ringing_fork.send_response(183, ringing_fork.make_sdp())
     caller.receive_response(183)
     assert ringing_fork.media.is_heard_by(caller.media)
