@@ -51,8 +51,8 @@ class Dataplane {
   void set_lease(Epoch epoch, TimePoint deadline);
   // Returns the earliest of the workers' latest poll times. An idle worker polls every kMaxWorkerSleep.
   TimePoint get_progress_time() const;
-  // Returns whether a round trip over the media link completed within media_link_timeout. Time during which the
-  // workers were stalled does not count.
+  // Returns whether a round trip over the media link completed within media_link_timeout, and no transmit queue
+  // has been blocked for that long. Time during which the workers were stalled does not count.
   bool is_media_link_up() const;
   Counters get_counters() const;
 

@@ -26,7 +26,8 @@ void LinkMonitor::check_link() {
   const Duration timeout = context_.config.media_link_timeout;
   const Duration request_interval = timeout / kRequestRoundsPerTimeout;
   const bool is_up = silence_ < timeout;
-  context_.shared.is_media_link_up = is_up;
+  // Round trips test only this worker's transmit queue.
+  context_.shared.is_media_link_up = is_up && context_.shared.port.get_transmit_stall_duration() < timeout;
   // A longer interval means that this worker was stalled.
   silence_ += std::min(context_.now - check_time_, 2 * kMaxWorkerSleep);
   check_time_ = context_.now;

@@ -1,4 +1,5 @@
-// Judges the media link by round trips, so that it detects a failure in either direction.
+// Judges the media link by round trips, so that it detects a failure in either direction, and by the progress of
+// every transmit queue.
 #pragma once
 
 #include "dataplane/neighbor_table.hpp"

@@ -37,7 +37,8 @@ class Queue {
   // Empties the batch without transmitting.
   virtual void discard_frames() = 0;
 
-  // Blocks until a frame arrives, wake() is called or `timeout` passes. A wake() before the call is not lost.
+  // Blocks until a frame arrives, wake() is called or `timeout` passes. A wake() before the call is not lost. It
+  // may return earlier while transmitted frames wait for the device.
   virtual void wait_for_frames(Duration timeout) = 0;
   virtual void wake() = 0;
 
@@ -74,6 +75,9 @@ class Port {
   virtual Queue& get_queue(std::size_t index) = 0;
   // May be called from any thread.
   virtual PortCounters get_counters() const { return {}; }
+  // Returns the longest time for which the device has now refused the waiting frames of one queue. May be called from
+  // any thread.
+  virtual Duration get_transmit_stall_duration() const { return {}; }
 };
 
 }  // namespace pomona::port

@@ -109,6 +109,7 @@ class XdpQueue final : public Queue {
   }
 
   std::span<const MutableBytes> receive_frames() override {
+    transmitter_->service_ring();
     frames_.clear();
     for (XdpSocket& socket : sockets_) socket.receive_frames(frames_);
     if (arp_receiver_) arp_receiver_->receive_frames(frames_);
@@ -118,11 +119,15 @@ class XdpQueue final : public Queue {
   std::uint8_t* allocate_frame(std::size_t size) override { return transmitter_->allocate_frame(size); }
   void transmit_frames() override { transmitter_->transmit_frames(); }
   void discard_frames() override { transmitter_->discard_frames(); }
-  void wait_for_frames(Duration timeout) override { waiter_.wait_until_readable(epoll_.get(), timeout); }
+  void wait_for_frames(Duration timeout) override {
+    if (transmitter_->service_ring()) timeout = std::min(timeout, kTransmitRetryInterval);
+    waiter_.wait_until_readable(epoll_.get(), timeout);
+  }
   void wake() override { waiter_.wake(); }
   int get_descriptor() const override { return epoll_.get(); }
 
   bool is_zero_copy() const { return sockets_.front().is_zero_copy(); }
+  Duration get_stall_duration() const { return transmitter_->get_stall_duration(); }
 
   PortCounters get_counters() const {
     PortCounters counters{.transmit_drop_count = transmitter_->get_drop_count()};
@@ -154,6 +159,12 @@ class XdpPort final : public MultiQueuePort<XdpQueue> {
     program_.attach_to(interface);
     spdlog::info("event=xdp_port_opened interface={:?} device_queues={} queues={} zero_copy={}", interface.name,
                  interface.queue_count, config.queue_count, queues.front().is_zero_copy());
+  }
+
+  Duration get_transmit_stall_duration() const override {
+    Duration duration{};
+    for (const XdpQueue& queue : queues) duration = std::max(duration, queue.get_stall_duration());
+    return duration;
   }
 
  private:

@@ -113,7 +113,7 @@ std::uint8_t* XdpTransmitter::allocate_frame(std::size_t size) {
 }
 
 void XdpTransmitter::transmit_frames() {
-  if (is_marked_frame_unsent() && Clock::now() - mark_time_ > kMaxMarkAge) erase_unsent_frames();
+  service_ring();
   xsk_ring_prod& ring = socket_.transmit_ring_;
   std::uint32_t ring_index = 0;
   if (xsk_ring_prod__reserve(&ring, batch_.size(), &ring_index) != batch_.size()) {
@@ -125,9 +125,32 @@ void XdpTransmitter::transmit_frames() {
   batch_.clear();
   run_driver();
   reclaim_chunks();
-  if (is_marked_frame_unsent()) return;
-  marked_index_ = ring.cached_prod;
-  if (get_unsent_count() > 0) mark_time_ = Clock::now();
+  if (get_unsent_count() > 0) submit_time_ = Clock::now();
+}
+
+bool XdpTransmitter::service_ring() {
+  const std::uint32_t producer_index = socket_.transmit_ring_.cached_prod;
+  const std::uint32_t unsent_count = get_unsent_count();
+  if (unsent_count <= producer_index - marked_index_) {
+    marked_index_ = producer_index;
+    mark_time_ = submit_time_;
+  }
+  if (unsent_count == 0) {
+    stall_duration_.store({}, std::memory_order_relaxed);
+    return false;
+  }
+  const TimePoint now = Clock::now();
+  if (now - mark_time_ > kMaxMarkAge) erase_unsent_frames();
+  if (now < retry_time_) return true;
+  retry_time_ = now + kTransmitRetryInterval;
+  run_driver();
+  // Completions would not show progress: some drivers report them only once per quarter of the NIC's ring. Retries are
+  // counted instead of time, so that a stall of this thread adds nothing.
+  const std::uint32_t consumer_index = producer_index - get_unsent_count();
+  const bool has_progressed = std::exchange(consumer_index_, consumer_index) != consumer_index;
+  stall_duration_.store(has_progressed ? Duration::zero() : get_stall_duration() + kTransmitRetryInterval,
+                        std::memory_order_relaxed);
+  return true;
 }
 
 void XdpTransmitter::discard_frames() {
@@ -147,10 +170,6 @@ void XdpTransmitter::reclaim_chunks() {
 
 std::uint32_t XdpTransmitter::get_unsent_count() {
   return kTransmitChunkCount - xsk_prod_nb_free(&socket_.transmit_ring_, kTransmitChunkCount);
-}
-
-bool XdpTransmitter::is_marked_frame_unsent() {
-  return get_unsent_count() > socket_.transmit_ring_.cached_prod - marked_index_;
 }
 
 // In copy mode frames leave only inside the system call, at most 32 at a time.

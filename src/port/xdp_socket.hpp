@@ -17,6 +17,7 @@ namespace pomona::port {
 inline constexpr std::uint32_t kXdpBatchSize = 64;
 inline constexpr std::uint64_t kXdpChunkSize = 2048;
 inline constexpr std::uint32_t kTransmitChunkCount = 2048;
+inline constexpr Duration kTransmitRetryInterval = 5ms;
 
 // The frame memory of one device queue, shared by all sockets on it. Its first kTransmitChunkCount chunks belong to
 // the queue's XdpTransmitter.
@@ -72,15 +73,19 @@ class XdpTransmitter {
   std::uint8_t* allocate_frame(std::size_t size);
   void transmit_frames();
   void discard_frames();
+  // Expires and retries the submitted frames that the kernel has not taken, and leaves the batch alone. Returns whether
+  // there were any; it is then due again within kTransmitRetryInterval.
+  bool service_ring();
 
+  // These two are for any thread.
   std::uint64_t get_drop_count() const { return drop_count_; }
+  Duration get_stall_duration() const { return stall_duration_.load(std::memory_order_relaxed); }
 
  private:
   void reclaim_chunks();
   void run_driver();
   void erase_unsent_frames();
   std::uint32_t get_unsent_count();
-  bool is_marked_frame_unsent();
 
   XdpSocket& socket_;
   std::vector<std::uint64_t> free_offsets_;
@@ -88,6 +93,12 @@ class XdpTransmitter {
   // The ring's producer index at `mark_time_`. One mark at a time measures how long frames wait in the ring.
   std::uint32_t marked_index_ = 0;
   TimePoint mark_time_;
+  // Of the last batch that the kernel did not take at once.
+  TimePoint submit_time_;
+  TimePoint retry_time_;
+  // The ring's consumer index after the last retry.
+  std::uint32_t consumer_index_ = 0;
+  std::atomic<Duration> stall_duration_{};
   // The producer index at the last erase_unsent_frames.
   std::uint32_t erased_index_ = 0;
   // Takes the frames that are dropped because the driver holds every chunk.

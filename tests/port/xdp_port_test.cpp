@@ -117,6 +117,26 @@ TEST_F(XdpPortTest, DoesNotSendLaterWhatWaitedBehindAStalledLink) {
   EXPECT_EQ(receive_frames(host->get_queue(0), 1).at(0), build_relay_frame(to_host, 2));
 }
 
+// In copy mode, the kernel also transmits when it polls a socket that has received a frame.
+TEST_F(XdpPortTest, DoesNotSendLaterWhatWaitedWhileTheQueueWasIdle) {
+  const packet::EthernetHeader to_host{to_relay.source, to_relay.destination};
+  Queue& queue = relay->get_queue(0);
+  for (const bool is_sleeping : {true, false}) {
+    bridge.run_command("tc qdisc add dev host-port root tbf rate 1kbit burst 2000 limit 100mb");
+    send_frames(queue, std::vector(1000, build_relay_frame(to_host, 1)));
+    for (const TimePoint deadline = Clock::now() + 100ms; Clock::now() < deadline;) {
+      is_sleeping ? queue.wait_for_frames(deadline - Clock::now()) : static_cast<void>(queue.receive_frames());
+    }
+    bridge.run_command("tc qdisc delete dev host-port root");
+    receive_frames(host->get_queue(0), 1000, 100ms);
+    for (std::uint16_t index = 0; index < 64; ++index) {
+      send_frames(host->get_queue(0), {build_host_frame(to_relay, index * 2 * kSteeringBucketCount)});
+      ASSERT_EQ(receive_frames(queue, 1).size(), 1U);
+    }
+    EXPECT_EQ(receive_frames(host->get_queue(0), 1, 100ms).size(), 0U) << "is_sleeping " << is_sleeping;
+  }
+}
+
 TEST_F(XdpPortTest, ReopensAtOnce) {
   relay.reset();
   relay = bridge.open_port("relay", kVirtualAddress);
