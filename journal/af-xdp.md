@@ -47,6 +47,37 @@ lost none.
   full buffer would lose frames in every burst, so the port erases them once a marked frame has waited 20 ms.
 - Zero-copy mode has not been run: no available interface supports it.
 
+## Blocked queues and changed interfaces
+
+Four defects, found by reading. Each has a test on veth that failed before the fix.
+
+**Old frames left an idle queue.** The age check ran only in `transmit_frames`. In copy mode the kernel also transmits
+when it polls a socket (`xsk_poll`), so incoming frames released frames of any age: 64 arrived, 200 ms late, in the test. The
+check now also runs on receiving and before sleeping, and waiting frames limit the sleep to 5 ms. An empty ring needs no clock reading.
+
+**A hung queue other than worker 0's caused no handover.**
+
+| Signal | Assessment |
+|---|---|
+| No completion for outstanding chunks | Rejected. Some versions of `ice` complete a quarter of the NIC's ring at a time (`ICE_RING_QUARTER`), so a quiet, healthy queue looks hung |
+| **The ring's consumer index does not move, despite retries** | Needs frames that the kernel refuses, which is a real failure. It is late by the time that the NIC's ring takes to fill |
+
+Retries are counted, not time, so a stalled worker adds nothing. They also clear the report on a standby, which has nothing more to send.
+
+**`adopt_mac` needed a promiscuous interface, and nothing enabled it.** A packet socket's membership does, and ends with the
+process. The unit had to allow `AF_PACKET`. veth filters no MAC, so the test checks only the promiscuity count.
+
+**The interface was read once.** Added queues had no socket, and a recreated interface had none at all.
+
+| Option | Assessment |
+|---|---|
+| Rebind inside the process | Needs no standby, but every worker must give up its frames and sockets, and the MAC is copied into workers and heartbeats. Not built |
+| The `SIGTERM` path | Rejected. It exits when all peers are leaving too, or after 5 s, and one `ethtool` command on all hosts would lose every call |
+| **Leave, and exit only once the view lists only other relays** | The last listed relay stays until a restarted peer has taken over |
+
+A driver reload can also reset the channels and offloads. A restart would then fail in a loop, without the table, so the relay
+waits until the interface passes the start-up checks.
+
 ## Violations at the end of an impairment
 
 With binaries slowed by TSan, the end of an `impair` gave one misdelivered packet and about 1,380 sequence and timestamp violations. The

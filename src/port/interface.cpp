@@ -1,12 +1,12 @@
 #include "port/interface.hpp"
 
 #include <linux/ethtool.h>
+#include <linux/if_packet.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
 #include "packet/byte_order.hpp"
-#include "port/descriptor.hpp"
 
 namespace pomona::port {
 
@@ -31,6 +31,16 @@ Interface find_interface(const std::string& name) {
   check_system_call(ioctl(control.get(), SIOCETHTOOL, &request), operation);
   return {name, index, mac_address, std::max(channels.combined_count + channels.rx_count, 1U),
           (flags.data & ETH_FLAG_RXVLAN) != 0};
+}
+
+Descriptor enable_promiscuous_mode(const Interface& interface) {
+  const std::string operation =
+      fmt::format("make interface {:?} promiscuous (needs CAP_NET_RAW and AF_PACKET)", interface.name);
+  // With protocol 0 the socket receives no frames.
+  Descriptor holder(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), operation));
+  const packet_mreq request{.mr_ifindex = interface.index, .mr_type = PACKET_MR_PROMISC};
+  check_system_call(setsockopt(holder.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &request, sizeof(request)), operation);
+  return holder;
 }
 
 }  // namespace pomona::port

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "common/address.hpp"
+#include "port/descriptor.hpp"
 
 namespace pomona::port {
 
@@ -16,5 +17,8 @@ struct Interface {
 
 // Looks in the calling thread's network namespace. Throws std::system_error.
 Interface find_interface(const std::string& name);
+
+// The interface stays promiscuous until the result is closed. Throws std::system_error.
+Descriptor enable_promiscuous_mode(const Interface& interface);
 
 }  // namespace pomona::port

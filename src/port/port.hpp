@@ -5,6 +5,7 @@
 
 #include "common/address.hpp"
 #include "common/bytes.hpp"
+#include "common/result.hpp"
 #include "common/time.hpp"
 
 namespace pomona::port {
@@ -78,6 +79,9 @@ class Port {
   // Returns the longest time for which the device has now refused the waiting frames of one queue. May be called from
   // any thread.
   virtual Duration get_transmit_stall_duration() const { return {}; }
+  // Returns whether the interface has changed so that the port must be opened again, or the reason why that would
+  // fail. It can block, so workers must not call it.
+  virtual Result<bool> check_interface_change() const { return false; }
 };
 
 }  // namespace pomona::port

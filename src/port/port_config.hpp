@@ -29,7 +29,7 @@ struct PortConfig {
   // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port on UDP.
   std::size_t receive_buffer_size = kDefaultReceiveBufferSize;
 
-  // The owner sets these four; read_port_config does not.
+  // The owner sets these five; read_port_config does not.
   // Identifies the port in the segment's log, such as "relay-0".
   std::string name;
   // 1 to kSteeringBucketCount.
@@ -38,6 +38,8 @@ struct PortConfig {
   std::vector<AddressRange> local_addresses;
   // Makes an xdp port refuse an interface that strips VLAN tags.
   bool needs_vlan_tags = false;
+  // Keeps the interface of an xdp port promiscuous, so that the NIC admits frames for other MAC addresses.
+  bool is_promiscuous = false;
 
   // For PortType::segment.
   Endpoint segment;

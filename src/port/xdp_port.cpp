@@ -21,6 +21,20 @@ constexpr std::size_t kMinReceiveRingSize = 512;
 // The kernel releases a device queue some time after the process that used it has exited.
 constexpr Duration kBusyTimeout = 2s;
 
+Interface find_usable_interface(const PortConfig& config) {
+  Interface interface = find_interface(config.interface_name);
+  if (interface.queue_count < config.queue_count) {
+    throw std::runtime_error(
+        fmt::format("expected at least {} queues on interface {:?}, got {}; see ethtool --set-channels",
+                    config.queue_count, interface.name, interface.queue_count));
+  }
+  if (config.needs_vlan_tags && interface.strips_vlan_tags) {
+    throw std::runtime_error(
+        fmt::format("interface {0:?} strips VLAN tags; run: ethtool --offload {0} rxvlan off", interface.name));
+  }
+  return interface;
+}
+
 // The loaded xdp_steering.bpf.c. It is detached when this object is destroyed or the process ends.
 class SteeringProgram {
  public:
@@ -147,7 +161,7 @@ class XdpQueue final : public Queue {
 class XdpPort final : public MultiQueuePort<XdpQueue> {
  public:
   XdpPort(const PortConfig& config, const Interface& interface)
-      : MultiQueuePort(interface.mac_address), program_(config, interface) {
+      : MultiQueuePort(interface.mac_address), config_(config), interface_(interface), program_(config, interface) {
     const std::uint32_t ring_size = std::bit_floor(
         std::max(config.receive_buffer_size / kXdpChunkSize / interface.queue_count, kMinReceiveRingSize));
     // Enough chunks that a stalled queue with a full ring does not starve the others.
@@ -157,6 +171,7 @@ class XdpPort final : public MultiQueuePort<XdpQueue> {
       queues.emplace_back(index, interface, umems, ring_size, program_);
     }
     program_.attach_to(interface);
+    if (config.is_promiscuous) promiscuous_mode_.emplace(enable_promiscuous_mode(interface));
     spdlog::info("event=xdp_port_opened interface={:?} device_queues={} queues={} zero_copy={}", interface.name,
                  interface.queue_count, config.queue_count, queues.front().is_zero_copy());
   }
@@ -167,23 +182,27 @@ class XdpPort final : public MultiQueuePort<XdpQueue> {
     return duration;
   }
 
+  Result<bool> check_interface_change() const override {
+    try {
+      const Interface current = find_usable_interface(config_);
+      return current.index != interface_.index || current.queue_count != interface_.queue_count ||
+             current.mac_address != interface_.mac_address;
+    } catch (const std::runtime_error& error) {
+      return make_error("{}", error.what());
+    }
+  }
+
  private:
+  const PortConfig config_;
+  const Interface interface_;
   SteeringProgram program_;
+  std::optional<Descriptor> promiscuous_mode_;
 };
 
 }  // namespace
 
 std::unique_ptr<Port> open_xdp_port(const PortConfig& config) {
-  const Interface interface = find_interface(config.interface_name);
-  if (interface.queue_count < config.queue_count) {
-    throw std::runtime_error(
-        fmt::format("expected at least {} queues on interface {:?}, got {}; see ethtool --set-channels",
-                    config.queue_count, interface.name, interface.queue_count));
-  }
-  if (config.needs_vlan_tags && interface.strips_vlan_tags) {
-    throw std::runtime_error(
-        fmt::format("interface {0:?} strips VLAN tags; run: ethtool --offload {0} rxvlan off", interface.name));
-  }
+  const Interface interface = find_usable_interface(config);
   const TimePoint deadline = Clock::now() + kBusyTimeout;
   while (true) {
     try {

@@ -33,11 +33,17 @@ void run_relay(const std::string& config_path) {
     signal_number = signals.wait_for_signal(kWatchdogInterval);
     if (signal_number == SIGHUP) reload_config(relay, config_path);
     if (Clock::now() - kWatchdogInterval < relay.get_progress_time()) sd_notify(0, "WATCHDOG=1");
+    if (signal_number == 0 && relay.check_restart_due() &&
+        relay.leave_group(ExitCondition::unlisted, kWatchdogInterval)) {
+      throw std::runtime_error(
+          fmt::format("port.interface: {:?} has a new index, queue count or MAC address; the relay must be restarted",
+                      config.port.interface_name));
+    }
   }
 
   sd_notify(0, "STOPPING=1");
   spdlog::info("event=stopping");
-  if (!relay.leave_group(kLeaveTimeout)) spdlog::warn("event=handover_timeout");
+  if (!relay.leave_group(ExitCondition::no_dependent_peer, kLeaveTimeout)) spdlog::warn("event=handover_timeout");
 }
 
 }  // namespace

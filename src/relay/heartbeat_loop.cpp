@@ -96,11 +96,19 @@ void HeartbeatLoop::recover_group(api::ResponseHandler handler) {
   });
 }
 
-void HeartbeatLoop::leave_group(std::function<void()> handler) {
-  loop_.post_task([this, handler = std::move(handler)] {
+void HeartbeatLoop::leave_group(ExitCondition condition, std::function<void()> handler) {
+  loop_.post_task([this, condition, handler = std::move(handler)] {
     coordinator_.leave_group();
+    exit_condition_ = condition;
     leave_handler_ = handler;
   });
+}
+
+bool HeartbeatLoop::can_exit() const {
+  if (!coordinator_.can_exit()) return false;
+  if (exit_condition_ == ExitCondition::no_dependent_peer) return true;
+  const std::optional<failover::View> view = coordinator_.get_status().view;
+  return !view || (view->active != config_.self && !view->has_standby(config_.self));
 }
 
 TimePoint HeartbeatLoop::run_iteration() {
@@ -124,7 +132,7 @@ TimePoint HeartbeatLoop::run_iteration() {
   for (const failover::Notice& notice : effects.notices) log_notice(notice);
 
   if (now >= next_status_time_) publish_status(now);
-  if (leave_handler_ && coordinator_.can_exit()) std::exchange(leave_handler_, nullptr)();
+  if (leave_handler_ && can_exit()) std::exchange(leave_handler_, nullptr)();
   return effects.next_deadline;
 }
 

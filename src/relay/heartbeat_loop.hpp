@@ -10,6 +10,14 @@
 
 namespace pomona::relay {
 
+// When a relay that is leaving its group may exit.
+enum class ExitCondition : std::uint8_t {
+  // No peer depends on it, or none can replace it. In the second case the call table is lost.
+  no_dependent_peer,
+  // Also, the view lists only other relays. So the last holder of the table stays, even if all relays leave at once.
+  unlisted,
+};
+
 class HeartbeatLoop {
  public:
   // Called on the heartbeat thread. Neither may block.
@@ -36,8 +44,8 @@ class HeartbeatLoop {
   void post_config(const RelayConfig& config);
   void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler);
   void recover_group(api::ResponseHandler handler);
-  // Calls `handler` once no peer depends on this relay.
-  void leave_group(std::function<void()> handler);
+  // Calls `handler` once `condition` holds. A later call replaces both.
+  void leave_group(ExitCondition condition, std::function<void()> handler);
   TimePoint get_progress_time() const { return progress_time_.load(std::memory_order_relaxed); }
   failover::Status get_status() const { return status_.load(); }
 
@@ -47,6 +55,7 @@ class HeartbeatLoop {
   void handle_datagram(Bytes datagram);
   void update_health(TimePoint now);
   void publish_status(TimePoint now);
+  bool can_exit() const;
   // Returns the refusal, or nothing if the switchover has started.
   std::optional<control::Response> start_switchover(std::optional<RelayId> successor);
 
@@ -63,6 +72,7 @@ class HeartbeatLoop {
   Epoch epoch_{};
   failover::Health health_ = failover::Health::healthy;
   api::ResponseHandler switchover_handler_;
+  ExitCondition exit_condition_{};
   std::function<void()> leave_handler_;
   net::LogThrottle invalid_heartbeat_log_throttle_;
   TimePoint next_status_time_;

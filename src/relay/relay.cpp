@@ -104,11 +104,15 @@ Result<> Relay::reload_config(const RelayConfig& config) {
   return {};
 }
 
-bool Relay::leave_group(Duration timeout) {
+bool Relay::leave_group(ExitCondition condition, Duration timeout) {
   const auto promise = std::make_shared<std::promise<void>>();
   const std::future<void> future = promise->get_future();
-  heartbeat_.leave_group([promise] { promise->set_value(); });
+  heartbeat_.leave_group(condition, [promise] { promise->set_value(); });
   return future.wait_for(timeout) == std::future_status::ready;
+}
+
+bool Relay::check_restart_due() {
+  return interface_monitor_.check_restart_due(*port_, heartbeat_.get_status(), Clock::now());
 }
 
 TimePoint Relay::get_progress_time() const {

@@ -7,6 +7,7 @@
 #include "ng/service.hpp"
 #include "relay/control_loop.hpp"
 #include "relay/heartbeat_loop.hpp"
+#include "relay/interface_monitor.hpp"
 
 namespace pomona::relay {
 
@@ -17,8 +18,11 @@ class Relay final : private api::Backend {
 
   // Applies all of `config`, or none of it if a changed key needs a restart.
   Result<> reload_config(const RelayConfig& config);
-  // Hands over or has this relay evicted. Returns false if a peer still depends on it after `timeout`.
-  bool leave_group(Duration timeout);
+  // Hands over or has this relay evicted. Returns false if `condition` does not hold after `timeout`; the relay then
+  // goes on leaving.
+  bool leave_group(ExitCondition condition, Duration timeout);
+  // Returns whether only a new process can use the interface, and should start now. Call it periodically.
+  bool check_restart_due();
   // Returns the last time at which the slowest of the workers, the control thread and the heartbeat thread ran.
   TimePoint get_progress_time() const;
 
@@ -34,6 +38,7 @@ class Relay final : private api::Backend {
   // As of start-up.
   const RelayConfig config_;
   const std::unique_ptr<port::Port> port_;
+  InterfaceMonitor interface_monitor_;
   dataplane::Dataplane dataplane_;
   ControlLoop control_;
   HeartbeatLoop heartbeat_;

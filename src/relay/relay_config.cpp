@@ -119,6 +119,7 @@ void read_media(const Table& table, RelayConfig& config) {
   media.emits_udp_checksums = config.port.type != port::PortType::segment;
   config.port.name = format_relay_name(config.failover.self.relay);
   config.port.needs_vlan_tags = media.vlan_id != 0;
+  config.port.is_promiscuous = media.adopts_previous_mac;
   config.port.queue_count = table.get_integer<std::size_t>("workers", 1, {1, kSteeringBucketCount});
   config.worker_cpus = table.get_integers<std::uint16_t>("worker_cpus", {0, CPU_SETSIZE - 1});
   if (!config.worker_cpus.empty() && config.worker_cpus.size() != config.port.queue_count) {

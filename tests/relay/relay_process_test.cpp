@@ -1,4 +1,4 @@
-// Runs `pomona relay` as an operator would, on real etcd and a segment, without engines.
+// Runs `pomona relay` as an operator would, on real etcd and a segment or veth, without engines.
 #include <gmock/gmock.h>
 #include <sys/ptrace.h>
 
@@ -18,6 +18,7 @@
 #include "proto/engine.pb.h"
 #include "proto/heartbeat.pb.h"
 #include "proto/replication.pb.h"
+#include "tests/support/bridge_namespace.hpp"
 #include "tests/support/etcd_cluster.hpp"
 
 namespace pomona::relay {
@@ -49,17 +50,21 @@ class RelayProcessTest : public testing::Test {
     for (int id = 0; HasFailure() && id < 3; ++id) fmt::print("relay-{}:\n{}", id, read_log(id));
   }
 
+  virtual std::string format_port_keys(int id) {
+    return fmt::format("type = 'segment', segment = '{}', mac_address = '02:00:00:00:00:1{}'",
+                       to_string(segment.get_endpoint()), id);
+  }
+
   std::filesystem::path write_config(int id, int relay_count, int worker_count = 2) {
     const RelayProcess& relay = relays.at(id);
     std::string text = fmt::format(
         "id = {0}\nsecret_file = 'secret'\nlisten = {{heartbeat = '{1}', replication = '{2}', engines = '{3}'}}\n"
         "api = {{listen = '{4}', token_file = 'token'}}\netcd.endpoints = ['{5}']\n"
-        "port = {{type = 'segment', segment = '{6}', mac_address = '02:00:00:00:00:1{0}'}}\n"
-        "media = {{address = '198.18.0.1{0}/15', workers = {7}}}\n"
+        "port = {{{6}}}\nmedia = {{address = '198.18.0.1{0}/15', workers = {7}, adopt_mac = {8}}}\n"
         "virtual_endpoints = {{first_address = '198.18.1.1', address_count = 1}}\n"
         "[[groups]]\nid = 0\nsbc_prefixes = ['198.19.0.0/16']\n",
         id, relay.heartbeat, relay.replication, relay.engines, relay.api, etcd.get_client_urls()[0],
-        to_string(segment.get_endpoint()), worker_count);
+        format_port_keys(id), worker_count, adopts_mac);
     for (int peer = 0; peer < relay_count; ++peer) {
       if (peer == id) continue;
       text += fmt::format(
@@ -156,6 +161,7 @@ class RelayProcessTest : public testing::Test {
   const test::TemporaryDirectory directory;
   const std::string notify_path = directory.get_path() / "notify";
   std::string token = "token-0123456789abcdef";
+  bool adopts_mac = false;
   net::EventLoop loop;
   test::EtcdCluster etcd{1};
   lab::Segment segment{{.endpoint = test::allocate_loopback_endpoint()}};
@@ -276,6 +282,122 @@ TEST_F(RelayProcessTest, NotifiesServiceManager) {
     EXPECT_EQ(message, expected);
     EXPECT_EQ(send_request(0, "GET", "/v1/status").status, 200U);
   }
+}
+
+// A base class, so that the namespace exists before RelayProcessTest starts etcd.
+struct RelayNetwork {
+  RelayNetwork() {
+    if (bridge.is_available()) bridge.run_command("ip link set lo up");
+  }
+
+  test::BridgeNamespace bridge;
+};
+
+class XdpRelayProcessTest : protected RelayNetwork, public RelayProcessTest {
+ protected:
+  void SetUp() override {
+    if (!bridge.is_available()) GTEST_SKIP() << "AF_XDP and network namespaces need root";
+    RelayProcessTest::SetUp();
+    for (int id = 0; id < 3; ++id) {
+      bridge.add_interface(fmt::format("media{}", id), 4);
+      bridge.run_command(fmt::format("ethtool -L media{0}-port rx 2 tx 2 && ethtool -L media{0} rx 2 tx 2", id));
+    }
+  }
+
+  std::string format_port_keys(int id) override {
+    return fmt::format("type = 'xdp', interface = 'media{}', receive_buffer_mib = 1", id);
+  }
+
+  bool is_running(int id) { return !relays.at(id).process->poll_exit_code(); }
+
+  // Restarts each relay when it exits, as systemd does, until all have been restarted. Returns the id of the active.
+  int restart_exited_relays(int relay_count) {
+    std::vector<int> restart_counts(relay_count);
+    EXPECT_TRUE(wait_until([&] {
+      for (int id = 0; id < relay_count; ++id) {
+        if (is_running(id)) continue;
+        ++restart_counts[id];
+        start_relay(id, relay_count);
+      }
+      return std::ranges::count(restart_counts, 0) == 0;
+    }));
+    EXPECT_THAT(restart_counts, testing::Each(1));
+    return wait_for_active(relay_count - 1);
+  }
+
+  void expect_no_table_loss() {
+    for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), testing::Not(HasSubstr("table_lost")));
+  }
+};
+
+TEST_F(XdpRelayProcessTest, InterfaceIsPromiscuousWhileARelayWithAdoptMacRuns) {
+  const auto has_promiscuity = [](int id, int count) {
+    return std::system(fmt::format("ip -details link show media{} | grep -q 'promiscuity {}'", id, count).c_str()) == 0;
+  };
+  start_relay(0, 2);
+  adopts_mac = true;
+  start_relay(1, 2);
+  wait_for_active(1);
+  EXPECT_TRUE(has_promiscuity(0, 0));
+  EXPECT_TRUE(has_promiscuity(1, 1));
+  relays[1].process.reset();
+  EXPECT_TRUE(has_promiscuity(1, 0));
+}
+
+TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllQueueCountsChangeAtOnce) {
+  start_group(3);
+  bridge.run_command("for id in 0 1 2; do ethtool -L media$id rx 4 tx 4; done");
+  restart_exited_relays(3);
+  for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), HasSubstr("device_queues=4"));
+  expect_no_table_loss();
+}
+
+TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllInterfacesAreRecreatedAtOnce) {
+  start_group(2);
+  bridge.run_command("ip link delete media0 && ip link delete media1");
+  for (const char* name : {"media0", "media1"}) bridge.add_interface(name, 2);
+  restart_exited_relays(2);
+  expect_no_table_loss();
+}
+
+TEST_F(XdpRelayProcessTest, ActiveWithChangedMacExitsOnlyAfterAStandbyHasTakenOver) {
+  start_relay(0, 2);
+  const int active = wait_for_active(0);
+  bridge.run_command(fmt::format("ip link set media{} address 02:00:00:00:00:99", active));
+  ASSERT_TRUE(wait_for_log(active, "event=interface_changed"));
+  // Longer than the handover timeout of SIGTERM.
+  EXPECT_FALSE(test::run_until(
+      loop, [&] { return !is_running(active); }, 6s));
+  start_relay(1 - active, 2);
+  ASSERT_TRUE(wait_until([&] { return !is_running(active); }));
+  EXPECT_EQ(relays[active].process->wait_for_exit(), 1);
+  EXPECT_EQ(wait_for_active(0), 1 - active);
+  expect_no_table_loss();
+}
+
+TEST_F(XdpRelayProcessTest, SigtermEndsTheWaitForAStandby) {
+  start_group(1);
+  bridge.run_command("ethtool -L media0 rx 4");
+  ASSERT_TRUE(wait_for_log(0, "event=interface_changed"));
+  relays[0].process->send_signal(SIGTERM);
+  EXPECT_EQ(relays[0].process->wait_for_exit(), 0);
+}
+
+TEST_F(XdpRelayProcessTest, StandbyExitsOnlyWhenItsRecreatedInterfaceIsUsable) {
+  const int standby = 1 - start_group(2);
+  const std::string name = fmt::format("media{}", standby);
+  bridge.run_command("ip link delete " + name);
+  ASSERT_TRUE(wait_for_log(standby, "event=interface_unusable .*No such device"));
+  bridge.add_interface(name, 1);
+  ASSERT_TRUE(wait_for_log(standby, "event=interface_unusable .*expected at least 2 queues"));
+  EXPECT_TRUE(is_running(standby));
+  EXPECT_THAT(read_log(standby), testing::Not(HasSubstr("event=interface_changed")));
+  bridge.run_command("ip link delete " + name);
+  bridge.add_interface(name, 2);
+  ASSERT_TRUE(wait_until([&] { return !is_running(standby); }));
+  start_relay(standby, 2);
+  wait_for_active(1);
+  expect_no_table_loss();
 }
 
 }  // namespace

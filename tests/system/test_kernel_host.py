@@ -14,7 +14,7 @@ from typing import Any
 import pytest
 
 from kamailio import make_rtpengine_scenario
-from lab import Cluster, call_in_namespace, open_socket, parse_endpoint, wait_until
+from lab import Cluster, call_in_namespace, get_process_state, open_socket, parse_endpoint, wait_until
 from phone import RtpEndpoint
 
 BRIDGE_NAME = "media"
@@ -48,6 +48,24 @@ def test_echo_survives_an_engine_crash(cluster: Cluster) -> None:
     call = create_call(cluster, "echo", {endpoint: {}})
     assert endpoint.is_heard_by(endpoint)
     cluster.apply_fault("kill", call["engine"].replace("-", ":"))
+    assert endpoint.is_heard_by(endpoint)
+
+
+def test_call_survives_a_mac_change_on_all_relays_at_once(cluster: Cluster) -> None:
+    endpoint = RtpEndpoint(cluster)
+    create_call(cluster, "echo", {endpoint: {}})
+    assert endpoint.is_heard_by(endpoint)
+    pids: dict[int, int] = {}
+    for index, relay in enumerate(cluster.description["relays"]):
+        pids[index] = relay["pid"]
+        subprocess.run(["nsenter", "--net", "--target", str(relay["pid"]), "ip", "link", "set", relay["name"],
+                        "address", f"02:99:00:00:00:0{index}"], check=True)
+    while pids:
+        wait_until(lambda: "Z" in map(get_process_state, pids.values()), "a relay has exited")
+        index = next(index for index, pid in pids.items() if get_process_state(pid) == "Z")
+        cluster.apply_fault("restart", f"relay:{index}")
+        del pids[index]
+    wait_until(lambda: len(cluster.get_status()["standbys"]) == 2, "all relays have rejoined")
     assert endpoint.is_heard_by(endpoint)
 
 

@@ -1,0 +1,37 @@
+// Decides when a relay restarts because its interface has changed (journal/af-xdp.md).
+#pragma once
+
+#include <utility>
+
+#include "failover/status.hpp"
+#include "net/logging.hpp"
+#include "port/port.hpp"
+
+namespace pomona::relay {
+
+class InterfaceMonitor {
+ public:
+  // Call it periodically. Once true, the result stays true, because a relay cannot stop leaving its group.
+  bool check_restart_due(const port::Port& port, const failover::Status& status, TimePoint now) {
+    if (is_restart_due_) return true;
+    const bool is_group_complete = status.view && status.view->standbys.size() >= status.peers.size();
+    if (is_group_complete) rejoin_deadline_ = now + kRejoinTimeout;
+
+    const Result<bool> has_changed = port.check_interface_change();
+    const std::string previous_error = std::exchange(error_, has_changed ? "" : has_changed.error());
+    if (!has_changed && error_ != previous_error) spdlog::error("event=interface_unusable reason={:?}", error_);
+    is_restart_due_ = has_changed.value_or(false) && (is_group_complete || now >= rejoin_deadline_);
+    if (is_restart_due_) spdlog::warn("event=interface_changed");
+    return is_restart_due_;
+  }
+
+ private:
+  // How long a restart waits for a peer that has left the view, so that the relays of a group restart one at a time.
+  static constexpr Duration kRejoinTimeout = 10s;
+
+  TimePoint rejoin_deadline_ = TimePoint::min();
+  std::string error_;
+  bool is_restart_due_ = false;
+};
+
+}  // namespace pomona::relay
