@@ -1,6 +1,7 @@
 // Decides when a relay restarts because its interface has changed (journal/af-xdp.md).
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "failover/status.hpp"
@@ -20,12 +21,20 @@ class InterfaceMonitor {
     const Result<bool> has_changed = port.check_interface_change();
     const std::string previous_error = std::exchange(error_, has_changed ? "" : has_changed.error());
     if (!has_changed && error_ != previous_error) spdlog::error("event=interface_unusable reason={:?}", error_);
-    is_restart_due_ = has_changed.value_or(false) && (is_group_complete || now >= rejoin_deadline_);
+    is_restart_due_ = has_changed.value_or(false) && (is_group_complete || now >= rejoin_deadline_) &&
+                      (status.role != failover::Role::active || has_successor(status));
     if (is_restart_due_) spdlog::warn("event=interface_changed");
     return is_restart_due_;
   }
 
  private:
+  // A relay that is leaving would hand over to a less healthy standby too.
+  static bool has_successor(const failover::Status& status) {
+    return std::ranges::any_of(status.peers, [&](const failover::PeerStatus& peer) {
+      return peer.is_reachable && peer.health >= status.health && status.view->has_standby(peer.member);
+    });
+  }
+
   // How long a restart waits for a peer that has left the view, so that the relays of a group restart one at a time.
   static constexpr Duration kRejoinTimeout = 10s;
 

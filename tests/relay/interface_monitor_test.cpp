@@ -42,6 +42,16 @@ TEST_F(InterfaceMonitorTest, StopsWaitingForAPeerAfterTheTimeout) {
   EXPECT_TRUE(check_restart_due(1, 10s));
 }
 
+TEST_F(InterfaceMonitorTest, ActiveWaitsForAStandbyThatIsAsHealthy) {
+  failover::Status status{.role = failover::Role::active,
+                          .view = failover::View{.standbys = std::vector<failover::Member>(1)},
+                          .peers = {{.is_reachable = true, .health = failover::Health::no_media}}};
+  port.has_changed = true;
+  EXPECT_FALSE(monitor.check_restart_due(port, status, {}));
+  status.peers[0].health = failover::Health::healthy;
+  EXPECT_TRUE(monitor.check_restart_due(port, status, {}));
+}
+
 TEST_F(InterfaceMonitorTest, RestartStaysDueAfterTheChangeIsReverted) {
   port.has_changed = true;
   EXPECT_TRUE(check_restart_due(2, 0s));
