@@ -68,7 +68,8 @@ replaced, and start-up time: the constructor waits, because a rolling restart mo
 
 A failed load also stayed cached while calls that named it overlapped, so installing the file never helped. Retrying only failures
 would have cached a half-copied file in the same way. So every result expires after a second, and the disk thread compares the
-file's inode, size and change time before it shares the samples. A new call thus waits for that thread even if its file is playing.
+file's inode, size and change time before it shares the samples. At first a new call waited for that thread even if its file was playing, and so behind any other file's load.
+It now gets loaded samples at once, and the check serves later calls.
 
 ## Calls that rtpengine has lost
 

@@ -59,12 +59,22 @@ Result<SharedSamples> PromptCache::get_samples(const std::string& name) {
   stat((directory_ / name).c_str(), &status);
   const FileVersion version{status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
   if (SharedSamples samples = find_samples(name, version)) return samples;
-  return load_prompt(directory_, name).map([&](Samples loaded) {
-    auto samples = std::make_shared<const Samples>(std::move(loaded));
-    const std::scoped_lock lock(mutex_);
-    entries_[name] = {version, samples};
-    return samples;
+  Result<SharedSamples> samples = load_prompt(directory_, name).map([](Samples loaded) {
+    return std::make_shared<const Samples>(std::move(loaded));
   });
+  const std::scoped_lock lock(mutex_);
+  if (samples) {
+    entries_[name] = {version, *samples};
+  } else {
+    entries_.erase(name);
+  }
+  return samples;
+}
+
+SharedSamples PromptCache::get_loaded_samples(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(name);
+  return entry != entries_.end() ? entry->second.samples.lock() : nullptr;
 }
 
 SharedSamples PromptCache::find_samples(const std::string& name, const FileVersion& version) {

@@ -15,13 +15,15 @@ using SharedSamples = std::shared_ptr<const Samples>;
 // Reads the file `name` in `directory`, at any sample rate and channel count. `name` may not name another directory.
 Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name);
 
-// Shares the samples of a file for as long as something holds them and the file is unchanged. Its functions wait for
-// the disk, and may be called from several threads at once.
+// Shares the samples of a file for as long as something holds them and the file is unchanged. Its functions may be
+// called from several threads at once. All but get_loaded_samples wait for the disk.
 class PromptCache {
  public:
   explicit PromptCache(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   Result<SharedSamples> get_samples(const std::string& name);
+  // Returns the latest result of get_samples if something still holds it, and otherwise null.
+  SharedSamples get_loaded_samples(const std::string& name);
   // Returns the samples of the largest files, which are the slowest to load, until they take `max_size` bytes or more.
   std::vector<SharedSamples> get_largest_files(std::size_t max_size, const std::stop_token& stop_token);
 

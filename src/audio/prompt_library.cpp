@@ -52,6 +52,13 @@ std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name,
 
   prompts_[name] = prompt = std::make_shared<Prompt>();
   prompt->request_time = now;
+  prompt->samples = cache_->get_loaded_samples(name);
+  if (prompt->samples) {
+    // The disk thread may be busy with another file, so its check for a change serves only later calls.
+    prompt->is_loaded = true;
+    std::ignore = disk_thread_.post_task([name, cache = cache_] { std::ignore = cache->get_samples(name); });
+    return prompt;
+  }
   const auto finish_loading = [prompt, name](const Result<SharedSamples>& samples) {
     if (samples) {
       prompt->samples = *samples;

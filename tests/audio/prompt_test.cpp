@@ -63,17 +63,22 @@ TEST_F(PromptTest, GivesAReplacedFileOnlyToNewCalls) {
   audio::PromptPlayer old_player = start_player("menu.wav");
   write_tone("menu.wav", 1000, 2s);
   now += 1s;
+  // This call starts the check for a change.
+  start_player("menu.wav");
+  now += 1s;
   audio::PromptPlayer new_player = start_player("menu.wav");
   EXPECT_NEAR(measure_frame(old_player), 500, 20);
   EXPECT_NEAR(measure_frame(new_player), 1000, 20);
 }
 
-TEST_F(PromptTest, ResumesALongFileWithinHalfTheRepinDeadline) {
-  write_tone("music.wav", 500, 3min, 44100);
+TEST_F(PromptTest, PreloadedFileDoesNotWaitForTheDiskThread) {
+  write_tone("music.wav", 500, 10s, 44100);
   library.emplace(directory.get_path(), disk_thread);
-  const TimePoint start_time = Clock::now();
-  audio::PromptPlayer player = start_player("music.wav", 2min);
-  EXPECT_LT(to_milliseconds(Clock::now() - start_time), 150);
+  std::promise<void> release;
+  ASSERT_TRUE(disk_thread.post_task([future = release.get_future().share()] { future.wait(); }));
+  EXPECT_TRUE(library->get_prompt("music.wav", now)->is_loaded);
+  release.set_value();
+  audio::PromptPlayer player = start_player("music.wav", 5s);
   EXPECT_NEAR(measure_frame(player), 500, 20);
 }
 
