@@ -101,6 +101,10 @@ std::optional<CallSession::Match> CallSession::find_dialog(const Command& comman
   });
 }
 
+bool CallSession::has_fork(const std::string& via_branch) const {
+  return !via_branch.empty() && std::ranges::count(state_.branches(), via_branch, &proto::Branch::via_branch) > 0;
+}
+
 // A response may be retransmitted after its dialog has ended, when its endpoint may belong to another call.
 Result<> CallSession::check_not_deleted(const Command& command) const {
   for (const std::string& tag : state_.deleted_tags()) {
@@ -117,7 +121,10 @@ Result<CallSession::Match> CallSession::select_offer_branch(const Command& comma
     return from_index == 1 || branch.via_branch() == command.via_branch;
   });
   if (existing) return *existing;
-  if (const Result<> result = check_not_deleted(command); !result) return tl::make_unexpected(result.error());
+  const bool names_new_fork = !command.via_branch.empty() && !has_fork(command.via_branch) &&
+                              std::ranges::count(state_.deleted_via_branches(), command.via_branch) == 0;
+  if (const Result<> result = check_not_deleted(command); !result && !names_new_fork)
+    return tl::make_unexpected(result.error());
 
   // A fork shares one tag with an earlier branch, and that side keeps its leg.
   const auto sibling = find_branch([&](const proto::Branch& branch, int from_index) {
@@ -127,6 +134,7 @@ Result<CallSession::Match> CallSession::select_offer_branch(const Command& comma
   if (!sibling && !state_.branches().empty()) {
     return make_error("from-tag: {:?} is not a party of the existing call {:?}", command.from_tag, call_.id());
   }
+  sdp::erase_elements(*state_.mutable_deleted_tags(), [&](const std::string& tag) { return tag == command.from_tag; });
   const Match match{state_.add_branches(), sibling ? sibling->from_index : 0};
   match.branch->add_parties()->set_tag(match.from_index == 0 ? command.from_tag : command.to_tag);
   match.branch->add_parties()->set_tag(match.from_index == 0 ? command.to_tag : command.from_tag);
@@ -343,7 +351,9 @@ CallSession::DeleteEffect CallSession::end_dialog(const Command& command) {
     std::ranges::for_each(*call_.mutable_legs(), disconnect_leg);
   }
   auto& branches = *state_.mutable_branches();
+  const std::string via_branch = ended->branch->via_branch();
   branches.erase(std::ranges::find_if(branches, [&](const proto::Branch& branch) { return &branch == ended->branch; }));
+  if (!via_branch.empty() && !has_fork(via_branch)) state_.add_deleted_via_branches(via_branch);
   return DeleteEffect::updates_call;
 }
 
@@ -354,9 +364,13 @@ CallSession::DeleteEffect CallSession::delete_branches(const Command& command, i
     return branch.parties(peer_index).tag() == command.to_tag;
   };
   const auto has_via_branch = [&](const proto::Branch& branch) { return branch.via_branch() == command.via_branch; };
-  const bool names_fork = !command.via_branch.empty() && std::ranges::any_of(state_.branches(), has_via_branch);
+  const bool names_fork = has_fork(command.via_branch);
   if (command.to_tag.empty()) {
     if (!names_fork) return DeleteEffect::deletes_call;
+    for (const proto::Branch& branch : branches) {
+      const std::string& tag = branch.parties(peer_index).tag();
+      if (has_via_branch(branch) && !tag.empty()) state_.add_deleted_tags(tag);
+    }
     sdp::erase_elements(branches, has_via_branch);
   } else if (sdp::erase_elements(branches, has_to_tag) > 0) {
     state_.add_deleted_tags(command.to_tag);
@@ -369,7 +383,7 @@ CallSession::DeleteEffect CallSession::delete_branches(const Command& command, i
   }
   if (state_.branches().empty()) return DeleteEffect::deletes_call;
 
-  const bool ends_fork = names_fork && std::ranges::none_of(state_.branches(), has_via_branch);
+  const bool ends_fork = names_fork && !has_fork(command.via_branch);
   if (ends_fork) state_.add_deleted_via_branches(command.via_branch);
   const proto::Branch& remaining = *get_connected_branch();
   if (remaining.parties(peer_index).tag() != connected_tag) {

@@ -59,6 +59,7 @@ class CallSession {
   void connect_branch(const proto::Branch* branch);
   // Connects a branch whose endpoints the current command has not signaled.
   void restore_branch(const proto::Branch* branch);
+  bool has_fork(const std::string& via_branch) const;
   Result<> check_not_deleted(const Command& command) const;
   std::string infer_from_tag(const Command& command);
   bool is_rejection(const proto::Party& offerer, const Command& command) const;

@@ -115,6 +115,20 @@ TEST_F(Dialog, RepeatedOldAnswerDoesNotAnswerTheSameSidesReinvite) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
 }
 
+TEST_F(Dialog, LateOfferOfADeletedForkNeedsANewViaBranch) {
+  for (const char* to_tag : {"", "b"}) {
+    SCOPED_TRACE(to_tag);
+    send_offer({"b", "a", "via-1"}, make_sdp(5000));
+    send_offer({"c", "a", "via-2"}, make_sdp(6000));
+    send_command("delete", {"a", to_tag, "via-1"});
+    EXPECT_EQ(send_command("offer", {"b", "a", "via-1"}, make_sdp(5000)).at("result"), "error");
+    send_offer({"b", "a", "via-3"}, make_sdp(5002));
+    send_answer({"b", "a", "ack"}, make_sdp(4000));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(5002, 4000));
+    send_command("delete", {"a"});
+  }
+}
+
 TEST_F(Dialog, AnswerInAnAckHasItsOwnViaBranch) {
   send_offer({"a", "", "invite"}, make_sdp(4000));
   send_answer({"a", "b", "invite"}, make_sdp(5000));
