@@ -391,3 +391,36 @@ And a kill within 100 ms of the stale session is still reported wrongly.
 the commit adds no test for the excluded ones. Splitting less is not always stricter (990 violations before, 988 now), because of an older defect:
 **`meets_deadline` accepts a gap that starts long before the fault.** An outage from 400 ms before a relay kill to 40 ms after it passes both versions.
 The audit's checker allows 100 ms there. None of this is fixed yet.
+
+## The repetition at `60d6aa7`
+
+On a 32-vCPU guest. I had written none of the code. The seeds were chosen in advance, and each ran once, one at a time. All four passed.
+
+| Run | Steal time, CPU-seconds | Requests | RTP packets | Relay kill | Engine kill | Violations |
+|---|---|---|---|---|---|---|
+| Seed 901 | 3.1 | 37,039 | 739,173 | 24 ms | 42 ms | None |
+| Seed 902 | 2.9 | 36,409 | 760,784 | 24 ms | 44 ms | None |
+| Seed 903 | 0.3 | 35,391 | 718,492 | 45 ms | 32 ms | None |
+| `--pauses`, seed 9 | 0.2 | 14,752 | 304,143 | | | None |
+
+Three incidents had gaps above 100 ms, all within their limits: `cut_active_to_segment`, 184 to 204 ms, and the 300 ms outages `segment_pause`, 305 to 310 ms, and `segment_restart`, 447 to 463 ms.
+The longest gap during the random pauses was 10.6 s, which that mode allows. With so little steal time, these runs neither repeat nor explain the failure of seed 802.
+
+The checker judges P1 to P6 on the recorded traffic. It does not judge:
+
+- P3 at 12 M packets/s or for the last of 120,000 calls, since background calls are scaled and not judged.
+- P5 at the engines and relays, and P6 as the engines see it. Epochs come from the client's frames. The total load is the relay's own report, and the independent sum covers only the client's calls.
+- The priority of teardowns in a full request queue.
+- That a late heartbeat or one lost link causes no takeover, since those incidents allow a gap of 500 ms. So does `forged_epochs`.
+- Operation without a guard, the default idle timeout, and the other exclusions in docs/guarantees.md.
+- ng forks, AF_XDP and the agent: each ng call has one pair of tags, the relays use the segment, and the engines are the lab's. So most changes since `7c83a67` are outside the audit.
+
+### Test changes since `7c83a67`
+
+No assertion was removed, and `tests/audit` is unchanged. Two changes are less strict:
+
+- **`phone.py` skips SDP with port 0.** A test of a refused late offer needs that, but it applies to every SIP test. Such SDP used to fail "the virtual endpoint changed" in an established call.
+  Now the phone keeps its old endpoint, so a wrongly rejected stream in a re-INVITE passes if the relay still forwards.
+- **`ng_dialog_fuzzer.cpp` no longer combines `codec-mask-all` with `codec-strip-PCMU`.** It gained `final` and `provisional`, and its invariants are the same.
+
+The test of `PomonaPacketLoss` is stricter, as the alert must now add two reasons to fire. The other edits move code or add cases.
