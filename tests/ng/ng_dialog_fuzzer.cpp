@@ -11,14 +11,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   constexpr std::array kFormats = {"0", "8 0 13\na=sendonly", "96 9\na=rtpmap:96 opus/48000/2\na=rtcp-mux",
                                    "18 101\na=rtpmap:101 telephone-event/8000\na=rtcp:9"};
   constexpr std::array kFlags = {"", "codec-mask-all", "codec-transcode-PCMA", "codec-strip-PCMU"};
-  constexpr std::array kSecondFlags = {"", "final", "codec-transcode-PCMA", "provisional"};
+  constexpr std::array kResponseFlags = {"", "final", "", "provisional"};
   test::Proxy proxy;
   using TagPair = std::pair<std::string, std::string>;
   // The from-tag and to-tag of each offer that no later command can have replaced or rejected.
   std::set<TagPair> current_offers;
   // The remote ports after each dialog's last answer, by its sorted tags.
   std::map<TagPair, std::vector<std::uint32_t>> answered_ports;
-  for (; size >= 2; data += 2, size -= 2) {
+  for (; size >= 3; data += 3, size -= 3) {
     const test::DialogKeys keys{kTags[data[0] >> 2 & 3], kTags[data[0] >> 4 & 3], kTags[data[0] >> 6]};
     const std::string_view command = kCommands[data[0] & 3];
     const int variant = data[1] >> 6;
@@ -26,7 +26,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::string sdp = test::make_sdp(port, kFormats[data[1] & 3], variant == 1 ? "0.0.0.0" : "198.18.0.10");
     const auto previous_ports = proxy.get_remote_ports();
     const auto reply = proxy.send_command(
-        command, keys, sdp, {{"flags", boost::json::array{kFlags[data[1] >> 2 & 3], kSecondFlags[data[1] >> 4 & 3]}}});
+        command, keys, sdp,
+        {{"flags",
+          boost::json::array{kFlags[data[1] >> 2 & 3], kFlags[data[1] >> 4 & 3], kResponseFlags[data[2] & 3]}}});
     check_invariant(reply.at("result") == "ok" || proxy.get_remote_ports() == previous_ports,
                     "an error changes no leg");
     const TagPair tags{keys.from_tag, keys.to_tag};

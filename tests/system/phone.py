@@ -30,7 +30,7 @@ class Message:
 
     def get_media_endpoint(self) -> tuple[str, int] | None:
         match = re.search(r"c=IN IP4 (\S+).*m=audio (\d+)", self.text, re.DOTALL)
-        return (match[1], int(match[2])) if match and match[2] != "0" else None
+        return (match[1], int(match[2])) if match else None
 
 
 class RtpEndpoint:
@@ -82,6 +82,7 @@ class Phone:
         self.call_id = uuid.uuid4().hex
         self.remote_party = self.remote_target = self.via = ""
         self.routes: list[str] = []
+        self.expects_declined_media = False
         self.sequence_number = 0
         self.request = Message("")
         self.received_texts: set[str] = set()
@@ -127,7 +128,7 @@ class Phone:
                 break
         self.received_texts.add(text)
         message = Message(text)
-        if endpoint := message.get_media_endpoint():
+        if not self.expects_declined_media and (endpoint := message.get_media_endpoint()):
             assert endpoint[0] != self.address, "the SDP was not rewritten"
             assert self.media.relay_endpoint in (None, endpoint), "the virtual endpoint changed"
             self.media.relay_endpoint = endpoint

@@ -166,6 +166,7 @@ def test_late_offer_keeps_its_priority_and_does_not_bypass_a_full_group(cluster:
     caller.start_call(callee.make_uri(), sdp="")
     callee.receive_request("INVITE")
     callee.send_response(200, callee.make_sdp())
+    caller.expects_declined_media = True
     assert "m=audio 0 " in caller.receive_response(200).text
 
 
