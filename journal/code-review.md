@@ -176,3 +176,19 @@ fence time before the previous lease has expired; and a stall between the timest
 - If the control thread stalls inside an HTTP handler, that API thread's connections wait with it, `/healthz` included.
 - After a backward step of the wall clock, a datagram that is older than the step looks newer by that much. Only the lab's segment uses those times.
 - The duplicate detector reported one pair since 739c1e2, two file headers. It stopped after 591 of 883 files.
+
+## Reading for what the tests cannot show
+
+The simulation, the audit and the random schedules had nearly stopped finding defects. So five readers who had written none of the code each took one area, and looked only for concrete sequences
+that mocked I/O and a lab of minutes do not produce: real SIP flows, NICs, DNS, rtpengine and reinstallation. They reported 25, and a reading of the fixes found 7 more.
+
+| Area | Most serious | Details |
+|---|---|---|
+| ng and the Kamailio example | A retransmitted 200 answered a pending re-INVITE; a BYE to a losing fork ended the call; multipart bodies were not anchored | [ng.md](ng.md) |
+| Agent and prompts | A lost call's audio could reach the call that got its rtpengine port | [agent.md](agent.md) |
+| AF_XDP | Old frames left an idle ring; `adopt_mac` needed a promiscuous NIC; a changed interface was never reopened | [af-xdp.md](af-xdp.md) |
+| Deployment | The guide left etcd's election timeout at 1 s, which only the lab shortened. Losing the host of the active and etcd's leader then breaks P3 | The guide's test checks the setting, but kills no whole host |
+| Guard and DNS | One absent interface left every port unfiltered; a slow name server canceled every new connection to etcd | Both fixed |
+
+Two remain as limits. After a full restart with an empty etcd, only the guard knows the highest epoch, and an operator must reset it. Raising the epoch until probes pass would
+do that automatically, but any filter that blocks the virtual IPs would then cause endless epoch changes. And a MAC is adopted for one epoch only.

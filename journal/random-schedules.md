@@ -146,3 +146,10 @@ Schedules 1 to 50 and those five ran once each, two at a time on 16 vCPUs each. 
 | 45 | 51 | 12 gaps over 100 ms, and 18 lost digits | In a burst of setups at 2.3 M packets/s; not traced |
 
 An earlier round at `161e95b`, beside builds and a simulation, was stopped after eight schedules. Schedule 2 failed in it: from its start, before any fault, packets took up to 537 ms or were lost.
+
+## Schedules 201 to 282
+
+Two at a time on 16 vCPUs each. At `61fd7a5`, schedules 39, 45 and 201 to 240 ran once each, and **41 of 42 passed**. Schedule 218 lost packets of 5,837 streams 3 s after its last fault,
+when a sender of the lab stalled for 74 ms and the segment dropped old datagrams; no relay logged anything. At `bdd4992`, 218 and 241 to 282 except 281 all passed.
+
+The checker's rule for stale sessions now also requires that the session gets no media that was sent after its start.

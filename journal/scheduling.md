@@ -158,4 +158,20 @@ itself, through anchors for all the late streams. So a real-time task took part 
 
 The overload does not sustain itself. But the second row has the signature of those failures, and delivery falls far below the worker's remaining capacity. The likely reason is that the queue grows beyond
 300 ms, after which the worker drops engine audio as stale. Dropping early would keep the queue short and spread the loss over all streams. It needs each frame's queueing time, which ports do not report,
-and it would still lose half the packets. It is not built.
+and it would still lose half the packets.
+
+I built that twice, and removed both. The task now takes its share of random periods of 4 to 12 ms, for 2 s. Each cell has one or two runs, as M packets/s delivered and the worst gap in ms:
+
+| Variant | 85% taken | 92% taken |
+|---|---|---|
+| A full ring drops new datagrams (kept) | 0.90, 434; 1.01, 453 | 0.22, 1,892; 0.33, 1,617 |
+| The worker discards batches older than 200 ms (`ec61d0d`) | 1.24, 315; 1.12, 444; it never discarded | 0.01, 1,986 |
+| The same at 100 ms | 0.23, 1,291; 0.70, 860 | 0.00, 2,013 |
+| The ring skips datagrams older than 150 ms, unread (`0a046e3`) | 0.99, 419 | 0.43, 780 |
+| The same at 50 ms | 0.92, 357 | 0.44, 1,094; 0.29, 1,421 |
+
+I had assumed that discarding is much cheaper than forwarding. But most of a frame's cost is fetching it, so a starved worker spent all its time on frames that it then dropped.
+The ring's own drop costs it nothing. Skipping unread datagrams helps only below about a tenth of a core, where over 80% of the packets are lost anyway, and it would
+lose the late packets of an ordinary stall. AF_XDP has no such long queue: its 16,384 frames last 300 ms only below 55,000 packets/s.
+
+The experiment did show that `PomonaPacketLoss` ignored these drops. It now counts them.

@@ -134,6 +134,49 @@ Quiet machine, 15 s of `steady_state`, alternating:
 
 I feared that polling or pinning provokes steal time. Switched within one run, it was 0.68 CPU-seconds with neither, 0.68 with polling, 0.67 with pinning and 0.76 with both.
 
+## Real-time priorities
+
+A trace of the control threads showed that most of the slowest setups began with a wake-up of the active, after which every step took three times as long, as with a cold cache.
+The lab runs everything at one `SCHED_RR` priority, which ignores the relay's nice value, so a thread that wakes often has to move. Variants were switched every 300 ms within runs of 54 s at 12 M packets/s,
+on an idle host. Rows compare within one block only.
+
+| Control threads | Setup p99, µs | Note |
+|---|---|---|
+| As before | 866 / 722 | |
+| Sleeps of at most 50 µs | 935 / 722 | I had blamed the standbys' wake-ups, but they sleep because the active is late |
+| Polling for 8 ms after an entry instead of 1 | 832 / 684 | |
+| As before | 808 / 675 | |
+| Never sleeping, under the default policy | 5,446 / 4,150 | Every real-time thread preempts it |
+| As before | 749 / 659 / 717 | |
+| One priority higher | 582 / 546 / 599 | |
+| Also polling for 8 ms | 607 / 515 / 544 | |
+| Also pinned | 555 / 629 / 549 | One p99.9 of 19 ms |
+
+A trace of run-queue waits also showed **pinned workers waiting 2 to 10 ms** behind the lab's other threads, over 30 times in 95 s, and not among the main waits once they had the higher priority.
+So `bdd4992` raised both. On a separate machine, four alternating runs of 60 s gave a setup p99 of 0.77 / 0.69 / 0.69 / 0.64 ms against 0.90 / 0.85 / 0.81 / 0.80.
+
+**That was an idle host, and the full set was worse.** Seeds 1 to 3 at `1ac89e1`, each run once:
+
+| Scenario | Result | Steal time, CPU-seconds |
+|---|---|---|
+| `pocatel_full_rate` | Passed. Relay crash 23.4 / 22.4 / 23.3 ms, pause 23.2 / 23.3 / 22.7, engine crash 43.8 / 42.1 / 42.3; at most 2.79 cores and 218 MiB | 12 / 0 / 1 |
+| `bridged_full_rate` | **Load not generated, with gaps of 212 ms** / passed / passed. Loss 947 / 5.8 / 6.5 per million | 32 / 2 / 16 |
+| `setup_rate` | Passed. p99 **13.2** / 2.6 / 2.6 ms | 0 / 0 / 1 |
+| `steady_state` | **8 gaps of up to 124 ms** / passed / passed. Loss 26 / 4.8 / 14 per million; p99.9 3.4 / 3.9 / 3.1 ms; setup p99 0.81 / 0.77 / 0.69 ms | 14 / 37 / 6 |
+| One worker | 13.1 / 11.2 / 13.9 M packets/s | |
+
+Four alternating runs then compared the change under `bridged_full_rate`, which leaves few CPUs idle:
+
+| | Before (`61fd7a5`) | Both raised (`60d6aa7`) |
+|---|---|---|
+| Setup p99, ms | 3.6 / 5.3 / 1.6 / 1.6 | 19.3 / 14.6 / 9.3 / 8.0 |
+| Worst gap, ms | 58 / 73 / 12 / 17 | **216** / 99 / 54 / 48 |
+| Steal time, CPU-seconds | 15 / 16 / 0 / 1 | 14 / 22 / 6 / 19 |
+| `setup_rate` p99, ms | 4.7 / 2.7 / 2.5 / 2.8 | **12.2** / 2.6 / 2.2 / 2.3 |
+
+The steal time differs, but the first two pairs have about the same. A raised thread's `sched_yield` yields to nobody, so three polling threads took 2.7 CPUs from the lab when it had none to spare.
+A thread that stays on one CPU at 90% may also push that CPU over the kernel's real-time limit. I traced neither. The control thread has its old priority again.
+
 ## CPU
 
 Two alternating runs per row:

@@ -226,3 +226,6 @@ The small case was all waiting: the peers dialed again only after their retry de
 to them (`43110b4`). The large cases are bound by the new relay's control thread; its largest named costs are index insertions (18%) and
 page faults (15%). Going by the lab's restart schedule,
 ending the old process and reaching `started` take 45 to 90 ms together, and about 220 ms at ten times the peak.
+
+A later profile had no entry above 11%. Passing each snapshot chunk's commands on at once, instead of a window's, gave a mean of 309 ms against 316 over ten restarts each;
+also reusing the parser's arena gave 296. Single restarts took 271 to 383 ms, so neither was kept.
