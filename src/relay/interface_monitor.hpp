@@ -21,9 +21,10 @@ class InterfaceMonitor {
     const Result<bool> has_changed = port.check_interface_change();
     const std::string previous_error = std::exchange(error_, has_changed ? "" : has_changed.error());
     if (!has_changed && error_ != previous_error) spdlog::error("event=interface_unusable reason={:?}", error_);
-    is_restart_due_ = has_changed.value_or(false) && (is_group_complete || now >= rejoin_deadline_) &&
+    const bool had_changed = std::exchange(has_changed_, has_changed.value_or(false));
+    if (has_changed_ && !had_changed) spdlog::warn("event=interface_changed");
+    is_restart_due_ = has_changed_ && (is_group_complete || now >= rejoin_deadline_) &&
                       (status.role != failover::Role::active || has_successor(status));
-    if (is_restart_due_) spdlog::warn("event=interface_changed");
     return is_restart_due_;
   }
 
@@ -40,6 +41,7 @@ class InterfaceMonitor {
 
   TimePoint rejoin_deadline_ = TimePoint::min();
   std::string error_;
+  bool has_changed_ = false;
   bool is_restart_due_ = false;
 };
 
