@@ -175,7 +175,11 @@ Four alternating runs then compared the change under `bridged_full_rate`, which 
 | `setup_rate` p99, ms | 4.7 / 2.7 / 2.5 / 2.8 | **12.2** / 2.6 / 2.2 / 2.3 |
 
 The steal time differs, but the first two pairs have about the same. A raised thread's `sched_yield` yields to nobody, so three polling threads took 2.7 CPUs from the lab when it had none to spare.
-A thread that stays on one CPU at 90% may also push that CPU over the kernel's real-time limit. I traced neither. The control thread has its old priority again.
+A thread that stays on one CPU at 90% may also push that CPU over the kernel's real-time limit. I traced neither.
+
+`0a75f4c` raised only the pinned workers. Its four alternating runs met a host that took up to 548 CPU-seconds per run, and both versions failed under that. In the runs with under 10,
+the worst gap was 7 to 26 ms before, and 34 and 76 ms after. That shows no gain, so **all priorities are as before**. That machine's kernel had logged `RT throttling activated`
+with the old priorities too, so some stalls that I attribute to the host may be the lab's own use of `SCHED_RR`. That is the next thing to trace.
 
 ## CPU
 

@@ -15,15 +15,12 @@ enum class Priority : std::uint8_t {
   real_time,
 };
 
-// LimitRTPRIO of the systemd unit.
-constexpr int kRealTimePriority = 10;
-
 bool set_thread_priority(Priority priority) {
   if (priority == Priority::high) {
     // A process that was started with a higher priority keeps it.
     return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
   }
-  const sched_param parameters{.sched_priority = kRealTimePriority};
+  const sched_param parameters{.sched_priority = 10};
   return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
@@ -40,14 +37,6 @@ void pin_worker(std::jthread& thread, std::uint16_t cpu) {
   CPU_SET(cpu, &cpus);
   if (pthread_setaffinity_np(thread.native_handle(), sizeof(cpus), &cpus) != 0) {
     throw std::runtime_error(fmt::format("media.worker_cpus: CPU {} is not available to this process", cpu));
-  }
-  // A real-time policy ignores the nice value, and this thread cannot leave a CPU that one of equal priority occupies.
-  // See journal/setup-latency.md.
-  int policy = 0;
-  sched_param parameters{};
-  pthread_getschedparam(thread.native_handle(), &policy, &parameters);
-  if (parameters.sched_priority > 0 && parameters.sched_priority + 1 < kRealTimePriority) {
-    pthread_setschedprio(thread.native_handle(), parameters.sched_priority + 1);
   }
 }
 

@@ -139,24 +139,6 @@ def test_unavailable_worker_cpu_fails_the_start(cluster: Cluster) -> None:
     assert result.returncode == 1 and "media.worker_cpus: CPU 1023 is not available" in result.stderr
 
 
-def test_pinned_worker_preempts_other_real_time_threads(cluster: Cluster, start_process: StartProcess) -> None:
-    pid = cluster.description["relays"][-1]["pid"]
-    if os.sched_getscheduler(pid) != os.SCHED_RR:
-        pytest.skip("the lab uses SCHED_RR only with the privilege and 8 cores")
-    command = stop_process(pid, signal.SIGKILL)
-    config_path = Path(command[-1])
-    cpu = max(os.sched_getaffinity(0))
-    config_path.write_text(config_path.read_text().replace("workers = 1\n", f"worker_cpus = [{cpu}]\n"))
-    tasks = Path(f"/proc/{start_process(['chrt', '--rr', '1', *command]).pid}/task")
-
-    def get_priorities() -> set[tuple[str, int]]:
-        return {((task / "comm").read_text().strip(), os.sched_getparam(int(task.name)).sched_priority)
-                for task in tasks.iterdir()}
-
-    wait_until(lambda: get_priorities() >= {("control", 1), ("worker-0", 2), ("heartbeat", 10)},
-               "the threads have their priorities")
-
-
 def test_lab_listens_on_loopback_only(cluster: Cluster) -> None:
     pids = [*cluster.list_pids(), cluster.description["pid"]]
     lines = subprocess.check_output(["ss", "--listening", "--numeric", "--processes", "-tu"], text=True).splitlines()
