@@ -65,7 +65,15 @@ def test_call_survives_a_mac_change_on_all_relays_at_once(cluster: Cluster) -> N
         index = next(index for index, pid in pids.items() if get_process_state(pid) == "Z")
         cluster.apply_fault("restart", f"relay:{index}")
         del pids[index]
-    wait_until(lambda: len(cluster.get_status()["standbys"]) == 2, "all relays have rejoined")
+
+    def have_relays_rejoined() -> bool:
+        try:
+            return len(cluster.get_status()["standbys"]) == 2
+        except AssertionError:
+            # The relay that was restarted last may not listen yet.
+            return False
+
+    wait_until(have_relays_rejoined, "all relays have rejoined")
     assert endpoint.is_heard_by(endpoint)
 
 
