@@ -69,8 +69,10 @@ def test_call_survives_a_mac_change_on_all_relays_at_once(cluster: Cluster) -> N
     def have_relays_rejoined() -> bool:
         try:
             return len(cluster.get_status()["standbys"]) == 2
-        except AssertionError:
-            # The relay that was restarted last may not listen yet.
+        except AssertionError as error:
+            # These codes mean that the relay that was restarted last does not listen yet.
+            if not any(f"curl: ({code})" in str(error) for code in (7, 52, 56)):
+                raise
             return False
 
     wait_until(have_relays_rejoined, "all relays have rejoined")
