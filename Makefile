@@ -11,7 +11,7 @@ FUZZ_SECONDS ?= 600
 
 .NOTPARALLEL:
 .PHONY: build dependencies configure build-all test-dependencies test unit-test system-test mutation-test \
-  sanitize-address sanitize-thread fuzz demo package install lint format
+  debian-kernel-test sanitize-address sanitize-thread fuzz demo package install lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
@@ -35,12 +35,19 @@ unit-test: test-dependencies build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($(CORE_COUNT) + 1) / 2 )) $(CTEST_OPTIONS)
 	@grep -h -A1 ': Skipped$$' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log || true
 
-# Each test starts a whole cluster and checks real deadlines, so they run one at a time.
+# Each test starts a whole cluster and checks real deadlines, so each gets eight cores of its own.
 system-test: test-dependencies build
-	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin $(PYTHON) -m pytest -ra --durations=5 tests/system tests/audit
+	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
+	  -p cpu_partition --numprocesses auto --dist loadgroup tests/system tests/audit
 
 mutation-test: dependencies
 	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations
+
+# Needs root.
+debian-kernel-test: build-all
+	tools/run-on-debian-kernel sh -ec \
+	  "$(BUILD_DIRECTORY)/tests/port/port_test --gtest_filter='*Xdp*:EmulatedNic*'; \
+	   $(BUILD_DIRECTORY)/tests/dataplane/dataplane_test --gtest_filter='*KernelForwarding*'"
 
 sanitize-address: SANITIZERS = address,undefined
 sanitize-thread: SANITIZERS = thread

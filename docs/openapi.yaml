@@ -276,10 +276,23 @@ components:
         codec: {enum: [PCMU, PCMA, G722, G729, AMR-WB, opus]}
         payload_type: {type: integer, minimum: 0, maximum: 127}
         dtmf_payload_type: {type: integer, minimum: 0, maximum: 127}
+        format_parameters: {type: string, maxLength: 256}
+        other_codecs: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Codec"}}
+        sent_codecs: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Codec"}}
         ptime_ms: {type: integer, minimum: 5, maximum: 120}
         direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
         rtcp_mux: {type: boolean}
         shares_endpoint: {type: boolean}
+    Codec:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string, examples: [PCMA, telephone-event]}
+        payload_type: {type: integer, minimum: 0, maximum: 127}
+        clock_rate: {type: integer, minimum: 1000, maximum: 192000}
+        channel_count: {type: integer, minimum: 0, maximum: 255}
+        format_parameters: {type: string}
     Service:
       type: object
       additionalProperties: false
@@ -315,6 +328,17 @@ components:
         request_order: {type: integer}
         age_ms: {type: integer}
         engine_error: {type: string, description: Present while the call has no audio because its engine refuses it.}
+        recordings:
+          type: array
+          description: The files of a call that is or was recorded, oldest first. Each is on the host of its engine.
+          maxItems: 256
+          items:
+            type: object
+            additionalProperties: false
+            required: [engine, path]
+            properties:
+              engine: {type: string}
+              path: {type: string}
     Leg:
       type: object
       additionalProperties: false
@@ -327,6 +351,9 @@ components:
         codec: {type: string}
         payload_type: {type: integer}
         dtmf_payload_type: {type: integer}
+        format_parameters: {type: string}
+        other_codecs: {type: array, items: {$ref: "#/components/schemas/Codec"}}
+        sent_codecs: {type: array, items: {$ref: "#/components/schemas/Codec"}}
         ptime_ms: {type: integer}
         direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
         rtcp_mux: {type: boolean}
@@ -361,9 +388,35 @@ components:
         standbys: {type: array, items: {type: string}}
         joining: {type: array, items: {type: string}}
         arbiter_reachable: {type: boolean}
+        voters: {type: array, items: {$ref: "#/components/schemas/Voter"}}
+        quorum: {$ref: "#/components/schemas/Quorum"}
         engines: {type: array, items: {$ref: "#/components/schemas/Engine"}}
         counters: {type: object, additionalProperties: {type: integer}, description: Totals since the relay started.}
         failovers: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Voter:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        state: {enum: [voting, joining, unreachable], description: A joining voter answers but has no vote yet.}
+        control_reachable: {type: boolean}
+        media_reachable: {type: boolean}
+        round_trip_ms: {type: number}
+    Quorum:
+      type: object
+      additionalProperties: false
+      properties:
+        has_quorum: {type: boolean, description: A majority of the voters answers this relay.}
+        tolerated_voter_failures: {type: integer, description: Answering voters beyond a majority.}
+        survives:
+          type: object
+          description: Whether the group would have an active after each failure. A host is one control address.
+          additionalProperties: false
+          properties:
+            active: {type: boolean}
+            active_and_etcd: {type: boolean}
+            any_host: {type: boolean}
+            control_network: {type: boolean}
     Engine:
       type: object
       additionalProperties: false
@@ -385,7 +438,7 @@ components:
       required: [type, time, epoch, subject, cause, call_count, duration_ms]
       properties:
         type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_unpinned,
-                      call_failed]}
+                      call_failed, merge]}
         time: {type: string, format: date-time}
         epoch: {type: integer}
         subject: {type: string, description: The call identifier or engine name.}
@@ -407,6 +460,7 @@ components:
       properties:
         code:
           enum: [invalid, too_large, unauthorized, forbidden, unknown_path, not_found, conflict, deleted,
-                 version_mismatch, wrong_group, not_active, no_standby, no_capacity, no_ports, overloaded, internal]
+                 version_mismatch, wrong_group, not_active, no_standby, no_capacity, no_ports, engine_refused,
+                 overloaded, internal]
         error: {type: string, description: Names the field and the value at fault.}
         owner: {$ref: "#/components/schemas/Group"}

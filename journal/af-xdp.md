@@ -1,5 +1,7 @@
 # The AF_XDP port
 
+The XDP port has replaced this design; see [kernel-lease.md](kernel-lease.md). The sections on changed interfaces and on the lab still apply.
+
 ## Steering
 
 A leg belongs to one worker, chosen by destination port, but the NIC chooses a queue by its own hash, and an AF_XDP

@@ -1,5 +1,8 @@
 # An unmodified rtpengine as an engine
 
+The capacity check, the queries for lost calls and the pool of prepared calls below have since been replaced: see
+[agent-kernel-path.md](agent-kernel-path.md) and [agent-capacity.md](agent-capacity.md).
+
 ## Problem
 
 When an rtpengine fails, its calls must have audio on the survivors within 300 ms, detection included. rtpengine needs an

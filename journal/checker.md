@@ -40,7 +40,8 @@ fell into the next one. The phase is now part of the schedule, and both tests pa
 
 - A segment thread can deliver a frame that passed the guard just before an announcement after frames of the new epoch. A
   plain "older epoch after newer" rule would count it; a plain grace period would hide a zombie's first 50 ms. The rule
-  also uses the tag's send time and the order on the stream itself.
+  also uses the tag's send time and the order on the stream itself. This excuse was later removed: see
+  [wider-faults.md](wider-faults.md).
 - A media thread can read a packet after an acknowledgment that the packet preceded. A replaced leg therefore stays valid
   until the receive queue has been seen empty.
 - A packet that `impair` reorders is still the next one if it is a stream's first. This gave 3 false misses of a 50 ms

@@ -192,3 +192,117 @@ that mocked I/O and a lab of minutes do not produce: real SIP flows, NICs, DNS, 
 
 Two remain as limits. After a full restart with an empty etcd, only the guard knows the highest epoch, and an operator must reset it. Raising the epoch until probes pass would
 do that automatically, but any filter that blocks the virtual IPs would then cause endless epoch changes. And a MAC is adopted for one epoch only.
+
+## The changes after fba855c
+
+A reader who had written none of them read `src/failover`, `src/witness`, `src/ng`, the relay's threads, the multipath links, the cluster secret and the
+Kamailio example, and the differences in `src/api` and `src/sdp`, up to e123608.
+
+### Defects
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| An ng request starved while switchovers came faster than the drain interval. Its reply was ready only after its relay had handed over, so it was forwarded and waited again | 200 switchovers in a row: a 3 s timeout on both networks. 60 did not show it | A switchover starts two drain intervals and 50 ms after the previous one. 200 in a row lost nothing on either network |
+| A state file that could not be opened, locked or written ended the witness's process, which may be an agent with calls | `UnusableStateFileAffectsOnlyItsOwnGroup` aborted | That voter is silent until its state is stored. Catching the exception alone would have let the next reply carry an unstored promise |
+| A replayed heartbeat extended a dead active's grant, and made a dead relay look alive | No takeover within 16 ms | A grant counts from the receipt of the sender's newest request, which is later than the sending of every older one |
+
+For the first, refusing the second switchover would have made every script retry. Answering at the handover would overtake packets.
+
+Two are open:
+
+- **A merge that finds no copy trusts the wall clock.** A late copy corrects the group time only forward. With wall clocks up to an hour apart, 2 of 60 seeds of
+  `chaotic_restart` broke P4, one with a timestamp step of 900 s; `all_relay_restart` passed 60 of 60. A step back would have to precede the merge of the copy,
+  and move the deadlines of tombstones and quarantined ports with it.
+- A witness answers at a request's source address. Whoever has captured a heartbeat can direct replies, one per replay, at another host.
+
+### Altered tests
+
+The changes to the checkers, the fault generators and the tests of failover, continuity, fencing and the system were read. The names of all tests were compared, to find removed ones.
+The replacements in the unit tests of `ng` were checked only by their names and their authors' reasons.
+
+| Change | Verdict |
+|---|---|
+| A replay could delay a takeover to 30 ms instead of 16 | **Weaker. Restored**, by the fix above |
+| The ng switchover test paused after every third switchover | **Weaker**: it avoided the failing case. **Restored** |
+| The test that replayed an earlier incarnation's heartbeat was removed | **Weaker. Restored** for requests and replies; it passed without a fix |
+| The simulated relays' wall clocks agree within 20 ms | **Narrower.** It hides the first open defect |
+| Four tests of split digits allow the first packets of the next digit to be dropped, one of them all but the end packets | **Weaker** by packet count. They now also require both digits and the full duration |
+| A simulated drain may leave a gap of 21 ms instead of 20 | Justified: a commit includes an engine's round trip. Two lost packets still fail |
+| The simulation has a guard in 20% of its runs instead of 70% | Justified: nothing depends on the guard, and runs without it are harder |
+| The simulation excuses a call of which no copy is left, does not know an ng call's SSRC, and allows packets after an ng delete | Justified. It excused the whole table before; ng names no SSRC, and its delete does not wait for the drain |
+| Tests of keepalives, `table_lost`, guarded timers, MAC adoption, AF_XDP rings and inline HTTP were removed, and seed 4284 | Justified: those mechanisms are gone, and the seed means another schedule. Takeover limits went from 33 to 16 ms |
+| Tests that cut etcd now pause the witnesses; those that cut the control network also drop link datagrams | As strict: the same stall, with the same limits |
+| A flapping standby pauses for 60 ms instead of 35 | Justified: a repeated 35 ms stall no longer evicts, which a new test requires |
+| Random schedules of the voters allow a merge while a listed relay runs | Justified only because the simulation checks the merge. These schedules no longer detect a needless one |
+| An engine's refusal is expected in the response, not in a later event | Justified |
+| An idle relay announces one address per second instead of all | Justified. Every address and form is still required |
+| The dialog fuzzer lets an answer with an earlier via-branch change nothing | Justified: a unit test requires that |
+| The lab's checker subtracts a burst's own hold time, accepts either of two clock rates, and extends a final refusal window to late requests | Justified: each applies only to a scenario that asks for it |
+| The lab's checker counts digits one by one, gaps by timestamp, and any trailing frame of an old epoch | Stricter |
+| The differential test excuses the whole P3 deadline after a fault, packets overtaken by over 5 ms, and a transcoder's last three packets | Justified by P3 and P4. It cannot show a slow recovery within the deadline |
+
+## The packet path and the agent after fba855c
+
+Another reader who had written none of it read, up to 634ab1a, the XDP and tc programs with their loaders, and `src/dataplane`, `agent`, `audio` and `engine`.
+Not read: the segment port, most headers, configuration and start-up, the codecs, the media loop, the frame transport and the quota policy.
+Only the fixed defect was tested; the rest is from reading.
+
+### Defects
+
+**Fixed: a use after free in the agent.** An ICMP error marks a session's call as lost while `SocketSet` is handling a batch of epoll events. The session then reported its load
+to the pool, which deleted surplus prepared calls. A socket of such a call could be later in the same batch. The pool now deletes there only if the assigned load rises, which
+no status change causes. `StatusChangeOfASessionDestroysNoCall` failed before the fix. It shows the deletion; the access to freed memory was not reproduced.
+
+Open:
+
+- Only the control thread authenticates link datagrams. Junk on that port can use up the relay's budget or the engine's queue, which leaves the link only the control network.
+- Echoes between relays are accepted by their source address. A forged reply can hide a blocked transmit queue.
+- The agent checks that a recording is a regular file, and then opens and truncates it by its path. Whoever can write rtpengine's recording directory could substitute a link in between.
+
+These were suspected and found correct: the lease and epoch checks of both transmit paths; the ownership word when a slot is cleared and reused in one poll; a kernel entry
+of an earlier epoch, also after a canceled switchover; the reuse of the agent's routes and ports; and call IDs and prompt names in paths.
+
+### Altered tests
+
+The differences were read for `tests/agent`, `audio`, `lab_engine`, `engine` and `port` since fba855c, and for all existing tests and checkers from 9ddd5a8 to 634ab1a.
+
+| Change | Verdict |
+|---|---|
+| The test that discards prepared calls at a restart no longer waited until there were any | **Weaker. Restored** |
+| The test of prompt names lost the absolute path | **Weaker. Restored.** The other cases now also check the reason |
+| The audit accepts two source MACs in an epoch, if the second is the virtual MAC | Justified by the design, but **weaker**: the check cannot distinguish two relays that use the virtual MAC in one epoch |
+| The audit counts a refused query, update or deletion as unanswered | Justified by the new refusals during a merge. It always failed before; now an outage excuses it, as it does a missing answer |
+| The audit treats a setup that is refused after an unanswered attempt as unknown | Justified: fba855c already required a `DELETE` then. The refusal is still judged |
+| The audit times a crash in a catch-up from the spare's new process | As strict: the crash could precede the catch-up before |
+| The audit's digit checks moved, its gap rule was rewritten, and it pauses witnesses | Stricter for digits and pauses; the gap rule has the same limits |
+| A change of clock rate takes one more commit, in two tests | Justified: it is provisional first. The checks of loss and timestamps are the same |
+| The stream property test waits one `kWaitTimeout` before it counts | Justified: a waiting packet would count as an eleventh. The count is still exact, but a stream has that much longer to resume |
+| The agent's forwarding and recording tests moved | Stricter: the same bodies, and forwarding runs in the kernel and in user space |
+| Prepared calls serve only re-pinned sessions; a new incarnation registers when rtpengine ends; the port shortage test turns prepared calls off | Justified. That test no longer runs with the default, which now prepares calls |
+| The reference engine forwards late and repeated packets, and refuses a codec before any packet | Justified, with exact expectations |
+| The resumed stereo prompt is decoded in full first | As strict: loading used to decode the whole file. A new test covers a partly decoded one |
+| Two tests of the AF_XDP ring became tests of the qdisc and of the lease in the kernel | Justified: no frame is kept. The port's tests run in both XDP modes |
+| The simulated engine polls its links after each tick; the scenario generator must cover three more target types | The first matches `Runtime`; the second is stricter |
+| The mutation without a commit is detected by another test; SIPp's audio has one more eighth of the CPUs; relays with feeders have fewer threads | As strict: no limit changed |
+
+## Remaining changes to fault tests
+
+A reader who had written none of them read the audit's changes from fcb7e36 to 1f0858b, and the replaced tests of the lab and the packet path that
+the tables above omit. Nothing was run, and the weaker ones were not restored in this review.
+
+| Change | Verdict |
+|---|---|
+| The audit's `voter_majority` keeps three voters down for 0.05 to 1 s instead of 0.1 to 2 s | **Weaker**: timing the recovery from the new process did not require halving the outage |
+| The test of a blocked transmit queue uses a mock port and virtual time | Justified for the removed AF_XDP ring, but **weaker**: it no longer checks that a saturated link stays up |
+| The audit lets an ng dialog's `created` differ by 1 s | Justified: it is derived from the call's age and truncated. **Weaker**: this check misses a dialog that is recreated in the next second |
+| The audit allows one MAC besides the virtual MAC, only in an epoch's first 100 ms | Stricter than at 634ab1a. It still cannot distinguish two relays that use the virtual MAC in one epoch |
+| That check skips IPv4 frames to engines | Justified: probes use the relay's own MAC. It also skips flooded tunnel frames; their epochs are still checked |
+| The crash in a catch-up is timed from the spare's new process | As strict |
+| Recovery from an outage is also timed from the new processes | Justified: the deadline is later by the lab's restart delay, and was already defined from when all nodes run |
+| A setup refused after an unanswered attempt has an unknown effect; other refusals count as unanswered | Justified: the setup's refusal is still judged, and the others fail outside an outage unless they are late duplicates |
+| The checker's tests of a trailing frame, a fault that may affect no stream, timestamp jumps and the record limit | Stricter |
+| The lab sizes relay workers by legs too, and turns busy polling off when groups share few cores | Justified: load and limits are the same. Both followed a failure of `fleet`, which still fails; earlier results used another configuration |
+| Three process tests change the MAC or the device type instead of the queue count | As strict: the same assertions on exits and the table |
+| The zombie test's ARP cache never changes | Justified by the virtual MAC. It now also limits the loss to 0.5 s of a 3 s pause |
+| The tests of MAC adoption and of forwarding without a lease are removed; the selective neighbor test turns the virtual MAC off | Justified: the first two mechanisms are gone, and the third test keeps its assertions |
+| On 32 CPUs, SIPp's audio threads have 12 instead of 8 | Justified: they run the kernel forwarding in their system calls. The lab has 16 instead of 20, and that commit changed no load or limit |

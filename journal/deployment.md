@@ -31,3 +31,25 @@ that it is granted: 2,000 calls. Of two simultaneous runs at a load average of 9
 failed after a single interruption of about 110 ms, with an unplanned takeover and re-pin; its cause was not isolated.
 Three runs beside eleven containers that were installing packages (p99.9 latency 55 to 101 ms) gave one pass, one failure
 and one inconclusive result. Of three more at a load average of about 35, 0 passed. No run had a quiet machine.
+
+## Whole hosts
+
+No test had taken a whole host away. `test_deployment.py` now drops all ports of one or two hosts at the switch, then the control network,
+kills all relays, and repeats the first fault without witnesses.
+
+- **All relays killed** once cost 2.5 s against the test's 2 s, although the election and the merge took 80 ms. One second was the unit's
+  `RestartSec`, now 100 ms. The rest passed before the port was open. `strace` of a lab on the same busy machine showed single `bpf` calls of
+  0.3 to 0.55 s, so the likely cause is a kernel lock that other tests' namespaces held.
+- **The first run of `host_power_loss.toml`** on 11 machines lost no call, but failed: 4 unplanned takeovers and 64 views in 75 s. That
+  network delivers replies in bunches, the `lossy_control` rule counted them as loss, and its handover lost packets. No run on one machine had
+  shown either fault. After the [fix](voters.md), the next two runs passed; docs/scaling.md has them.
+- A relay's log of that first run was lost with its power, because the state directory is on the disk that loses unsynced writes. Copy logs as they grow.
+
+## Two waits
+
+- **Admission.** Each setup waited 500 ms for a standby, so a minute without one blocked all 16 workers of a Kamailio at 32 INVITEs/s. The wait
+  now ends 500 ms after the standby was lost. A shortage in a shared pool has no such start, so there a setup does not wait if another was
+  refused in the last 500 ms.
+- **Idle calls.** Reports that two legs were idle could be 4 s apart, and the first leg could have resumed. Waiting for a second report of the
+  first leg would have added up to 2 s, and still depended on the order of the workers' queues. Each report now states its interval, and the
+  intervals must overlap.

@@ -259,3 +259,25 @@ The other failures were one flaw of the checker, which I fixed in three pieces b
 sends once in 4 s, and its first packet after a deadline was taken as the test of its recovery, whatever else had happened by then. In
 rounds 3 to 5 no full-rate stream had a gap above 56 ms outside the faults. Round 5 had no false failover, so it would have passed
 without the checker's changes, and only unit tests show the last of them.
+
+## A profile after voters, receipts and position reports
+
+At `3b33acf`, `fleet.toml` failed on one machine. One run of a 10 s copy was profiled, including its 44 s of start-up. Other jobs at low
+priority took four of the 32 cores, and the lab could not generate the whole load.
+
+| Threads | Mean cores | Largest part |
+|---|---|---|
+| Engines | 5.3 | The kernel, 37% |
+| Heartbeat, renewal and witnesses | 3.7 | Task switches and wake-ups, half of the heartbeat threads |
+| Workers | 2.8 | Position reports, about half of worker 0. Their SipHash tags alone are 15% |
+| Control | 2.7 | No function above 5% |
+
+I had suspected the links over two networks. Polling them is about 1% of the control threads. The larger new costs do not depend on the packet
+rate: lease renewals for 40 voters, and ten reports per second for each of a million legs, most of which send one packet in 4 s.
+
+The collapse was in the busiest group, which had 246,000 calls. Its control threads stalled, so it evicted standbys for log lag and handed over three times.
+When its active was killed, no standby was listed, and the merge took 1.3 s. Each eviction costs the overloaded thread a snapshot, and each handover
+the engines' inventories, so both probably prolong the overload that caused them. None of this has been changed.
+
+`setup_rate.toml`, shortened to 8 s, had a p99 of 7.5 ms and 263 MiB in one run under the same conditions. The profile of its active's control thread
+was flat: `memmove` had 5%, and no other function more than 2.3%.

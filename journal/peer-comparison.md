@@ -52,3 +52,17 @@ After the lab began to run relays under `SCHED_RR`, three runs on Linux 6.18 gav
 227 / 512 / 512 packets of a window of 512. I first suspected the new limits on a frame's age, but a machine with real-time throttling
 turned off lost nothing. The measurement saturates one core with the whole relay, so throttling would stop its heartbeats too. Without
 `SCHED_RR`, as rtpengine runs, three runs gave 183,000 to 208,000 and no loss. I did not trace the lost packets.
+
+## The native path
+
+With the socket client on a bridge, Pomona ran in generic XDP mode and carried 2.7 times rtpengine's calls per core. One run each, in forwarded packets/s per core:
+
+| Setup | Pomona | rtpengine |
+|---|---|---|
+| Receive path steered to the core with RPS | 390,000, generic | 67,000 |
+| Both interfaces polled by a NAPI thread on that core, every 200 µs | 713,000, native | 99,000 |
+| The lab's feeder, 12,000 calls in real time | 2,115,000, native | Cannot run in the lab |
+
+Polling is fairer to rtpengine too, so it stays. In the second row, Pomona's profile was led by veth copying and freeing the client's socket buffers, which no NIC
+driver does. A polled veth also queues only 256 frames, and with that window the client left the core partly idle, so probes and votes weighed too much. The comparison therefore
+takes each system with the generator that can fill its core. rtpengine is handed finished socket buffers, and Pomona finished XDP frames.

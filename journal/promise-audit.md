@@ -424,3 +424,74 @@ No assertion was removed, and `tests/audit` is unchanged. Two changes are less s
 - **`ng_dialog_fuzzer.cpp` no longer combines `codec-mask-all` with `codec-strip-PCMU`.** It gained `final` and `provisional`, and its invariants are the same.
 
 The test of `PomonaPacketLoss` is stricter, as the alert must now add two reasons to fire. The other edits move code or add cases.
+
+## The audit of voters, recovery and the kernel path
+
+I had written none of the product. The audit had no witness failure, no lossy link and no loss of every relay, did not notice a lost digit, and ran only on the
+segment, whose built-in guard cannot be switched off. It gained 31 incidents, three checks, a query of each ended call after each incident, `--network xdp` and rtpengine.
+
+Each run had eight vCPUs of a 32-vCPU guest, beside builds and other labs at a load average of 19 to 165. "All" is every incident once: about 1.5 M packets and 90,000 requests.
+Every run is listed.
+
+| Code | Network, background calls | Incidents, seed | Violations |
+|---|---|---|---|
+| `79ad174` | Segment, 300 | The two of `test_audit.py` | Fault 1; mistake a |
+| `79ad174` | Segment, 12,000 | 26 new ones, 1 | Mistake b |
+| `79ad174` | XDP, 4,000 | All, 2 | Faults 2 and 3; mistakes a, b and c |
+| `9a41d01` | XDP, 600 | Pauses for 130 s, 3 | One stream that fits fault 1; mistake d |
+| `9a41d01` | XDP with rtpengine, 0 | All, 4 | Fault 3; mistake c; one refusal while a new relay took over 0.6 s to open its port, at a load average of 160 |
+| `a2a6d33` | Segment, 300 | The two of `test_audit.py` | None |
+| `a2a6d33` | Segment, 30,000 | All, 5 | Fault 2; mistake a |
+| `f614002` | Segment, 600 | Engine and relay restarts, 6 | None |
+| `f614002` | Segment, 600 | Joint failures and relay restarts, 7 | Fault 4 |
+| `f614002` | Segment, 600 | Pauses for 130 s, 8 | None |
+| `9e5e0d7` | Segment, 30,000 | All, 5, after the fixes | None |
+| `9e5e0d7` | XDP, 4,000 | All, 2, after the fixes | Mistake a |
+| `9e5e0d7` | XDP, 600 | Pauses for 170 s, 10 | Open fault 5; 15 calls lost with their last copy |
+| `9e5e0d7` | Segment, 120,000 | 29 new ones, a relay kill and an engine kill, 11 | Open fault 6 |
+| `1f0858b` | Segment, 30,000 | All, 21 | None |
+| `1f0858b` | XDP, 4,000 | All, 22 | Fault 3 again |
+| `1f0858b` | XDP with rtpengine, 0 | All, 23 | None |
+
+The last three ran at once, with new seeds, after the last change of the product. Their worst gaps were 42, 22 and 23 ms for a relay kill, 35, 29 and 40 ms for an engine kill,
+24, 24 and 41 ms for the active with all of etcd, and 67, 142 and 142 ms for the active's host.
+
+| | Fault | Evidence | Cause | Fix |
+|---|---|---|---|---|
+| 1 | P4: old audio followed newer audio | 15 streams, 350 ms old | An active that was paused for 285 ms won again two epochs later, and forwarded its queue. The rule that discards it needed a successor's MAC, which only a switchover still set | `0fa7bef` |
+| 2 | P1: duplicates revived deleted calls, and detached live ones | 30 and 17 duplicates; one held call stayed silent for 82 s | Each engine's death copied all tombstones with new deadlines, and each merge restored every copy. Vacating an engine then took seconds, and a restart of all relays lost its tombstones | `634ab1a` |
+| 3 | P3: junk silenced all calls on an XDP port | 98,000 datagrams/s cost 95% of all RTP for their 2 s | Junk filled the worker's queue, and only RTP was dropped at its limit | `4200c9f`, which is incomplete: one of three later runs still lost about 90% of the audio, with the same 250 ms of queueing and a gap of 1.3 s. Why the queue still fills was not traced |
+| 4 | P4: a sequence step of 3,168 | Two calls on hold for 58 s, with a takeover every 2 to 3 s | No active lasted long enough to commit the silence | `cf730fe` |
+| 5 | P1: an acknowledged ng answer was rolled back | One call had only its offer, 7.7 s later | The active had no standby and was paused, and so was one engine. The merge went on without them, evidently from a stale relay's copy | Open |
+| 6 | P3: late and interrupted audio after recoveries | Once 1.28 s after the restart; gaps of 125 to 162 ms after five others; five incomplete digits | Not traced. The merge took 0.6 s, and the lab needs most of the eight vCPUs | Open |
+
+The 15 calls were on three engines that stopped within 0.5 s of all three relays, and all six were restarted. I followed one of them through the run's later reports, in which the
+client's re-INVITE created it anew. The other later reports fit that, but were not traced one by one.
+
+Fault 2 needs a long history: a 50 s run of only engine and relay restarts passed. My first guess, that a replaced incarnation is never vacated, was wrong.
+
+The audit's own mistakes:
+
+- **a.** "One sender per epoch" predated the virtual MAC. A successor sends from its own MAC for 4 ms, kernel and worker change over 1 ms apart, and a restarted switch floods
+  the engines' probes. An epoch may now have one other MAC, in its first 100 ms. With a virtual MAC, this check cannot tell two relays apart after that.
+- **b.** An ng query derives `created` from the call's age, so it can differ by 1 s.
+- **c.** Recovery was timed from when the restart was due. On XDP the new processes were up to 1 s later than that. It is now timed from when the last one exists.
+- **d.** The client took a refused HTTP setup as final, although an earlier attempt was still inside a paused relay and was admitted later. It now deletes such a call, as the guarantees require.
+
+### Trying the limits
+
+One run on the segment at `f614002`, with seed 9, 600 background calls and one-off incidents that go beyond the guarantees' limits. It failed, as expected.
+
+| Incident | Result |
+|---|---|
+| The active's media link loses 20%, 50% or 70% for 4 s | No handover. 68%, 95% and 99% of all audio was lost |
+| An engine's does | It stayed up at 20% and 50%, and was declared down three times at 70%. Gaps of 171, 424 and 740 ms |
+| All relays restart during a 4 s outage of the control network | No audio for 3.8 s; then the calls returned. One offer whose retry had been refused existed. Reads of unknown calls were still refused 1 s later |
+| All relays and one of five engines reboot together | Calls were lost, as documented for that engine's, and duplicates revived deleted ones |
+
+In the third, the client took a refused query of an abandoned call for its absence and reused its port, which the checker reported too. `reboots_without_etcd`, which
+is in every round, stopped audio from the third reboot until etcd returned. Only the lossy link needs no second failure. The regular incidents treat a lossy media link as an
+outage until it ends, so they do not fail on it.
+
+One product change followed those runs: restarted counters now queue behind a waiting packet. At 1bdd53f, its author repeated the unchanged audit on the
+segment (`--seed 77 --background-calls 30000`, 16 cores), and it passed. The XDP run was not repeated, and its `junk` failure stands.

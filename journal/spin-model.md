@@ -1,5 +1,7 @@
 # The Spin model of the takeover
 
+This model described the takeover through etcd. [Its successors](voter-and-merge-models.md) keep its log half.
+
 ## Problem
 
 Rules 1 to 6 had been reviewed but not checked. They also treat a relay as one thread, while the real one has a heartbeat

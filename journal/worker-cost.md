@@ -160,3 +160,25 @@ In the lab a packet cost 170 ns, far more than in the benchmark. I switched vari
 
 A real-time thread that wakes while another runs on its last CPU is moved, and leaves its cache and TLB behind. Pinning costs no latency, unlike a longer interval, so it became
 `media.worker_cpus`. A relay cannot know which CPUs are free, so it has no default; the lab sets it, as it sets `workers`.
+
+## The collapse at 24 M packets/s
+
+`bridged_full_rate` lost 20% of its packets, and the position reports were the suspect. Profiles showed two other causes.
+
+- **Waiting for missing packets sustains an overload.** One of eight workers used twice the time of the others, and the profile had the slow path and the queue of
+  releases near the top. A worker that drops frames leaves gaps in its streams, each gap costs a held frame and at least two passes of the slow path, and so it drops more.
+  Steady streams now skip the wait after 65,536 frames without an empty queue.
+- **The lab's engines missed the cache once per packet.** Only the first line of a leg's route was prefetched. The function that reads it had 2,073 samples,
+  against 360 at fba855c. The whole route is now prefetched.
+
+Two pairs of single 12 s runs over shared memory, with the profiler running, on a machine that fba855c also saturates:
+
+| | M packets/s | Loss | Relay cores |
+|---|---|---|---|
+| fba855c; 3b33acf | 23.7; 22.1 | 0.6%; 8.3% | 5.15; 6.11 |
+| fba855c; 1b0c9f9 | 22.8; 23.1 | 2.5%; 2.3% | 4.98; 5.75 |
+
+The second pair may have shared the machine. The changes were not measured separately, nor were two smaller ones in the same step: a batch of
+positions is encoded and signed once for all standbys, and no next hop is confirmed under a virtual MAC.
+
+At 12 M packets/s, the reports cost the active about 0.13 cores without their hashing, and the HTTP thread, whose work the polling control thread used to absorb, 0.26.

@@ -1,23 +1,39 @@
-# Runs Spin on takeover.pml with the remaining arguments, and passes if the report matches `expected_output`.
-function(add_model_test name expected_output)
+# Runs Spin on MODEL.pml with the remaining arguments, and passes if the report matches `expected_output`.
+function(add_model_test name model expected_output)
   add_test(NAME model_${name}
-    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-model ${CMAKE_CURRENT_SOURCE_DIR}/takeover.pml ${ARGN})
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-model ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml ${ARGN})
   set_tests_properties(model_${name} PROPERTIES LABELS model PASS_REGULAR_EXPRESSION "${expected_output}"
     FAIL_REGULAR_EXPRESSION "search depth too small;MEMLIM;out of memory;invalid array index")
 endfunction()
 
-add_model_test(lease "errors: 0" -DCHECK_LEASE)
-# Four view changes and a restart together take 90 s and 2 GB (journal/spin-model.md).
-add_model_test(log "errors: 0" -DCHECK_LOG -DMAX_RESTART_COUNT=0)
-add_model_test(log_with_restart "errors: 0" -DCHECK_LOG -DMAX_SEQUENCE=3)
-
-function(add_counterexample_tests property)
-  foreach(rule IN LISTS ARGN)
-    string(TOUPPER ${rule} macro_suffix)
-    add_model_test(without_rule_${rule} "assertion violated"
-      -DCHECK_${property} -DMAX_SEQUENCE=2 -DWITHOUT_RULE_${macro_suffix})
+# Within the same BOUNDS, the model must have no error, and a counterexample without each of the RULES.
+function(add_model_tests name model)
+  cmake_parse_arguments(PARSE_ARGV 2 argument "" "" "BOUNDS;RULES")
+  add_model_test(${name} ${model} "errors: 0" ${argument_BOUNDS})
+  foreach(rule IN LISTS argument_RULES)
+    add_model_test(${name}_without_${rule} ${model} "assertion violated" ${argument_BOUNDS} -DREMOVED_RULE=${rule})
+    # These searches take less time than the optimizer.
+    set_tests_properties(model_${name}_without_${rule} PROPERTIES ENVIRONMENT OPTIMIZATION=-O0)
   endforeach()
 endfunction()
 
-add_counterexample_tests(LEASE 2_every_standby 2_send_time 4_grant_expiry 4_stop_granting 6_unknown_outcome)
-add_counterexample_tests(LOG 1_incarnation 1_listed 3_cas_first 5_catch_up 5_require_first 5_progress_version)
+add_model_tests(register voters BOUNDS -DMAX_BALLOTS=3 -DMAX_VIEW_CHANGES=1
+  RULES promise_order accept_order blocking_set chosen_by_majority grant_expiry lease_from_send_time
+    grant_survives_restart release_before_handover eviction_chosen_first unlisted_relay_merges retry_keeps_merge)
+add_model_tests(reconfiguration voters BOUNDS -DMAX_GENERATION=2 -DMAX_REBOOTS=1
+  RULES voter_incarnation older_sets lost_grant_wait uncertain_epoch old_lease_limit prune_after_choice)
+add_model_tests(cold_start voters BOUNDS -DMAX_GENERATION=1 -DMAX_REBOOTS=3 -DMAX_BALLOTS=1)
+add_model_tests(challenge voters BOUNDS -DMAX_GENERATION=2 -DHAS_CHALLENGERS=1 -DFIRST_SET=1
+  RULES challenge_wait confirmation_lists_set confirmation_incarnation waiver_incarnation challenger_ends_lease)
+add_model_tests(challenge_with_witnesses voters
+  BOUNDS -DMAX_GENERATION=2 -DHAS_CHALLENGERS=1 -DHAS_WITNESSES=1 -DFIRST_SET=1 RULES second_voter)
+add_model_tests(inheritance voters BOUNDS -DMAX_REBOOTS=2 -DMAX_VIEW_CHANGES=1 -DHAS_INHERITANCE=1
+  RULES promise_expiry inheritance_majority)
+add_model_tests(standbys standbys
+  RULES relay_incarnation listed_candidate evict_before_commit catch_up require_before_listing progress_version)
+# Four view changes and a restart together need gigabytes (journal/spin-model.md).
+add_model_tests(standbys_with_restart standbys BOUNDS -DMAX_SEQUENCE=3)
+add_model_tests(standbys_without_restart standbys BOUNDS -DMAX_SEQUENCE=4 -DMAX_RESTART_COUNT=0)
+add_model_tests(merge merge
+  RULES engine_before_response backup moved_record vacate_after_storing newest_record own_revision tombstone
+    vacated_engine absence unconfirmed_leg unmerged_engine late_tombstone deletion_blocks_adoption)

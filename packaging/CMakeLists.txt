@@ -13,7 +13,7 @@ install(DIRECTORY ../docs/ DESTINATION share/doc/pomona COMPONENT pomona)
 install(FILES ../CHANGELOG.md DESTINATION share/doc/pomona COMPONENT pomona)
 install(DIRECTORY ../examples examples monitoring DESTINATION share/pomona COMPONENT pomona)
 
-foreach(service relay agent guard)
+foreach(service relay agent witness guard)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/${service}.conf)
   file(READ systemd/${service}.conf service_settings)
   configure_file(systemd/service.in pomona-${service}.service @ONLY)

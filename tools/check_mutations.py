@@ -29,14 +29,27 @@ class Mutation:
     should_pass: bool = False
 
 
-REMOVE_LEASE = Edit("src/dataplane/transmit_permission.hpp", "(lease.is_valid(epoch, now) ||", "(true ||")
+REMOVE_LEASE = Edit("src/dataplane/transmit_permission.hpp", "lease.is_valid(epoch, now)",
+                    "(lease.is_valid(epoch, now) || true)")
 
 MUTATIONS = [
     Mutation(
         "without commit before acknowledgment",
         [Edit("src/control/controller.cpp", "<= replica_.get_commit_index()", "<= replica_.get_last_index()")],
-        "FencingTest.SetupIsNotAcknowledgedBeforeTheStandbysHaveIt",
-        "GetCall",
+        "ReceiptTest.SetupWaitsForEveryListedStandbyBeforeItReachesAnEngine",
+        "is_answered",
+    ),
+    Mutation(
+        "without the engines' receipts",
+        [Edit("src/control/engine_replicator.cpp", ": state.revision) >= revision;", ": state.revision) || revision;")],
+        "ReceiptTest.ChangesWaitForTheirOwnEngineOnly",
+        "is_answered",
+    ),
+    Mutation(
+        "without vacated engines",
+        [Edit("src/control/engine_replicator.cpp", "record.set_vacated_revision(*state.empty_revision);", "")],
+        "MergeTest.SessionsOfAVacatedEngineAreNotAdopted",
+        "list_calls",
     ),
     Mutation(
         "without the quarantine",

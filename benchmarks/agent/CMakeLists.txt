@@ -1,1 +1,2 @@
-pomona_add_program(agent_benchmark lab_process pomona_agent benchmark::benchmark_main)
+pomona_add_program(agent_benchmark lab_process peer_load benchmark::benchmark_main)
+target_sources(agent_benchmark PRIVATE forwarding_benchmark.cpp)

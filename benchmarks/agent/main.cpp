@@ -9,6 +9,7 @@ namespace {
 
 void start_rig(AgentRig& rig) {
   spdlog::set_level(spdlog::level::err);
+  port::reserve_descriptor_table();
   write_prompt(rig.directory.get_path() / "prompt.wav");
   check_invariant(rig.start_agent(), "the agent becomes healthy");
 }
@@ -19,12 +20,10 @@ void time_repin(benchmark::State& state, const proto::Call& call) {
   const std::uint64_t call_count = state.range(0);
   for ([[maybe_unused]] const auto iteration : state) {
     AgentRig rig;
-    rig.engine_config.capacity = call_count + 1;
-    rig.adapter_config.prepared_call_count = state.range(1);
+    rig.engine_config.capacity = 2 * call_count;
+    rig.adapter_config.max_prepared_call_count = state.range(1);
     start_rig(rig);
-    rig.relay.send_message(make_session(call_count + 1, call));
-    check_invariant(rig.wait_for_engine_calls("pomona-prepared", state.range(1)), "the agent prepares calls");
-    check_invariant(rig.wait_for_engine_calls("pomona-health", 1), "the capacity check ends");
+    check_invariant(rig.wait_for_engine_calls("pomona-prepared", state.range(1)), "the capacity check ends");
     proto::RelayMessage batch;
     for (std::uint64_t pin_token = 1; pin_token <= call_count; ++pin_token)
       batch.MergeFrom(make_session(pin_token, call, 5s));
@@ -68,7 +67,7 @@ BENCHMARK_CAPTURE(time_repin, bridge, make_call({make_leg("PCMU"), make_leg("PCM
     ->ArgsProduct({{1000}, {0, 1000}})
     ->Apply(configure_runs);
 BENCHMARK_CAPTURE(time_repin, transcode, make_call({make_leg("PCMU"), make_leg("PCMA")}))
-    ->ArgsProduct({{300}, {0, 300}})
+    ->Args({300, 0})
     ->Apply(configure_runs);
 BENCHMARK_CAPTURE(time_repin, prompt, make_prompt_call("prompt.wav"))
     ->ArgsProduct({{300}, {0, 300}})

@@ -22,7 +22,7 @@ class ThreadedBackend final : public TableBackend {
   ~ThreadedBackend() override { loop_.stop_thread(); }
 
   void submit_request(control::Request request, api::ResponseHandler handler) override {
-    submissions_.push({std::move(request), std::move(handler)});
+    submissions_.push_item({std::move(request), std::move(handler)});
   }
 
  private:
@@ -35,8 +35,8 @@ class ThreadedBackend final : public TableBackend {
   }
 
   api::FrontEndLoop loop_;
-  api::BatchQueue<Submission> submissions_{loop_.get_context(), SIZE_MAX,
-                                           std::bind_front(&ThreadedBackend::execute_submissions, this)};
+  api::ContextQueue<Submission> submissions_{loop_.get_context(), SIZE_MAX,
+                                             std::bind_front(&ThreadedBackend::execute_submissions, this)};
 };
 
 // Reports the rate of calls, and the CPU time per call of the threads named `thread_name`.
@@ -123,9 +123,9 @@ void run_ng_calls(benchmark::State& state) {
   ThreadedBackend backend;
   boost::asio::io_context context;
   std::function<void(std::vector<dataplane::ControlDatagram>&)> handle_replies;
-  api::BatchQueue<dataplane::ControlDatagram> replies(context, SIZE_MAX, std::ref(handle_replies));
+  api::ContextQueue<dataplane::ControlDatagram> replies(context, SIZE_MAX, std::ref(handle_replies));
   ng::Service service(make_ng_config(), backend,
-                      [&](dataplane::ControlDatagram reply) { replies.push(std::move(reply)); });
+                      [&](dataplane::ControlDatagram reply) { replies.push_item(std::move(reply)); });
 
   // The local endpoint, which the reply repeats, carries the call's number and step.
   const auto send_command = [&](std::uint32_t call_number, std::uint16_t step) {
@@ -137,8 +137,9 @@ void run_ng_calls(benchmark::State& state) {
   std::uint32_t started_count = 0;
   std::int64_t finished_count = 0;
   handle_replies = [&](const auto& datagrams) {
-    for (const auto& [local, remote, payload] : datagrams) {
-      check_invariant(payload.find(local.port < 2 ? "c=IN IP4 198.18.1." : "totals") != std::string::npos,
+    for (const auto& datagram : datagrams) {
+      const Endpoint local = datagram.local;
+      check_invariant(datagram.payload.find(local.port < 2 ? "c=IN IP4 198.18.1." : "totals") != std::string::npos,
                       "the command succeeds");
       if (local.port == 2) ++finished_count;
       local.port < 2 ? send_command(to_underlying(local.address), local.port + 1) : send_command(started_count++, 0);

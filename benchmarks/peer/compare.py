@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from deployments import (BIN_DIRECTORY, CLIENT_ADDRESS, NG_ENDPOINT, Deployment, start_pomona,
+from deployments import (BIN_DIRECTORY, CLIENT_ADDRESS, NG_ENDPOINT, Deployment, run_command, start_pomona,
                          start_replicated_rtpengine, start_unreplicated_rtpengine)
 
 Figures = dict[str, float]
@@ -21,10 +21,14 @@ Figures = dict[str, float]
 CALL_COUNT = 1000
 # Enough that neither system is asked to forward a stream faster than real time.
 FORWARDING_CALL_COUNT = 2000
-PACKET_WINDOW_SIZE = 512
+# A veth that is polled queues 256 frames.
+PACKET_WINDOW_SIZE = 240
+PACKETS_PER_CALL_PER_S = 100
 SETUP_WINDOW_SIZES = (8, 128, 1024)
 SETUP_DURATION_S = 2
 PAUSE_S = 3
+# Only the forwarding node runs on it.
+MEASURED_CPU = max(os.sched_getaffinity(0))
 
 
 @contextmanager
@@ -41,41 +45,56 @@ def run_client(deployment: Deployment, **options: int) -> Iterator[Figures]:
         results = [json.loads(line) for line in process.stdout]
     if process.returncode != 0:
         raise subprocess.CalledProcessError(process.returncode, command)
-    for name in results[0]:
+    for name in results[0].keys() - {"miss_times_ms"}:
         values = [result[name] for result in results]
-        totals[name] = max(values) if name == "worst_gap_ms" else sum(values)
+        totals[name] = max(values) if name.startswith("worst_") else sum(values)
     if totals.get("misdelivered_count"):
         raise RuntimeError(f"{totals['misdelivered_count']} packets were misdelivered or corrupted")
 
 
-def read_cpu_seconds(pid: int) -> float:
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}").glob("task/*/schedstat")) / 1e9
+def read_busy_seconds(cpu: int) -> float:
+    """Includes softirq time, which belongs to no process. Only the idle time in /proc/stat is exact."""
+    fields = next(line for line in Path("/proc/stat").read_text().splitlines() if line.startswith(f"cpu{cpu} ")).split()
+    return time.monotonic() - (int(fields[4]) + int(fields[5])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_resident_kib(pid: int) -> float:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize() / 1024
 
 
-def confine_to_one_core(pid: int) -> None:
+def confine_to_cpu(pid: int, cpu: int) -> None:
     """Also removes the lab's SCHED_RR: Linux stops all real-time threads of a saturated core for 50 ms per second."""
     for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
         if os.sched_getscheduler(thread_id) == os.SCHED_RR:
             os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
-        os.sched_setaffinity(thread_id, [max(os.sched_getaffinity(0))])
+        os.sched_setaffinity(thread_id, [cpu])
 
 
 def measure_forwarding(deployment: Deployment) -> Figures:
     pid = deployment.active_pid
     idle_kib = read_resident_kib(pid)
-    confine_to_one_core(pid)
+    confine_to_cpu(pid, MEASURED_CPU)
+    deployment.interface.poll_on_cpus({MEASURED_CPU})
+    deployment.bridge_port.poll_on_cpus(os.sched_getaffinity(0))
     with run_client(deployment, calls=FORWARDING_CALL_COUNT, window=PACKET_WINDOW_SIZE, duration_s=3) as totals:
-        initial_cpu_seconds = read_cpu_seconds(pid)
-    delivered_per_s = totals["received_count"] / (read_cpu_seconds(pid) - initial_cpu_seconds)
+        initial_cpu_seconds = read_busy_seconds(MEASURED_CPU)
+    delivered_per_s = totals["received_count"] / (read_busy_seconds(MEASURED_CPU) - initial_cpu_seconds)
     return {"Forwarded packets/s per core": delivered_per_s * deployment.hop_count,
-            "End-to-end packets/s per core": delivered_per_s,
+            "Calls per core": delivered_per_s / PACKETS_PER_CALL_PER_S,
             "Packets lost meanwhile": totals["sent_count"] - totals["received_count"],
             "Memory per call, KiB": (read_resident_kib(pid) - idle_kib) / FORWARDING_CALL_COUNT,
             "Memory without calls, MiB": idle_kib / 1024}
+
+
+def measure_native_forwarding(directory: Path) -> Figures:
+    """Loads Pomona from the lab, because the client's sockets cannot fill a core that forwards in native XDP mode."""
+    report_path = directory / "report.json"
+    run_command(BIN_DIRECTORY / "pomona-lab", "run", Path(__file__).with_name("native_forwarding.toml"),
+                "--network", "xdp", "--scale", "1", "--report", report_path)
+    report = json.loads(report_path.read_text())
+    packets_per_s_per_core = report["media"]["forwarded_packets_per_s"] / report["relay"]["cpu_cores"]
+    return {"Forwarded packets/s per core": packets_per_s_per_core,
+            "Calls per core": packets_per_s_per_core / 2 / PACKETS_PER_CALL_PER_S}
 
 
 def measure_setups(deployment: Deployment) -> Figures:
@@ -102,8 +121,9 @@ MEASUREMENTS: dict[str, Callable[[Deployment], Figures]] = {
 }
 SYSTEMS = {"pomona": start_pomona, "rtpengine-ha": start_replicated_rtpengine,
            "rtpengine-alone": start_unreplicated_rtpengine}
+NATIVE_SYSTEM = "pomona-native"
 # Pomona's media.workers and rtpengine's num-threads. A system without an entry is left out of that measurement.
-THREAD_COUNTS = {"forwarding": {"pomona": 1, "rtpengine-ha": 1, "rtpengine-alone": 1},
+THREAD_COUNTS = {"forwarding": {NATIVE_SYSTEM: 1, "pomona": 1, "rtpengine-ha": 1, "rtpengine-alone": 1},
                  "setups": {"pomona": 1, "rtpengine-ha": 5, "rtpengine-alone": 3},
                  "crash": {"pomona": 3, "rtpengine-ha": 5},
                  "pause": {"pomona": 3, "rtpengine-ha": 5}}
@@ -120,8 +140,11 @@ def compare_systems(measurement: str, systems: list[str], run_count: int) -> Non
         if system not in THREAD_COUNTS[measurement]:
             continue
         with tempfile.TemporaryDirectory(prefix="peer-") as directory, ExitStack() as stack:
-            deployment = SYSTEMS[system](stack, Path(directory), THREAD_COUNTS[measurement][system])
-            figures = MEASUREMENTS[measurement](deployment)
+            if system == NATIVE_SYSTEM:
+                figures = measure_native_forwarding(Path(directory))
+            else:
+                deployment = SYSTEMS[system](stack, Path(directory), THREAD_COUNTS[measurement][system])
+                figures = MEASUREMENTS[measurement](deployment)
         for label, value in figures.items():
             rows.setdefault(label, {}).setdefault(system, []).append(f"{value:,.{1 if 0 < value < 10 else 0}f}")
     for label, cells in rows.items():
@@ -131,13 +154,14 @@ def compare_systems(measurement: str, systems: list[str], run_count: int) -> Non
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3, choices=range(1, 11), metavar="1..10", help="default: 3")
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    parser.add_argument("--systems", nargs="+", choices=[NATIVE_SYSTEM, *SYSTEMS], default=[NATIVE_SYSTEM, *SYSTEMS])
     parser.add_argument("--measurements", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
     arguments = parser.parse_args()
     # Unwinding the stack removes the processes and namespaces.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if os.geteuid() != 0:
         parser.error("creating network namespaces needs root")
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - {MEASURED_CPU})
     # rtpengine has four sockets per call.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))

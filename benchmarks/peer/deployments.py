@@ -18,6 +18,7 @@ VIRTUAL_ADDRESS = "198.18.1.1"
 NG_ENDPOINT = f"{VIRTUAL_ADDRESS}:2223"
 REDIS_ADDRESS = "198.18.128.1"
 START_TIMEOUT_S = 20
+POLL_INTERVAL_NS = 200_000
 
 POMONA_SCENARIO = """\
 traffic.calls = 0
@@ -45,12 +46,40 @@ vrrp_instance media {{
 
 
 @dataclass
+class Interface:
+    namespace_path: str
+    name: str
+
+    def run_script(self, script: str) -> None:
+        """Runs `script` in the interface's namespace and sysfs directory."""
+        run_command("nsenter", f"--net={self.namespace_path}", "unshare", "--mount", "sh", "-ec",
+                    f"mount -t sysfs sysfs /sys; cd /sys/class/net/{self.name}; {script}")
+
+    def poll_on_cpus(self, cpus: set[int]) -> None:
+        """Makes `cpus` run the receive path, XDP included, as if they had the moderated interrupt of a NIC.
+
+        Call it for both ends of a veth, because an end with TSO bypasses its peer's polling.
+        """
+        def list_poll_threads() -> set[str]:
+            return set(subprocess.run(["pgrep", "^napi/"], stdout=subprocess.PIPE, text=True).stdout.split())
+
+        other_threads = list_poll_threads()
+        self.run_script(f"ethtool --offload {self.name} gro on tso off; echo 1 >threaded; "
+                        f"echo {POLL_INTERVAL_NS} >gro_flush_timeout; echo 2 >napi_defer_hard_irqs")
+        thread_id, = list_poll_threads() - other_threads
+        os.sched_setaffinity(int(thread_id), cpus)
+
+
+@dataclass
 class Deployment:
     client_namespace: str
     # The process that forwards.
     active_pid: int
     # Stops every process of the active node for that many seconds, or with 0 crashes the node silently.
     stop_active: Callable[[int], None]
+    # The active's interface and the bridge's end of it.
+    interface: Interface
+    bridge_port: Interface
     # How often it forwards each packet of a call.
     hop_count: int = 1
     warm_up_s: int = 1
@@ -83,10 +112,13 @@ def start_pomona(stack: ExitStack, directory: Path, thread_count: int) -> Deploy
     run_lab("up", directory / "peer.toml", "--network", "xdp", "--direct-links", "--client-namespace", namespace)
     stack.callback(run_lab, "down")
     cluster = json.loads((directory / "cluster.json").read_text())
+    active = next(relay for relay in cluster["relays"] if get_role(relay["api_url"]) == "active")
+    namespace_path = f"/proc/{active['pid']}/ns/net"
+    link, = json.loads(run_command("nsenter", f"--net={namespace_path}", "ip", "-json", "link", "show", active["name"]))
     return Deployment(
-        namespace, next(relay["pid"] for relay in cluster["relays"] if get_role(relay["api_url"]) == "active"),
+        namespace, active["pid"],
         lambda duration_s: run_lab("fault", "pause" if duration_s else "kill", "active", f"--duration-s={duration_s}"),
-        hop_count=2)
+        Interface(namespace_path, active["name"]), Interface(namespace_path, link["link"]), hop_count=2)
 
 
 class Host:
@@ -105,6 +137,9 @@ class Host:
 
     def run_command(self, command: str) -> str:
         return run_command("ip", "netns", "exec", self.namespace, *command.split())
+
+    def get_interface(self, name: str) -> Interface:
+        return Interface(f"/run/netns/{self.namespace}", name)
 
     def start_process(self, command: str) -> int:
         """Returns its PID, which also names its process group."""
@@ -156,7 +191,8 @@ def start_bridge_and_client(stack: ExitStack, directory: Path) -> tuple[Host, Ho
 def start_unreplicated_rtpengine(stack: ExitStack, directory: Path, thread_count: int) -> Deployment:
     bridge, client = start_bridge_and_client(stack, directory)
     node = bridge.attach_host("active", VIRTUAL_ADDRESS)
-    return Deployment(client.namespace, start_rtpengine_node(node, thread_count), node.stop_processes)
+    return Deployment(client.namespace, start_rtpengine_node(node, thread_count), node.stop_processes,
+                      node.get_interface("eth0"), bridge.get_interface("port-active"))
 
 
 def start_replicated_rtpengine(stack: ExitStack, directory: Path, thread_count: int) -> Deployment:
@@ -182,4 +218,5 @@ def start_replicated_rtpengine(stack: ExitStack, directory: Path, thread_count: 
     wait_until(lambda: VIRTUAL_ADDRESS in active.run_command("ip address"), "keepalived has added the virtual IP")
     start_node("standby", database=2, priority=100)
     # rtpengine writes each stream to Redis about 3 s after its media starts, which stalls audio.
-    return Deployment(client.namespace, active.pids[0], active.stop_processes, warm_up_s=8)
+    return Deployment(client.namespace, active.pids[0], active.stop_processes, active.get_interface("eth0"),
+                      bridge.get_interface("port-active"), warm_up_s=8)

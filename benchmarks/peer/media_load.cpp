@@ -18,7 +18,8 @@ constexpr Duration kDrainTimeout = 200ms;
 
 }  // namespace
 
-MediaLoad::MediaLoad(const ClientConfig& config) : parties_(agent::kPartyCount * config.call_count) {
+MediaLoad::MediaLoad(const ClientConfig& config)
+    : packet_interval_(config.packet_interval), parties_(agent::kPartyCount * config.call_count) {
   Signaling signaling(config, kSetupWindowSize);
   std::uint32_t created_count = 0;
   for (std::uint32_t first_index = 0; first_index < parties_.size(); first_index += agent::kPartyCount) {
@@ -41,14 +42,15 @@ MediaResult MediaLoad::exchange_media(Duration duration, std::uint32_t window_si
   const TimePoint start_time = Clock::now();
   for (Party& party : parties_) party.last_receive_time = start_time;
   for (TimePoint now = start_time; now < start_time + duration; now = Clock::now()) {
-    const std::uint64_t due_count =
-        window_size > 0 ? result_.received_count + window_size : (now - start_time) * parties_.size() / kPtime;
+    const std::uint64_t due_count = window_size > 0 ? result_.received_count + window_size
+                                                    : (now - start_time) * parties_.size() / packet_interval_;
     while (result_.sent_count < due_count) {
-      send_next_packet(window_size > 0 ? now : start_time + Duration(kPtime * result_.sent_count / parties_.size()));
+      send_next_packet(
+          window_size > 0 ? now : start_time + Duration(packet_interval_ * result_.sent_count / parties_.size()));
     }
     while (sockets_.receive_datagrams()) {
     }
-    std::this_thread::sleep_until(now + kPollInterval);
+    std::this_thread::sleep_until(now + std::min<Duration>(kPollInterval * (packet_interval_ / kPtime), 2ms));
   }
   const TimePoint end_time = Clock::now();
   for (Party& party : parties_) record_gap(party, end_time);
@@ -61,6 +63,10 @@ MediaResult MediaLoad::exchange_media(Duration duration, std::uint32_t window_si
 void MediaLoad::send_next_packet(TimePoint now) {
   const std::uint32_t party_index = std::exchange(next_party_index_, (next_party_index_ + 1) % parties_.size());
   Party& party = parties_[party_index];
+  const TimePoint previous_time = std::exchange(party.last_send_time, now);
+  if (parties_[party_index ^ 1].highest_received_number < party.sent_count) {
+    result_.miss_times = {result_.miss_times ? result_.miss_times->first : previous_time, previous_time};
+  }
   std::array<std::uint8_t, packet::kRtpHeaderSize + kPayloadSize> bytes{};
   std::uint8_t* payload = packet::write_rtp_header(
       bytes.data(), {.sequence_number = static_cast<std::uint16_t>(++party.sent_count),
@@ -68,6 +74,7 @@ void MediaLoad::send_next_packet(TimePoint now) {
                      .ssrc = Ssrc{party_index + 1}});
   packet::store_big_endian(payload, party_index);
   packet::store_big_endian(payload + 4, party.sent_count);
+  packet::store_big_endian(payload + 8, now.time_since_epoch().count());
   party.socket->send_datagram(party.relay_endpoint, bytes);
   ++result_.sent_count;
 }
@@ -86,11 +93,13 @@ void MediaLoad::check_packet(std::uint32_t party_index, const port::ReceivedData
     party.highest_received_number = number;
     ++result_.received_count;
     record_gap(party, Clock::now());
+    const TimePoint send_time{Duration(packet::load_big_endian<Duration::rep>(&rtp->payload[8]))};
+    result_.worst_delay = std::max(result_.worst_delay, party.last_receive_time - send_time);
   }
 }
 
 void MediaLoad::record_gap(Party& party, TimePoint now) {
-  result_.worst_gap = std::max(result_.worst_gap, now - std::exchange(party.last_receive_time, now) - kPtime);
+  result_.worst_gap = std::max(result_.worst_gap, now - std::exchange(party.last_receive_time, now) - packet_interval_);
 }
 
 }  // namespace pomona::peer

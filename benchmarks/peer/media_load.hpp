@@ -13,8 +13,11 @@ struct MediaResult {
   // Packets that arrived after a later packet of their stream.
   std::uint64_t stale_count = 0;
   std::uint64_t misdelivered_count = 0;
-  // The longest time without a packet on any stream, less one ptime.
+  // The longest time without a packet on any stream, less one packet interval.
   Duration worst_gap{};
+  Duration worst_delay{};
+  // When the first and the last packet were due that had not arrived when their successors were.
+  std::optional<std::pair<TimePoint, TimePoint>> miss_times;
 };
 
 // One thread's calls. Each party is a kernel UDP socket that sends PCMU and checks every packet that it receives.
@@ -23,8 +26,8 @@ class MediaLoad {
   // Creates the calls.
   explicit MediaLoad(const ClientConfig& config);
 
-  // Sends each stream at 20 ms intervals if `window_size` is 0. Otherwise keeps that many packets in flight, taking the
-  // streams in turn.
+  // Sends each stream at the packet interval if `window_size` is 0. Otherwise keeps that many packets in flight, taking
+  // the streams in turn.
   MediaResult exchange_media(Duration duration, std::uint32_t window_size);
 
  private:
@@ -33,6 +36,7 @@ class MediaLoad {
     Endpoint relay_endpoint;
     std::uint32_t sent_count = 0;
     std::uint32_t highest_received_number = 0;
+    TimePoint last_send_time;
     TimePoint last_receive_time;
   };
 
@@ -40,6 +44,7 @@ class MediaLoad {
   void check_packet(std::uint32_t party_index, const port::ReceivedDatagram& datagram);
   void record_gap(Party& party, TimePoint now);
 
+  Duration packet_interval_;
   engine::SocketSet sockets_;
   // The parties of a call are adjacent.
   std::deque<Party> parties_;

@@ -11,9 +11,13 @@ constexpr std::uint32_t kFirstPort = 2000;
 // Below the kernel's ephemeral range.
 constexpr std::uint32_t kPortsPerThread = 30'000 / kThreadCount;
 
+object make_command(std::string_view name, const agent::CallRequest& call) {
+  return {{"command", name}, {"call-id", call.name}, {"from-tag", "party0"}};
+}
+
 object make_negotiation(std::string_view name, const agent::CallRequest& call, std::size_t party_index) {
   const Endpoint endpoint = call.parties[party_index].endpoint;
-  object command = agent::make_command(name, call);
+  object command = make_command(name, call);
   if (party_index == 1) command["to-tag"] = "party1";
   command["sdp"] = fmt::format(
       "v=0\r\no=- 1 1 IN IP4 {0}\r\ns=-\r\nc=IN IP4 {0}\r\nt=0 0\r\nm=audio {1} RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\n",
@@ -49,22 +53,24 @@ void Signaling::create_call(const agent::CallRequest& call, const std::function<
 }
 
 void Signaling::delete_call(const agent::CallRequest& call, const std::function<void()>& handle_deleted) {
-  object command = agent::make_command("delete", call);
+  object command = make_command("delete", call);
   command["flags"] = boost::json::array{"fatal"};
   send_command(command, [=](const object&) { handle_deleted(); });
 }
 
 void Signaling::run_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = Clock::now() + config_.duration + 30s;
+  last_reply_time_ = Clock::now();
   while (!condition()) {
-    if (Clock::now() > deadline) throw std::runtime_error("ng: no reply from " + to_string(config_.ng_endpoint));
+    if (Clock::now() > last_reply_time_ + 30s)
+      throw std::runtime_error("ng: no reply from " + to_string(config_.ng_endpoint));
     loop_.run_ready_handlers(10ms);
   }
 }
 
 void Signaling::send_command(const object& command, std::function<void(const object&)> handle_reply) {
   client_.send_command(command, agent::NgClient::Priority::normal,
-                       [handle_reply = std::move(handle_reply)](Result<object> reply) {
+                       [this, handle_reply = std::move(handle_reply)](Result<object> reply) {
+                         last_reply_time_ = Clock::now();
                          handle_reply(get_value_or_throw(std::move(reply), "ng"));
                        });
 }

@@ -17,6 +17,8 @@ struct ClientConfig {
   std::uint32_t call_count = 0;
   std::uint32_t window_size = 0;
   std::uint32_t thread_index = 0;
+  // Of each stream.
+  Duration packet_interval = 20ms;
 };
 
 // Per party.
@@ -32,7 +34,7 @@ class Signaling {
   // Sends the offer and then the answer. `handle_endpoints` gets the endpoint that each party sends to.
   void create_call(const agent::CallRequest& call, const std::function<void(Endpoints)>& handle_endpoints);
   void delete_call(const agent::CallRequest& call, const std::function<void()>& handle_deleted);
-  // Throws if `condition` is still false 30 s after the configured duration.
+  // Throws if `condition` is still false 30 s after the last reply.
   void run_until(const std::function<bool()>& condition);
 
  private:
@@ -42,6 +44,7 @@ class Signaling {
   net::EventLoop loop_;
   agent::NgClient client_;
   std::uint32_t call_count_ = 0;
+  TimePoint last_reply_time_;
 };
 
 // Returns the number of offer, answer and delete cycles completed in config.duration, config.window_size at a time.

@@ -1,1 +1,1 @@
-pomona_add_program(xdp_benchmark pomona_guard CLI11::CLI11)
+pomona_add_program(xdp_benchmark lab_bridge pomona_dataplane CLI11::CLI11)

@@ -1,110 +1,176 @@
-// Measures the AF_XDP port on veth pairs and a bridge, in a network namespace of its own. Generators keep each relay
-// queue saturated through a bounded window; the relay verifies each frame, rewrites its headers and returns it.
+// Measures a relay's data plane on a veth in native XDP mode, in a network namespace of its own. Both streams of each
+// leg arrive in random order at a fixed total rate, with UDP checksums, and every forwarded packet is checked.
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <future>
+#include <numeric>
+#include <random>
+#include <thread>
 
 #include "common/cpu_time.hpp"
-#include "guard/kernel_guard.hpp"
+#include "dataplane/dataplane.hpp"
+#include "lab/bridge/veth_feeder.hpp"
+#include "tests/dataplane/test_network.hpp"
 #include "tests/support/bridge_namespace.hpp"
-#include "tests/support/frames.hpp"
-#include "tests/support/temporary_directory.hpp"
 
-namespace pomona::test {
+namespace pomona::dataplane {
 namespace {
 
-constexpr std::uint64_t kWindowSize = 1024;
-constexpr std::size_t kGeneratorsPerQueue = 2;
-constexpr Duration kDrainTime = 200ms;
+constexpr std::size_t kRtpSize = packet::kRtpHeaderSize + kAudioSize;
+// The first packets of all streams need the worker, which cannot keep up with them.
+constexpr Duration kWarmUpDuration = 3s;
 
-// Returns the forwarded frames per second of this thread's CPU time.
-double run_relay_queue(port::Queue& queue, TimePoint end_time) {
-  std::uint64_t frame_count = 0;
-  while (Clock::now() < end_time + kDrainTime) {
-    const auto frames = queue.receive_frames();
-    for (const Bytes frame : frames) {
-      const auto [input, payload] = packet::parse_udp_frame(frame).value();
-      const packet::UdpFrameHeader header{
-          {input.ethernet.source, input.ethernet.destination}, input.destination, input.source, 1};
-      const MutableBytes output(port::allocate_frame_or_transmit(queue, frame.size()), frame.size());
-      std::ranges::copy(payload, packet::write_udp_frame_header(output.data(), header, payload.size()));
-      packet::set_udp_checksum(output.last(packet::kUdpHeaderSize + payload.size()), kVirtualAddress, kHostAddress);
-    }
-    queue.transmit_frames();
-    frame_count += frames.size();
-    if (frames.empty()) queue.wait_for_frames(10ms);
+struct Options {
+  std::uint32_t leg_count = 120'000;
+  double packets_per_s = 600'000;
+  double duration_s = 3;
+  bool forwards_in_kernel = true;
+};
+
+// The SBC and the engine. Packet N belongs to stream N % stream count, and has N at the end of its payload.
+class Hosts {
+ public:
+  Hosts(const Options& options, std::span<const std::uint32_t> slots, port::Queue& queue)
+      : packets_per_s_(options.packets_per_s), queue_(queue) {
+    for (const std::uint32_t slot : slots) streams_.insert(streams_.end(), {{slot, false}, {slot, true}});
+    std::ranges::shuffle(streams_, std::mt19937{std::random_device{}()});
   }
-  return frame_count / to_seconds(read_cpu_time(CLOCK_THREAD_CPUTIME_ID));
+
+  // Returns the number of packets that it sent, and of those that came back correctly rewritten.
+  std::pair<std::uint64_t, std::uint64_t> exchange_packets(Duration duration) {
+    const std::uint64_t first_number = sent_count_;
+    const std::uint64_t end_number = first_number + packets_per_s_ * to_seconds(duration);
+    std::uint64_t correct_count = 0;
+    for (TimePoint send_time = Clock::now();
+         correct_count < end_number - first_number && Clock::now() < send_time + 50ms;) {
+      const std::uint64_t batch_end = std::min<std::uint64_t>(sent_count_ + lab::kFeederBatchSize, end_number);
+      if (sent_count_ < end_number && batch_end <= packets_per_s_ * to_seconds(Clock::now() - start_time_)) {
+        while (sent_count_ < batch_end) write_packet(sent_count_++);
+        queue_.transmit_frames();
+        send_time = Clock::now();
+      }
+      for (auto frames = queue_.receive_frames(); !frames.empty(); frames = queue_.receive_frames()) {
+        correct_count += std::ranges::count_if(frames, [&](Bytes frame) { return is_correct(frame, first_number); });
+      }
+    }
+    return {end_number - first_number, correct_count};
+  }
+
+ private:
+  struct Stream {
+    std::uint32_t slot = 0;
+    bool is_from_engine = false;
+  };
+
+  void write_packet(std::uint64_t number) {
+    const auto [slot, is_from_engine] = streams_[number % streams_.size()];
+    const packet::RtpHeader header{.sequence_number = static_cast<std::uint16_t>(number / streams_.size()),
+                                   .timestamp = static_cast<std::uint32_t>(8000 * number / packets_per_s_),
+                                   .ssrc = Ssrc{slot}};
+    std::array<std::uint8_t, kRtpSize> media{};
+    packet::write_rtp_header(media.data(), header);
+    packet::store_big_endian(&media[kRtpSize - 8], number);
+    const Frame frame =
+        is_from_engine ? make_engine_frame(make_leg(slot), media) : make_remote_frame(make_leg(slot), media);
+    std::ranges::copy(frame, queue_.allocate_frame(frame.size()));
+  }
+
+  bool is_correct(Bytes frame, std::uint64_t first_number) const {
+    const auto udp = packet::parse_udp_frame(frame);
+    // ARP and probes are smaller.
+    if (!udp || udp->payload.size() < kRtpSize) return false;
+    const auto number = packet::load_big_endian<std::uint64_t>(frame.last(8).data());
+    const auto [slot, is_from_engine] = streams_[number % streams_.size()];
+    const SetLeg leg = make_leg(slot);
+    const packet::RtpHeader header = packet::parse_rtp(frame.last(kRtpSize)).value().header;
+    if (number < first_number || header.sequence_number != static_cast<std::uint16_t>(number / streams_.size()))
+      return false;
+    return is_from_engine ? udp->header.destination == leg.remote && header.ssrc == leg.ssrc
+                          : packet::parse_tunnel(udp->payload).value().header.pin_token == leg.pin_token;
+  }
+
+  double packets_per_s_;
+  port::Queue& queue_;
+  std::vector<Stream> streams_;
+  TimePoint start_time_ = Clock::now();
+  std::uint64_t sent_count_ = 0;
+};
+
+void commit_proposals(Dataplane& dataplane, const std::stop_token& stop_token) {
+  for (std::vector<Event> events; !stop_token.stop_requested(); events.clear()) {
+    dataplane.poll_events(events);
+    for (const Event& event : events) {
+      const auto* proposal = std::get_if<MappingProposal>(&event);
+      if (proposal != nullptr) dataplane.submit_command(SetMapping{proposal->slot, proposal->mapping});
+    }
+    dataplane.flush_commands();
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
-// Returns the number of frames that did not come back intact.
-std::uint64_t run_generator(port::Queue& queue, const Frame& frame, TimePoint end_time) {
-  std::uint64_t outstanding_count = 0;
-  for (TimePoint now = Clock::now(); now < end_time + kDrainTime; now = Clock::now()) {
-    for (auto frames = queue.receive_frames(); !frames.empty(); frames = queue.receive_frames()) {
-      outstanding_count -=
-          std::ranges::count_if(frames, [](Bytes reply) { return packet::parse_udp_frame(reply).has_value(); });
-    }
-    if (now < end_time)
-      send_frames(queue, std::vector(kWindowSize - std::exchange(outstanding_count, kWindowSize), frame));
-    std::this_thread::sleep_for(500us);
-  }
-  return outstanding_count;
-}
+bool run_benchmark(const Options& options) {
+  const test::BridgeNamespace network;
+  if (!network.is_available()) throw std::runtime_error("xdp_benchmark needs root");
+  network.run_command(fmt::format(
+      "ip link add relay up address {0} {1} type veth peer name nic {1} && ip link set nic up",
+      pomona::to_string(kRelay.mac), fmt::format("numrxqueues {0} numtxqueues {0}", sysconf(_SC_NPROCESSORS_CONF))));
+  const DataplaneConfig config = make_config();
+  port::PortConfig port_config{.type = port::PortType::xdp,
+                               .local_addresses = {config.endpoint_space.get_addresses()},
+                               .interface_name = "relay",
+                               .xdp_mode = port::XdpMode::native};
+  if (options.forwards_in_kernel)
+    port_config.forwarded_group = {kGroup, config.endpoint_space, config.get_virtual_mac()};
+  const auto port = get_value_or_throw(port::open_port(port_config));
+  const auto feeder = lab::open_veth_feeder("nic", 1);
+  port::Queue& queue = feeder->get_queue(0);
 
-bool run_benchmark(std::size_t queue_count, Duration duration, bool has_guard) {
-  const BridgeNamespace bridge;
-  if (!bridge.is_available()) {
-    fmt::print(stderr, "xdp_benchmark needs root\n");
-    return false;
+  std::vector<std::uint32_t> slots(config.endpoint_space.get_slot_count());
+  std::iota(slots.begin(), slots.end(), 0);
+  std::ranges::shuffle(slots, std::mt19937{std::random_device{}()});
+  slots.resize(options.leg_count);
+  Dataplane dataplane(config, *port, Clock::now, [] {});
+  dataplane.set_lease(kEpoch, TimePoint::max());
+  dataplane.submit_command(SetEngine{EngineIndex{0}, kEngine.address});
+  dataplane.submit_command(SetRole{true, kEpoch});
+  for (const std::uint32_t slot : slots) dataplane.submit_command(make_leg(slot));
+  std::jthread worker([&](const std::stop_token& stop_token) { dataplane.run_worker(0, stop_token); });
+  const std::jthread control(std::bind_front(commit_proposals, std::ref(dataplane)));
+  std::this_thread::sleep_for(500ms);
+  for (const Frame& frame : {make_arp_reply(kBorder), make_arp_reply(kEngine)}) {
+    std::ranges::copy(frame, queue.allocate_frame(frame.size()));
   }
-  bridge.add_interface("relay", 4);
-  const auto relay = bridge.open_port("relay", kVirtualAddress, queue_count);
-  const TemporaryDirectory directory;
-  std::optional<guard::KernelGuard> guard;
-  if (has_guard)
-    guard.emplace(guard::GuardConfig{{"relay-port"}, {{kGroup, {kVirtualAddress}}}, directory.get_path() / "state"});
-  send_frames(relay->get_queue(0), {build_announcement({packet::kBroadcastMac, relay->get_mac_address()}, 1)});
-  std::vector<std::unique_ptr<port::Port>> hosts(queue_count * kGeneratorsPerQueue);
-  for (std::size_t index = 0; index < hosts.size(); ++index) {
-    bridge.add_interface(fmt::format("host{}", index));
-    hosts[index] = bridge.open_port(fmt::format("host{}", index), kHostAddress);
-  }
+  queue.transmit_frames();
 
-  const TimePoint end_time = Clock::now() + duration;
-  std::vector<std::future<double>> rates(queue_count);
-  for (std::size_t index = 0; index < queue_count; ++index) {
-    rates[index] = std::async(std::launch::async, run_relay_queue, std::ref(relay->get_queue(index)), end_time);
-  }
-  std::vector<std::future<std::uint64_t>> loss_counts(hosts.size());
-  for (std::size_t index = 0; index < hosts.size(); ++index) {
-    const Frame frame = build_host_frame({relay->get_mac_address(), hosts[index]->get_mac_address()}, 2 * index);
-    loss_counts[index] =
-        std::async(std::launch::async, run_generator, std::ref(hosts[index]->get_queue(0)), frame, end_time);
-  }
-  double rate_sum = 0;
-  for (auto& rate : rates) rate_sum += rate.get();
-  std::uint64_t lost_count = 0;
-  for (auto& loss_count : loss_counts) lost_count += loss_count.get();
-  // /proc/net/dev follows the network namespace. Its 13th field is the transmit drop count.
-  if (lost_count != 0) bridge.run_command("awk '/:/ && $13 { print $1, $13, \"dropped by veth\" }' /proc/net/dev");
-  fmt::print("packets_per_s_per_core={:.0f} lost={}\n", rate_sum / queue_count, lost_count);
-  return lost_count == 0;
+  Hosts hosts(options, slots, queue);
+  hosts.exchange_packets(kWarmUpDuration);
+  clockid_t worker_clock{};
+  pthread_getcpuclockid(worker.native_handle(), &worker_clock);
+  const Duration initial_poll_time = feeder->get_poll_time();
+  const Duration initial_worker_time = read_cpu_time(worker_clock);
+  const auto [sent_count, correct_count] = hosts.exchange_packets(from_seconds(options.duration_s));
+  const double poll_ns = 1e9 * to_seconds(feeder->get_poll_time() - initial_poll_time) / correct_count;
+  const double worker_ns = 1e9 * to_seconds(read_cpu_time(worker_clock) - initial_worker_time) / correct_count;
+  fmt::print("packets_per_s_per_core={:.0f} softirq_ns={:.0f} worker_ns={:.0f} lost={} of {}\n",
+             1e9 / (poll_ns + worker_ns), poll_ns, worker_ns, sent_count - correct_count, sent_count);
+  return correct_count == sent_count;
 }
 
 }  // namespace
-}  // namespace pomona::test
+}  // namespace pomona::dataplane
 
-int main(int argument_count, char** arguments) {
-  std::size_t queue_count = 1;
-  int duration_s = 2;
-  bool has_guard = true;
-  CLI::App app("Measures forwarding through the AF_XDP port on veth. Exits 1 if a frame is lost.");
+int main(int argument_count, char** arguments) try {
+  pomona::dataplane::Options options;
+  CLI::App app("Measures the CPU time per forwarded packet on a veth. Exits 1 if a packet is lost or wrong.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--queues", queue_count)->check(CLI::Range(1, 4));
-  app.add_option("--duration-s", duration_s)->check(CLI::PositiveNumber);
-  app.add_option("--guard", has_guard);
+  app.add_option("--legs", options.leg_count, "Size of the flow table")->check(CLI::Range(1, 393'216));
+  app.add_option("--packets-per-s", options.packets_per_s, "Of all streams together")->check(CLI::Range(1e4, 1e7));
+  app.add_option("--duration-s", options.duration_s, "After 3 s of warm-up")->check(CLI::Range(1, 600));
+  app.add_option("--kernel-forwarding", options.forwards_in_kernel, "false: the worker forwards every packet");
   CLI11_PARSE(app, argument_count, arguments);
-  return pomona::test::run_benchmark(queue_count, std::chrono::seconds(duration_s), has_guard) ? 0 : 1;
+  spdlog::set_level(spdlog::level::warn);
+  return pomona::dataplane::run_benchmark(options) ? 0 : 1;
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
 }

@@ -1,6 +1,7 @@
 #include "lab/border/api_client.hpp"
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 #include <utility>
 
 namespace pomona::lab {
@@ -12,6 +13,14 @@ constexpr Duration kTickInterval = 5ms;
 constexpr Duration kMinTimeout = 250ms;
 constexpr Duration kMaxTimeout = 2s;
 constexpr Duration kRefusalRetryInterval = 1s;
+constexpr Duration kRoleQueryDelay = 15ms;
+
+bool has_active_role(std::string_view status_body) {
+  boost::json::error_code error;
+  const boost::json::value status = boost::json::parse(status_body, error);
+  const boost::json::value* role = status.is_object() ? status.get_object().if_contains("role") : nullptr;
+  return role != nullptr && *role == "active";
+}
 
 // The relay is not the active, whether or not it knows which one is.
 bool is_from_inactive_relay(const PipelinedResponse& response) {
@@ -27,14 +36,21 @@ ApiClient::Connection::Connection(ApiClient& client, net::EventLoop& loop, std::
           loop, server, [&client, this](const PipelinedResponse& response) { client.handle_response(*this, response); },
           [&client, this] { client.abandon_connection(*this); }) {}
 
+ApiClient::RoleQuery::RoleQuery(ApiClient& client, net::EventLoop& loop, std::size_t relay_index, Endpoint server)
+    : pipeline(loop, server, std::bind_front(&ApiClient::handle_role_response, &client, relay_index),
+               [this] { silent_tick_count.reset(); }) {}
+
 ApiClient::ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border)
-    : timeout_(kMinTimeout),
+    : status_request_(fmt::format("GET /v1/status HTTP/1.1\r\nHost: pomona\r\nAuthorization: Bearer {}\r\n\r\n",
+                                  plan.settings.api_token)),
+      timeout_(kMinTimeout),
       timer_(loop, [this] { handle_tick(); }),
       refusal_timer_(loop, [this] { repeat_requests(refused_requests_); }) {
   for (const RelayPlan& relay : plan.groups.at(border.groups.at(0)).relays) {
     for (std::size_t count = 0; count < kRequestClassCount; ++count) {
       connections_.emplace_back(*this, loop, relay_urls_.size(), plan.get_route(border, relay.api_endpoint));
     }
+    role_queries_.emplace_back(*this, loop, relay_urls_.size(), plan.get_route(border, relay.api_endpoint));
     relay_urls_.push_back(fmt::format("http://{}/", pomona::to_string(relay.api_endpoint)));
   }
   silent_tick_counts_.resize(relay_urls_.size());
@@ -83,6 +99,37 @@ void ApiClient::select_relay(std::size_t failed_index, std::string_view location
   selected_index_ = url != relay_urls_.end() ? url - relay_urls_.begin() : (failed_index + 1) % relay_urls_.size();
 }
 
+bool ApiClient::is_selected_relay_overdue() const {
+  const Connection& connection =
+      connections_[selected_index_ * kRequestClassCount + to_underlying(RequestClass::immediate)];
+  return !connection.requests.empty() &&
+         std::min(connection.silent_tick_count, silent_tick_counts_[selected_index_]) * kTickInterval >=
+             kRoleQueryDelay;
+}
+
+void ApiClient::query_roles() {
+  for (std::size_t index = 0; index < role_queries_.size(); ++index) {
+    RoleQuery& query = role_queries_[index];
+    if (query.silent_tick_count && ++*query.silent_tick_count * kTickInterval >= kMinTimeout) {
+      query.pipeline.close_connection();
+      query.silent_tick_count.reset();
+    }
+    if (query.silent_tick_count || index == selected_index_ || !is_selected_relay_overdue()) continue;
+    query.silent_tick_count = 0;
+    query.pipeline.send_request(status_request_);
+  }
+}
+
+void ApiClient::handle_role_response(std::size_t relay_index, const PipelinedResponse& response) {
+  role_queries_[relay_index].silent_tick_count.reset();
+  if (relay_index == selected_index_ || !is_selected_relay_overdue() || !has_active_role(response.body)) return;
+  const std::size_t previous_index = std::exchange(selected_index_, relay_index);
+  for (Connection& connection : connections_) {
+    if (connection.relay_index == previous_index) abandon_connection(connection);
+  }
+  repeat_requests(repeats_);
+}
+
 void ApiClient::handle_tick() {
   for (std::uint32_t& count : silent_tick_counts_) ++count;
   bool has_timed_out = false;
@@ -98,6 +145,7 @@ void ApiClient::handle_tick() {
   }
   if (has_timed_out) timeout_ = std::min(2 * timeout_, kMaxTimeout);
   repeat_requests(repeats_);
+  query_roles();
 }
 
 void ApiClient::repeat_requests(std::vector<Request>& requests) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "lab/border/http_pipeline.hpp"
 #include "lab/node/plan.hpp"
@@ -39,11 +40,25 @@ class ApiClient {
     std::uint32_t silent_tick_count = 0;
   };
 
+  // Asks one relay whether it has become the active.
+  struct RoleQuery {
+    RoleQuery(ApiClient& client, net::EventLoop& loop, std::size_t relay_index, Endpoint server);
+
+    HttpPipeline pipeline;
+    // Set while a query is unanswered.
+    std::optional<std::uint32_t> silent_tick_count;
+  };
+
   void transmit_request(Request request);
   void handle_response(Connection& connection, const PipelinedResponse& response);
   void abandon_connection(Connection& connection);
   // Selects the relay at `location`, or else the one after `failed_index`, unless another has been selected already.
   void select_relay(std::size_t failed_index, std::string_view location);
+  // Queries the other relays while the selected one is silent. That finds a successor long before a timeout, which has
+  // to exceed the drain interval, and repeats no request to a relay that is merely slow.
+  void query_roles();
+  void handle_role_response(std::size_t relay_index, const PipelinedResponse& response);
+  bool is_selected_relay_overdue() const;
   void handle_tick();
   void repeat_requests(std::vector<Request>& requests);
 
@@ -53,6 +68,9 @@ class ApiClient {
   std::size_t selected_index_ = 0;
   // By relay, then by RequestClass.
   std::deque<Connection> connections_;
+  // By relay.
+  std::deque<RoleQuery> role_queries_;
+  std::string status_request_;
   std::vector<Request> repeats_;
   std::vector<Request> refused_requests_;
   Duration timeout_;

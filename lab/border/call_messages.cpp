@@ -7,6 +7,33 @@
 #include "sdp/codecs.hpp"
 
 namespace pomona::lab {
+namespace {
+
+std::string format_codec(std::string_view name, std::uint8_t payload_type, std::uint32_t clock_rate) {
+  return fmt::format(R"({{"name":"{}","payload_type":{},"clock_rate":{}}})", name, payload_type, clock_rate);
+}
+
+// Returns the members of a leg that list payload formats beyond the default ones, each after a comma.
+std::string format_codec_lists(const CallProfile& profile) {
+  const Irregularities& irregularities = profile.irregularities;
+  const auto format_audio = [&](std::uint32_t codec_index, Direction direction, std::uint16_t packet_index) {
+    const sdp::CodecInfo& codec = sdp::kCodecs[codec_index];
+    return format_codec(codec.name, get_audio_format(profile, direction, packet_index).payload_type, codec.clock_rate);
+  };
+  const auto format_other_codec = [&](Direction direction) {
+    return format_audio(irregularities.other_codec_index, direction, irregularities.packets_per_codec);
+  };
+  const bool has_other_codec = irregularities.packets_per_codec > 0;
+  std::string text;
+  if (has_other_codec) text = fmt::format(R"(,"other_codecs":[{}])", format_other_codec(Direction::to_border));
+  if (irregularities.asymmetric_payload_types == 0) return text;
+  return text + fmt::format(R"(,"sent_codecs":[{}{},{}])", format_audio(profile.codec_index, Direction::to_engine, 0),
+                            has_other_codec ? "," + format_other_codec(Direction::to_engine) : "",
+                            format_codec("telephone-event", get_event_payload_type(profile, Direction::to_engine),
+                                         sdp::kCodecs[profile.codec_index].clock_rate));
+}
+
+}  // namespace
 
 std::string format_call_request(std::string_view method, CallNumber call, std::string_view token,
                                 std::string_view body) {
@@ -21,8 +48,9 @@ std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint>
   const CallProfile& profile = call.profile;
   std::string legs;
   for (const Endpoint& endpoint : endpoints) {
-    legs += fmt::format(R"({}{{"remote":"{}","codec":"{}","ptime_ms":{}}})", legs.empty() ? "" : ",",
-                        pomona::to_string(endpoint), sdp::kCodecs[profile.codec_index].name, profile.ptime_ms);
+    legs += fmt::format(R"({}{{"remote":"{}","codec":"{}","ptime_ms":{}{}}})", legs.empty() ? "" : ",",
+                        pomona::to_string(endpoint), sdp::kCodecs[profile.codec_index].name, profile.ptime_ms,
+                        format_codec_lists(profile));
   }
   return fmt::format(
       R"({{"legs":[{}],"service":{{"type":"{}","engine_parameters":"{}"}},"cost":{},"priority":"{}","request_order":{}}})",

@@ -63,10 +63,9 @@ void MediaWorker::run_loop(const std::stop_token& stop) {
 }
 
 bool MediaWorker::receive_frames() {
-  const TimePoint poll_time = get_lab_time();
   const std::span<const MutableBytes> frames = queue_.receive_frames();
   const TimePoint now = get_lab_time();
-  if (frames.empty()) traffic_.mark_queue_empty(poll_time);
+  if (frames.empty()) traffic_.mark_queue_empty();
   // A leg is prepared before its setup is sent, so reading the commands after the frames finds every leg they need.
   apply_commands(now);
   traffic_.receive_frames(frames, now, [this](Bytes payload) { handle_arp(payload); });

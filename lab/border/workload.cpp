@@ -66,7 +66,8 @@ PlannedCall Workload::draw_call(TimePoint wrap_origin, std::optional<double> mea
        .silence_fraction = static_cast<float>(mix.silence_fraction),
        .dtmf_per_minute = static_cast<float>(mix.dtmf_per_minute),
        .source_changes_per_minute = static_cast<float>(mix.source_changes_per_minute),
-       .wrap_origin_ms = mix.start_near_wrap ? wrap_origin.time_since_epoch() / 1ms + 1 : 0},
+       .wrap_origin_ms = mix.start_near_wrap ? wrap_origin.time_since_epoch() / 1ms + 1 : 0,
+       .irregularities = mix.irregularities},
       mix.priority == Priority::emergency};
   if (mean_hold_time_s) {
     call.hold_time = from_seconds(std::min(draw_hold_time_s(*mean_hold_time_s, is_residual), kMaxDrawnTimeS));

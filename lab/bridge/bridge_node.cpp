@@ -49,7 +49,27 @@ port::Descriptor open_redirect_socket(const std::string& name, const std::filesy
   if (::if_nametoindex(name.c_str()) == 0)
     run_command({"ip", "link", "add", name, "up", "type", "veth", "peer", "name", peer_name}, log_path);
   run_command({"ip", "link", "set", peer_name, "up"}, log_path);
-  return open_packet_socket(peer_name, ETH_P_ALL);
+  port::Descriptor socket = open_packet_socket(peer_name, ETH_P_ALL);
+  const int is_enabled = 1;
+  check_system_call(::setsockopt(socket.get(), SOL_SOCKET, SO_RCVMARK, &is_enabled, sizeof(is_enabled)),
+                    "enable SO_RCVMARK");
+  return socket;
+}
+
+struct RedirectedFrame {
+  Bytes bytes;
+  RedirectMark mark;
+};
+
+std::optional<RedirectedFrame> receive_redirected_frame(const port::Descriptor& socket, MutableBytes buffer) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint32_t))> control{};
+  msghdr message{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket.get(), &message, 0);
+  if (size < ETH_HLEN) return std::nullopt;
+  std::uint32_t mark = 0;
+  std::memcpy(&mark, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof(mark));
+  return RedirectedFrame{buffer.first(size), RedirectMark::decode_value(mark)};
 }
 
 // Returns how long ago the kernel received the frame that was last read. The first call turns the timestamps on.
@@ -61,10 +81,11 @@ Duration get_last_frame_age(const port::Descriptor& socket, port::TimestampConve
   return now - converter.convert_timestamp(timestamp, std::chrono::system_clock::now(), now);
 }
 
-SwitchConfig make_redirect_config(const GroupPlan& group) {
+SwitchConfig make_redirect_config(const GroupPlan& group, bool has_guard) {
   // A new epoch may be announced while a frame is delayed behind `pomona guard`, so the redirected path has a guard
   // too. Hosts never move, and only diverted frames would refresh their MAC entries.
   SwitchConfig config = make_switch_config(group);
+  if (!has_guard) config.guarded_groups.clear();
   config.mac_ageing_time = std::chrono::years(1);
   config.floods_unknown_unicast = false;
   return config;
@@ -80,8 +101,7 @@ class BridgeNode final : public Node, FrameSink {
         redirect_interface_(fmt::format("redirect{}", group)),
         log_path_(get_log_path(plan.state_directory, node_.name)) {
     for (const MacAddress& address : list_bridge_hosts(plan)) {
-      ports_[address] = switch_.attach_port(address).value();
-      switch_.learn_address(load_mac_key(address.data()), ports_[address], get_lab_time());
+      check_invariant(switch_.attach_port(address) == interface_indexes_.size(), "ports are numbered in order");
       interface_indexes_.push_back(get_interface_index(get_bridge_port_name(address)));
     }
     thread_ = std::jthread(std::bind_front(&BridgeNode::forward_frames, this));
@@ -89,8 +109,17 @@ class BridgeNode final : public Node, FrameSink {
 
   void set_link_rules(const std::vector<LinkRule>& rules) override {
     switch_.set_link_rules(rules);
+    const std::scoped_lock lock(mutex_);
+    rules_ = rules;
+    rule_change_time_ = get_lab_time();
+    update_ruleset();
+  }
+
+ private:
+  // Requires `mutex_`.
+  void update_ruleset() {
     std::vector<LinkRule> cut_rules;
-    for (const LinkRule& rule : rules) {
+    for (const LinkRule& rule : rules_) {
       if (rule.impairment.loss >= 1) {
         cut_rules.push_back(rule);
       } else {
@@ -104,7 +133,16 @@ class BridgeNode final : public Node, FrameSink {
     run_command({"nft", "--file", path}, log_path_);
   }
 
- private:
+  // Returns links to the kernel after their impairments, because forward_frames carries far fewer frames.
+  void restore_links(const std::stop_token& stop_token) {
+    for (port::Waiter waiter; waiter.wait_unless_stopped(100ms, stop_token);) {
+      const std::scoped_lock lock(mutex_);
+      if (redirected_links_.empty() || idle_time_.load() <= rule_change_time_) continue;
+      redirected_links_.clear();
+      update_ruleset();
+    }
+  }
+
   void forward_frames(const std::stop_token& stop_token) {
     Forwarder forwarder(switch_, *this, plan_.settings.seed, &records_);
     port::Waiter waiter;
@@ -116,14 +154,22 @@ class BridgeNode final : public Node, FrameSink {
       }
       const TimePoint now = get_lab_time();
       forwarder.advance_time(now);
-      const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
-      if (size < ETH_HLEN) {
+      const std::optional<RedirectedFrame> frame = receive_redirected_frame(socket_, buffer);
+      if (!frame) {
+        if (forwarder.get_deadline() == TimePoint::max()) idle_time_ = now;
         waiter.wait_until_readable(socket_.get(), std::min<Duration>(forwarder.get_deadline() - now, 100ms));
-      } else if (const auto ingress = ports_.find(packet::load_mac_address(&buffer[ETH_ALEN]));
-                 ingress != ports_.end() && get_last_frame_age(socket_, timestamp_converter) <= kMaxTransitDelay) {
-        forwarder.forward_frame(ingress->second, Bytes(buffer).first(size));
+      } else if (get_last_frame_age(socket_, timestamp_converter) <= kMaxTransitDelay) {
+        set_egress_port(load_mac_key(frame->bytes.data()), frame->mark.egress, now);
+        forwarder.forward_frame(frame->mark.ingress, frame->bytes);
       }
     }
+  }
+
+  // Makes the switch choose the port that the bridge has chosen.
+  void set_egress_port(std::uint64_t mac_key, PortIndex egress, TimePoint now) {
+    const std::shared_ptr<const Topology> topology = switch_.get_topology();
+    const auto entry = topology->mac_table.find(mac_key);
+    if (entry == topology->mac_table.end() || entry->second.port != egress) switch_.learn_address(mac_key, egress, now);
   }
 
   void deliver_frame(PortIndex egress, std::uint32_t /*queue_index*/, Bytes frame) override {
@@ -137,9 +183,14 @@ class BridgeNode final : public Node, FrameSink {
   std::string redirect_interface_;
   std::filesystem::path log_path_;
   RecordStore records_{plan_.get_record_path(node_)};
-  Switch switch_{make_redirect_config(plan_.groups[node_.index])};
-  std::map<MacAddress, PortIndex> ports_;
-  // A link stays here after its impairment ends. Otherwise new frames would overtake those still queued or delayed.
+  Switch switch_{make_redirect_config(plan_.groups[node_.index], plan_.scenario.cluster.guard)};
+  // When forward_frames last had no queued or delayed frame.
+  std::atomic<TimePoint> idle_time_ = TimePoint::min();
+  // Protects the next four.
+  std::mutex mutex_;
+  std::vector<LinkRule> rules_;
+  TimePoint rule_change_time_;
+  // After its impairment, a link stays here until new frames cannot overtake those still queued or delayed.
   LinkSet redirected_links_;
   std::string ruleset_;
   // By PortIndex.
@@ -147,6 +198,7 @@ class BridgeNode final : public Node, FrameSink {
   port::Descriptor socket_ = open_redirect_socket(redirect_interface_, log_path_);
   port::Descriptor arp_socket_ = open_packet_socket(std::string(kBridgeName), ETH_P_ARP);
   std::jthread thread_;
+  std::jthread restore_thread_{std::bind_front(&BridgeNode::restore_links, this)};
 };
 
 }  // namespace

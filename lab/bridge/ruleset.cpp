@@ -1,5 +1,7 @@
 #include "lab/bridge/ruleset.hpp"
 
+#include <algorithm>
+
 #include "lab/cluster/kernel_network.hpp"
 
 namespace pomona::lab {
@@ -14,6 +16,23 @@ std::string format_table_replacement(std::string_view family, std::uint32_t grou
   std::string text = fmt::format("table {0} group{1}\ndelete table {0} group{1}\n", family, group);
   if (!chain.empty()) text += fmt::format("table {} group{} {{\nchain faults {{\n{}}}\n}}\n", family, group, chain);
   return text;
+}
+
+std::string format_mark_map(const ClusterPlan& plan, std::uint32_t group) {
+  const std::vector<MacAddress> hosts = list_bridge_hosts(plan);
+  const auto is_relay = [&](const MacAddress& host) {
+    return std::ranges::count(plan.groups[group].relays, host, &RelayPlan::mac_address) > 0;
+  };
+  std::vector<std::string> elements;
+  for (std::uint32_t ingress = 0; ingress < hosts.size(); ++ingress) {
+    for (std::uint32_t egress = 0; egress < hosts.size(); ++egress) {
+      if (!is_relay(hosts[ingress]) && !is_relay(hosts[egress])) continue;
+      elements.push_back(fmt::format("{} . {} : {}", get_bridge_port_name(hosts[ingress]),
+                                     get_bridge_port_name(hosts[egress]),
+                                     RedirectMark{group, ingress, egress}.encode_value()));
+    }
+  }
+  return fmt::format("{{ {} }}", fmt::join(elements, ", "));
 }
 
 }  // namespace
@@ -38,14 +57,16 @@ std::string format_ruleset(const ClusterPlan& plan, std::uint32_t group, const s
   };
   for (const LinkRule& rule : cut_rules)
     add_rule({rule.source, rule.destination}, rule.is_arp_only ? "ether type arp drop" : "drop");
-  const std::uint32_t mark = group + 1;
-  for (const auto& link : redirected_links)
-    add_rule(link, fmt::format("ether daddr != ff:ff:ff:ff:ff:ff meta mark set {}", mark));
+  const std::string marks = redirected_links.empty() ? "" : format_mark_map(plan, group);
+  for (const auto& link : redirected_links) {
+    add_rule(link, "ether daddr != ff:ff:ff:ff:ff:ff meta mark set iifname . oifname map " + marks);
+  }
   const std::string egress_chain =
       redirected_links.empty()
           ? ""
-          : fmt::format("type filter hook egress devices = {{ {} }} priority 0;\nmeta mark {} fwd to {:?}\n",
-                        fmt::join(ports, ", "), mark, redirect_interface);
+          : fmt::format("type filter hook egress devices = {{ {} }} priority 0;\nmeta mark {}-{} fwd to {:?}\n",
+                        fmt::join(ports, ", "), RedirectMark{group}.encode_value(),
+                        RedirectMark{group + 1}.encode_value() - 1, redirect_interface);
   return format_table_replacement("bridge", group, forward_chain) +
          format_table_replacement("netdev", group, egress_chain);
 }

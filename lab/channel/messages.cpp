@@ -20,19 +20,20 @@ static Ipv4Address tag_invoke(json::value_to_tag<Ipv4Address> /*tag*/, const jso
 namespace pomona::lab {
 
 BOOST_DESCRIBE_ENUM(NetworkType, segment, xdp)
-BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, stop_media, resume_media)
+BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, reboot, stop_media, resume_media)
 BOOST_DESCRIBE_ENUM(LinkDirection, both, to_peer)
+BOOST_DESCRIBE_ENUM(FaultNetwork, both, control, media)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, restart, pause, isolate, cut_link, drop_announcements, stall_media, impair,
                     drain, switchover)
 BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, relay, engine, busiest_engine, random_engine, arbiter,
-                    arbiter_leader, all_arbiters, segment, border_controller)
+                    arbiter_leader, all_arbiters, segment, border_controller, control_network, witness)
 
 BOOST_DESCRIBE_STRUCT(LabSettings, (),
                       (seed, network, transport, hosts, core_count, is_interactive, has_direct_links, scale,
                        client_interface_name, scratch_directory, cluster_secret, api_token))
 BOOST_DESCRIBE_STRUCT(Progress, (),
                       (is_established, is_finished, call_count, cost_in_use, acknowledged_setup_count,
-                       refused_setup_count, received_packet_count))
+                       refused_setup_count, received_packet_count, relay_poll_time_s))
 BOOST_DESCRIBE_STRUCT(Impairment, (), (loss, duplicate, reorder, delay_ms))
 BOOST_DESCRIBE_STRUCT(LinkRule, (), (source, destination, is_arp_only, impairment, reorder_delay_ms))
 BOOST_DESCRIBE_STRUCT(ProxyRule, (), (source, destination, impairment, reorder_delay_ms))
@@ -40,7 +41,7 @@ BOOST_DESCRIBE_STRUCT(ProcessRequest, (), (node_name, action))
 BOOST_DESCRIBE_STRUCT(ProcessStatus, (), (node_name, pid, cpu_time_s, peak_rss_mib, exit_report))
 BOOST_DESCRIBE_STRUCT(RecordRequest, (), (file_name, offset))
 BOOST_DESCRIBE_STRUCT(FaultTarget, (), (type, index))
-BOOST_DESCRIBE_STRUCT(Fault, (), (action, target, group, duration_s, peer, direction, impairment))
+BOOST_DESCRIBE_STRUCT(Fault, (), (action, target, group, duration_s, peer, direction, network, impairment, reboot))
 
 template <typename Value>
 std::string encode_json(const Value& value) {

@@ -54,6 +54,7 @@ std::string format_cluster_description(const ClusterPlan& plan, const Monitor& m
                                       {"recording_directory", plan.get_recording_directory().string()},
                                       {"pid", ::getpid()},
                                       {"relays", describe_nodes(NodeType::relay, describe_relay)},
+                                      {"witnesses", describe_nodes(NodeType::witness)},
                                       {"engines", describe_nodes(NodeType::engine)},
                                       {"arbiters", describe_nodes(NodeType::arbiter, describe_arbiter)},
                                       {"segments", describe_nodes(NodeType::segment)},
@@ -165,8 +166,7 @@ ExitCode send_fault(const std::filesystem::path& state_directory, const Fault& f
   const ClusterPlan plan = load_plan(state_directory);
   if (const auto error = find_fault_error(fault, plan.scenario.cluster))
     throw_error(ExitCode::bad_input, "{}: {}", error->key, error->message);
-  using enum FaultAction;
-  if (plan.settings.has_direct_links && (fault.action == isolate || fault.action == cut_link || fault.action == impair))
+  if (plan.settings.has_direct_links && fault.is_link_fault())
     throw_error(ExitCode::bad_input, "action: {:?} needs a lab without --direct-links", to_string(fault.action));
   if (!is_lab_running(state_directory))
     throw_error(ExitCode::bad_input, "--state-dir: no lab is running in {:?}", state_directory.string());

@@ -190,10 +190,13 @@ void add_fault_command(CLI::App& program, Arguments& arguments) {
       ->required();
   command.add_option("--duration-s", fault.duration_s, "Default: a restart is immediate, any other fault permanent")
       ->check(make_range_validator(0, 86'400));
+  command.add_flag("--reboot", fault.reboot, "restart: a relay or witness also loses its runtime directory");
   command.add_option("--group", fault.group, "Group of a relay or segment");
   add_parsed_option(command, "--peer", fault.peer, parse_fault_target, "cut_link: the other end. Default: standby");
   command.add_option("--direction", arguments.direction, "cut_link: what is dropped")
       ->check(CLI::IsMember({"both", "to_peer"}));
+  add_parsed_option(command, "--network", fault.network, parse_fault_network,
+                    "isolate, cut_link, impair: both (the default), control or media");
   const CLI::Validator fraction = make_range_validator(0, 1);
   command.add_option("--loss", fault.impairment.loss, "impair: share of packets dropped")->check(fraction);
   command.add_option("--duplicate", fault.impairment.duplicate, "impair: share of packets sent twice")->check(fraction);

@@ -1,5 +1,6 @@
 #include "lab/border/border_node.hpp"
 #include "lab/bridge/bridge_node.hpp"
+#include "lab/bridge/feeder_node.hpp"
 #include "lab/channel/node_server.hpp"
 #include "lab/cli/commands.hpp"
 #include "lab/engine/engine_node.hpp"
@@ -12,7 +13,8 @@ namespace {
 std::unique_ptr<Node> make_node(const ClusterPlan& plan, const NodePlan& node) {
   if (node.type == NodeType::engine) return make_engine_node(plan, node.index);
   if (node.type == NodeType::border) return make_border_node(plan, node.index);
-  if (plan.settings.network == NetworkType::xdp) return make_bridge_node(plan, node.index);
+  if (plan.uses_feeders) return make_feeder_node(plan, node.index);
+  if (plan.uses_bridge()) return make_bridge_node(plan, node.index);
   return make_segment_node(plan, node.index);
 }
 

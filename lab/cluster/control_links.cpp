@@ -11,17 +11,19 @@ NodeType get_node_type(const FaultTarget& target) {
   if (target.is_relay()) return NodeType::relay;
   if (target.is_engine()) return NodeType::engine;
   if (target.is_arbiter()) return NodeType::arbiter;
+  if (target.type == TargetType::witness) return NodeType::witness;
   return target.type == TargetType::segment ? NodeType::segment : NodeType::border;
 }
 
 bool needs_proxy(const ClusterPlan& plan, NodeType source, NodeType destination) {
   if (plan.settings.is_interactive && !plan.settings.has_direct_links) return true;
   return std::ranges::any_of(plan.scenario.faults, [&](const Fault& fault) {
+    if (fault.external || !fault.is_link_fault() || fault.network == FaultNetwork::media) return false;
+    if (fault.target.type == TargetType::control_network) return true;
     const NodeType target = get_node_type(fault.target);
-    if (fault.external || (target != source && target != destination)) return false;
-    if (fault.action == FaultAction::cut_link)
-      return get_node_type(fault.peer) == (target == source ? destination : source);
-    return fault.action == FaultAction::isolate || fault.action == FaultAction::impair;
+    if (target != source && target != destination) return false;
+    return fault.action != FaultAction::cut_link ||
+           get_node_type(fault.peer) == (target == source ? destination : source);
   });
 }
 
@@ -48,6 +50,8 @@ std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan) {
     }
     if (node->type != NodeType::relay) continue;
     for (const ArbiterPlan& arbiter : plan.arbiters) add_link(*node, arbiter, arbiter.client_endpoint);
+    for (const WitnessPlan& witness : plan.groups[node->groups.front()].witnesses)
+      add_link(*node, witness, witness.endpoint, true);
   }
 
   if (!needs_proxy(plan, NodeType::arbiter, NodeType::arbiter)) return links;

@@ -83,6 +83,14 @@ void enter_bridge_namespace(const ClusterPlan& plan) {
   std::ofstream("/proc/sys/net/bridge/bridge-nf-call-arptables") << 0;
   run_commands(plan, {{"ip", "link", "set", "lo", "up"},
                       {"ip", "link", "add", std::string(kBridgeName), "up", "type", "bridge", "mcast_snooping", "0"}});
+  if (plan.uses_feeders) {
+    // A feeder takes every frame before the bridge sees it.
+    for (const NodePlan* node : plan.list_nodes()) {
+      if (node->type == NodeType::relay)
+        add_bridge_port(plan, node->interface_name, node->mac_address, ::sysconf(_SC_NPROCESSORS_CONF));
+    }
+    return;
+  }
   for (const NodePlan* node : plan.list_nodes()) {
     if (!node->interface_name.empty())
       add_bridge_port(plan, node->interface_name, node->mac_address, node->thread_count);
@@ -109,7 +117,7 @@ void check_namespace_name(const std::string& name) {
 void create_client_namespace(const ClusterPlan& plan, const std::string& name) {
   run_commands(plan, {{"ip", "netns", "add", name},
                       {"ip", "link", "set", plan.settings.client_interface_name, "netns", name, "name", "eth0"},
-                      // With offload, a veth leaves the UDP checksum unfinished for an AF_XDP receiver.
+                      // With offload, a veth leaves the UDP checksum unfinished for an XDP receiver.
                       {"ip", "netns", "exec", name, "ethtool", "--offload", "eth0", "tx", "off"},
                       {"ip", "-netns", name, "address", "add",
                        to_string(Ipv4Prefix{kClientAddress, kMediaNetwork.length}), "dev", "eth0"},

@@ -34,4 +34,6 @@ LoadEstimate estimate_load(const Scenario& scenario) {
           .packets_per_s = call_count * rate_scale * weighted_packet_rate / total_weight};
 }
 
+double estimate_bridge_capacity(std::uint32_t core_count) { return std::max(60'000.0, 10'000.0 * core_count); }
+
 }  // namespace pomona::lab

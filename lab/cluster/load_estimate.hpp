@@ -14,4 +14,7 @@ struct LoadEstimate {
 
 LoadEstimate estimate_load(const Scenario& scenario);
 
+// Returns the forwarded packets per second that a lab on a Linux bridge can carry. See journal/af-xdp.md.
+double estimate_bridge_capacity(std::uint32_t core_count);
+
 }  // namespace pomona::lab

@@ -27,10 +27,9 @@ constexpr std::size_t kMaxRealTimeEnginesPerCore = 3;
 constexpr std::size_t kMaxRealTimeVethEnginesPerCore = 8;
 
 // Forwarded packets, with all nodes on one machine. See "Scenario files on veth" in journal/af-xdp.md.
-constexpr double kMaxVethPacketsPerSPerCore = 10'000;
 constexpr double kScaledVethPacketsPerS = 50'000;
 
-constexpr Ipv4Address kFirstLoopbackAddress{0x7F4D0001};  // 127.77.0.1
+constexpr Ipv4Address kFirstLoopbackAddress = kLoopbackPrefix.address + 1;
 constexpr std::uint32_t kLoopbackAddressCount = 65534;
 
 std::string generate_secret() {
@@ -41,7 +40,7 @@ std::string generate_secret() {
 double select_scale(const LabOptions& options, const Scenario& scenario) {
   if (options.scale || options.network != NetworkType::xdp) return options.scale.value_or(1);
   const double packets_per_s = 2 * estimate_load(scenario).packets_per_s;
-  const double max_packets_per_s = std::max(kScaledVethPacketsPerS, kMaxVethPacketsPerSPerCore * count_cores());
+  const double max_packets_per_s = estimate_bridge_capacity(count_cores());
   if (packets_per_s <= max_packets_per_s) return 1;
   const double scale = std::stod(fmt::format("{:.2g}", kScaledVethPacketsPerS / packets_per_s));
   fmt::print(stderr,
@@ -143,7 +142,11 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
     if (!options.client_namespace.empty()) delete_namespace(options.client_namespace);
   });
   // A machine that returns during the run keeps what an external fault left of its records and etcd data.
-  if (!options.start_time || Clock::now() < *options.start_time) remove_scratch_directory(settings.scratch_directory);
+  if (!options.start_time || Clock::now() < *options.start_time) {
+    remove_scratch_directory(settings.scratch_directory);
+    for (const ArbiterPlan& arbiter : plan_.arbiters)
+      std::filesystem::remove_all(plan_.get_arbiter_directory() / arbiter.name);
+  }
   std::filesystem::create_directories(plan_.get_record_directory());
   write_state_directory(plan_, options.scenario_text);
 

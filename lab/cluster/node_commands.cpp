@@ -26,8 +26,10 @@ std::vector<std::string> format_prefixes(const std::vector<Ipv4Prefix>& prefixes
 }
 
 std::string format_port_keys(const ClusterPlan& plan, const NodePlan& node, const GroupPlan& group) {
-  if (plan.settings.network == NetworkType::xdp)
-    return fmt::format("type = \"xdp\"\ninterface = {:?}", node.interface_name);
+  if (plan.uses_feeders && node.type == NodeType::relay) {
+    return fmt::format("type = \"xdp\"\ninterface = {:?}\nxdp_mode = \"native\"", node.interface_name);
+  }
+  if (plan.uses_bridge()) return fmt::format("type = \"xdp\"\ninterface = {:?}", node.interface_name);
   return fmt::format("type = \"segment\"\nsegment = {:?}\nmac_address = {:?}\ntransport = {:?}",
                      to_string(group.segment.endpoint), to_string(node.mac_address),
                      get_transport_name(plan.settings.transport));
@@ -59,7 +61,22 @@ std::string format_peer_tables(const ClusterPlan& plan, const GroupPlan& group, 
         to_string(plan.get_route(relay, peer.replication_endpoint)), make_url(peer.api_endpoint),
         to_string(peer.media_address));
   }
+  for (std::size_t id = 0; const WitnessPlan& witness : group.witnesses) {
+    text += fmt::format("\n[[witnesses]]\nid = {}\naddress = {:?}\nmedia_address = {:?}\n", id++,
+                        to_string(plan.get_route(relay, witness.endpoint)), to_string(witness.media_endpoint));
+  }
   return text;
+}
+
+std::string format_voter_keys(const ClusterPlan& plan, const NodePlan& node) {
+  return fmt::format("secret_file = \"cluster.secret\"\nruntime_directory = {:?}\n",
+                     plan.get_runtime_directory(node).string());
+}
+
+std::string format_witness_config(const ClusterPlan& plan, const WitnessPlan& witness) {
+  return fmt::format("{}\n[witness]\nlisten = [{:?}]\nmedia_address = {:?}\n\n[port]\n{}\n",
+                     format_voter_keys(plan, witness), to_string(witness.endpoint), to_string(witness.media_endpoint),
+                     format_port_keys(plan, witness, plan.groups[witness.groups.front()]));
 }
 
 std::string format_group_tables(const ClusterPlan& plan) {
@@ -88,7 +105,7 @@ CommandLine make_etcd_command(const ClusterPlan& plan, const ArbiterPlan& arbite
           "ETCD_UNSUPPORTED_ARCH=arm64",
           "etcd",
           "--name=" + arbiter.name,
-          "--data-dir=" + plan.settings.scratch_directory + "/" + arbiter.name,
+          "--data-dir=" + (plan.get_arbiter_directory() / arbiter.name).string(),
           "--listen-client-urls=" + make_url(arbiter.client_endpoint),
           "--advertise-client-urls=" + make_url(arbiter.client_endpoint),
           "--listen-peer-urls=" + make_url(arbiter.peer_endpoint),
@@ -145,7 +162,8 @@ std::string format_agent_config(const ClusterPlan& plan, const EnginePlan& engin
       relays.push_back(to_string(plan.get_route(engine, relay.engine_endpoint)));
     text += fmt::format("\n[[groups]]\nid = {}\nrelays = {}\n", group, relays);
   }
-  return text + fmt::format("\n[rtpengine]\nng = {:?}\n", to_string(endpoint));
+  return text + fmt::format("\n[rtpengine]\nng = {:?}\nrecording_directory = {:?}\n", to_string(endpoint),
+                            (plan.get_recording_directory() / engine.name).string());
 }
 
 CommandLine prepare_product_command(const ClusterPlan& plan, const NodePlan& node, const std::string& subcommand,
@@ -169,16 +187,18 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   for (const ArbiterPlan& arbiter : plan.arbiters)
     etcd_urls.push_back(make_url(plan.get_route(relay, arbiter.client_endpoint)));
 
-  std::string text = fmt::format("group = {}\nid = {}\nsecret_file = \"cluster.secret\"\n", to_underlying(group.id),
-                                 to_underlying(relay.id));
-  if (!plan.has_spare_cores()) text += "control_busy_poll_us = 0\n";
+  std::string text = fmt::format("group = {}\nid = {}\n{}", to_underlying(group.id), to_underlying(relay.id),
+                                 format_voter_keys(plan, relay));
+  // The default polls if the host has a spare core, which a relay cannot tell when it shares one with other groups.
+  if (plan.groups.size() > 1 && plan.settings.hosts.size() == 1 && !plan.has_spare_cores())
+    text += "control_busy_poll_us = 0\n";
   text += fmt::format("\n[listen]\nheartbeat = {:?}\nreplication = {:?}\nengines = {:?}\n",
                       to_string(relay.heartbeat_endpoint), to_string(relay.replication_endpoint),
                       to_string(relay.engine_endpoint));
   text += format_peer_tables(plan, group, relay);
   text += fmt::format("\n[etcd]\nendpoints = {}\n", etcd_urls);
   text += fmt::format("\n[port]\n{}\n", format_port_keys(plan, relay, group));
-  text += fmt::format("\n[media]\naddress = \"{}/{}\"\nworkers = {}\nguard = true\n", to_string(relay.media_address),
+  text += fmt::format("\n[media]\naddress = \"{}/{}\"\nworkers = {}\n", to_string(relay.media_address),
                       kMediaNetwork.length, relay.thread_count);
   text += format_worker_cpus(plan, relay);
   text += fmt::format("\n[virtual_endpoints]\nfirst_address = {:?}\naddress_count = {}\n",
@@ -196,6 +216,10 @@ std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& n
   if (node.type == NodeType::relay)
     return {
         prepare_product_command(plan, node, "relay", format_relay_config(plan, static_cast<const RelayPlan&>(node)))};
+  if (node.type == NodeType::witness) {
+    const auto& witness = static_cast<const WitnessPlan&>(node);
+    return {prepare_product_command(plan, node, "witness", format_witness_config(plan, witness))};
+  }
   if (!serves_lab_commands(plan, node)) {
     const EnginePlan& engine = plan.engines[node.index];
     return {prepare_product_command(plan, node, "agent", format_agent_config(plan, engine)),
@@ -203,7 +227,7 @@ std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& n
   }
   std::vector<CommandLine> command_lines{{get_program_path("pomona-lab"), node.name.substr(0, node.name.find('-')),
                                           "--state-dir", plan.state_directory, "--index", std::to_string(node.index)}};
-  if (node.type == NodeType::segment && plan.settings.network == NetworkType::xdp) {
+  if (node.type == NodeType::segment && plan.settings.network == NetworkType::xdp && plan.scenario.cluster.guard) {
     command_lines.push_back(prepare_product_command(plan, node, "guard", format_guard_config(plan.groups[node.index])));
   }
   return command_lines;

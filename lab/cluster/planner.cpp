@@ -11,9 +11,10 @@
 namespace pomona::lab {
 namespace {
 
-// Offsets in kMediaNetwork. Group G has the /24 at G * 256 from the first two, and the /21 at G * 2048 from the last.
+// Offsets in kMediaNetwork. Group G has the /24 at G * 256 from the first three, and the /21 at G * 2048 from the last.
 constexpr std::uint32_t kVirtualAddressOffset = 0x0101;  // 198.18.1.1
 constexpr std::uint32_t kRelayAddressOffset = 0x4001;    // 198.18.64.1
+constexpr std::uint32_t kWitnessAddressOffset = 0x6001;  // 198.18.96.1
 constexpr std::uint32_t kEngineAddressOffset = 0x8001;   // 198.18.128.1
 constexpr std::uint32_t kBorderPrefixOffset = 0x10000;   // 198.19.0.0
 constexpr std::uint8_t kBorderPrefixLength = 21;
@@ -22,6 +23,7 @@ constexpr std::uint32_t kMaxVirtualAddressCount = 254;
 
 constexpr std::uint32_t kPortLimit = 16384;
 constexpr std::uint16_t kNgPort = 2223;
+constexpr std::uint16_t kWitnessMediaPort = 7300;
 constexpr double kPortQuarantineSeconds = 5;
 constexpr double kLegsPerBorderAddress = 24'000;
 
@@ -34,11 +36,14 @@ struct ThreadBudget {
 // These two shares leave idle time in each thread, so that it can catch up after a stall. See journal/shared-memory.md.
 constexpr ThreadBudget kRelayBudget{1'500'000, 0.25};
 constexpr ThreadBudget kSegmentBudget{750'000, 0.5};
+constexpr ThreadBudget kFeederBudget{375'000, 0.5};
 constexpr ThreadBudget kBorderBudget{1'500'000, 0.4};
 constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
 // Each engine of a group costs its segment some 700 datagrams/s, however few packets they carry.
 constexpr double kEnginesPerSegmentThread = 80;
 constexpr double kGroupsPerEngine = 3;
+// A worker reports the position of each leg ten times per second, however few packets it carries.
+constexpr double kLegsPerWorker = 160'000;
 
 // The margin absorbs the rounding error of shares that sum to 1.
 std::uint32_t round_up(double value) {
@@ -56,20 +61,27 @@ class Planner {
   // The order decides the machines: engines get the last, and a border shares the first with the orchestrator unless
   // there are more machines than nodes.
   Result<> add_nodes() {
+    const std::uint32_t relay_count = size_.groups * size_.relays;
+    const std::uint32_t colocated_count =
+        size_.colocate ? std::min(relay_count, size_.arbiters) + std::min(relay_count, size_.engines) : 0;
     const std::uint32_t total_count = std::max(size_.border_controllers, size_.groups) +
-                                      size_.groups * (1 + size_.relays) + size_.arbiters + size_.engines;
+                                      size_.groups * (1 + size_.witnesses) + relay_count + size_.arbiters +
+                                      size_.engines - colocated_count;
     if (plan_.settings.hosts.size() > total_count) node_count_ = 1;
     add_borders();
     for (std::uint32_t index = 0; index < size_.groups; ++index) {
       if (Result<> result = add_group(index); !result) return result;
     }
     for (std::uint32_t index = 0; index < size_.arbiters; ++index) add_arbiter(index);
-    for (std::uint32_t index = 0; index < size_.groups * size_.relays; ++index) add_relay(index);
+    for (std::uint32_t index = 0; index < relay_count; ++index) add_relay(index);
+    for (std::uint32_t index = 0; index < size_.groups * size_.witnesses; ++index) add_witness(index);
     if (node_count_ < plan_.settings.hosts.size()) first_shared_host_ = node_count_;
     for (std::uint32_t index = 0; index < size_.engines; ++index) add_engine(index);
 
     for (const auto& [host_index, link] : list_proxied_links(plan_)) {
-      plan_.proxy_routes[{link.source, link.destination_endpoint}] = allocate_endpoint(host_index);
+      Endpoint endpoint = allocate_endpoint(host_index);
+      if (plan_.settings.hosts.size() == 1) endpoint.address = link.destination_endpoint.address;
+      plan_.proxy_routes[{link.source, link.destination_endpoint}] = endpoint;
     }
     if (std::ranges::max(next_ports_) <= kPortLimit) return {};
     return make_error("cluster: {} groups and {} engines need ports up to {} on one machine, and the limit is {}",
@@ -81,8 +93,19 @@ class Planner {
     node.type = type;
     node.index = index;
     node.name = fmt::format("{}-{}", type_name, index);
+    if (const NodePlan* other = find_colocated_node(node)) {
+      node.host_index = other->host_index;
+      return;
+    }
     node.host_index =
         first_shared_host_ + (node_count_++ - first_shared_host_) % (plan_.settings.hosts.size() - first_shared_host_);
+  }
+
+  const NodePlan* find_colocated_node(const NodePlan& node) const {
+    if (!size_.colocate) return nullptr;
+    if (node.type == NodeType::relay && node.index < size_.arbiters) return &plan_.arbiters[node.index];
+    if (node.type != NodeType::engine || node.index >= size_.groups * size_.relays) return nullptr;
+    return &plan_.groups[node.index / size_.relays].relays[node.index % size_.relays];
   }
 
   static void set_media_address(NodePlan& node, Ipv4Address address) {
@@ -95,10 +118,19 @@ class Planner {
     return {plan_.settings.hosts[host_index], static_cast<std::uint16_t>(next_ports_[host_index]++)};
   }
 
+  // Relays take voters with one control address for one host. On one machine, each voter of a group therefore gets the
+  // lab's address in a further /16.
+  Endpoint allocate_voter_endpoint(const NodePlan& node, std::uint32_t voter_index) {
+    Endpoint endpoint = allocate_endpoint(node.host_index);
+    if (plan_.settings.hosts.size() == 1 && kLoopbackPrefix.contains(endpoint.address))
+      endpoint.address = endpoint.address + ((1 + voter_index) << 16);
+    return endpoint;
+  }
+
   std::uint32_t count_threads(ThreadBudget budget, double traffic_share, double configured_count = 0) const {
     if (configured_count > 0) return round_up(configured_count);
     // A hop over veth costs about 30 times as much as one over the segment.
-    if (plan_.settings.network == NetworkType::xdp) budget.packets_per_s /= 30;
+    if (plan_.uses_bridge()) budget.packets_per_s /= 30;
     const double core_share = plan_.settings.hosts.size() > 1 ? 0.75 : budget.core_share * traffic_share;
     return round_up(std::min(
         {load_.packets_per_s * traffic_share / budget.packets_per_s, plan_.settings.core_count * core_share, 32.0}));
@@ -161,6 +193,7 @@ class Planner {
                         size_.groups, index, space.address_count, kMaxVirtualAddressCount);
     }
 
+    if (plan_.uses_feeders) group.feeder_thread_count = count_threads(kFeederBudget, share);
     SegmentPlan& segment = group.segment;
     initialize_node(segment, NodeType::segment, "segment", index);
     segment.groups = {index};
@@ -189,10 +222,26 @@ class Planner {
     relay.groups = {group};
     set_media_address(relay, kMediaNetwork.address + (kRelayAddressOffset + group * 256 + to_underlying(relay.id)));
     relay.thread_count = count_threads(kRelayBudget, group_shares_[group], size_.relay_threads);
-    for (Endpoint* endpoint :
-         {&relay.api_endpoint, &relay.heartbeat_endpoint, &relay.replication_endpoint, &relay.engine_endpoint}) {
+    if (size_.relay_threads == 0) {
+      const double worker_count = std::min({load_.leg_count * group_shares_[group] / kLegsPerWorker,
+                                            plan_.settings.core_count * kRelayBudget.core_share, 32.0});
+      relay.thread_count = std::max(relay.thread_count, round_up(worker_count));
+    }
+    for (Endpoint* endpoint : {&relay.api_endpoint, &relay.replication_endpoint, &relay.engine_endpoint}) {
       *endpoint = allocate_endpoint(relay.host_index);
     }
+    relay.heartbeat_endpoint = allocate_voter_endpoint(relay, to_underlying(relay.id));
+  }
+
+  void add_witness(std::uint32_t index) {
+    const std::uint32_t group = index / size_.witnesses;
+    const std::uint32_t id = index % size_.witnesses;
+    WitnessPlan& witness = plan_.groups[group].witnesses.emplace_back();
+    initialize_node(witness, NodeType::witness, "witness", index);
+    witness.groups = {group};
+    set_media_address(witness, kMediaNetwork.address + (kWitnessAddressOffset + group * 256 + id));
+    witness.endpoint = allocate_voter_endpoint(witness, size_.relays + id);
+    witness.media_endpoint = {witness.media_address, kWitnessMediaPort};
   }
 
   void add_engine(std::uint32_t index) {
@@ -226,9 +275,15 @@ Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::file
     return make_error("cluster.engine_type: \"rtpengine\" needs `up`, --network xdp and traffic.calls = 0");
   }
   scenario.seed = settings.seed;
+  draw_fault_times(scenario);
   scale_scenario(scenario, settings.scale);
   ClusterPlan plan{
       .scenario = std::move(scenario), .settings = std::move(settings), .state_directory = std::move(state_directory)};
+  // The guard and the client's interface need the bridge.
+  plan.uses_feeders =
+      plan.settings.network == NetworkType::xdp && !plan.scenario.cluster.guard &&
+      plan.settings.client_interface_name.empty() &&
+      2 * estimate_load(plan.scenario).packets_per_s > estimate_bridge_capacity(plan.settings.core_count);
   return Planner(plan).add_nodes().map([&] { return std::move(plan); });
 }
 

@@ -16,6 +16,9 @@ Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::file
 // Returns the locally administered MAC address of the host that has `address`.
 MacAddress make_mac_address(Ipv4Address address);
 
+// A lab on one machine has one address of this prefix.
+inline constexpr Ipv4Prefix kLoopbackPrefix{Ipv4Address{0x7F4D0000}, 16};  // 127.77.0.0/16
+
 inline std::string make_url(Endpoint endpoint) { return "http://" + pomona::to_string(endpoint); }
 
 }  // namespace pomona::lab

@@ -46,6 +46,13 @@ void Supervisor::SupervisedNode::restart_processes() {
   for (const CommandLine& command_line : command_lines) processes.emplace_back(command_line, log_path);
 }
 
+void Supervisor::SupervisedNode::reboot_node() {
+  processes.clear();
+  std::filesystem::remove_all(runtime_directory);
+  std::filesystem::create_directories(runtime_directory);
+  restart_processes();
+}
+
 void Supervisor::SupervisedNode::send_signal(int signal) const {
   for (const ChildProcess& process : processes) process.send_signal(signal);
 }
@@ -66,7 +73,8 @@ Supervisor::Supervisor(const ClusterPlan& plan, std::uint32_t host_index, FaultP
     supervised.command_lines = prepare_node(plan, *node);
     supervised.log_path = get_log_path(plan.state_directory, node->name);
     std::filesystem::remove(supervised.log_path);
-    supervised.restart_processes();
+    supervised.runtime_directory = plan.get_runtime_directory(*node);
+    supervised.reboot_node();
     if (node->type == NodeType::arbiter) wait_for_arbiter(plan.arbiters[node->index]);
   }
 }
@@ -140,6 +148,8 @@ void Supervisor::control_process(const ProcessRequest& request) {
       return node.send_signal(SIGCONT);
     case ProcessAction::restart:
       return node.restart_processes();
+    case ProcessAction::reboot:
+      return node.reboot_node();
     case ProcessAction::stop_media:
       return node.processes.back().send_signal(SIGSTOP);
     case ProcessAction::resume_media:

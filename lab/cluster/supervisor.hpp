@@ -27,9 +27,12 @@ class Supervisor {
     // With several processes, the last one moves the media.
     std::vector<CommandLine> command_lines;
     std::filesystem::path log_path;
+    std::filesystem::path runtime_directory;
     std::list<ChildProcess> processes;
 
     void restart_processes();
+    // Restarts the processes with an empty runtime directory.
+    void reboot_node();
     void send_signal(int signal) const;
   };
 

@@ -1,28 +1,25 @@
 #include "lab/engine/audio_call.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "sdp/description.hpp"
-#include "sdp/proto_conversion.hpp"
+#include "lab/engine/codec_support.hpp"
 
 namespace pomona::lab {
 namespace {
 
 constexpr Duration kFailureInterval = 1s;
+// A partial packet is sent after this long without further audio.
+constexpr Duration kSilenceTimeout = 130ms;
 
-template <typename Predicate>
-const proto::Codec* find_codec(const proto::Leg& leg, Predicate predicate) {
-  if (predicate(leg.codec())) return &leg.codec();
-  const auto codec = std::find_if(leg.other_codecs().begin(), leg.other_codecs().end(), predicate);
-  return codec != leg.other_codecs().end() ? &*codec : nullptr;
-}
-
-const proto::Codec* find_payload_type(const proto::Leg& leg, std::uint8_t payload_type) {
-  return find_codec(leg, [&](const proto::Codec& codec) { return codec.payload_type() == payload_type; });
-}
-
-const proto::Codec* find_same_encoding(const proto::Leg& leg, const proto::Codec& other) {
-  return find_codec(leg, [&](const proto::Codec& codec) { return sdp::has_same_encoding(codec, other); });
+// Sends an RFC 4733 packet under the event type of `formats` that has the clock of `format`, or else under any other.
+void send_event(const packet::RtpPacket& rtp, const PayloadFormat& format, const PayloadFormats& formats,
+                RtpSession& session, TimePoint now, engine::MediaOutput& output) {
+  const PayloadFormat* const match = formats.find_telephone_event(format.clock_rate);
+  auto event = packet::parse_telephone_event(rtp.payload);
+  if (match == nullptr || !event) return;
+  event->duration =
+      std::min<std::uint64_t>(std::uint64_t{event->duration} * match->clock_rate / format.clock_rate, UINT16_MAX);
+  std::vector<std::uint8_t> payload(rtp.payload.begin(), rtp.payload.end());
+  packet::write_telephone_event(payload.data(), *event);
+  session.send_rtp(match->payload_type, rtp.header.marker, rtp.header.timestamp, payload, now, output);
 }
 
 }  // namespace
@@ -32,8 +29,9 @@ void AudioCall::set_description(const engine::SessionDescription& description, T
   const bool is_new_service = previous_service.type() != service_.type() ||
                               previous_service.prompt() != service_.prompt() ||
                               previous_service.loop() != service_.loop();
-  address_ = description.address;
-  call_id_ = description.call.id();
+  description_ = description;
+  reporter_.set_description(description);
+  codec_status_ = check_codec_support(description.call);
 
   const std::size_t leg_count = description.call.legs_size();
   while (legs_.size() > leg_count) legs_.pop_back();
@@ -47,13 +45,9 @@ void AudioCall::set_description(const engine::SessionDescription& description, T
       leg.encoder = audio::make_audio_codec(leg.description.codec().name());
       leg.pending_payload.clear();
     }
-    if (!service_.record()) {
-      leg.recorder.reset();
-    } else if (!leg.recorder) {
-      leg.recorder = std::make_unique<Recorder>(
-          resources_.recording_directory / make_recording_name(description, index, now), resources_.disk_thread, now);
-    }
+    leg.transcoding_status = {};
   }
+  update_recorders(now);
   if (service_.type() != proto::Service::TYPE_PROMPT) {
     prompt_.reset();
   } else if (is_new_service) {
@@ -66,85 +60,100 @@ void AudioCall::handle_packet(const packet::TunnelPacket& tunnel, TimePoint now,
   if (tunnel.header.type == packet::TunnelType::rtcp) return source.rtp.receive_rtcp(tunnel.payload, now);
   const auto rtp = packet::parse_rtp(tunnel.payload);
   if (!rtp) return;
-  const std::optional<RtpSession::Arrival> arrival = source.rtp.receive_rtp(rtp->header, now);
-  if (!arrival) return;
+  const bool is_in_order = source.rtp.receive_rtp(rtp->header, now);
 
-  const proto::Codec* codec = find_payload_type(source.description, rtp->header.payload_type);
-  const std::optional<audio::Samples> samples =
-      codec != nullptr ? source.decode_payload(*codec, rtp->payload) : std::nullopt;
-  if (source.recorder && samples) source.recorder->append_samples(*samples, now);
+  const PayloadFormats formats(source.description, LegDirection::from_sbc);
+  const PayloadFormat* const format = formats.find_payload_type(rtp->header.payload_type);
+  const Input input{*rtp, format, format != nullptr ? source.decode_payload(*format, rtp->payload) : std::nullopt,
+                    is_in_order};
+  if (source.recorder && input.samples && is_in_order) source.recorder->append_samples(*input.samples, now);
 
   const bool is_bridge = service_.type() == proto::Service::TYPE_BRIDGE;
   if (prompt_ || (is_bridge && legs_.size() < 2)) return;
   Leg& destination = is_bridge ? legs_[1 - tunnel.header.leg_index] : source;
-  // Output timestamps follow the input's, so a new input source needs a new output source.
-  if (arrival->is_new_source) {
-    destination.rtp.restart_source();
-    destination.pending_payload.clear();
-  }
-  destination.rtp.skip_packets(arrival->skipped_packet_count);
-  forward_rtp(source, destination, *rtp, samples, now, output);
+  forward_rtp(source, destination, input, now, output);
 }
 
-void AudioCall::forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,
-                            const std::optional<audio::Samples>& samples, TimePoint now, engine::MediaOutput& output) {
-  const auto send_unchanged = [&](std::uint8_t payload_type) {
-    destination.rtp.send_rtp(payload_type, rtp.header.marker, rtp.header.timestamp, rtp.payload, now, output);
+void AudioCall::forward_rtp(const Leg& source, Leg& destination, const Input& input, TimePoint now,
+                            engine::MediaOutput& output) {
+  const auto& [rtp, format, samples, is_in_order] = input;
+  const PayloadFormats formats(destination.description, LegDirection::to_sbc);
+  const PayloadFormat* const match = format != nullptr ? formats.find_same_encoding(*format) : nullptr;
+  const bool changes_ptime = samples && destination.encoder && (match == nullptr || match == &*formats.begin()) &&
+                             needs_repacketization(source.description, destination.description);
+  // Without a jitter buffer, late audio has no position among packets of another size.
+  if (changes_ptime && !is_in_order) return;
+  if (!changes_ptime || !destination.rtp.is_next_input(rtp.header)) destination.flush_pending_audio(now, output);
+  destination.rtp.follow_input(rtp.header);
+
+  if (format != nullptr && is_telephone_event(*format))
+    return send_event(rtp, *format, formats, destination.rtp, now, output);
+  const auto send_payload = [&](std::uint8_t payload_type, Bytes payload) {
+    const packet::RtpHeader& header = input.rtp.header;
+    if (changes_ptime) return destination.send_audio(payload, header.timestamp, now, output);
+    destination.rtp.send_rtp(payload_type, header.marker, header.timestamp, payload, now, output);
   };
-  const std::uint8_t payload_type = rtp.header.payload_type;
-  if (payload_type != 0 && payload_type == source.description.dtmf_payload_type()) {
-    if (destination.description.dtmf_payload_type() != 0) send_unchanged(destination.description.dtmf_payload_type());
+  if (match != nullptr || format == nullptr) {
+    send_payload(match != nullptr ? match->payload_type : rtp.header.payload_type, rtp.payload);
+  } else if (samples && destination.encoder) {
+    send_payload(destination.description.codec().payload_type(), destination.encoder->encode_samples(*samples));
+  } else if (destination.description.has_codec() && is_voice_codec(*format)) {
+    // A failure re-pins the call, so stray packets of another codec must not cause one.
+    if (now >= destination.last_audio_time + kFailureInterval) {
+      destination.transcoding_status = make_transcoding_error(std::string(format->name), destination.description);
+    }
     return;
   }
-  const proto::Codec* codec = find_payload_type(source.description, payload_type);
-  if (codec == nullptr) return send_unchanged(payload_type);
-
-  const proto::Codec* match = find_same_encoding(destination.description, *codec);
-  if (match == &destination.description.codec() && destination.encoder &&
-      source.get_packet_sample_count() != destination.get_packet_sample_count()) {
-    destination.send_audio(rtp.payload, rtp.header.timestamp, now, output);
-  } else if (match != nullptr) {
-    send_unchanged(match->payload_type());
-  } else if (samples && destination.encoder) {
-    destination.send_audio(destination.encoder->encode_samples(*samples), rtp.header.timestamp, now, output);
-  } else if (destination.description.has_codec() && sdp::is_voice_codec(*codec)) {
-    return report_unsupported_codec(codec->name(), destination, now);
-  }
-  // A failure re-pins the call, so stray packets of another codec must not cause one.
-  if (sdp::is_voice_codec(*codec)) destination.next_failure_time = now + kFailureInterval;
+  if (format == nullptr || !is_voice_codec(*format)) return;
+  destination.last_audio_time = now;
+  destination.transcoding_status = {};
 }
 
 void AudioCall::handle_tick(TimePoint now, engine::MediaOutput& output) {
+  if (const auto status = poll_status(now)) reporter_.report_status(*status, now, output);
+  if (now >= recorder_update_time_ + kFailureInterval) update_recorders(now);
   if (prompt_) play_prompt(now, output);
-  for (Leg& leg : legs_) leg.rtp.send_report_if_due(now, output);
+  for (Leg& leg : legs_) {
+    if (now >= leg.pending_time + kSilenceTimeout) leg.flush_pending_audio(now, output);
+    leg.rtp.send_report_if_due(now, output);
+  }
 }
 
 void AudioCall::play_prompt(TimePoint now, engine::MediaOutput& output) {
-  if (const auto error = prompt_->take_due_error(now)) resources_.handle_failure(address_, *error);
   while (const auto frame = prompt_->take_due_frame(legs_.front().get_packet_sample_count(), now)) {
     for (Leg& leg : legs_) {
-      if (leg.encoder) {
-        leg.send_audio(leg.encoder->encode_samples(frame->samples), frame->timestamp, now, output);
-      } else {
-        report_unsupported_codec("L16", leg, now);
-      }
+      if (leg.encoder) leg.send_audio(leg.encoder->encode_samples(frame->samples), frame->timestamp, now, output);
     }
   }
 }
 
-void AudioCall::report_unsupported_codec(const std::string& source_name, Leg& destination, TimePoint now) {
-  if (now < destination.next_failure_time) return;
-  destination.next_failure_time = now + kFailureInterval;
-  const std::string& destination_name = destination.description.codec().name();
-  resources_.handle_failure(
-      address_, fmt::format("the reference engine cannot transcode {} to {}", source_name, destination_name));
-  if (std::exchange(has_logged_codec_, true)) return;
-  spdlog::error("event=transcoding_unsupported call={:?} from={:?} to={:?}", call_id_, source_name, destination_name);
+void AudioCall::update_recorders(TimePoint now) {
+  recorder_update_time_ = now;
+  for (std::size_t index = 0; index < legs_.size(); ++index) {
+    std::unique_ptr<Recorder>& recorder = legs_[index].recorder;
+    if (!service_.record() || !codec_status_) {
+      recorder.reset();
+    } else if (!recorder || !recorder->get_status().value_or(Result<>{})) {
+      recorder = std::make_unique<Recorder>(
+          resources_.recording_directory / make_recording_name(description_, index, now), resources_.disk_thread, now);
+    }
+  }
 }
 
-std::optional<audio::Samples> AudioCall::Leg::decode_payload(const proto::Codec& codec, Bytes payload) {
-  if (decoder_name != codec.name()) {
-    decoder_name = codec.name();
+std::optional<Result<>> AudioCall::poll_status(TimePoint now) {
+  std::optional<Result<>> status = prompt_ && codec_status_ ? prompt_->poll_status(now) : codec_status_;
+  for (const Leg& leg : legs_) {
+    if (status && *status) status = leg.transcoding_status;
+    if (!leg.recorder) continue;
+    if (status && *status) status = leg.recorder->get_status();
+    if (leg.recorder->has_created_file()) reporter_.add_recording(leg.recorder->get_path());
+  }
+  return status;
+}
+
+std::optional<audio::Samples> AudioCall::Leg::decode_payload(const PayloadFormat& format, Bytes payload) {
+  if (decoder_name != format.name) {
+    decoder_name = format.name;
     decoder = audio::make_audio_codec(decoder_name);
   }
   return decoder ? std::optional(decoder->decode_payload(payload)) : std::nullopt;
@@ -152,13 +161,18 @@ std::optional<audio::Samples> AudioCall::Leg::decode_payload(const proto::Codec&
 
 void AudioCall::Leg::send_audio(Bytes payload, std::uint32_t timestamp, TimePoint now, engine::MediaOutput& output) {
   if (timestamp - pending_timestamp != pending_payload.size()) {
-    if (!pending_payload.empty()) send_pending_audio(pending_payload.size(), now, output);
+    flush_pending_audio(now, output);
     pending_timestamp = timestamp;
     pending_marker = true;
   }
   pending_payload.insert(pending_payload.end(), payload.begin(), payload.end());
+  pending_time = now;
   const std::size_t packet_size = get_packet_sample_count();
   while (pending_payload.size() >= packet_size) send_pending_audio(packet_size, now, output);
+}
+
+void AudioCall::Leg::flush_pending_audio(TimePoint now, engine::MediaOutput& output) {
+  if (!pending_payload.empty()) send_pending_audio(pending_payload.size(), now, output);
 }
 
 void AudioCall::Leg::send_pending_audio(std::size_t size, TimePoint now, engine::MediaOutput& output) {

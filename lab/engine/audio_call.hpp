@@ -1,6 +1,8 @@
 #pragma once
 
 #include "audio/prompt_player.hpp"
+#include "common/payload_formats.hpp"
+#include "engine/result_reporter.hpp"
 #include "lab/engine/recorder.hpp"
 #include "lab/engine/rtp_session.hpp"
 
@@ -10,7 +12,6 @@ struct AudioResources {
   audio::DiskThread& disk_thread;
   audio::PromptLibrary& prompts;
   std::filesystem::path recording_directory;
-  engine::FailureHandler handle_failure;
 };
 
 // A call with real audio: echo, bridge or prompt, with optional recording. Echo is a bridge from a leg to itself.
@@ -36,29 +37,45 @@ class AudioCall {
     // Encoded audio that does not yet fill a packet.
     std::vector<std::uint8_t> pending_payload;
     std::uint32_t pending_timestamp = 0;
+    TimePoint pending_time;
     bool pending_marker = true;
-    TimePoint next_failure_time;
+    TimePoint last_audio_time;
+    // An error while the other leg sends only a codec that cannot be transcoded for this one.
+    Result<> transcoding_status;
 
     std::size_t get_packet_sample_count() const { return audio::count_packet_samples(description); }
-    std::optional<audio::Samples> decode_payload(const proto::Codec& codec, Bytes payload);
+    std::optional<audio::Samples> decode_payload(const PayloadFormat& format, Bytes payload);
     // Sends `payload`, in the leg's codec, in packets of the leg's ptime.
     void send_audio(Bytes payload, std::uint32_t timestamp, TimePoint now, engine::MediaOutput& output);
+    void flush_pending_audio(TimePoint now, engine::MediaOutput& output);
     void send_pending_audio(std::size_t size, TimePoint now, engine::MediaOutput& output);
   };
 
-  void forward_rtp(const Leg& source, Leg& destination, const packet::RtpPacket& rtp,
-                   const std::optional<audio::Samples>& samples, TimePoint now, engine::MediaOutput& output);
+  struct Input {
+    packet::RtpPacket rtp;
+    // Null if the payload type was not negotiated.
+    const PayloadFormat* format;
+    std::optional<audio::Samples> samples;
+    bool is_in_order;
+  };
+
+  static void forward_rtp(const Leg& source, Leg& destination, const Input& input, TimePoint now,
+                          engine::MediaOutput& output);
   void play_prompt(TimePoint now, engine::MediaOutput& output);
-  void report_unsupported_codec(const std::string& source_name, Leg& destination, TimePoint now);
+  // Starts and stops recorders as the service requires, and replaces those that have failed.
+  void update_recorders(TimePoint now);
+  // Returns nothing while a file is being opened.
+  std::optional<Result<>> poll_status(TimePoint now);
 
   const AudioResources& resources_;
   std::uint32_t seed_;
-  engine::SessionAddress address_;
-  std::string call_id_;
+  engine::SessionDescription description_;
   proto::Service service_;
   std::vector<Leg> legs_;
   std::optional<audio::PromptPlayer> prompt_;
-  bool has_logged_codec_ = false;
+  Result<> codec_status_;
+  TimePoint recorder_update_time_;
+  engine::ResultReporter reporter_;
 };
 
 }  // namespace pomona::lab

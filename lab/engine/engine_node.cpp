@@ -53,9 +53,6 @@ class EngineNode final : public Node {
       : records_(plan.get_record_path(node)),
         // A restarted engine must not repeat its SSRCs, so the scenario's seed is not used.
         engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory(),
-                 [this](const engine::SessionAddress& address, const std::string& reason) {
-                   loop_.post_task([=, this] { runtime_.report_session_failure(address, reason); });
-                 },
                  plan.scenario.cluster.engine_batch_ms * 1ms},
                 records_),
         ports_(open_node_ports(plan, node)),

@@ -4,6 +4,7 @@
 
 #include "audio/audio_codec.hpp"
 #include "audio/disk_thread.hpp"
+#include "common/result.hpp"
 #include "engine/application.hpp"
 
 namespace pomona::lab {
@@ -12,7 +13,7 @@ namespace pomona::lab {
 // CALL is the call identifier, percent-encoded and shortened.
 std::string make_recording_name(const engine::SessionDescription& description, std::size_t leg_index, TimePoint now);
 
-// Writes one stream to a WAV file that is valid at every moment; a crash loses the last 100 ms at most.
+// Writes one stream to a WAV file that is valid at every moment; a crash loses only what waits for the disk thread.
 class Recorder {
  public:
   Recorder(const std::filesystem::path& path, audio::DiskThread& disk_thread, TimePoint now);
@@ -22,18 +23,22 @@ class Recorder {
   // Appends `samples`, after silence if the stream has paused.
   void append_samples(const audio::Samples& samples, TimePoint now);
 
+  const std::string& get_path() const;
+  // Returns whether every write has succeeded, or nothing until the file has been created.
+  std::optional<Result<>> get_status() const;
+  bool has_created_file() const;
+
  private:
   struct File;
 
-  void flush_samples(std::shared_ptr<File> file);
+  void post_task(std::function<void()> task);
 
   audio::DiskThread& disk_thread_;
   std::shared_ptr<File> file_;
   TimePoint start_time_;
-  // The position of `pending_` in the file, in samples.
+  // Of the next sample in the file.
   std::int64_t position_ = 0;
-  audio::Samples pending_;
-  bool has_reported_overflow_ = false;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace pomona::lab

@@ -11,23 +11,30 @@ constexpr int kMaxSendBatchesPerTick = 32;
 
 TimePoint to_lab_time(TimePoint now) { return now + lab_clock_offset.load(std::memory_order_relaxed); }
 
+// Returns nothing unless `call` is a load call.
+std::optional<CallProfile> find_load_profile(const proto::Call& call) {
+  const std::optional<CallProfile> profile = parse_call_profile(call.service().engine_parameters());
+  return profile && std::cmp_equal(profile->leg_count, call.legs_size()) ? profile : std::nullopt;
+}
+
 }  // namespace
 
 ReferenceEngine::ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records)
     : random_(config.seed),
       batch_schedule_(config.batch_interval),
       prompts_(config.prompt_directory, disk_thread_),
-      audio_resources_{disk_thread_, prompts_, config.recording_directory, config.handle_failure},
+      audio_resources_{disk_thread_, prompts_, config.recording_directory},
       traffic_(config.engine_index, config.seed, records, [this](const packet::TunnelHeader& header, std::size_t size) {
         return output_->allocate_packet(header, size);
       }) {}
+
+bool ReferenceEngine::can_refuse(const proto::Call& call) const { return !find_load_profile(call); }
 
 void ReferenceEngine::start_session(engine::SessionIndex index, const engine::SessionDescription& description,
                                     TimePoint now) {
   if (index >= sessions_.size()) sessions_.resize(index + 1);
   const std::size_t leg_count = description.call.legs_size();
-  const std::optional<CallProfile> profile = parse_call_profile(description.call.service().engine_parameters());
-  if (profile && profile->leg_count == leg_count) {
+  if (const std::optional<CallProfile> profile = find_load_profile(description.call)) {
     const auto& [group, pin_token, leg_slots] = description.address;
     sessions_[index].load =
         traffic_.open_session(*profile, group, pin_token, std::span(leg_slots).first(leg_count), to_lab_time(now));

@@ -11,8 +11,6 @@ struct ReferenceEngineConfig {
   std::uint64_t seed = 0;
   std::filesystem::path prompt_directory;
   std::filesystem::path recording_directory;
-  // Called on the media thread.
-  engine::FailureHandler handle_failure;
   Duration batch_interval{};
 };
 
@@ -21,6 +19,7 @@ class ReferenceEngine final : public engine::Application {
  public:
   ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records);
 
+  bool can_refuse(const proto::Call& call) const override;
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
                       TimePoint now) override;

@@ -22,19 +22,21 @@ RtpSession::RtpSession(const engine::SessionAddress& address, std::size_t leg_in
   restart_source();
 }
 
-std::optional<RtpSession::Arrival> RtpSession::receive_rtp(const packet::RtpHeader& header, TimePoint now) {
+bool RtpSession::receive_rtp(const packet::RtpHeader& header, TimePoint now) {
   const std::uint32_t transit = count_ticks(now.time_since_epoch(), clock_rate_) - header.timestamp;
   const int step = remote_ ? static_cast<std::int16_t>(header.sequence_number - remote_->highest_sequence_number) : 0;
-  if (!remote_ || remote_->ssrc != header.ssrc || step >= kMaxDropout || step < -kMaxMisorder) {
-    remote_ = RemoteSource{header.ssrc, header.sequence_number, header.sequence_number - 1U, transit};
-    return Arrival{.is_new_source = true};
+  if (!remote_ || remote_->ssrc != header.ssrc || step >= kMaxDropout || step < -kMaxMisorder ||
+      (step < 0 && static_cast<std::int32_t>(header.timestamp - remote_->last_timestamp) > 0)) {
+    remote_ = RemoteSource{header.ssrc, header.sequence_number, header.sequence_number - 1U, transit, header.timestamp};
+    return true;
   }
-  if (step <= 0) return std::nullopt;
+  if (step <= 0) return false;
+  remote_->last_timestamp = header.timestamp;
   remote_->highest_sequence_number += step;
   remote_->lost_count += step - 1;
   const double variation = static_cast<std::int32_t>(transit - std::exchange(remote_->last_transit, transit));
   remote_->jitter += (std::abs(variation) - remote_->jitter) / 16;
-  return Arrival{.skipped_packet_count = static_cast<std::uint16_t>(step - 1)};
+  return true;
 }
 
 void RtpSession::receive_rtcp(Bytes bytes, TimePoint now) {
@@ -50,6 +52,23 @@ void RtpSession::receive_rtcp(Bytes bytes, TimePoint now) {
 
 void RtpSession::restart_source() {
   source_ = {Ssrc{draw_random()}, static_cast<std::uint16_t>(draw_random()), draw_random()};
+}
+
+void RtpSession::follow_input(const packet::RtpHeader& input) {
+  const auto has_source = [&] { return source_.latest_input && source_.latest_input->ssrc == input.ssrc; };
+  if (!has_source()) std::swap(source_, other_source_);
+  if (!has_source()) {
+    restart_source();
+  } else {
+    source_.sequence_number += input.sequence_number - source_.latest_input->sequence_number - 1;
+  }
+  source_.latest_input = input;
+}
+
+bool RtpSession::is_next_input(const packet::RtpHeader& input) const {
+  const auto& latest = source_.latest_input;
+  return latest && latest->ssrc == input.ssrc &&
+         input.sequence_number == static_cast<std::uint16_t>(latest->sequence_number + 1);
 }
 
 void RtpSession::send_rtp(std::uint8_t payload_type, bool marker, std::uint32_t timestamp, Bytes payload, TimePoint now,

@@ -11,24 +11,21 @@ namespace pomona::lab {
 // The engine's end of one leg: its own RTP source, the state of the SBC's source, and RTCP (RFC 3550).
 class RtpSession {
  public:
-  struct Arrival {
-    // The packet is the first of its source, or its sequence number has jumped.
-    bool is_new_source = false;
-    std::uint16_t skipped_packet_count = 0;
-  };
-
   RtpSession(const engine::SessionAddress& address, std::size_t leg_index, std::uint32_t seed, TimePoint now);
 
   void set_clock_rate(std::uint32_t clock_rate) { clock_rate_ = clock_rate; }
 
-  // Returns nullopt for a late or duplicate packet.
-  std::optional<Arrival> receive_rtp(const packet::RtpHeader& header, TimePoint now);
+  // Returns false for a late or duplicate packet.
+  bool receive_rtp(const packet::RtpHeader& header, TimePoint now);
   void receive_rtcp(Bytes bytes, TimePoint now);
 
   // Chooses a new random SSRC, sequence number and timestamp offset.
   void restart_source();
-  // Leaves a hole in the sequence numbers, so that the receiver sees loss that happened upstream.
-  void skip_packets(std::uint16_t count) { source_.sequence_number += count; }
+  // Selects the source that stands for the SSRC of `input`, and makes its sequence number step like that of `input`.
+  // The receiver then sees upstream loss, duplication and reordering.
+  void follow_input(const packet::RtpHeader& input);
+  // Returns whether `input` directly follows the argument of the latest follow_input().
+  bool is_next_input(const packet::RtpHeader& input) const;
   // The source's offset is added to `timestamp`.
   void send_rtp(std::uint8_t payload_type, bool marker, std::uint32_t timestamp, Bytes payload, TimePoint now,
                 engine::MediaOutput& output);
@@ -43,6 +40,7 @@ class RtpSession {
     std::uint32_t octet_count = 0;
     std::uint32_t last_timestamp = 0;
     TimePoint last_send_time;
+    std::optional<packet::RtpHeader> latest_input;
   };
 
   struct RemoteSource {
@@ -51,6 +49,7 @@ class RtpSession {
     std::uint32_t highest_sequence_number = 0;
     std::uint32_t reported_sequence_number = 0;
     std::uint32_t last_transit = 0;
+    std::uint32_t last_timestamp = 0;
     std::uint32_t lost_count = 0;
     std::uint32_t reported_lost_count = 0;
     double jitter = 0;
@@ -68,6 +67,8 @@ class RtpSession {
   std::minstd_rand random_;
   std::uint32_t clock_rate_ = 8000;
   LocalSource source_;
+  // Some senders alternate between an SSRC for audio and one for events.
+  LocalSource other_source_;
   std::optional<RemoteSource> remote_;
   TimePoint next_report_time_;
 };

@@ -26,6 +26,8 @@ struct Progress {
   std::uint64_t acknowledged_setup_count = 0;
   std::uint64_t refused_setup_count = 0;
   std::uint64_t received_packet_count = 0;
+  // Segment with feeders: the softirq time of the relays' interfaces.
+  double relay_poll_time_s = 0;
 };
 
 // Applies to frames that enter the segment on the port of host `source` and leave it on the port of host

@@ -16,6 +16,7 @@ std::vector<const NodePlan*> ClusterPlan::list_nodes() const {
   };
   append_nodes(arbiters);
   for (const GroupPlan& group : groups) nodes.push_back(&group.segment);
+  for (const GroupPlan& group : groups) append_nodes(group.witnesses);
   for (const GroupPlan& group : groups) append_nodes(group.relays);
   append_nodes(engines);
   append_nodes(borders);

@@ -1,7 +1,7 @@
 // Every node of a lab with its addresses: a pure function of the scenario and the lab's settings.
 //
 // Media addresses lie in kMediaNetwork, are all on-link and exist only on the segments. Every Endpoint except
-// `ng_endpoint` is a real socket address.
+// `ng_endpoint` and `media_endpoint` is a real socket address.
 #pragma once
 
 #include <filesystem>
@@ -19,7 +19,7 @@ inline constexpr Ipv4Prefix kMediaNetwork{Ipv4Address{0xC6120000}, 15};  // 198.
 inline constexpr Ipv4Address kClientAddress = kMediaNetwork.address + 10;
 
 enum class NetworkType : std::uint8_t { segment, xdp };
-enum class NodeType : std::uint8_t { arbiter, segment, relay, engine, border };
+enum class NodeType : std::uint8_t { arbiter, segment, witness, relay, engine, border };
 
 // What the command line and the machine contribute to the plan.
 struct LabSettings {
@@ -39,7 +39,7 @@ struct LabSettings {
   double scale = 1;
   // If not empty, the TAP or veth interface that the orchestrator moves into the client namespace.
   std::string client_interface_name;
-  // On tmpfs, and deleted when the lab stops: etcd's data and the nodes' records.
+  // On tmpfs, and deleted when the lab stops: etcd's data, the runtime directories and the nodes' records.
   std::string scratch_directory;
   std::string cluster_secret;
   std::string api_token;
@@ -58,7 +58,7 @@ struct NodePlan {
   std::uint32_t thread_count = 1;
   // The groups on whose segments the node is: several for an engine, none for an arbiter, otherwise one.
   std::vector<std::uint32_t> groups;
-  // Of a relay, engine or border; the same on every segment.
+  // Of a witness, relay, engine or border; the same on every segment.
   MacAddress mac_address{};
   Ipv4Address media_address{};
   // With NetworkType::xdp: the veth, with `mac_address` and `thread_count` queues, on the bridge that all groups share.
@@ -73,6 +73,12 @@ struct ArbiterPlan : NodePlan {
 struct SegmentPlan : NodePlan {
   // Where ports attach, over UDP.
   Endpoint endpoint;
+};
+
+struct WitnessPlan : NodePlan {
+  // On the control network and on the media network.
+  Endpoint endpoint;
+  Endpoint media_endpoint;
 };
 
 struct RelayPlan : NodePlan {
@@ -105,13 +111,19 @@ struct GroupPlan {
   Endpoint ng_endpoint;
   std::vector<Ipv4Prefix> border_prefixes;
   SegmentPlan segment;
+  // Per relay, with ClusterPlan::uses_feeders.
+  std::uint32_t feeder_thread_count = 0;
   std::vector<RelayPlan> relays;
+  std::vector<WitnessPlan> witnesses;
 };
 
 struct ClusterPlan {
   Scenario scenario;
   LabSettings settings;
   std::filesystem::path state_directory;
+  // With NetworkType::xdp: the load is too high for the bridge. Only the relays have interfaces, which VethFeeder
+  // objects connect to the segment.
+  bool uses_feeders = false;
   std::vector<ArbiterPlan> arbiters;
   std::vector<GroupPlan> groups;
   std::vector<EnginePlan> engines;
@@ -128,15 +140,24 @@ struct ClusterPlan {
 
   std::filesystem::path get_prompt_directory() const { return state_directory / "prompts"; }
   std::filesystem::path get_recording_directory() const { return state_directory / "recordings"; }
+  // With several machines, etcd's data must survive the reboot of one.
+  std::filesystem::path get_arbiter_directory() const {
+    return (settings.hosts.size() > 1 ? state_directory.string() : settings.scratch_directory) + "/etcd";
+  }
   std::filesystem::path get_record_directory() const { return settings.scratch_directory + "/records"; }
 
+  std::filesystem::path get_runtime_directory(const NodePlan& node) const {
+    return settings.scratch_directory + "/run/" + node.name;
+  }
   // Returns the file in which the calling process keeps its records, or an empty path if nobody collects them.
   std::filesystem::path get_record_path(const NodePlan& node) const;
+
+  bool uses_bridge() const { return settings.network == NetworkType::xdp && !uses_feeders; }
 
   // Returns whether the machine has enough cores for threads that poll instead of sleeping.
   bool has_spare_cores() const {
     constexpr std::uint32_t kMinCoresPerGroup = 24;
-    return settings.core_count >= kMinCoresPerGroup * groups.size();
+    return !uses_feeders && settings.core_count >= kMinCoresPerGroup * groups.size();
   }
 
   // Returns all nodes, in NodeType order.

@@ -26,12 +26,20 @@ struct NodeRecords {
   std::string records;
 };
 
+// A period in which no active reported the relay as itself or as a confirmed standby.
+struct UnlistedPeriod {
+  const NodePlan* relay = nullptr;
+  TimePoint start_time;
+  TimePoint end_time = TimePoint::max();
+};
+
 struct RunLog {
   TimePoint start_time;
   TimePoint end_time;
   // In the order of Scenario::faults.
   std::vector<AppliedFault> faults;
   std::vector<NodeRecords> records;
+  std::vector<UnlistedPeriod> unlisted_periods;
 };
 
 }  // namespace pomona::lab

@@ -77,7 +77,8 @@ void FaultInjector::end_fault(std::size_t fault_index) {
   if (applied.end_time != TimePoint::max()) return;
   applied.end_time = Clock::now();
   if (applied.fault.action == FaultAction::restart) {
-    for (const NodePlan* node : applied.targets) restart_node(*node);
+    for (const NodePlan* node : applied.targets)
+      restart_node(*node, applied.fault.reboot ? ProcessAction::reboot : ProcessAction::restart);
   } else {
     update_fault(applied);
   }
@@ -96,14 +97,14 @@ void FaultInjector::update_fault(const AppliedFault& applied) {
   }
 }
 
-void FaultInjector::restart_node(const NodePlan& node) {
+void FaultInjector::restart_node(const NodePlan& node, ProcessAction action) {
   for (AppliedFault& applied : faults_) {
     // These were faults of the previous process.
     if (is_active_on(applied, node) && applied.targets.size() == 1 && !is_network_fault(applied.fault.action))
       applied.end_time = Clock::now();
   }
   stopped_nodes_.erase(&node);
-  const std::string request = encode_json(ProcessRequest{node.name, ProcessAction::restart});
+  const std::string request = encode_json(ProcessRequest{node.name, action});
   ++pending_command_count_;
   // Until the supervisor answers, the previous process could still take the commands for the new one.
   client_.send_command(client_.get_supervisor(node.host_index), Command::control_process, request,

@@ -37,7 +37,7 @@ class FaultInjector {
 
   void update_fault(const AppliedFault& applied);
   void end_fault(std::size_t fault_index);
-  void restart_node(const NodePlan& node);
+  void restart_node(const NodePlan& node, ProcessAction action);
   void update_process(const NodePlan& node);
   void update_media_stall(const NodePlan& engine);
   void update_network();

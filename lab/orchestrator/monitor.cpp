@@ -31,6 +31,7 @@ void Monitor::poll_roles() {
 void Monitor::poll_relays() {
   for (const GroupPlan& group : plan_.groups) {
     for (const RelayPlan& relay : group.relays) {
+      update_unlisted_periods(relay);
       if (!pending_polls_.insert(&relay).second) continue;
       client_.send_relay_request(relay, {.target = "/v1/status", .timeout = kPollTimeout},
                                  [this, &relay](const Result<net::HttpResponse>& response) {
@@ -42,6 +43,20 @@ void Monitor::poll_relays() {
                                    handle_relay_status(relay, std::move(*status));
                                  });
     }
+  }
+}
+
+void Monitor::update_unlisted_periods(const RelayPlan& relay) {
+  const TimePoint now = Clock::now();
+  const RelayStatus& status = get_group_status(relay.groups.front());
+  const std::string& name = get_relay_status(relay.groups.front(), to_underlying(relay.id)).name;
+  const bool is_listed = status.is_active && now - status.receive_time < kPollTimeout &&
+                         (status.name == name || std::ranges::count(status.standbys, name) > 0);
+  if (!is_listed) {
+    if (open_period_indexes_.emplace(&relay, unlisted_periods_.size()).second)
+      unlisted_periods_.push_back({&relay, now});
+  } else if (const auto entry = open_period_indexes_.extract(&relay)) {
+    unlisted_periods_[entry.mapped()].end_time = now;
   }
 }
 
@@ -62,8 +77,7 @@ void Monitor::handle_relay_status(const RelayPlan& relay, RelayStatus status) {
   if (current.standbys.empty()) group.time_without_standby += now - group.update_time;
   group.update_time = now;
   if (current.epoch < group.epoch || current.active.empty()) return;
-  takeovers_.insert(takeovers_.end(), group.epoch == 0 ? 0 : current.epoch - group.epoch,
-                    {now, group_index, group.active_name});
+  if (group.epoch != 0 && current.epoch > group.epoch) takeovers_.push_back({now, group_index, group.active_name});
   group.epoch = current.epoch;
   group.active_name = plan_.groups[group_index].relays[view.active].name;
 }
@@ -92,6 +106,15 @@ void Monitor::poll_processes() {
     client_.poll_server(border.control_endpoint, Command::get_progress, [this, &border](const std::string& result) {
       border_progress_[border.index] = decode_json<Progress>(result);
       border_progress_times_[border.index] = Clock::now();
+    });
+  }
+  for (std::size_t index = 0; plan_.uses_feeders && index < groups_.size(); ++index) {
+    const SegmentPlan& segment = plan_.groups[index].segment;
+    // The operating system charges this time to the feeders' threads, but it is the relay's.
+    client_.poll_server(segment.control_endpoint, Command::get_progress, [this, index](const std::string& result) {
+      Group& group = groups_[index];
+      const double total_s = decode_json<Progress>(result).relay_poll_time_s;
+      group.active_cpu_time_s += std::max(total_s - std::exchange(group.poll_time_s, total_s), 0.0);
     });
   }
   for (std::uint32_t host_index = 0; host_index < plan_.settings.hosts.size(); ++host_index) {

@@ -38,6 +38,8 @@ class Monitor {
   void start_measurement();
   ClusterStatistics get_statistics(const std::vector<AppliedFault>& faults) const;
 
+  const std::vector<UnlistedPeriod>& get_unlisted_periods() const { return unlisted_periods_; }
+
  private:
   struct Group {
     std::vector<RelayStatus> statuses;
@@ -46,9 +48,11 @@ class Monitor {
     TimePoint update_time;
     Duration time_without_standby{};
     double active_cpu_time_s = 0;
+    double poll_time_s = 0;
   };
 
   void poll_relays();
+  void update_unlisted_periods(const RelayPlan& relay);
   void poll_processes();
   void poll_arbiter(const ArbiterPlan& arbiter);
   void handle_relay_status(const RelayPlan& relay, RelayStatus status);
@@ -69,6 +73,9 @@ class Monitor {
   double active_rss_mib_ = 0;
   std::vector<ObservedFailover> takeovers_;
   std::vector<ObservedFailover> repins_;
+  std::vector<UnlistedPeriod> unlisted_periods_;
+  // The index of each unlisted relay's current period.
+  std::map<const NodePlan*, std::size_t> open_period_indexes_;
 
   net::Timer relay_timer_;
   net::Timer process_timer_;

@@ -174,6 +174,10 @@ void Orchestrator::play_until(TimePoint deadline) {
     for (; get_next_fault() != nullptr && get_next_fault()->at_s == first->at_s; ++next_fault_position_)
       faults.push_back(*get_next_fault());
     refresh_roles(due_time);
+    // On a busy kernel, nftables can take most of a second to apply an earlier fault, which the segment must finish
+    // first.
+    if (std::ranges::any_of(faults, [](const Fault& fault) { return fault.target.type == TargetType::segment; }))
+      client_.wait_until(due_time + kCommandTimeout, [&] { return injector_.is_idle(); });
     injector_.apply_faults(faults);
     for (const AppliedFault& applied : std::span(injector_.get_faults()).last(faults.size())) {
       if (is_machine_loss(applied.fault)) collector_.mirror_files(applied.targets.front()->host_index);
@@ -202,6 +206,7 @@ RunResult Orchestrator::finish_run() {
   injector_.stop_injection();
   RunResult result{.log = {start_time_, end_time}, .statistics = monitor_.get_statistics(injector_.get_faults())};
 
+  result.log.unlisted_periods = monitor_.get_unlisted_periods();
   client_.sleep_until(end_time + kMediaDrainTime);
   // The verdict counts the requests that are still unanswered at the timeout.
   client_.wait_until(end_time + kRequestDrainTimeout, [&] {

@@ -27,7 +27,8 @@ struct ClusterStatistics {
   std::map<std::string, double> node_cpu_cores;
 };
 
-// Counts the `failovers` that no fault explains. An impairment explains none: an impaired node is still healthy.
+// Counts the `failovers` that no fault explains. An impairment or an outage of the control network explains none,
+// because every node is still healthy.
 std::uint64_t count_unplanned(const std::vector<ObservedFailover>& failovers, const std::vector<AppliedFault>& faults);
 
 }  // namespace pomona::lab

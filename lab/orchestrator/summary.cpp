@@ -43,7 +43,7 @@ std::vector<PromiseVerdict> judge_promises(const Violations& violations) {
       {"P4", "One SSRC; sequence numbers and timestamps only advance",
        take_counters({"ssrc_changes", "sequence_violations", "timestamp_violations"})},
       {"P5", "Older epochs are dropped; no call is refused needlessly",
-       take_counters({"stale_epoch_packets", "unjustified_refusals"})},
+       take_counters({"stale_epoch_packets", "unjustified_refusals", "late_standbys"})},
       {"P6", "No engine exceeds its capacity", take_counters({"capacity_overruns"})},
       {"", "Requests are answered; payloads and digits arrive intact", remaining},
   };
@@ -69,13 +69,15 @@ std::string format_promises(const Violations& violations) {
 
 std::string format_faults(const std::vector<FaultReport>& faults) {
   if (faults.empty()) return {};
-  static constexpr std::string_view kRow = "{:>8}  {:<40}{:>12}{:>10}{:>11}{:>14}{}\n";
-  std::string text = "\n" + fmt::format(kRow, "Time", "Fault", "Worst gap", "Limit", "Streams", "Lost packets", "");
+  static constexpr std::string_view kRow = "{:>8}  {:<40}{:>12}{:>10}{:>11}{:>14}{:>6}{:>9}{}\n";
+  std::string text =
+      "\n" + fmt::format(kRow, "Time", "Fault", "Worst gap", "Limit", "Streams", "Lost packets", "Step", "Lead", "");
   for (const FaultReport& fault : faults) {
-    text += fmt::format(kRow, fmt::format("{:.2f} s", fault.at_s), fault.action + " " + fault.target,
-                        fmt::format("{:.1f} ms", fault.worst_gap_ms), fmt::format("{:.0f} ms", fault.max_recovery_ms),
-                        format_count(fault.affected_streams), format_count(fault.lost_packets),
-                        fault.shared_streams > 0 ? " *" : "");
+    text +=
+        fmt::format(kRow, fmt::format("{:.2f} s", fault.at_s), fault.action + " " + fault.target,
+                    fmt::format("{:.1f} ms", fault.worst_gap_ms), fmt::format("{:.0f} ms", fault.max_recovery_ms),
+                    format_count(fault.affected_streams), format_count(fault.lost_packets), fault.largest_sequence_step,
+                    fmt::format("{:.0f} ms", fault.largest_timestamp_lead_ms), fault.shared_streams > 0 ? " *" : "");
   }
   if (std::ranges::none_of(faults, &FaultReport::shared_streams)) return text;
   return text +

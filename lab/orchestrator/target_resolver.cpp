@@ -34,6 +34,8 @@ std::vector<const NodePlan*> TargetResolver::resolve_target(const FaultTarget& t
       return {&relays[monitor_.get_view(group).spare]};
     case TargetType::relay:
       return {&relays[target.index]};
+    case TargetType::witness:
+      return {&plan_.groups[group].witnesses[target.index]};
     case TargetType::arbiter:
       return {&plan_.arbiters[target.index]};
     case TargetType::engine:
@@ -47,6 +49,10 @@ std::vector<const NodePlan*> TargetResolver::resolve_target(const FaultTarget& t
       return {&plan_.groups[group].segment};
     case TargetType::all_arbiters:
       for (const ArbiterPlan& arbiter : plan_.arbiters) nodes.push_back(&arbiter);
+      break;
+    case TargetType::control_network:
+      std::ranges::copy_if(plan_.list_nodes(), std::back_inserter(nodes),
+                           [](const NodePlan* node) { return node->type == NodeType::relay; });
       break;
     case TargetType::border_controller:
       for (const BorderPlan& border : plan_.borders) {

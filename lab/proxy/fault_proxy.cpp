@@ -151,59 +151,82 @@ class TcpLink {
   asio::steady_timer retry_timer_{acceptor_.get_executor()};
 };
 
-// One socket serves both directions: a datagram from the destination goes to the last other sender.
+// Each sending socket of the source gets its own socket toward the destination, so that replies return to it.
 class UdpLink {
  public:
   UdpLink(ProxyContext& context, ProxyLink link)
       : context_(context),
         link_(std::move(link)),
-        socket_(context.loop.get_context(), net::to_asio_endpoint<udp>(link_.listen_endpoint)),
+        listener_(open_socket(link_.listen_endpoint)),
         destination_(net::to_asio_endpoint<udp>(link_.destination_endpoint)) {
-    socket_.non_blocking(true);
-    receive_datagram();
+    receive_datagrams(listener_, [this](std::string_view datagram, const udp::endpoint& sender) {
+      forward_datagram(datagram, get_upstream_socket(sender), destination_,
+                       context_.model.draw_outcome(link_.source, link_.destination));
+    });
   }
 
  private:
+  using Socket = std::shared_ptr<udp::socket>;
+  using DatagramHandler = std::function<void(std::string_view, const udp::endpoint&)>;
+
   // Further delayed datagrams are dropped, as by a full queue.
   static constexpr std::size_t kMaxDelayedCount = 65536;
+  // Each restart of the source adds senders. The oldest is forgotten.
+  static constexpr std::size_t kMaxSenderCount = 8;
 
-  void receive_datagram() {
-    socket_.async_receive_from(asio::buffer(buffer_), sender_, [this](ErrorCode error, std::size_t size) {
-      if (!error) forward_datagram({buffer_.data(), size});
-      receive_datagram();
+  Socket open_socket(Endpoint endpoint) {
+    auto socket = std::make_shared<udp::socket>(context_.loop.get_context(), net::to_asio_endpoint<udp>(endpoint));
+    socket->non_blocking(true);
+    return socket;
+  }
+
+  Socket get_upstream_socket(const udp::endpoint& sender) {
+    for (const auto& [endpoint, socket] : upstream_sockets_) {
+      if (endpoint == sender) return socket;
+    }
+    if (upstream_sockets_.size() == kMaxSenderCount) {
+      upstream_sockets_.front().second->close();
+      upstream_sockets_.pop_front();
+    }
+    Socket socket = upstream_sockets_.emplace_back(sender, open_socket({link_.listen_endpoint.address, 0})).second;
+    receive_datagrams(socket, [this, sender](std::string_view datagram, const udp::endpoint&) {
+      forward_datagram(datagram, listener_, sender, context_.model.draw_outcome(link_.destination, link_.source));
+    });
+    return socket;
+  }
+
+  void receive_datagrams(const Socket& socket, DatagramHandler handler) {
+    socket->async_wait(udp::socket::wait_read, [this, socket, handler = std::move(handler)](ErrorCode error) mutable {
+      if (!socket->is_open()) return;
+      udp::endpoint sender;
+      const std::size_t size = socket->receive_from(asio::buffer(context_.buffer), sender, 0, error);
+      if (!error) handler({context_.buffer.data(), size}, sender);
+      receive_datagrams(socket, std::move(handler));
     });
   }
 
-  void forward_datagram(std::string_view datagram) {
-    const bool is_reply = sender_ == destination_;
-    if (!is_reply) source_ = sender_;
-    const udp::endpoint receiver = is_reply ? source_ : destination_;
-    const PacketOutcome outcome = is_reply ? context_.model.draw_outcome(link_.destination, link_.source)
-                                           : context_.model.draw_outcome(link_.source, link_.destination);
+  void forward_datagram(std::string_view datagram, const Socket& socket, const udp::endpoint& receiver,
+                        const PacketOutcome& outcome) {
+    const auto send_copies = [socket, receiver, count = outcome.copy_count](std::string_view data) {
+      ErrorCode ignored;
+      for (std::uint32_t copy = 0; copy < count; ++copy) socket->send_to(asio::buffer(data), receiver, 0, ignored);
+    };
     const Duration delay = outcome.delay + outcome.reorder_delay;
-    if (delay == 0s) return send_copies(datagram, receiver, outcome.copy_count);
+    if (delay == 0s) return send_copies(datagram);
     if (delayed_count_ == kMaxDelayedCount) return;
     ++delayed_count_;
-    auto timer = std::make_shared<asio::steady_timer>(socket_.get_executor(), delay);
-    timer->async_wait([this, timer, data = std::string(datagram), receiver, outcome](ErrorCode) {
+    auto timer = std::make_shared<asio::steady_timer>(socket->get_executor(), delay);
+    timer->async_wait([this, timer, data = std::string(datagram), send_copies](ErrorCode) {
       --delayed_count_;
-      send_copies(data, receiver, outcome.copy_count);
+      send_copies(data);
     });
-  }
-
-  void send_copies(std::string_view datagram, const udp::endpoint& receiver, std::uint32_t copy_count) {
-    ErrorCode ignored;
-    for (std::uint32_t copy = 0; copy < copy_count; ++copy)
-      socket_.send_to(asio::buffer(datagram), receiver, 0, ignored);
   }
 
   ProxyContext& context_;
   ProxyLink link_;
-  udp::socket socket_;
+  Socket listener_;
   udp::endpoint destination_;
-  udp::endpoint source_;
-  udp::endpoint sender_;
-  std::array<char, 2048> buffer_{};
+  std::deque<std::pair<udp::endpoint, Socket>> upstream_sockets_;
   std::size_t delayed_count_ = 0;
 };
 

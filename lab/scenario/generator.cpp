@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <numeric>
-#include <random>
 #include <vector>
 
+#include "lab/scenario/random_writer.hpp"
 #include "sdp/codecs.hpp"
 
 namespace pomona::lab {
@@ -17,45 +18,55 @@ namespace {
 // The promised time for a returning relay to be a confirmed standby, and for a returning engine to count as live.
 constexpr double kRejoinSeconds = 5;
 constexpr double kRelayRecoverySeconds = 0.5;
+constexpr double kTableRecoverySeconds = 1;
 constexpr double kIncidentSpacingSeconds = 1;
+constexpr double kMaxLoss = 0.7;
+constexpr std::uint32_t kAllRelaysMask = 0b111;
 // The calls fit in the remaining engines when this many fail.
 constexpr std::uint32_t kAbsorbedEngineCount = 3;
 
 // Each incident starts on a healthy cluster, so its deadlines and refusal windows follow from its own faults alone.
-// Random draws are separate statements, because the order in which arguments are evaluated depends on the compiler.
-class ScenarioGenerator {
+class ScenarioGenerator : RandomWriter {
  public:
   explicit ScenarioGenerator(const GeneratorOptions& options)
-      : options_(options), generator_(options.seed), engine_count_(std::clamp(options.call_count / 1000, 6U, 20U)) {}
+      : RandomWriter(options.seed), options_(options), engine_count_(std::clamp(options.call_count / 1000, 6U, 20U)) {}
 
   std::string generate_text() {
     using Self = ScenarioGenerator;
     add_cluster();
     add_traffic();
     while (start_s_ < options_.duration_s) {
-      const auto add_incident = draw_item(
-          {&Self::add_relay_failure, &Self::add_engine_failures, &Self::add_relay_and_engine_failure,
-           &Self::add_two_relay_failures, &Self::add_failure_during_snapshot, &Self::add_zombie_with_stale_cache,
-           &Self::add_link_cut, &Self::add_impairment, &Self::add_arbiter_failure, &Self::add_relay_and_arbiter_failure,
-           &Self::add_capacity_shortage, &Self::add_overload, &Self::add_switchover, &Self::add_drain});
+      const auto add_incident = draw_item({&Self::add_relay_failure,
+                                           &Self::add_engine_failures,
+                                           &Self::add_relay_and_engine_failure,
+                                           &Self::add_two_relay_failures,
+                                           &Self::add_failure_during_snapshot,
+                                           &Self::add_zombie_with_stale_cache,
+                                           &Self::add_link_cut,
+                                           &Self::add_impairment,
+                                           &Self::add_arbiter_failure,
+                                           &Self::add_relay_and_arbiter_failure,
+                                           &Self::add_capacity_shortage,
+                                           &Self::add_overload,
+                                           &Self::add_switchover,
+                                           &Self::add_drain,
+                                           &Self::add_heavy_loss,
+                                           &Self::add_degradation_and_failure,
+                                           &Self::add_control_outage,
+                                           &Self::add_witness_failure,
+                                           &Self::add_relay_restarts,
+                                           &Self::add_failure_during_eviction});
       (this->*add_incident)();
       start_s_ = std::max(end_s_ + kIncidentSpacingSeconds, healthy_s_);
     }
     return fmt::format(
         "# pomona-lab generate --seed {0} --calls {1} --duration-s {2}\nseed = {0}\nduration_s = "
         "{3}\n{4}\n[expect]\nrefusal_windows_s = [{5}]\n",
-        options_.seed, options_.call_count, options_.duration_s, std::ceil(start_s_ + kRelayRecoverySeconds), text_,
-        fmt::join(refusal_windows_, ", "));
+        options_.seed, options_.call_count, options_.duration_s, std::ceil(start_s_ + kRelayRecoverySeconds),
+        get_text(), fmt::join(refusal_windows_, ", "));
   }
 
  private:
-  double draw_uniform(double minimum, double maximum) {
-    return minimum + (maximum - minimum) * std::generate_canonical<double, 53>(generator_);
-  }
-  double draw_log_uniform(double minimum, double maximum) {
-    return minimum * std::pow(maximum / minimum, draw_uniform(0, 1));
-  }
-  double draw_optional(double maximum) { return draw_item({true, false}) ? draw_uniform(0, maximum) : 0; }
   // Half are near the failure detectors' timeouts.
   double draw_outage_duration() {
     return draw_item({true, false}) ? draw_uniform(0.005, 0.1) : draw_log_uniform(0.1, 3);
@@ -63,21 +74,7 @@ class ScenarioGenerator {
   // Half are simultaneous with the previous fault; the others fall in its detection or recovery.
   double draw_overlap_time() { return start_s_ + (draw_item({true, false}) ? 0 : draw_log_uniform(0.005, 0.3)); }
 
-  template <typename Item>
-  Item draw_item(std::initializer_list<Item> items) {
-    return items.begin()[generator_() % items.size()];
-  }
-
-  template <typename Value>
-  void add_key(std::string_view key, const Value& value) {
-    if constexpr (std::is_floating_point_v<Value>) {
-      text_ += fmt::format("{} = {:.4f}\n", key, value);
-    } else if constexpr (std::is_convertible_v<Value, std::string_view>) {
-      text_ += fmt::format("{} = \"{}\"\n", key, value);
-    } else {
-      text_ += fmt::format("{} = {}\n", key, value);
-    }
-  }
+  const char* draw_network() { return draw_item({"both", "control", "media"}); }
 
   void add_cluster() {
     std::vector<double> sizes(engine_count_);
@@ -90,13 +87,13 @@ class ScenarioGenerator {
     const double scale = peak_cost / std::accumulate(sizes.begin() + kAbsorbedEngineCount, sizes.end(), 0.0);
     std::vector<long> capacities(engine_count_);
     std::ranges::transform(sizes, capacities.begin(), [&](double size) { return std::lround(size * scale); });
-    text_ += "\n[cluster]\n";
+    add_text("\n[cluster]\n");
     add_key("engines", engine_count_);
     add_key("engine_capacity", capacities);
   }
 
   void add_traffic() {
-    text_ += "\n[traffic]\n";
+    add_text("\n[traffic]\n");
     add_key("calls", options_.call_count);
     add_key("setups_per_s", get_setup_rate());
     add_key("hold_time", draw_item({"lognormal", "exponential"}));
@@ -109,8 +106,9 @@ class ScenarioGenerator {
     add_key("duplicate_request_delay_ms", draw_optional(2000));
     add_key("late_media_ms", draw_optional(500));
     for (const std::uint32_t cost : {1U, 1U, larger_cost_}) {
-      text_ += "\n[[traffic.mix]]\n";
-      add_key("codec", sdp::kCodecs[generator_() % sdp::kCodecs.size()].name);
+      add_text("\n[[traffic.mix]]\n");
+      const std::uint32_t codec_index = draw_index(sdp::kCodecs.size());
+      add_key("codec", sdp::kCodecs[codec_index].name);
       add_key("ptime_ms", draw_item({10, 20, 20, 20, 30, 40}));
       add_key("legs", draw_item({1, 2}));
       add_key("cost", cost);
@@ -118,18 +116,33 @@ class ScenarioGenerator {
       has_emergency_calls_ |= is_emergency;
       add_key("priority", is_emergency ? "emergency" : "normal");
       add_key("silence_fraction", draw_optional(0.8));
-      add_key("dtmf_per_minute", draw_optional(3));
+      add_key("dtmf_per_minute", draw_optional(draw_item({3, 30})));
       add_key("source_changes_per_minute", draw_optional(3));
       add_key("start_near_wrap", draw_item({true, false}));
+      add_irregularities(codec_index);
     }
+  }
+
+  void add_irregularities(std::uint32_t codec_index) {
+    const auto draw_presence = [this] { return draw_index(4) == 0; };
+    if (draw_presence()) add_key("reorder_fraction", draw_uniform(0, 0.2));
+    if (draw_presence()) add_key("burst_size", draw_item({2, 3}));
+    if (draw_presence()) add_key("clock_factor", draw_item({0.0, 1.0 / 6, 0.5, 0.99, 1.01, 2.0}));
+    if (draw_presence()) {
+      const std::size_t codec_count = sdp::kCodecs.size();
+      add_key("other_codec", sdp::kCodecs[(codec_index + 1 + draw_index(codec_count - 1)) % codec_count].name);
+      add_key("packets_per_codec", draw_item({5, 50, 250}));
+    }
+    if (draw_presence()) add_key("asymmetric_payload_types", true);
+    if (draw_presence()) add_key("digit_sequence_step_back", draw_item({10, 45, 1000}));
   }
 
   double get_setup_rate() const { return options_.call_count / 60.0; }
 
-  void add_comment(std::string_view title) { text_ += fmt::format("\n# {}", title); }
+  void add_comment(std::string_view title) { add_text(fmt::format("\n# {}", title)); }
 
   void add_fault(double at_s, std::string_view action, std::string_view target, double duration_s) {
-    text_ += "\n[[faults]]\n";
+    add_text("\n[[faults]]\n");
     add_key("at_s", at_s);
     add_key("action", action);
     add_key("target", target);
@@ -145,6 +158,7 @@ class ScenarioGenerator {
                                         : draw_item({"restart", "pause", "isolate"});
     const double duration_s = draw_outage_duration();
     add_fault(at_s, action, target, duration_s);
+    if (action == "restart") add_key("reboot", draw_item({true, false}));
     return at_s + duration_s;
   }
 
@@ -160,7 +174,7 @@ class ScenarioGenerator {
   void add_engine_failures() {
     add_comment("Engines fail together or during each other's re-pin.");
     add_node_failure(start_s_, "engine:busiest");
-    for (auto count = generator_() % kAbsorbedEngineCount; count > 0; --count)
+    for (auto count = draw_index(kAbsorbedEngineCount); count > 0; --count)
       add_node_failure(draw_overlap_time(), "engine:random");
   }
 
@@ -194,7 +208,7 @@ class ScenarioGenerator {
   void add_zombie_with_stale_cache() {
     add_comment("A paused active resumes while one SBC still sends to it.");
     const double pause_s = draw_log_uniform(0.05, 3);
-    add_fault(start_s_, "drop_announcements", fmt::format("border_controller:{}", generator_() % 4), pause_s + 0.5);
+    add_fault(start_s_, "drop_announcements", fmt::format("border_controller:{}", draw_index(4)), pause_s + 0.5);
     add_key("max_recovery_ms", 1000 * (end_s_ - start_s_ + kRelayRecoverySeconds));
     add_fault(start_s_ + 0.1, "pause", "active", pause_s);
   }
@@ -245,13 +259,82 @@ class ScenarioGenerator {
       add_node_failure(draw_overlap_time(), "active");
       return;
     }
-    add_comment("A relay fails while etcd is down, so the view cannot change and nothing commits until it returns.");
+    add_comment("A relay fails while etcd is down.");
     add_fault(start_s_, "pause", "arbiter:all", draw_uniform(0.4, 1.5));
-    const double arbiter_end_s = end_s_;
     const double failure_s = draw_overlap_time();
     add_node_failure(failure_s, draw_item({"active", "standby"}));
-    add_key("max_recovery_ms", 1000 * (arbiter_end_s - failure_s + kRelayRecoverySeconds));
-    allow_refusals(failure_s, arbiter_end_s + kRelayRecoverySeconds);
+  }
+
+  void add_lossy_links(std::string_view target) {
+    add_fault(start_s_, "impair", target, draw_uniform(0.2, 3));
+    add_key("loss", draw_uniform(0.02, kMaxLoss));
+    if (target != "segment" && target != "control_network") add_key("network", draw_network());
+  }
+
+  void add_heavy_loss() {
+    add_comment("A node's links, or a whole network, lose a large share of their packets.");
+    const std::string_view target =
+        draw_item({"active", "standby", "witness:0", "engine:random", "segment", "control_network"});
+    add_lossy_links(target);
+    // With these, the active may reach no standby or no engine.
+    if (target == "active" || target == "segment") allow_refusals(start_s_, end_s_ + kRejoinSeconds);
+  }
+
+  void add_degradation_and_failure() {
+    add_comment("A node's links turn lossy, and then it fails.");
+    // An index names the same relay twice, even if it has lost its role in between.
+    const std::string_view target = draw_item({"active", "active", "relay:0", "relay:1", "relay:2", "engine:0"});
+    add_lossy_links(target);
+    const double failure_s = end_s_;
+    add_node_failure(failure_s, target);
+    if (!target.starts_with("engine")) allow_refusals(start_s_, failure_s + kRejoinSeconds);
+  }
+
+  void add_control_outage() {
+    add_comment("The control network is down, and a node may fail meanwhile or at its end.");
+    add_fault(start_s_, "isolate", "control_network", draw_outage_duration());
+    if (draw_item({true, false, false})) return;
+    const double outage_end_s = end_s_;
+    const double failure_s = draw_item({true, false}) ? outage_end_s : draw_uniform(start_s_, outage_end_s);
+    add_node_failure(failure_s, draw_item({"active", "active", "standby", "engine:busiest"}));
+  }
+
+  void add_witness_failure() {
+    add_comment("Two voters fail, of which at least one is a witness.");
+    const std::uint32_t index = draw_index(2);
+    add_node_failure(start_s_, fmt::format("witness:{}", index));
+    const double second_s = draw_overlap_time();
+    add_node_failure(second_s, draw_item<std::string>({"active", "standby", fmt::format("witness:{}", 1 - index)}));
+  }
+
+  void add_relay_restarts() {
+    add_comment("Any set of relays restarts, whatever their roles.");
+    const std::uint32_t mask = draw_item({true, false}) ? kAllRelaysMask : 1 + draw_index(kAllRelaysMask);
+    std::map<std::uint32_t, std::pair<double, double>> outages;
+    std::vector<double> return_times_s;
+    for (std::uint32_t index = 0; mask >> index != 0; ++index) {
+      if ((mask >> index & 1) == 0) continue;
+      const double at_s = draw_item({true, false}) ? draw_overlap_time() : start_s_ + draw_optional(1);
+      outages[index] = {at_s, return_times_s.emplace_back(at_s + draw_outage_duration())};
+    }
+    std::ranges::sort(return_times_s);
+    for (const auto& [index, outage] : outages) {
+      add_fault(outage.first, "restart", fmt::format("relay:{}", index), outage.second - outage.first);
+      add_key("reboot", draw_item({true, false}));
+      // If no relay keeps the table, audio is due a fixed time after two relays run again.
+      const double wait_s = mask == kAllRelaysMask ? return_times_s[1] + kTableRecoverySeconds - outage.first : 0;
+      add_key("max_recovery_ms", 1000 * std::max(wait_s, kRelayRecoverySeconds));
+    }
+    if (outages.size() > 1) allow_refusals(start_s_, end_s_ + kRejoinSeconds);
+  }
+
+  void add_failure_during_eviction() {
+    add_comment("Both standbys pause, and the active fails before they have caught up.");
+    const double pause_s = draw_log_uniform(0.02, 0.5);
+    for (const std::string_view target : {"standby", "spare"}) add_fault(start_s_, "pause", target, pause_s);
+    const double resume_s = end_s_;
+    add_node_failure(std::max(start_s_, resume_s + draw_uniform(-0.06, 0.1)), "active");
+    allow_refusals(start_s_, resume_s + kRejoinSeconds);
   }
 
   void add_capacity_shortage() {
@@ -265,7 +348,7 @@ class ScenarioGenerator {
 
   void add_overload() {
     add_comment("Setups far exceed capacity while a node fails.");
-    text_ += "\n[[bursts]]\n";
+    add_text("\n[[bursts]]\n");
     add_key("at_s", start_s_);
     add_key("duration_s", 3.0);
     add_key("setups_per_s", get_setup_rate() * draw_uniform(5, 15));
@@ -285,7 +368,7 @@ class ScenarioGenerator {
 
   void add_drain() {
     add_comment("An engine is drained, then restarted.");
-    const std::string target = fmt::format("engine:{}", generator_() % engine_count_);
+    const std::string target = fmt::format("engine:{}", draw_index(engine_count_));
     add_fault(start_s_, "drain", target, 0);
     // The longest ptime that add_traffic() draws.
     add_key("max_recovery_ms", 40);
@@ -293,11 +376,9 @@ class ScenarioGenerator {
   }
 
   GeneratorOptions options_;
-  std::mt19937_64 generator_;
   std::uint32_t engine_count_;
   std::uint32_t larger_cost_ = 1;
   bool has_emergency_calls_ = false;
-  std::string text_;
   std::vector<std::string> refusal_windows_;
   // The start of the current incident, the end of its last fault, and the time by which every node has rejoined.
   double start_s_ = 1;

@@ -12,6 +12,7 @@ inline constexpr auto kActionNames =
 
 inline constexpr auto kTargetNames = std::to_array<std::string_view>(
     {"active", "standby", "spare", "relay:N", "engine:N", "engine:busiest", "engine:random", "arbiter:N",
-     "arbiter:leader", "arbiter:all", "segment", "border_controller:N"});
+     "arbiter:leader", "arbiter:all", "segment", "border_controller:N", "control_network", "witness:N"});
+inline constexpr auto kNetworkNames = std::to_array<std::string_view>({"both", "control", "media"});
 
 }  // namespace pomona::lab

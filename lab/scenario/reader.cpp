@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <span>
 
 #include "common/identifiers.hpp"
 #include "config/reader.hpp"
@@ -35,6 +36,7 @@ ClusterSize read_cluster(const Table& table) {
   ClusterSize cluster;
   read_key(table, "groups", cluster.groups, {1, kMaxGroupCount});
   read_key(table, "relays", cluster.relays, {2, 3});
+  read_key(table, "witnesses", cluster.witnesses, {0, 4});
   read_key(table, "arbiters", cluster.arbiters, {1, 7});
   read_key(table, "engines", cluster.engines, {1, kMaxEngineCount / 2});
   read_key(table, "engines_per_failure_domain", cluster.engines_per_failure_domain, {1, cluster.engines});
@@ -43,6 +45,8 @@ ClusterSize read_cluster(const Table& table) {
   read_key(table, "relay_threads", cluster.relay_threads, kThreadCountRange);
   read_key(table, "segment_threads", cluster.segment_threads, kThreadCountRange);
   read_key(table, "border_threads", cluster.border_threads, kThreadCountRange);
+  cluster.colocate = table.get_boolean("colocate", cluster.colocate);
+  cluster.guard = table.get_boolean("guard", cluster.guard);
   cluster.relay_config = table.get_string("relay_config", "");
   cluster.engine_type = table.get_choice<EngineType>(
       "engine_type", cluster.engine_type, {{"reference", EngineType::reference}, {"rtpengine", EngineType::rtpengine}});
@@ -64,6 +68,23 @@ Result<std::string> parse_codec(std::string_view text) {
   return make_error("expected one of {}, got {:?}", fmt::join(sdp::kCodecNames, ", "), text);
 }
 
+Irregularities read_irregularities(const Table& table, const TrafficMix& mix) {
+  Irregularities result;
+  result.reorder_fraction = static_cast<float>(table.get_float("reorder_fraction", 0.0, {0, 0.5}));
+  const std::uint32_t max_burst_size = 1 + Irregularities::kMaxBurstSpanMs / std::max(mix.ptime_ms, 1U);
+  read_key(table, "burst_size", result.burst_size, {1, std::min(max_burst_size, Irregularities::kMaxBurstSize)});
+  result.clock_factor = static_cast<float>(table.get_float("clock_factor", 1.0, {0, 6}));
+  if (table.contains("other_codec")) {
+    const std::string name = table.get_parsed("other_codec", mix.codec, parse_codec);
+    if (name == mix.codec) table.report_error("other_codec", fmt::format("{:?} is also the codec", name));
+    result.other_codec_index = sdp::find_codec(name) - sdp::kCodecs.data();
+    result.packets_per_codec = table.get_integer<std::uint32_t>("packets_per_codec", 50, {1, 30'000});
+  }
+  result.asymmetric_payload_types = table.get_boolean("asymmetric_payload_types", false) ? 1 : 0;
+  read_key(table, "digit_sequence_step_back", result.digit_sequence_step_back, {0, 30'000});
+  return result;
+}
+
 TrafficMix read_mix(const Table& table) {
   TrafficMix mix;
   read_key(table, "weight", mix.weight, {0, 1e9});
@@ -77,6 +98,7 @@ TrafficMix read_mix(const Table& table) {
   read_key(table, "dtmf_per_minute", mix.dtmf_per_minute, kPerMinuteRange);
   read_key(table, "source_changes_per_minute", mix.source_changes_per_minute, kPerMinuteRange);
   mix.start_near_wrap = table.get_boolean("start_near_wrap", mix.start_near_wrap);
+  mix.irregularities = read_irregularities(table, mix);
   return mix;
 }
 
@@ -125,6 +147,7 @@ Burst read_burst(const Table& table, const Scenario& scenario) {
 Fault read_fault(const Table& table, const Scenario& scenario) {
   Fault fault;
   read_key(table, "at_s", fault.at_s, {0, scenario.duration_s});
+  read_key(table, "jitter_s", fault.jitter_s, {0, scenario.duration_s - fault.at_s});
   fault.action = table.get_parsed("action", fault.action, parse_fault_action);
   fault.target = table.get_parsed("target", fault.target, parse_fault_target);
   read_key(table, "group", fault.group, {});
@@ -132,12 +155,14 @@ Fault read_fault(const Table& table, const Scenario& scenario) {
   fault.peer = table.get_parsed("peer", fault.peer, parse_fault_target);
   fault.direction = table.get_choice<LinkDirection>(
       "direction", fault.direction, {{"both", LinkDirection::both}, {"to_peer", LinkDirection::to_peer}});
+  fault.network = table.get_parsed("network", fault.network, parse_fault_network);
   read_key(table, "loss", fault.impairment.loss, kFractionRange);
   read_key(table, "duplicate", fault.impairment.duplicate, kFractionRange);
   read_key(table, "reorder", fault.impairment.reorder, kFractionRange);
   read_key(table, "delay_ms", fault.impairment.delay_ms, kMillisecondsRange);
   fault.max_recovery_ms =
       table.get_float("max_recovery_ms", get_default_max_recovery_ms(fault.target), {0, 1000 * kSecondsRange.maximum});
+  fault.reboot = table.get_boolean("reboot", fault.reboot);
   fault.external = table.get_boolean("external", fault.external);
   if (const auto error = find_fault_error(fault, scenario.cluster)) table.report_error(error->key, error->message);
   return fault;
@@ -171,6 +196,8 @@ Result<> check_target_exists(const FaultTarget& target, const ClusterSize& clust
       return check_index(2, "relays", cluster.relays);
     case TargetType::relay:
       return check_index(target.index, "relays", cluster.relays);
+    case TargetType::witness:
+      return check_index(target.index, "witnesses", cluster.witnesses);
     case TargetType::arbiter:
       return check_index(target.index, "arbiters", cluster.arbiters);
     case TargetType::engine:
@@ -182,7 +209,17 @@ Result<> check_target_exists(const FaultTarget& target, const ClusterSize& clust
   }
 }
 
+// `names` is in the order of the enumerators.
+template <typename Enumeration>
+Result<Enumeration> parse_name(std::string_view text, std::span<const std::string_view> names) {
+  const auto name = std::ranges::find(names, text);
+  if (name == names.end()) return make_error("expected one of {}, got {:?}", fmt::join(names, ", "), text);
+  return static_cast<Enumeration>(name - names.begin());
+}
+
 bool is_applicable(FaultAction action, const FaultTarget& target) {
+  if (target.type == TargetType::control_network)
+    return action == FaultAction::isolate || action == FaultAction::impair;
   switch (action) {
     case FaultAction::stall_media:
     case FaultAction::drain:
@@ -196,17 +233,31 @@ bool is_applicable(FaultAction action, const FaultTarget& target) {
   }
 }
 
+// Refuses a `network` with which the fault would have no effect.
+Result<> check_network(const Fault& fault) {
+  if (fault.network == FaultNetwork::both) return {};
+  if (!fault.is_link_fault())
+    return make_error("applies to isolate, cut_link and impair, not to {}", to_string(fault.action));
+  for (const FaultTarget& end : {fault.target, fault.action == FaultAction::cut_link ? fault.peer : fault.target}) {
+    const bool is_control_only = end.is_arbiter() || end.type == TargetType::control_network;
+    if (fault.network == FaultNetwork::media ? is_control_only : end.type == TargetType::segment) {
+      return make_error("{:?} is not on the {:?} network", to_string(end),
+                        kNetworkNames.at(to_underlying(fault.network)));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::path& source_path) {
   return config::read_text(text, source_path, read_scenario);
 }
 
-Result<FaultAction> parse_fault_action(std::string_view text) {
-  const auto* name = std::ranges::find(kActionNames, text);
-  if (name == kActionNames.end())
-    return make_error("expected one of {}, got {:?}", fmt::join(kActionNames, ", "), text);
-  return static_cast<FaultAction>(name - kActionNames.begin());
+Result<FaultAction> parse_fault_action(std::string_view text) { return parse_name<FaultAction>(text, kActionNames); }
+
+Result<FaultNetwork> parse_fault_network(std::string_view text) {
+  return parse_name<FaultNetwork>(text, kNetworkNames);
 }
 
 Result<FaultTarget> parse_fault_target(std::string_view text) {
@@ -236,7 +287,14 @@ std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize
     return FaultError{"external",
                       fmt::format("applies to kill, restart, pause and isolate, not to {}", to_string(fault.action))};
   }
+  if (fault.external && fault.target.type == TargetType::control_network)
+    return FaultError{"external", "applies to a machine, not to \"control_network\""};
+  if (fault.reboot && fault.action != FaultAction::restart)
+    return FaultError{"reboot", fmt::format("applies to restart, not to {}", to_string(fault.action))};
+  if (const Result<> result = check_network(fault); !result) return FaultError{"network", result.error()};
   if (fault.action != FaultAction::cut_link) return std::nullopt;
+  if (fault.peer.type == TargetType::control_network)
+    return FaultError{"peer", R"("control_network" is not a node; use isolate with network = "control")"};
   if (const Result<> result = check_target_exists(fault.peer, cluster); !result)
     return FaultError{"peer", result.error()};
   if (fault.peer == fault.target && fault.peer.type != TargetType::all_arbiters) {
@@ -247,8 +305,10 @@ std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize
 
 double get_default_max_recovery_ms(const FaultTarget& target) {
   if (target.is_engine()) return 300;
-  const bool is_standby = target.type == TargetType::standby || target.type == TargetType::spare;
-  return is_standby || target.is_arbiter() ? 0 : 500;
+  using enum TargetType;
+  const bool may_carry_media =
+      target.type == active || target.type == relay || target.type == segment || target.type == border_controller;
+  return may_carry_media ? 500 : 0;
 }
 
 }  // namespace pomona::lab

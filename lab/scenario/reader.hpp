@@ -15,6 +15,7 @@ Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::pa
 
 Result<FaultAction> parse_fault_action(std::string_view text);
 Result<FaultTarget> parse_fault_target(std::string_view text);
+Result<FaultNetwork> parse_fault_network(std::string_view text);
 
 struct FaultError {
   std::string key;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <random>
 
 #include "lab/scenario/names.hpp"
 
@@ -18,6 +20,15 @@ void scale_scenario(Scenario& scenario, double factor) {
   std::ranges::for_each(scenario.cluster.engine_capacity, scale_count);
   scenario.traffic.setups_per_s *= factor;
   for (Burst& burst : scenario.bursts) burst.setups_per_s *= factor;
+}
+
+void draw_fault_times(Scenario& scenario) {
+  std::mt19937_64 generator(scenario.seed);
+  std::map<double, double> fractions;
+  for (Fault& fault : scenario.faults) {
+    const auto entry = fractions.try_emplace(fault.at_s, std::generate_canonical<double, 53>(generator)).first;
+    fault.at_s += entry->second * std::exchange(fault.jitter_s, 0);
+  }
 }
 
 std::string to_string(FaultAction action) { return std::string(kActionNames.at(static_cast<std::size_t>(action))); }

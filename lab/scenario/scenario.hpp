@@ -19,6 +19,7 @@ enum class EngineType : std::uint8_t { reference, rtpengine };
 struct ClusterSize {
   std::uint32_t groups = 1;
   std::uint32_t relays = 3;
+  std::uint32_t witnesses = 2;
   std::uint32_t arbiters = 3;
   std::uint32_t engines = 20;
   // One entry per engine.
@@ -30,12 +31,36 @@ struct ClusterSize {
   std::uint32_t engine_batch_ms = 0;
   std::uint32_t border_controllers = 4;
   EngineType engine_type = EngineType::reference;
+  // With several machines: relay N, arbiter N and engine N share one.
+  bool colocate = false;
+  // The switch drops every frame of an older epoch. With --network xdp, that is `pomona guard` on the bridge.
+  bool guard = false;
   // Per relay, per segment, and for all borders together. 0: sized to the load and the machine.
   std::uint32_t relay_threads = 0;
   std::uint32_t segment_threads = 0;
   std::uint32_t border_threads = 0;
   // TOML tables that are appended to each relay's configuration file.
   std::string relay_config;
+};
+
+// How the senders of a call depart from one evenly spaced stream.
+struct Irregularities {
+  static constexpr std::uint32_t kMaxBurstSize = 5;
+  // The longest time between the first and last packets of a burst. The verdict's limit on time in flight is 100 ms.
+  static constexpr std::uint32_t kMaxBurstSpanMs = 80;
+
+  float reorder_fraction = 0;
+  std::uint32_t burst_size = 1;
+  float clock_factor = 1;
+  // The position of `other_codec` in sdp::kCodecs.
+  std::uint32_t other_codec_index = 0;
+  // 0: there is no other codec.
+  std::uint32_t packets_per_codec = 0;
+  // 0 or 1.
+  std::uint32_t asymmetric_payload_types = 0;
+  std::uint32_t digit_sequence_step_back = 0;
+
+  bool operator==(const Irregularities&) const = default;
 };
 
 struct TrafficMix {
@@ -50,6 +75,7 @@ struct TrafficMix {
   double dtmf_per_minute = 0;
   double source_changes_per_minute = 0;
   bool start_near_wrap = false;
+  Irregularities irregularities;
 };
 
 struct Traffic {
@@ -106,11 +132,13 @@ enum class TargetType : std::uint8_t {
   all_arbiters,
   segment,
   border_controller,
+  control_network,
+  witness,
 };
 
 struct FaultTarget {
   TargetType type = TargetType::active;
-  // The N of relay:N, engine:N, arbiter:N and border_controller:N.
+  // The N of relay:N, engine:N, arbiter:N, witness:N and border_controller:N.
   std::uint32_t index = 0;
 
   bool is_relay() const { return type <= TargetType::relay; }
@@ -120,6 +148,8 @@ struct FaultTarget {
 };
 
 enum class LinkDirection : std::uint8_t { both, to_peer };
+// The network whose links isolate, cut_link or impair applies to.
+enum class FaultNetwork : std::uint8_t { both, control, media };
 
 // Probabilities per packet, and a fixed delay.
 struct Impairment {
@@ -131,6 +161,8 @@ struct Impairment {
 
 struct Fault {
   double at_s = 0;
+  // See draw_fault_times.
+  double jitter_s = 0;
   FaultAction action = FaultAction::kill;
   FaultTarget target;
   std::uint32_t group = 0;
@@ -138,11 +170,18 @@ struct Fault {
   double duration_s = 0;
   FaultTarget peer{TargetType::standby};
   LinkDirection direction = LinkDirection::both;
+  FaultNetwork network = FaultNetwork::both;
   Impairment impairment;
   // The reader fills in the default for the target.
   double max_recovery_ms = 500;
   // Something outside the lab applies the fault; the lab only resolves its target and judges its effect.
   bool external = false;
+  // A restart also empties the runtime directory, in which a relay or witness keeps its votes.
+  bool reboot = false;
+
+  bool is_link_fault() const {
+    return action == FaultAction::isolate || action == FaultAction::cut_link || action == FaultAction::impair;
+  }
 };
 
 struct Scenario {
@@ -159,6 +198,10 @@ struct Scenario {
 // Multiplies call counts, setup rates and engine capacities by `factor`. Hold times, utilization and faults are
 // unchanged.
 void scale_scenario(Scenario& scenario, double factor);
+
+// Adds to each fault's at_s a uniform part of its jitter_s, which the scenario's seed selects. Faults with the same
+// at_s and jitter_s stay simultaneous.
+void draw_fault_times(Scenario& scenario);
 
 // These return the spelling of the scenario file.
 std::string to_string(FaultAction action);

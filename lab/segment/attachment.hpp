@@ -11,6 +11,7 @@ namespace pomona::lab {
 struct DeferredDatagram {
   std::vector<std::uint8_t> body;
   TimePoint arrival_time;
+  TimePoint lease_deadline;
 };
 
 // The segment's end of one queue of one port. One worker receives from it; all workers send through it.

@@ -61,7 +61,8 @@ void Forwarder::advance_time(TimePoint now) {
     for (Bytes bytes = node.mapped().bytes; const auto& [link, size] : node.mapped().links_and_sizes) {
       const Bytes frame = std::exchange(bytes, bytes.subspan(size)).first(size);
       // An announcement may have passed during the delay.
-      if (topology_->ports[link.first].is_relay && switch_.get_guard().classify_frame(frame) != guard::Verdict::pass) {
+      if (topology_->ports[link.first].is_relay && switch_.get_config().fencing != Fencing::none &&
+          switch_.get_guard().classify_frame(frame) != guard::Verdict::pass) {
         ++counters_[SegmentCounter::stale_epoch_frames];
       } else if (now - node.key() > kMaxTransitDelay) {
         ++counters_[SegmentCounter::expired_delayed_frames];
@@ -76,10 +77,16 @@ TimePoint Forwarder::get_deadline() const {
   return delayed_frames_.empty() ? TimePoint::max() : delayed_frames_.begin()->first;
 }
 
+bool Forwarder::drops_stale_frames() const {
+  const Fencing fencing = switch_.get_config().fencing;
+  return fencing == Fencing::guard || (fencing == Fencing::lease && lease_deadline_ <= now_);
+}
+
 bool Forwarder::forward_frame_of_known_epoch(PortIndex ingress, Bytes frame) {
   refresh_topology();
-  const guard::Verdict verdict =
+  guard::Verdict verdict =
       topology_->ports[ingress].is_relay ? switch_.get_guard().classify_frame(frame) : guard::Verdict::pass;
+  if (verdict == guard::Verdict::stale && !drops_stale_frames()) verdict = guard::Verdict::pass;
   if (verdict == guard::Verdict::pass) switch_frame(ingress, frame);
   if (verdict == guard::Verdict::stale) ++counters_[SegmentCounter::stale_epoch_frames];
   return verdict == guard::Verdict::pass || verdict == guard::Verdict::stale;
@@ -89,6 +96,8 @@ void Forwarder::forward_frame(PortIndex ingress, Bytes frame) {
   if (forward_frame_of_known_epoch(ingress, frame)) return;
   if (switch_.get_guard().filter_frame(frame)) {
     forward_frame_of_known_epoch(ingress, frame);
+  } else if (switch_.get_config().fencing == Fencing::none) {
+    switch_frame(ingress, frame);
   } else {
     ++counters_[SegmentCounter::unannounced_epoch_frames];
   }

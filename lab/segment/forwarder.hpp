@@ -30,6 +30,8 @@ class Forwarder {
   void advance_time(TimePoint now);
   // Returns when the next delayed frame is due, or TimePoint::max().
   TimePoint get_deadline() const;
+  // Sets the deadline that came with the frames of the following calls.
+  void set_lease_deadline(TimePoint deadline) { lease_deadline_ = deadline; }
 
   void forward_frame(PortIndex ingress, Bytes frame);
   // Like forward_frame, but returns false and does nothing if the guard finds a newer epoch in `frame`.
@@ -55,6 +57,7 @@ class Forwarder {
   };
 
   void refresh_topology();
+  bool drops_stale_frames() const;
   void switch_frame(PortIndex ingress, Bytes frame);
   void learn_source(PortIndex ingress, std::uint64_t mac_key);
   void flood_frame(PortIndex ingress, Bytes frame);
@@ -70,6 +73,7 @@ class Forwarder {
   FrameSink& sink_;
   std::shared_ptr<const Topology> topology_;
   TimePoint now_;
+  TimePoint lease_deadline_ = TimePoint::max();
   // The port and source address of the previous frame, while its MAC entry is known to be current.
   std::optional<std::pair<PortIndex, std::uint64_t>> learned_source_;
   SegmentCounters counters_;

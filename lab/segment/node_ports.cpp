@@ -5,7 +5,7 @@
 namespace pomona::lab {
 
 std::vector<std::unique_ptr<port::Port>> open_node_ports(const ClusterPlan& plan, const NodePlan& node) {
-  const bool is_xdp = plan.settings.network == NetworkType::xdp;
+  const bool is_xdp = plan.uses_bridge();
   const std::uint32_t address_count = node.type == NodeType::border ? plan.borders.at(node.index).address_count : 1;
   std::vector<std::unique_ptr<port::Port>> ports;
   for (const std::uint32_t group : node.groups) {

@@ -117,6 +117,7 @@ std::vector<std::unique_lock<SegmentWorker>> Segment::lock_workers(std::size_t w
 void Segment::resolve_backlogs() {
   // Several workers meet a new epoch at once. If each drained all inputs in turn, one thread would carry all the load.
   if (std::ranges::all_of(relay_attachments_, [](const Attachment* input) { return input->backlog.empty(); })) return;
+  if (config_.flush_relay_links) config_.flush_relay_links();
   // A previous active that passes frames on never lets its input become empty, so later arrivals wait.
   const TimePoint start_time = Clock::now();
   for (Attachment* input : relay_attachments_) {
@@ -170,7 +171,8 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
       if (input == nullptr) {
         ++rejected_datagram_count_;
       } else if (!link_address && bytes.size() > port::kDatagramHeaderSize) {
-        input->backlog.push_back({{bytes.begin() + port::kDatagramHeaderSize, bytes.end()}, arrival_time});
+        input->backlog.push_back(
+            {{bytes.begin() + port::kDatagramHeaderSize, bytes.end()}, arrival_time, port::read_lease_deadline(bytes)});
       }
     }
     if (batch_count == kMaxDrainBatchCount) break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fstream>
+#include <functional>
 #include <thread>
 
 #include "guard/epoch_store.hpp"
@@ -36,6 +37,9 @@ struct SegmentConfig {
   std::size_t max_datagram_size = port::kDefaultDatagramSize;
   // Applies to the input and output queues. See kMaxTransitDelay.
   Duration max_transit_delay = kMaxTransitDelay;
+  // Returns once every frame that a relay has transmitted is in the segment's input. Called before the first frame of
+  // an epoch is delivered. Empty if the relays write to that input themselves.
+  std::function<void()> flush_relay_links;
 };
 
 // Runs from construction, which throws std::system_error, until destruction. Its functions are thread-safe.

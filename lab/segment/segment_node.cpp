@@ -14,6 +14,12 @@ void add_port_loads(const std::map<MacAddress, double>& weights, SegmentConfig& 
   for (const auto& [mac_address, weight] : weights) config.port_loads[mac_address] = kTotalLoad * weight / total_weight;
 }
 
+Fencing select_fencing(const ClusterPlan& plan) {
+  if (plan.uses_feeders) return Fencing::none;
+  // A deadline on another machine's clock cannot be checked.
+  return plan.scenario.cluster.guard || plan.settings.hosts.size() > 1 ? Fencing::guard : Fencing::lease;
+}
+
 SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) {
   const GroupPlan& group = plan.groups.at(index);
   SegmentConfig config{
@@ -25,7 +31,9 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
       .seed = plan.settings.seed,
       .thread_count = group.segment.thread_count,
       // The active relay sends half of all frames.
-      .relay_thread_count = std::min((group.segment.thread_count + 1) / 2, group.relays.at(0).thread_count)};
+      .relay_thread_count = std::min((group.segment.thread_count + 1) / 2,
+                                     plan.uses_feeders ? group.feeder_thread_count : group.relays.at(0).thread_count)};
+  config.switch_config.fencing = select_fencing(plan);
 
   std::map<MacAddress, double> engine_weights;
   for (const EnginePlan& engine : plan.engines) {
@@ -43,7 +51,7 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
 
 class SegmentNode final : public Node {
  public:
-  SegmentNode(const ClusterPlan& plan, std::uint32_t index) : segment_(make_segment_config(plan, index)) {}
+  explicit SegmentNode(SegmentConfig config) : segment_(std::move(config)) {}
 
   void set_link_rules(const std::vector<LinkRule>& rules) override { segment_.set_link_rules(rules); }
 
@@ -59,8 +67,11 @@ SwitchConfig make_switch_config(const GroupPlan& group) {
   return config;
 }
 
-std::unique_ptr<Node> make_segment_node(const ClusterPlan& plan, std::uint32_t index) {
-  return std::make_unique<SegmentNode>(plan, index);
+std::unique_ptr<Node> make_segment_node(const ClusterPlan& plan, std::uint32_t index,
+                                        std::function<void()> flush_relay_links) {
+  SegmentConfig config = make_segment_config(plan, index);
+  config.flush_relay_links = std::move(flush_relay_links);
+  return std::make_unique<SegmentNode>(std::move(config));
 }
 
 }  // namespace pomona::lab

@@ -42,11 +42,6 @@ SegmentWorker::SegmentWorker(Switch& shared_switch, const AttachmentTable& attac
       max_transit_delay_(max_transit_delay),
       forwarder_(shared_switch, *this, seed, &records) {}
 
-void SegmentWorker::lock() {
-  const std::scoped_lock waiter_lock(waiter_mutex_);
-  mutex_.lock();
-}
-
 void SegmentWorker::wait_for_input(TimePoint deadline) {
   if (request_wakes()) waiter_.wait_until_readable(epoll_.get(), deadline - Clock::now());
 }
@@ -115,15 +110,17 @@ bool SegmentWorker::forward_batch(Attachment& input) {
       continue;
     }
     arrival_time_ = datagram.arrival_time;
-    forward_datagram(input, datagram.bytes.subspan(port::kDatagramHeaderSize));
+    forward_datagram(input, datagram.bytes);
   }
   arrival_time_.reset();
   return input.link ? input.link->get_reader().has_datagram() : receiver_.is_batch_full();
 }
 
-void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
+void SegmentWorker::forward_datagram(Attachment& input, MutableBytes datagram) {
+  const TimePoint lease_deadline = port::read_lease_deadline(datagram);
+  forwarder_.set_lease_deadline(lease_deadline);
   const bool has_backlog = !input.backlog.empty();
-  while (!body.empty()) {
+  for (MutableBytes body = datagram.subspan(port::kDatagramHeaderSize); !body.empty();) {
     const Bytes unprocessed = body;
     const Bytes frame = port::take_frame(body);
     if (frame.empty()) {
@@ -131,7 +128,7 @@ void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
       return;
     }
     if (has_backlog || !forwarder_.forward_frame_of_known_epoch(input.port, frame)) {
-      input.backlog.push_back({{unprocessed.begin(), unprocessed.end()}, *arrival_time_});
+      input.backlog.push_back({{unprocessed.begin(), unprocessed.end()}, *arrival_time_, lease_deadline});
       return;
     }
   }
@@ -140,6 +137,7 @@ void SegmentWorker::forward_datagram(Attachment& input, MutableBytes body) {
 void SegmentWorker::forward_backlog(Attachment& input) {
   for (DeferredDatagram& datagram : input.backlog) {
     arrival_time_ = datagram.arrival_time;
+    forwarder_.set_lease_deadline(datagram.lease_deadline);
     MutableBytes body = datagram.body;
     for (Bytes frame = port::take_frame(body); !frame.empty(); frame = port::take_frame(body)) {
       forwarder_.forward_frame(input.port, frame);

@@ -1,20 +1,17 @@
 #pragma once
 
 #include "lab/segment/attachment.hpp"
+#include "lab/segment/fair_mutex.hpp"
 #include "lab/segment/forwarder.hpp"
 
 namespace pomona::lab {
 
 // One thread's share of a segment: the queues that it receives from, and a datagram in progress for each queue that it
 // sends to. Whoever holds its lock may operate it, and flushes its output before unlocking.
-class SegmentWorker final : private FrameSink {
+class SegmentWorker final : public FairMutex, private FrameSink {
  public:
   SegmentWorker(Switch& shared_switch, const AttachmentTable& attachments, std::size_t max_datagram_size,
                 std::uint64_t seed, RecordStore& records, Duration max_transit_delay = kMaxTransitDelay);
-
-  // A waiting thread gets the lock before the previous holder can take it again.
-  void lock();
-  void unlock() { mutex_.unlock(); }
 
   // The caller of these two does not hold the lock.
   void wait_for_input(TimePoint deadline);
@@ -55,10 +52,8 @@ class SegmentWorker final : private FrameSink {
   void send_datagram(Output& output);
   bool create_output(std::size_t index);
   bool request_wakes();
-  void forward_datagram(Attachment& input, MutableBytes body);
+  void forward_datagram(Attachment& input, MutableBytes datagram);
 
-  std::mutex waiter_mutex_;
-  std::mutex mutex_;
   port::Descriptor epoll_ = port::create_epoll();
   port::Waiter waiter_;
   port::DatagramReceiver receiver_;

@@ -22,11 +22,22 @@ inline constexpr std::size_t kMaxMacEntryCount = 4096;
 // below the relay's drain interval, so that a stalled switch does not deliver a packet after its call's teardown.
 inline constexpr Duration kMaxTransitDelay = 60ms;
 
+// Which frames of an older epoch the switch drops. In every case, a new epoch makes the threads first deliver what
+// arrived before it, as the one output queue of a real switch port does.
+enum class Fencing : std::uint8_t {
+  none,
+  // Those whose lease has ended, in place of the kernel's check on an XDP port, and those that a LinkRule has delayed.
+  lease,
+  // All.
+  guard,
+};
+
 struct SwitchConfig {
   // The ports that the guard filters.
   std::vector<MacAddress> relay_ports;
   // Empty disables the guard.
   std::vector<guard::GuardedGroup> guarded_groups;
+  Fencing fencing = Fencing::guard;
   Duration mac_ageing_time = 300s;
   bool floods_unknown_unicast = true;
 };

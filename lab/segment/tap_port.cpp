@@ -44,8 +44,6 @@ void TapPort::copy_frames(const std::stop_token& stop) {
   port::Waiter waiter;
   const std::stop_callback wake_on_stop(stop, [&] { waiter.wake(); });
   std::array<std::uint8_t, port::kMaxFrameSize> buffer{};
-  static_assert(kBatchSize * port::kMaxFrameSize < 2 * port::kDefaultDatagramSize, "a batch fits the transmit batch");
-
   // Every frame in the port's queue, or in the device's, has arrived after these times.
   TimePoint empty_time = Clock::now();
   TimePoint device_empty_time = empty_time;
@@ -67,7 +65,7 @@ void TapPort::copy_frames(const std::stop_token& stop) {
       if (size < 0) device_empty_time = receive_time;
       if (size <= 0 || size > std::ssize(buffer)) break;
       if (Clock::now() - device_empty_time > kMaxDeviceDelay) continue;
-      std::memcpy(queue.allocate_frame(size), buffer.data(), size);
+      if (std::uint8_t* frame = port::allocate_frame_or_transmit(queue, size)) std::memcpy(frame, buffer.data(), size);
     }
     queue.transmit_frames();
   }

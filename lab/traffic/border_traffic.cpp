@@ -36,8 +36,7 @@ void BorderTraffic::cancel_leg(LegSlot slot) {
   replaced_legs_.emplace_back(&endpoint, std::exchange(endpoint.prepared_leg, nullptr));
 }
 
-void BorderTraffic::mark_queue_empty(TimePoint now) {
-  empty_queue_time_ = now;
+void BorderTraffic::mark_queue_empty() {
   for (const auto& [endpoint, leg] : replaced_legs_) legs_.release_leg(*leg);
   replaced_legs_.clear();
 }
@@ -98,11 +97,11 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
   if (leg == nullptr) [[unlikely]] {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, encode_endpoint(datagram.source)});
   }
-  if (datagram.packet.epoch != epoch_ && is_stale(datagram.packet, *leg)) [[unlikely]] {
+  if (datagram.packet.epoch != epoch_ && !advance_epoch(datagram.packet.epoch)) [[unlikely]] {
     const auto rtp = packet::parse_rtp(datagram.packet.bytes);
     const packet::RtpHeader header = rtp ? rtp->header : packet::RtpHeader{};
-    return recorder.record_anomaly({Anomaly::stale_epoch, leg->checker.get_stream(), now, epoch_, datagram.packet.epoch,
-                                    header.ssrc, header.sequence_number});
+    return recorder.record_anomaly({Anomaly::stale_epoch, leg->checker.get_stream(), now, *epoch_,
+                                    datagram.packet.epoch, header.ssrc, header.sequence_number});
   }
   if (check_source(*leg, datagram.source, now, recorder)) legs_.check_packet(*leg, datagram.packet);
 }
@@ -122,23 +121,10 @@ void BorderTraffic::receive_frames(std::span<const MutableBytes> frames, TimePoi
                         [this](const Datagram& datagram) { check_datagram(datagram); });
 }
 
-// The switch has several threads, so a frame that passed the guard just before the announcement can arrive after
-// frames of the new epoch. That explains a frame only if it existed by then, arrives soon, and precedes the new epoch
-// on its own stream.
-bool BorderTraffic::is_stale(const ReceivedPacket& packet, const LegRecord& leg) {
-  const auto is_newer_than_packet = [&](std::uint16_t epoch) {
-    return static_cast<std::int16_t>(epoch - packet.epoch) > 0;
-  };
-  if (epoch_start_time_ == kNever || !is_newer_than_packet(epoch_)) {
-    epoch_ = packet.epoch;
-    epoch_start_time_ = packet.arrival_time;
-    return false;
-  }
-  const bool is_audio = !packet.is_rtcp && packet.bytes.size() >= packet::kRtpHeaderSize + kPayloadTagSize;
-  const Reception& last = leg.checker.get_last_reception();
-  return empty_queue_time_ > epoch_start_time_ + kMaxEpochOverlap ||
-         (last.has_arrived() && is_newer_than_packet(last.epoch)) ||
-         (is_audio && read_payload_tag(packet.bytes, packet.arrival_time).send_time > epoch_start_time_);
+bool BorderTraffic::advance_epoch(std::uint16_t epoch) {
+  if (epoch_ && static_cast<std::int16_t>(*epoch_ - epoch) > 0) return false;
+  epoch_ = epoch;
+  return true;
 }
 
 }  // namespace pomona::lab

@@ -9,9 +9,6 @@ namespace pomona::lab {
 
 class BorderTraffic {
  public:
-  // How long a frame that passed the guard before a takeover may trail the first frame of the new epoch.
-  static constexpr Duration kMaxEpochOverlap = 50ms;
-
   // `local_endpoints` are the border's own; every `slot` below is a position in it.
   BorderTraffic(const VirtualEndpointSpace& local_endpoints, std::uint64_t seed, RecordStore& store,
                 LegTable::PacketAllocator allocate_packet);
@@ -30,7 +27,7 @@ class BorderTraffic {
 
   // Call it whenever the receive queue is empty. A frame may have arrived at any time since the last call, so also
   // before an acknowledgment that replaced its leg.
-  void mark_queue_empty(TimePoint now);
+  void mark_queue_empty();
 
   TimePoint send_due_packets(TimePoint now) { return legs_.send_due_packets(now); }
 
@@ -50,17 +47,16 @@ class BorderTraffic {
   void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp);
   LegRecord* find_leg(const Datagram& datagram) const;
   void check_datagram(const Datagram& datagram);
-  bool is_stale(const ReceivedPacket& packet, const LegRecord& leg);
+  // Adopts `epoch` and returns true, unless it is older than `epoch_`.
+  bool advance_epoch(std::uint16_t epoch);
 
   VirtualEndpointSpace local_endpoints_;
   LegTable legs_;
   std::vector<EndpointState> endpoints_;
   std::vector<std::pair<const EndpointState*, LegRecord*>> replaced_legs_;
-  TimePoint empty_queue_time_;
   std::vector<Datagram> datagrams_;
-  // The highest epoch in a received IPv4 Identification, and when it first arrived. Only the checks use them.
-  std::uint16_t epoch_ = 0;
-  TimePoint epoch_start_time_ = kNever;
+  // The highest epoch in a received IPv4 Identification. Only the checks use it.
+  std::optional<std::uint16_t> epoch_;
 };
 
 }  // namespace pomona::lab

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/time.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/traffic/payload_tag.hpp"
 
 namespace pomona::lab {
@@ -27,10 +28,14 @@ struct CallProfile {
   float source_changes_per_minute = 0;
   // If not 0, a lab time: a source's counters wrap 1 to 35 s after it, or after the source starts if that is later.
   std::int64_t wrap_origin_ms = 0;
+  Irregularities irregularities;
 
   Duration get_ptime() const { return std::chrono::milliseconds(ptime_ms); }
   Duration get_interval() const { return std::chrono::microseconds(interval_us); }
   bool is_full_rate() const { return get_interval() == get_ptime(); }
+  bool is_regular() const { return irregularities == Irregularities{}; }
+  // Returns how long a sender may withhold a packet for a burst or a reordering.
+  Duration get_max_hold_time() const;
   bool operator==(const CallProfile&) const = default;
 };
 
@@ -41,7 +46,11 @@ struct AudioFormat {
   std::uint8_t ticks_per_ms = 0;
 };
 
-AudioFormat get_audio_format(const CallProfile& profile);
+// Returns the format of a sender's audio packet number `packet_index`.
+AudioFormat get_audio_format(const CallProfile& profile, Direction direction, std::uint16_t packet_index = 0);
+std::uint8_t get_event_payload_type(const CallProfile& profile, Direction direction);
+// Returns `ptime_count` ptimes in the units of telephone events, which have the clock rate of the first codec.
+std::uint16_t get_event_duration(const CallProfile& profile, std::uint32_t ptime_count);
 
 // Returns the call's `service.engine_parameters`.
 std::string format_call_profile(const CallProfile& profile);

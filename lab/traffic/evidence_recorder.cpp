@@ -3,12 +3,14 @@
 namespace pomona::lab {
 
 bool EvidenceRecorder::record_gap(const GapRecord& record, Duration interval) {
-  const auto& [stream, previous, next] = record;
+  const Reception& previous = record.previous;
+  const Reception& next = record.next;
   const auto index_step = static_cast<std::int16_t>(next.packet_index - previous.packet_index);
   const bool has_same_sender = next.sender == previous.sender && index_step > 0;
   const Duration send_step = next.send_time - previous.send_time;
   const std::int64_t loss_count = std::max<std::int64_t>(has_same_sender ? index_step : send_step / interval, 1) - 1;
-  const Duration gap = loss_count * interval + (next.arrival_time - previous.arrival_time) - send_step;
+  const Duration delay = next.arrival_time - previous.arrival_time - send_step;
+  const Duration gap = loss_count * interval + std::max<Duration>(delay, record.timestamp_excess);
   TimePoint& limit_time = gap > kMaxUnaffectedGap || !has_same_sender ? long_gap_limit_time_ : short_gap_limit_time_;
   if (limit_time < next.arrival_time) {
     limit_time = std::max(limit_time, next.arrival_time - kMaxGapBurstCount * kMeanGapSpacing) + kMeanGapSpacing;

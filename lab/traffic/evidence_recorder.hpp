@@ -26,6 +26,7 @@ class EvidenceRecorder {
   // Returns whether the gap has lost packets and no record.
   bool record_gap(const GapRecord& record, Duration interval);
   [[gnu::cold]] void record_anomaly(const AnomalyRecord& record);
+  void record_digit(const DigitRecord& record) { writer_.append_record(record); }
   // Extends the previous stall if the two overlap.
   void record_stall(const StallRecord& record);
 

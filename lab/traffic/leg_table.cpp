@@ -47,7 +47,7 @@ bool LegTable::refill_due_legs(TimePoint now) {
 void LegTable::prefetch_senders() {
   const std::size_t end_index = std::min(due_index_ + 2 * kPrefetchBurstSize, due_legs_.size());
   for (const LegRecord* leg : std::span(due_legs_).first(end_index).subspan(prefetched_count_)) {
-    prefetch_line(&leg->route);
+    prefetch_bytes(&leg->route, sizeof(LegRoute));
     prefetch_line(&leg->sender);
   }
   prefetched_count_ = end_index;

@@ -15,7 +15,7 @@
 namespace pomona::lab {
 
 // Every record is trivially copyable and names its type in `kType`. See records.hpp.
-enum class RecordType : std::uint32_t { leg, gap, anomaly, stall, impairment, sample, call, count };
+enum class RecordType : std::uint32_t { leg, gap, anomaly, stall, impairment, sample, call, digit, count };
 
 inline constexpr std::size_t kRecordChunkSize = std::size_t{128} * 1024;
 

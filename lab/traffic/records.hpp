@@ -25,6 +25,11 @@ struct Reception {
   std::uint16_t epoch = 0;
 
   bool has_arrived() const { return arrival_time != kNever; }
+  // Returns whether the same sender sent this packet before `other`, or is `other` again.
+  bool precedes(const Reception& other) const {
+    return sender == other.sender && static_cast<std::int16_t>(packet_index - other.packet_index) <= 0 &&
+           send_time <= other.send_time;
+  }
 };
 
 // Two successively received audio packets with a loss, a delay or a change of sender or epoch between them.
@@ -36,12 +41,29 @@ struct GapRecord {
   StreamId stream{};
   Reception previous;
   Reception next;
+  // At a border, on a full-rate stream: by how much the timestamp step exceeds the time between the packets' sending.
+  std::chrono::duration<std::int32_t, std::micro> timestamp_excess{};
+  // At a border: the largest step since `previous`, to `next` or to a telephone event.
+  std::uint16_t sequence_step = 0;
+};
+
+// A digit that was sent completely, or that was received with its full duration and its end.
+struct DigitRecord {
+  static constexpr RecordType kType = RecordType::digit;
+
+  StreamId stream{};
+  // PayloadTag::sender, of a sent digit.
+  std::uint16_t sender = 0;
+  bool is_sent = false;
+  // Digit::start_time, which identifies it.
+  TimePoint start_time;
+  TimePoint end_time;
 };
 
 // `late_packet` and `unmatched_packet` are not violations by themselves.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Anomaly, std::uint8_t, wrong_stream, wrong_source, unused_endpoint, unsent_digit,
-                              repeated_digit, corrupted_packet, stale_epoch, ssrc_change, sequence_step, timestamp_step,
-                              signaling_message, late_packet, unmatched_packet)
+                              repeated_digit, changed_digit, corrupted_packet, stale_epoch, ssrc_change, sequence_step,
+                              timestamp_step, signaling_message, late_packet, unmatched_packet)
 
 inline constexpr std::size_t kAnomalyCount = to_underlying(Anomaly::unmatched_packet) + 1;
 

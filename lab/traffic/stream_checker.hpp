@@ -36,9 +36,13 @@ class StreamChecker {
   void check_digit(const packet::RtpPacket& rtp, TimePoint now, const CallProfile& profile, EvidenceRecorder& recorder);
   void check_rtcp(const ReceivedPacket& packet, EvidenceRecorder& recorder);
   void check_header(const packet::RtpHeader& header, TimePoint now, EvidenceRecorder& recorder);
-  void check_timestamp(const packet::RtpHeader& header, const Reception& reception, EvidenceRecorder& recorder) const;
+  void check_timestamp(const packet::RtpHeader& header, const Reception& reception, const CallProfile& profile,
+                       EvidenceRecorder& recorder) const;
+  Duration measure_timestamp_excess(const Reception& reception, std::uint32_t timestamp,
+                                    const CallProfile& profile) const;
   // Returns false if `reception` is older than the last.
-  bool check_discontinuity(const Reception& reception, const CallProfile& profile, EvidenceRecorder& recorder);
+  bool check_discontinuity(const Reception& reception, std::uint32_t timestamp, const CallProfile& profile,
+                           EvidenceRecorder& recorder);
   bool is_at_border() const { return get_direction(stream_) == Direction::to_border; }
 
   // An audio packet in order reads only this first group, which fits in a cache line.
@@ -49,15 +53,19 @@ class StreamChecker {
   std::uint32_t timestamp_ = 0;
   AudioFormat format_;
   std::uint16_t sequence_number_ = 0;
+  // The largest step above 1 since `last_`, or 0.
+  std::uint16_t sequence_step_ = 0;
   bool has_ssrc_ = false;
   bool has_sequence_number_ = false;
   bool is_full_rate_ = false;
+  bool is_regular_ = true;
   bool has_unrecorded_loss_ = false;
 
   Reception first_;
   TimePoint digit_start_time_ = TimePoint::min();
   std::uint32_t digit_timestamp_ = 0;
   std::uint32_t digit_count_ = 0;
+  bool is_digit_complete_ = false;
 };
 
 }  // namespace pomona::lab

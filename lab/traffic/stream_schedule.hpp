@@ -46,6 +46,8 @@ class StreamSchedule {
   std::vector<Digit> list_digits(TimeRange range) const;
   // A digit's packets are one ptime apart and replace the audio.
   std::uint32_t get_digit_packet_count() const { return digit_packet_count_; }
+  // Returns the length of the tone in ptimes.
+  std::uint32_t get_tone_packet_count() const { return digit_packet_count_ - kDigitEndPacketCount + 1; }
 
  private:
   std::uint64_t hash_index(std::uint64_t purpose, std::int64_t index) const;

@@ -11,11 +11,12 @@ namespace {
 
 // One report per 5 s at a ptime of 20 ms, on average.
 constexpr int kPacketsPerReport = 250;
-// The previous engine may have started an earlier digit, which must be heard only once.
-constexpr Duration kFirstDigitDelay = 500ms;
+// A sender omits a digit that starts within one ptime of its first packet, or of a late one.
+constexpr Duration kOmittedDigitSearchRange = 500ms;
 constexpr Duration kDigitSearchRange = 30s;
 // A digit that could not be sent within this time is abandoned.
 constexpr Duration kMaxDigitDelay = 100ms;
+constexpr Duration kReorderDelay = 1ms;
 
 Duration draw_duration(Duration minimum, Duration maximum, SenderContext& context) {
   return Duration{std::uniform_int_distribution(minimum.count(), maximum.count())(context.generator)};
@@ -24,7 +25,10 @@ Duration draw_duration(Duration minimum, Duration maximum, SenderContext& contex
 }  // namespace
 
 StreamSender::StreamSender(const CallProfile& profile, StreamId stream)
-    : interval_us_(profile.interval_us), stream_(stream), format_(get_audio_format(profile)), profile_(profile) {}
+    : interval_us_(profile.interval_us),
+      stream_(stream),
+      format_(get_audio_format(profile, get_direction(stream))),
+      profile_(profile) {}
 
 void StreamSender::start_stream(TimePoint now, SenderContext& context) {
   audio_time_ = now;
@@ -43,12 +47,16 @@ TimePoint StreamSender::send_due_packets(TimePoint now, const LegRoute& route, S
   if (next_audio_time >= event_time_ || !on_time.contains(now)) [[unlikely]] {
     return send_with_events(now, route, context);
   }
-  send_audio(audio_time_, now, route, context);
+  send_audio(take_audio_packet(audio_time_), now, route, context);
   return audio_time_ = next_audio_time;
 }
 
 TimePoint StreamSender::send_with_events(TimePoint now, const LegRoute& route, SenderContext& context) {
   if (now >= end_time_) return kNever;
+  if (overtake_time_ != kNever) {
+    if (now < overtake_time_ + kReorderDelay) return overtake_time_ + kReorderDelay;
+    send_held_packets(now, route, context);
+  }
   // The end of an engine's batch can precede the start of the stream.
   if (first_send_time_ == kNever && now < audio_time_) return audio_time_;
   const StreamSchedule schedule(profile_, stream_);
@@ -57,13 +65,18 @@ TimePoint StreamSender::send_with_events(TimePoint now, const LegRoute& route, S
   } else if (now >= digit_time_) {
     send_digit_packet(schedule, now, route, context);
   }
+  if (overtake_time_ != kNever) return overtake_time_ + kReorderDelay;
+  const TimePoint next_time = std::min({audio_time_, digit_time_, end_time_});
+  // `event_time_` stays in the past, so that every packet of an irregular stream takes this path.
+  if (!profile_.is_regular()) return next_time;
   event_time_ = std::min({schedule.find_talkspurt(audio_time_).end, digit_time_ - profile_.get_ptime(),
                           source_change_time_, report_time_, end_time_});
   // A digit that is omitted still replaces the audio, because the checker computes loss times from the schedule.
-  if (const auto digit = schedule.find_digit({audio_time_, std::min(event_time_, audio_time_ + kFirstDigitDelay)})) {
+  if (const auto digit =
+          schedule.find_digit({audio_time_, std::min(event_time_, audio_time_ + kOmittedDigitSearchRange)})) {
     event_time_ = digit->start_time;
   }
-  return std::min({audio_time_, digit_time_, end_time_});
+  return next_time;
 }
 
 void StreamSender::send_scheduled_audio(const StreamSchedule& schedule, TimePoint now, const LegRoute& route,
@@ -74,36 +87,79 @@ void StreamSender::send_scheduled_audio(const StreamSchedule& schedule, TimePoin
   context.recorder.get_sample(now).skipped_packet_count += skipped_count;
   // The timestamp follows real time even when the sender is late.
   const TimePoint media_time = now - (now - audio_time_) % ptime;
+  advance_clock(media_time);
   if (now >= source_change_time_) {
+    send_held_packets(now, route, context);
     send_report(media_time, /*has_goodbye=*/true, route, context);
     start_source(media_time, context);
   }
-  send_audio(media_time, now, route, context);
+  held_packets_[held_count_++] = take_audio_packet(media_time);
+  audio_time_ = schedule.find_audio_time(media_time + ptime);
+  marker_ = audio_time_ > media_time + interval;
+  update_held_packets(now, route, context);
   if (now >= report_time_) {
     send_report(media_time, /*has_goodbye=*/false, route, context);
     report_time_ = now + draw_duration(kPacketsPerReport / 2 * interval, kPacketsPerReport * 3 / 2 * interval, context);
   }
 
-  audio_time_ = schedule.find_audio_time(media_time + ptime);
-  marker_ = audio_time_ > media_time + interval;
   const bool is_first = first_send_time_ == kNever;
   if (is_first) first_send_time_ = now;
-  if (is_first || digit_time_ < media_time + ptime)
-    schedule_digit(schedule, now + (is_first ? kFirstDigitDelay : ptime));
+  if (is_first || digit_time_ < media_time + ptime) schedule_digit(schedule, now + ptime);
 }
 
-void StreamSender::send_audio(TimePoint media_time, TimePoint now, const LegRoute& route, SenderContext& context) {
-  if (std::uint8_t* output = context.allocate_packet(route, false, packet::kRtpHeaderSize + format_.payload_size)) {
+StreamSender::AudioPacket StreamSender::take_audio_packet(TimePoint media_time) {
+  return {get_timestamp(media_time), sequence_number_++, packet_index_++, format_, std::exchange(marker_, false)};
+}
+
+void StreamSender::send_audio(const AudioPacket& audio, TimePoint now, const LegRoute& route,
+                              SenderContext& context) const {
+  if (std::uint8_t* output =
+          context.allocate_packet(route, false, packet::kRtpHeaderSize + audio.format.payload_size)) {
     output = packet::write_rtp_header(
-        output, {marker_, format_.payload_type, sequence_number_, get_timestamp(media_time), ssrc_});
-    const std::size_t fill_size = format_.payload_size - kPayloadTagSize;
+        output, {audio.marker, audio.format.payload_type, audio.sequence_number, audio.timestamp, ssrc_});
+    const std::size_t fill_size = audio.format.payload_size - kPayloadTagSize;
     std::memset(output, kPayloadFillByte, fill_size);
-    write_payload_tag(output + fill_size, {stream_, context.sender, packet_index_, now});
+    write_payload_tag(output + fill_size, {stream_, context.sender, audio.packet_index, now});
   }
-  ++sequence_number_;
-  ++packet_index_;
-  marker_ = false;
   ++context.recorder.get_sample(now).sent_packet_count;
+}
+
+// Sends the held packets, unless they are to wait for the next one. They wait only if it follows without a pause.
+void StreamSender::update_held_packets(TimePoint now, const LegRoute& route, SenderContext& context) {
+  const Irregularities& irregularities = profile_.irregularities;
+  const bool can_wait = profile_.is_full_rate() && !marker_ && audio_time_ < digit_time_ && first_send_time_ != kNever;
+  // A reordering takes two packets, of which only the first is drawn.
+  std::bernoulli_distribution draw_reordering(irregularities.reorder_fraction /
+                                              (1.0 - irregularities.reorder_fraction));
+  const bool is_burst = irregularities.burst_size > 1;
+  if (can_wait &&
+      (is_burst ? held_count_ < irregularities.burst_size : held_count_ == 1 && draw_reordering(context.generator)))
+    return;
+  if (held_count_ == 1 || (is_burst && !draw_reordering(context.generator)))
+    return send_held_packets(now, route, context);
+  --held_count_;
+  const AudioPacket overtaken = std::exchange(held_packets_[held_count_ - 1], held_packets_[held_count_]);
+  send_held_packets(now, route, context);
+  held_packets_[held_count_++] = overtaken;
+  overtake_time_ = now;
+}
+
+void StreamSender::send_held_packets(TimePoint now, const LegRoute& route, SenderContext& context) {
+  // An overtaken packet has its successor's send time, so that send times increase with the packet index.
+  const TimePoint send_time = std::min(now, std::exchange(overtake_time_, kNever));
+  for (const AudioPacket& audio : std::span(held_packets_).first(std::exchange(held_count_, 0)))
+    send_audio(audio, send_time, route, context);
+}
+
+// Applies clock_factor up to `media_time`, and continues from there with the clock rate of the next packet's codec.
+void StreamSender::advance_clock(TimePoint media_time) {
+  if (media_time > clock_time_) {
+    const std::uint32_t tick_count = get_timestamp(media_time) - get_timestamp(std::exchange(clock_time_, media_time));
+    timestamp_offset_ += std::llround((profile_.irregularities.clock_factor - 1.0) * tick_count);
+  }
+  const std::uint32_t timestamp = get_timestamp(media_time);
+  format_ = get_audio_format(profile_, get_direction(stream_), packet_index_);
+  timestamp_offset_ += timestamp - get_timestamp(media_time);
 }
 
 void StreamSender::send_digit_packet(const StreamSchedule& schedule, TimePoint now, const LegRoute& route,
@@ -113,22 +169,30 @@ void StreamSender::send_digit_packet(const StreamSchedule& schedule, TimePoint n
   const std::optional<Digit> digit = schedule.find_digit({start_time - ptime, start_time});
   if (!digit || now - digit_time_ > kMaxDigitDelay) return schedule_digit(schedule, now);
 
-  const std::uint32_t tone_packet_count = schedule.get_digit_packet_count() - StreamSchedule::kDigitEndPacketCount + 1;
+  const std::uint32_t tone_packet_count = schedule.get_tone_packet_count();
+  if (digit_packet_index_ == 0) {
+    ++digit_count_;
+    sequence_number_ -= profile_.irregularities.digit_sequence_step_back;
+    advance_clock(start_time);
+    // The clock has its nominal rate during a tone. Otherwise a stopped one would give all digits one timestamp.
+    clock_time_ = start_time + tone_packet_count * ptime;
+  }
   const std::uint32_t elapsed_count = std::min<std::uint32_t>(++digit_packet_index_, tone_packet_count);
   if (std::uint8_t* output =
           context.allocate_packet(route, false, packet::kRtpHeaderSize + packet::kTelephoneEventSize)) {
-    output = packet::write_rtp_header(output, {digit_packet_index_ == 1, sdp::kDefaultDtmfPayloadType, sequence_number_,
-                                               get_timestamp(start_time), ssrc_});
-    const auto duration = static_cast<std::uint16_t>(elapsed_count * profile_.ptime_ms * format_.ticks_per_ms);
+    output = packet::write_rtp_header(
+        output, {digit_packet_index_ == 1, get_event_payload_type(profile_, get_direction(stream_)), sequence_number_,
+                 get_timestamp(start_time), ssrc_});
+    const std::uint16_t duration = get_event_duration(profile_, elapsed_count);
     packet::write_telephone_event(output, {digit->code, elapsed_count == tone_packet_count, digit->volume, duration});
   }
   ++sequence_number_;
-  if (digit_packet_index_ == 1) {
-    ++digit_count_;
-    last_digit_time_ = now;
-  }
   digit_time_ += ptime;
-  if (digit_packet_index_ == schedule.get_digit_packet_count()) schedule_digit(schedule, digit->start_time + 1ns);
+  if (digit_packet_index_ < schedule.get_digit_packet_count()) return;
+  // Late media need not arrive.
+  if (end_time_ == kNever)
+    context.recorder.record_digit({stream_, context.sender, /*is_sent=*/true, digit->start_time, now});
+  schedule_digit(schedule, digit->start_time + 1ns);
 }
 
 void StreamSender::schedule_digit(const StreamSchedule& schedule, TimePoint earliest_time) {
@@ -171,6 +235,7 @@ void StreamSender::start_source(TimePoint media_time, SenderContext& context) {
   ssrc_ = static_cast<Ssrc>(static_cast<std::uint32_t>(context.generator()));
   sequence_number_ = context.generator();
   timestamp_offset_ = context.generator();
+  clock_time_ = media_time;
   marker_ = true;
   if (profile_.wrap_origin_ms != 0) {
     const TimePoint origin = std::max(media_time, TimePoint{std::chrono::milliseconds(profile_.wrap_origin_ms)});

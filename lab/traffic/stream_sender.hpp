@@ -48,13 +48,24 @@ class StreamSender {
   const CallProfile& get_profile() const { return profile_; }
   TimePoint get_first_send_time() const { return first_send_time_; }
   std::uint32_t get_digit_count() const { return digit_count_; }
-  TimePoint get_last_digit_time() const { return last_digit_time_; }
 
  private:
+  struct AudioPacket {
+    std::uint32_t timestamp = 0;
+    std::uint16_t sequence_number = 0;
+    std::uint16_t packet_index = 0;
+    AudioFormat format;
+    bool marker = false;
+  };
+
   TimePoint send_with_events(TimePoint now, const LegRoute& route, SenderContext& context);
   void send_scheduled_audio(const StreamSchedule& schedule, TimePoint now, const LegRoute& route,
                             SenderContext& context);
-  void send_audio(TimePoint media_time, TimePoint now, const LegRoute& route, SenderContext& context);
+  AudioPacket take_audio_packet(TimePoint media_time);
+  void send_audio(const AudioPacket& audio, TimePoint now, const LegRoute& route, SenderContext& context) const;
+  void update_held_packets(TimePoint now, const LegRoute& route, SenderContext& context);
+  void send_held_packets(TimePoint now, const LegRoute& route, SenderContext& context);
+  void advance_clock(TimePoint media_time);
   void send_digit_packet(const StreamSchedule& schedule, TimePoint now, const LegRoute& route, SenderContext& context);
   void send_report(TimePoint media_time, bool has_goodbye, const LegRoute& route, SenderContext& context) const;
   void start_source(TimePoint media_time, SenderContext& context);
@@ -78,11 +89,17 @@ class StreamSender {
   CallProfile profile_;
   // The next packet of a digit, or the time at which to search the schedule again.
   TimePoint digit_time_ = kNever;
-  TimePoint last_digit_time_;
   TimePoint source_change_time_ = kNever;
   TimePoint report_time_ = kNever;
   TimePoint end_time_ = kNever;
   TimePoint first_send_time_ = kNever;
+
+  // Up to this media time, `timestamp_offset_` includes the effect of clock_factor.
+  TimePoint clock_time_;
+  // When the held packet was overtaken by its successor.
+  TimePoint overtake_time_ = kNever;
+  std::array<AudioPacket, Irregularities::kMaxBurstSize> held_packets_{};
+  std::uint8_t held_count_ = 0;
 };
 
 }  // namespace pomona::lab

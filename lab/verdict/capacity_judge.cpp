@@ -102,8 +102,10 @@ void judge_refusal(Judgment& judgment, const CallEvidence& call, const StepFunct
   // The relay decided at some time between the request and the response.
   const TimeRange range{call.request_time, call.response_time};
   const TimePoint origin = judgment.log.start_time;
+  // A border learns of the end a little later. A window that lasts until the end also covers the requests until then.
+  const TimeRange window_range{std::min(range.start, judgment.log.end_time), range.end};
   for (const auto& [from_s, to_s] : judgment.plan.scenario.refusal_windows_s) {
-    if (range.overlaps({origin + from_seconds(from_s), origin + from_seconds(to_s)})) return;
+    if (window_range.overlaps({origin + from_seconds(from_s), origin + from_seconds(to_s)})) return;
   }
   for (const TimePoint time : {range.start, range.end}) {
     // A call of more than one unit is also refused rightly if it would cross the threshold.

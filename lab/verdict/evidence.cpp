@@ -16,9 +16,13 @@ std::uint64_t make_packet_key(Ssrc ssrc, std::uint16_t sequence_number) {
   return std::uint64_t{to_underlying(ssrc)} << 16 | sequence_number;
 }
 
+bool contains_packet(const auto& index, std::uint64_t key, TimeRange range) {
+  const auto entry = std::ranges::lower_bound(index, std::pair(key, range.start));
+  return entry != index.end() && *entry <= std::pair(key, range.end);
+}
+
 bool contains_packet(const auto& index, std::uint64_t key, TimePoint time) {
-  const auto entry = std::ranges::lower_bound(index, std::pair(key, time - kPacketMatchRange));
-  return entry != index.end() && *entry <= std::pair(key, time + kPacketMatchRange);
+  return contains_packet(index, key, TimeRange{time - kPacketMatchRange, time + kPacketMatchRange});
 }
 
 TimePoint find_kill_time(const RunLog& log, const NodePlan* node, TimePoint process_start_time) {
@@ -94,8 +98,11 @@ Evidence::Evidence(const RunLog& log) : processes(log.records.size()) {
                     [](const LegEvidence& leg) { return std::pair(leg.received_stream, leg.lifetime.start); });
   std::ranges::stable_sort(gaps_, {},
                            [](const GapEvidence& gap) { return std::pair(gap.stream, gap.next.arrival_time); });
+  std::ranges::sort(digits, {},
+                    [](const DigitRecord& digit) { return std::tuple(digit.stream, digit.start_time, digit.is_sent); });
   std::ranges::stable_sort(anomalies, {}, &AnomalyRecord::time);
-  for (PacketIndex* index : {&injected_losses_, &injected_disorders_, &late_arrivals_}) std::ranges::sort(*index);
+  for (PacketIndex* index : {&injected_losses_, &injected_loss_times_, &injected_disorders_, &late_arrivals_})
+    std::ranges::sort(*index);
   std::span<const LegEvidence> remaining_legs = legs;
   std::span<const GapEvidence> remaining_gaps = gaps_;
   for (CallEvidence& call : calls) {
@@ -119,9 +126,8 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
     start_time = std::min(start_time, leg.start_time);
     legs.push_back({&process, leg.checker.get_stream(), leg.sender.get_profile().cost,
                     TimeRange{leg.start_time, leg.end_time}, leg.sender.get_first_send_time(),
-                    leg.sender.get_last_digit_time(), leg.checker.get_first_reception(),
-                    leg.checker.get_last_reception(), leg.sender.get_digit_count(), leg.checker.get_digit_count(),
-                    leg.checker.has_unrecorded_loss()});
+                    leg.checker.get_first_reception(), leg.checker.get_last_reception(), leg.sender.get_digit_count(),
+                    leg.checker.get_digit_count(), leg.checker.has_unrecorded_loss()});
   });
   process.end_time = find_kill_time(log, records.node, start_time);
   for (LegEvidence& leg : std::span(legs).subspan(first_leg_index)) {
@@ -129,6 +135,7 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
   }
   visit_records<CallRecord>(records.records, [&](const CallRecord& call) { calls.push_back({call, &process}); });
   visit_records<GapRecord>(records.records, [&](const GapRecord& gap) { gaps_.push_back({gap, &process}); });
+  visit_records<DigitRecord>(records.records, [&](const DigitRecord& digit) { digits.push_back(digit); });
   visit_records<AnomalyRecord>(records.records, [&](const AnomalyRecord& anomaly) {
     if (anomaly.anomaly != Anomaly::late_packet) return anomalies.push_back({anomaly, &process});
     late_arrivals_.emplace_back(make_packet_key(anomaly.stream, 0, anomaly.actual), anomaly.time);
@@ -138,6 +145,7 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
     const PayloadTag& tag = record.tag;
     if (record.is_audio && record.effect != ImpairmentEffect::duplicated) {
       injected_losses_.emplace_back(make_packet_key(tag.stream, tag.sender, tag.packet_index), record.time);
+      injected_loss_times_.emplace_back(to_underlying(tag.stream), tag.send_time);
     }
     if (!record.is_tunneled && record.effect != ImpairmentEffect::dropped) {
       injected_disorders_.emplace_back(make_packet_key(record.ssrc, record.sequence_number), record.time);
@@ -152,6 +160,10 @@ const CallEvidence* Evidence::find_call(CallNumber number) const {
 
 bool Evidence::is_loss_injected(const PayloadTag& tag) const {
   return contains_packet(injected_losses_, make_packet_key(tag.stream, tag.sender, tag.packet_index), tag.send_time);
+}
+
+bool Evidence::is_loss_injected(StreamId stream, TimeRange range) const {
+  return contains_packet(injected_loss_times_, to_underlying(stream), range);
 }
 
 bool Evidence::is_disorder_injected(const AnomalyRecord& anomaly) const {

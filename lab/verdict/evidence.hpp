@@ -33,7 +33,6 @@ struct LegEvidence {
   std::uint32_t cost = 0;
   TimeRange lifetime;
   TimePoint first_send_time;
-  TimePoint last_digit_time;
   Reception first_reception;
   Reception last_reception;
   std::uint32_t sent_digit_count = 0;
@@ -80,6 +79,8 @@ class Evidence {
 
   // Returns whether `impair` dropped or reordered the audio packet that `tag` describes with an approximate time.
   bool is_loss_injected(const PayloadTag& tag) const;
+  // The same for any audio packet of `stream` that was sent in `range`.
+  bool is_loss_injected(StreamId stream, TimeRange range) const;
   // Returns whether `impair` reordered or duplicated the packet of `anomaly` between the relay and the border.
   bool is_disorder_injected(const AnomalyRecord& anomaly) const;
   // Returns whether the packet arrived after a later one.
@@ -89,6 +90,8 @@ class Evidence {
   std::vector<CallEvidence> calls;
   std::vector<LegEvidence> legs;
   std::vector<AnomalyEvidence> anomalies;
+  // By stream and start time. The receptions of a digit precede its sending.
+  std::vector<DigitRecord> digits;
   // By group index and epoch: the earliest send time of a packet that followed one of another epoch.
   std::map<std::pair<std::uint32_t, std::uint16_t>, TimePoint> takeover_times;
   // Indexed by ImpairmentEffect.
@@ -102,6 +105,8 @@ class Evidence {
 
   std::vector<GapEvidence> gaps_;
   PacketIndex injected_losses_;
+  // By stream and send time.
+  PacketIndex injected_loss_times_;
   PacketIndex injected_disorders_;
   PacketIndex late_arrivals_;
 };

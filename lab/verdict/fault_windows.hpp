@@ -4,13 +4,16 @@
 
 namespace pomona::lab {
 
+// A fault also loses the packets that are in flight at its start.
+inline constexpr Duration kMaxFlightTime = 5ms;
+
 // The period in which a fault may interrupt one call.
 struct FaultWindow {
   // Position in RunLog::faults.
   std::size_t fault_index = 0;
   TimePoint start_time;
   TimePoint deadline;
-  // 0: the fault must not affect the call. The window then only attributes gaps and losses to it in the report.
+  // 0: the fault must not affect the call. No packet may be lost in the window, unless another fault explains it.
   Duration max_recovery{};
   // For impair and drain, `max_recovery` bounds each gap in the window.
   bool bounds_each_gap = false;

@@ -5,8 +5,6 @@ namespace {
 
 // A tag's send time is rounded down by up to this much.
 constexpr Duration kSendTimeResolution{1 << kSendTimeShift};
-// A fault also loses the packets that are in flight at its start.
-constexpr Duration kMaxFlightTime = 5ms;
 
 Duration get_latency(const Reception& reception) { return reception.arrival_time - reception.send_time; }
 
@@ -65,19 +63,23 @@ class StreamAnalyzer {
       if (gap.stream != stream_ || gap.process != receiver.process || !arrivals.contains(gap.next.arrival_time))
         continue;
       if (gap.next.arrival_time > limit) return gap.previous;
-      analyze_pair(gap.previous, gap.next, /*changes_receiver=*/false);
+      analyze_pair(gap.previous, gap.next, /*changes_receiver=*/false, gap.timestamp_excess);
     }
     return receiver.last_reception;
   }
 
   // `previous` has not arrived at the start of the stream, nor `next` at its end.
-  void analyze_pair(const Reception& previous, Reception next, bool changes_receiver) {
+  void analyze_pair(const Reception& previous, Reception next, bool changes_receiver, Duration timestamp_excess = {}) {
     const LegEvidence* previous_sender = find_sender(previous);
     const LegEvidence* next_sender = find_sender(next);
     if (next.arrival_time < range_.start || (previous_sender != nullptr && previous.send_time > range_.end)) return;
+    // A reordered packet can be the first that a new engine gets.
+    if (previous.has_arrived() && next.has_arrived() && next.precedes(previous)) return;
     // A lost machine's last sessions have no record. The following pair counts their packets as never delivered.
     if (next.has_arrived() && next_sender == nullptr) return;
     Interruption interruption{.changes_path = changes_receiver};
+    interruption.packet_range = {previous.has_arrived() ? previous.send_time : range_.start,
+                                 next.has_arrived() ? next.send_time : range_.end};
     if (previous_sender != nullptr && next_sender != nullptr) {
       interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
       interruption.has_stale_sender = next_sender < previous_sender && !is_injected(next, 0, next.send_time);
@@ -101,7 +103,7 @@ class StreamAnalyzer {
         add_sent_packets(*next_sender, std::nullopt, next.packet_index, next, interruption);
       }
       split_at_silence(interruption, next.send_time);
-      add_delay(previous, next, interruption);
+      add_delay(previous, next, timestamp_excess, interruption);
     }
     store_interruption(std::move(interruption));
   }
@@ -130,7 +132,7 @@ class StreamAnalyzer {
           (next != times.end() && std::ranges::none_of(windows_, starts_in_silence))) {
         continue;
       }
-      Interruption first{.changes_path = interruption.changes_path};
+      Interruption first{.packet_range = interruption.packet_range, .changes_path = interruption.changes_path};
       first.gap = next == times.end() ? interruption.gap : (next - times.begin()) * interval_;
       first.range.end = start_time;
       first.loss_times.assign(times.begin(), next);
@@ -158,7 +160,10 @@ class StreamAnalyzer {
     for (int index_offset = -count; index_offset < 0; ++index_offset) {
       send_time = std::min(find_due_time(sender, send_time), next.send_time);
       if (is_injected(next, index_offset, *send_time)) continue;
-      interruption.gap += interval_;
+      // The relay passes an SBC's own reordering on to the engine.
+      const bool may_be_overtaken = index_offset == -1 && get_direction(stream_) == Direction::to_engine &&
+                                    call_.profile.irregularities.reorder_fraction > 0;
+      if (!may_be_overtaken) interruption.gap += interval_;
       if (!evidence_.has_arrived_late(make_tag(next, index_offset, *send_time)))
         interruption.loss_times.push_back(*send_time);
     }
@@ -182,16 +187,19 @@ class StreamAnalyzer {
     for (TimePoint time = schedule_.find_audio_time(start_time); time < end_time;
          time = schedule_.find_audio_time(time + 1ns)) {
       if (measure_stalls({time, time + 1ms}) > Duration{}) continue;
-      if (sender != nullptr && is_injected(previous, ++index_offset, time)) {
+      // The packet may be from a later session, of which none has arrived.
+      if ((sender != nullptr && is_injected(previous, ++index_offset, time)) ||
+          evidence_.is_loss_injected(stream_, {time - kSendTimeResolution, time + call_.profile.get_ptime() / 2})) {
         gap -= interval_;
       } else {
         interruption.loss_times.push_back(time);
       }
     }
-    interruption.gap += std::max(gap, Duration{});
+    interruption.gap += std::max(gap - call_.profile.get_max_hold_time(), Duration{});
   }
 
-  void add_delay(const Reception& previous, const Reception& next, Interruption& interruption) const {
+  void add_delay(const Reception& previous, const Reception& next, Duration timestamp_excess,
+                 Interruption& interruption) const {
     const TimePoint arrival_time = std::min(next.arrival_time, range_.end);
     const Duration delay =
         arrival_time - next.send_time - (previous.has_arrived() ? get_latency(previous) : Duration{});
@@ -203,12 +211,17 @@ class StreamAnalyzer {
     if (!interruption.loss_times.empty() && delay < GapRecord::kMinDelay) {
       interruption.range.end = std::min(arrival_time, interruption.loss_times.back() + interval_ + get_latency(next));
     }
+    // A receiver plays by timestamp, so it stays silent for as long as the timestamp leads the arrival.
+    const Duration lead = std::max(timestamp_excess - std::max(delay, Duration{}), Duration{});
+    interruption.gap += lead;
+    interruption.range.end += lead;
   }
 
   void store_interruption(Interruption interruption) {
     // The teardown may overtake the last packets.
-    std::erase_if(interruption.loss_times,
-                  [&](TimePoint time) { return time < range_.start || time > range_.end - kMaxUnaffectedGap; });
+    std::erase_if(interruption.loss_times, [&](TimePoint time) {
+      return time < range_.start || time > range_.end - kMaxUnaffectedGap - call_.profile.get_max_hold_time();
+    });
     interruption.gap = std::max(std::min(interruption.gap, interruption.range.end - range_.start), Duration{});
     interruption.range.start = interruption.range.end - interruption.gap;
     if (!interruption.loss_times.empty()) {

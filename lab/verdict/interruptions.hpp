@@ -11,6 +11,8 @@ struct Interruption {
   Duration gap{};
   // From the first audio that is missing or late, to the time at which it resumes or the sender falls silent.
   TimeRange range;
+  // From the sending of the last audio packet before it to that of the first after it.
+  TimeRange packet_range;
   // When the missing packets were due, without injected loss. It includes those that a failed engine did not send.
   std::vector<TimePoint> loss_times;
   // The relay or the engine changed.

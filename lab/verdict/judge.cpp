@@ -28,7 +28,9 @@ Report judge_run(const ClusterPlan& plan, const RunLog& log) {
   judge_packets(judgment);
   judge_calls(judgment);
   judge_capacity(judgment);
+  judge_standbys(judgment);
   const std::uint64_t lost_packet_count = judge_streams(judgment);
+  judge_digits(judgment);
   measure_load(judgment, lost_packet_count + judge_unrecorded_gaps(judgment));
   Report& report = judgment.report;
   const auto [dropped_count, reordered_count, duplicated_count] = evidence.impaired_packet_counts;

@@ -21,6 +21,8 @@ struct Judgment {
   const RunLog& log;
   const Evidence& evidence;
   Report report;
+  // By fault index: when the last audio that the fault interrupted was due again, if a full-rate stream shows that.
+  std::map<std::size_t, TimePoint> outage_end_times;
 
   TimeRange get_measured_range() const { return {log.start_time, log.end_time}; }
   double to_scenario_seconds(TimePoint time) const { return to_seconds(time - log.start_time); }
@@ -48,8 +50,12 @@ void judge_packets(Judgment& judgment);
 void judge_calls(Judgment& judgment);
 // Engine load and refusals.
 void judge_capacity(Judgment& judgment);
-// Gaps, deadlines and digits. Returns the number of packets lost outside the recovery windows.
+// The time that an available relay takes to become a confirmed standby.
+void judge_standbys(Judgment& judgment);
+// Gaps and deadlines. Returns the number of packets lost outside the recovery windows.
 std::uint64_t judge_streams(Judgment& judgment);
+// Digits that were shortened or lost. Call it after judge_streams.
+void judge_digits(Judgment& judgment);
 // The gaps that exist only as totals. Returns the number of packets lost in them.
 std::uint64_t judge_unrecorded_gaps(Judgment& judgment);
 // Rates, latencies and whether the load was generated.

@@ -16,6 +16,7 @@ ViolationCounter select_counter(const AnomalyEvidence& record) {
       return record.process->node->type == NodeType::engine ? &Violations::wrong_engine_packets
                                                             : &Violations::misdelivered_packets;
     case Anomaly::repeated_digit:
+    case Anomaly::changed_digit:
       return &Violations::dtmf_violations;
     case Anomaly::stale_epoch:
       return &Violations::stale_epoch_packets;

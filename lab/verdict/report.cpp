@@ -7,7 +7,7 @@ namespace pomona::lab {
 BOOST_DESCRIBE_STRUCT(ViolationExample, (), (counter, at_s, description))
 BOOST_DESCRIBE_STRUCT(FaultReport, (),
                       (at_s, action, target, nodes, max_recovery_ms, affected_streams, worst_gap_ms, lost_packets,
-                       shared_streams))
+                       shared_streams, largest_sequence_step, largest_timestamp_lead_ms, incomplete_digits))
 BOOST_DESCRIBE_STRUCT(LatencyReport, (), (p50, p99, p999, max))
 BOOST_DESCRIBE_STRUCT(ImpairmentReport, (), (dropped, reordered, duplicated))
 BOOST_DESCRIBE_STRUCT(MediaReport, (),
@@ -24,7 +24,8 @@ int Report::get_exit_code() const {
   const Violations explained_by_overload{.recovery_deadline_misses = violations.recovery_deadline_misses,
                                          .unaffected_stream_gaps = violations.unaffected_stream_gaps,
                                          .unjustified_refusals = violations.unjustified_refusals,
-                                         .unanswered_requests = violations.unanswered_requests};
+                                         .unanswered_requests = violations.unanswered_requests,
+                                         .late_standbys = violations.late_standbys};
   return !load.generated && violations == explained_by_overload ? 3 : 1;
 }
 

@@ -25,6 +25,7 @@ struct Violations {
   std::uint64_t corrupted_packets = 0;
   std::uint64_t dtmf_violations = 0;
   std::uint64_t wrong_responses = 0;
+  std::uint64_t late_standbys = 0;
 
   bool operator==(const Violations&) const = default;
 };
@@ -32,7 +33,7 @@ BOOST_DESCRIBE_STRUCT(Violations, (),
                       (lost_calls, wrong_engine_packets, misdelivered_packets, stale_epoch_packets, ssrc_changes,
                        sequence_violations, timestamp_violations, signaling_messages, capacity_overruns,
                        recovery_deadline_misses, unaffected_stream_gaps, unjustified_refusals, unanswered_requests,
-                       corrupted_packets, dtmf_violations, wrong_responses))
+                       corrupted_packets, dtmf_violations, wrong_responses, late_standbys))
 
 struct ViolationExample {
   // The name of a member of Violations.
@@ -53,6 +54,11 @@ struct FaultReport {
   std::uint64_t lost_packets = 0;
   // The affected streams that another fault affects at the same time.
   std::uint64_t shared_streams = 0;
+  // At the SBCs. The lead is how far a timestamp step exceeded the elapsed time.
+  std::uint64_t largest_sequence_step = 0;
+  double largest_timestamp_lead_ms = 0;
+  // The digits that overlapped the outage, and were shortened or lost.
+  std::uint64_t incomplete_digits = 0;
 };
 
 struct LatencyReport {

@@ -22,23 +22,22 @@ class StreamJudge {
       });
     }
     std::uint64_t lost_packet_count = 0;
-    bool is_lossless = std::ranges::none_of(windows_, &FaultWindow::affects_streams);
     for (const Interruption& interruption :
          find_interruptions(judgment_.log, judgment_.evidence, call_, windows_, stream)) {
       const std::vector<TimePoint> unexplained_losses = attribute_losses(interruption);
       lost_packet_count += unexplained_losses.size();
-      is_lossless &= interruption.loss_times.empty() && !interruption.changes_path;
       if (interruption.has_stale_sender) {
         judgment_.add_violation(&Violations::wrong_engine_packets, interruption.range.end, stream,
                                 [] { return "audio came from an engine that the call had left"; });
       }
+      judge_forbidden_losses(stream, unexplained_losses);
       if (call_.profile.is_full_rate()) {
         judge_gap(stream, interruption);
       } else if (!interruption.loss_times.empty()) {
         judge_scaled_losses(stream, interruption, unexplained_losses);
       }
     }
-    judge_digits(stream, is_lossless);
+    measure_steps(stream);
     return lost_packet_count;
   }
 
@@ -78,6 +77,24 @@ class StreamJudge {
     return unexplained_losses;
   }
 
+  // A fault with max_recovery_ms = 0 must not cost a single packet.
+  void judge_forbidden_losses(StreamId stream, std::span<const TimePoint> unexplained_losses) {
+    const auto is_forbidden = [&](TimePoint time) {
+      // With or without a fault, the first packets of a call race with its rule and its session.
+      if (time <= call_.response_time + kMaxUnaffectedGap) return false;
+      return std::ranges::any_of(windows_, [&](const FaultWindow& window) {
+        return !window.affects_streams() &&
+               TimeRange{window.start_time - kMaxFlightTime, window.deadline}.contains(time);
+      });
+    };
+    const auto first_loss = std::ranges::find_if(unexplained_losses, is_forbidden);
+    if (first_loss == unexplained_losses.end()) return;
+    judgment_.add_violation(&Violations::recovery_deadline_misses, *first_loss, stream, [&] {
+      return fmt::format("{} packets lost although max_recovery_ms is 0, {}",
+                         std::ranges::count_if(unexplained_losses, is_forbidden), describe_call());
+    });
+  }
+
   void judge_gap(StreamId stream, const Interruption& interruption) {
     raise_maximum(report_.series.worst_gap_ms[judgment_.get_series_index(interruption.range.start)], interruption.gap);
     std::vector<FaultWindow> windows;
@@ -86,6 +103,10 @@ class StreamJudge {
       if (is_reported_under(window, interruption))
         raise_maximum(report_.faults[window.fault_index].worst_gap_ms, interruption.gap);
       if (window.affects_streams()) windows.push_back(window);
+      if (!interruption.loss_times.empty()) {
+        TimePoint& end_time = judgment_.outage_end_times[window.fault_index];
+        end_time = std::max(end_time, std::min(interruption.range.end, window.deadline));
+      }
     }
     if (windows.empty()) raise_maximum(report_.media.worst_unaffected_gap_ms, interruption.gap);
     if (windows.empty() ? interruption.gap <= kMaxUnaffectedGap : meets_deadline(interruption, windows)) return;
@@ -178,26 +199,18 @@ class StreamJudge {
     });
   }
 
-  void judge_digits(StreamId stream, bool is_lossless) {
-    const TimePoint end_time = std::min(call_.get_lifetime().end, judgment_.log.end_time);
-    std::int64_t required_count = 0;
-    std::uint32_t received_count = 0;
-    for (const LegEvidence& sender : call_.find_receivers(get_reverse_stream(stream))) {
-      report_.media.sent_digits += sender.sent_digit_count;
-      required_count += sender.sent_digit_count;
-      // Digits that were in flight at the end, or sent after it, need not arrive.
-      const TimeRange final_range{end_time - kMaxUnaffectedGap - call_.profile.get_ptime(), sender.last_digit_time};
-      required_count -= std::ssize(StreamSchedule(call_.profile, stream).list_digits(final_range));
+  void measure_steps(StreamId stream) {
+    for (const GapEvidence& gap : call_.gaps) {
+      if (gap.stream != stream) continue;
+      const TimeRange arrivals{gap.previous.arrival_time, gap.next.arrival_time};
+      const Duration delay = arrivals.end - arrivals.start - (gap.next.send_time - gap.previous.send_time);
+      for (const FaultWindow& window : windows_) {
+        if (!arrivals.overlaps({window.start_time, window.deadline})) continue;
+        FaultReport& fault = report_.faults[window.fault_index];
+        fault.largest_sequence_step = std::max<std::uint64_t>(fault.largest_sequence_step, gap.sequence_step);
+        raise_maximum(fault.largest_timestamp_lead_ms, gap.timestamp_excess - std::max(delay, Duration{}));
+      }
     }
-    for (const LegEvidence& receiver : call_.find_receivers(stream)) {
-      received_count += receiver.received_digit_count;
-      is_lossless &= !receiver.has_unrecorded_loss;
-    }
-    report_.media.received_digits += received_count;
-    if (!is_lossless || call_.find_sessions().size() > 1 || received_count >= required_count) return;
-    judgment_.add_violation(&Violations::dtmf_violations, end_time, stream, [&] {
-      return fmt::format("{} of {} digits arrived although no audio was lost", received_count, required_count);
-    });
   }
 
   std::string describe_call() const {

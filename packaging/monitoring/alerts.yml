@@ -21,7 +21,7 @@ groups:
         expr: max by (group) (pomona_table_lost) == 1 unless max by (group) (pomona_serving) == 1
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "No reachable relay holds the rule table of group {{ $labels.group }}"}
+        annotations: {summary: "Too few voters answer to elect an active for group {{ $labels.group }}"}
       - alert: PomonaNoStandby
         expr: pomona_standbys == 0 and on (group, instance) pomona_serving == 1
         for: 15s
@@ -31,7 +31,7 @@ groups:
         expr: pomona_lease_held == 0 and on (group, instance) pomona_serving == 1
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "The active of group {{ $labels.group }} has no lease and commits nothing"}
+        annotations: {summary: "The active of group {{ $labels.group }} has no lease and forwards nothing"}
       - alert: PomonaCallsUnpinned
         expr: pomona_unpinned_calls > 0 and on (group, instance) pomona_serving == 1
         for: 15s
@@ -51,6 +51,16 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.peer }} is unreachable from {{ $labels.instance }}"}
+      - alert: PomonaRedundancyLow
+        expr: pomona_survives_failure == 0 and on (group, instance) pomona_serving == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} would stop on the loss of: {{ $labels.failure }}"}
+      - alert: PomonaVoterDown
+        expr: pomona_voter_state{state!="voting"} == 1 and on (group, instance) pomona_serving == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Voter {{ $labels.voter }} of group {{ $labels.group }} is {{ $labels.state }}"}
       - alert: PomonaRelayUnhealthy
         expr: pomona_health{health!="healthy"} == 1
         for: 30s
@@ -60,7 +70,7 @@ groups:
         expr: pomona_etcd_up == 0
         for: 30s
         labels: {severity: warning}
-        annotations: {summary: "Relay {{ $labels.instance }} cannot use etcd, so it cannot take over or evict"}
+        annotations: {summary: "Relay {{ $labels.instance }} cannot use etcd, so it cannot change the voters"}
       - alert: PomonaFrequentFailovers
         expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
         labels: {severity: warning}

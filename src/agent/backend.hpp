@@ -12,34 +12,49 @@ namespace pomona::agent {
 
 inline constexpr std::size_t kPartyCount = 2;
 
+using Codecs = std::vector<proto::Codec>;
+
 struct Party {
-  // Gives the codecs, dtmf_payload_type and ptime_ms.
-  proto::Leg media;
+  // Each has the party's own payload types and format parameters, in its order of preference.
+  Codecs sent_codecs;
+  Codecs accepted_codecs;
+  // Of what the party receives. 0 leaves it to the sender.
+  std::uint32_t ptime_ms = 0;
   // The agent's socket, for both RTP and RTCP (RFC 5761).
   Endpoint endpoint;
 };
 
-// The engine bridges the parties, and transcodes if their codecs differ.
+// The engine bridges the parties, and transcodes what one sends and the other does not accept.
 struct CallRequest {
   // Never reused, and safe in a file name.
   std::string name;
   std::array<Party, kPartyCount> parties;
   bool is_recorded = false;
+  // A party was asked to send another ptime than the other receives.
+  bool has_unequal_ptimes = false;
 };
 
-struct PayloadTypePair {
-  std::uint8_t at_party = 0;
-  std::uint8_t at_engine = 0;
+// A party's payload format, and the payload type under which the engine receives and sends it.
+struct EngineFormat {
+  proto::Codec codec;
+  std::uint8_t engine_payload_type = 0;
 };
+
+using EngineFormats = std::vector<EngineFormat>;
 
 struct PartyBinding {
-  // Where the engine receives from the party, and sends to it from.
+  // Where the engine receives from the party, and sends to it from. The engine closes it when it loses the call.
   Endpoint endpoint;
-  // The agent translates these in both directions. Other payload types pass unchanged.
-  std::vector<PayloadTypePair> payload_types;
+  EngineFormats formats;
 };
 
-using CallBinding = std::array<PartyBinding, kPartyCount>;
+struct CallBinding {
+  std::array<PartyBinding, kPartyCount> parties;
+  // Empty unless the engine has created a file.
+  std::string recording_path;
+  // A call whose recording has failed still carries audio.
+  Result<> recording_status;
+};
 
 // It is used on a thread of its own. While the engine does not answer, requests wait.
 class Backend {
@@ -49,8 +64,8 @@ class Backend {
   // Calls `handle_result` once, unless the call is deleted first. delete_call follows, also after an error.
   virtual void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) = 0;
   virtual void delete_call(const std::string& name) = 0;
-  // Calls `handle_lost` if the engine answers that it does not have the call.
-  virtual void check_call(const std::string& name, std::function<void()> handle_lost) = 0;
+  // Returns whether the recordings in progress can continue. Any thread may call it.
+  virtual Result<> get_recording_status() const = 0;
 };
 
 using BackendFactory = std::function<std::unique_ptr<Backend>(net::EventLoop&)>;

@@ -2,33 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/route.h"
 #include "common/random.hpp"
-#include "packet/rtcp.hpp"
-#include "packet/rtp.hpp"
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::agent {
 namespace {
 
-constexpr std::size_t kMaxHeldPacketCount = 20;
-constexpr int kMaxReceiveBatchCount = 8;
-
-void translate_payload_type(MutableBytes packet, const PartyBinding& binding, std::uint8_t PayloadTypePair::*source,
-                            std::uint8_t PayloadTypePair::*destination) {
-  auto rtp = packet::parse_rtp(packet);
-  if (!rtp || packet::is_rtcp(packet)) return;
-  const auto pair = std::ranges::find(binding.payload_types, rtp->header.payload_type, source);
-  if (pair == binding.payload_types.end()) return;
-  rtp->header.payload_type = (*pair).*destination;
-  packet::rewrite_rtp_header(packet.data(), rtp->header);
-}
+// The same thread answers the relays' probes, so a backlog must wait for the next tick.
+constexpr Duration kMaxReceiveDuration = 3ms;
 
 }  // namespace
 
 CallRequest make_pcmu_request(std::string name) {
-  CallRequest request{.name = std::move(name)};
-  for (Party& party : request.parties) *party.media.mutable_codec() = sdp::to_proto(*sdp::find_codec("PCMU"));
-  return request;
+  const Codecs codecs{sdp::to_proto(*sdp::find_codec("PCMU"))};
+  return {.name = std::move(name), .parties = {Party{codecs, codecs}, Party{codecs, codecs}}};
 }
 
 BackendDriver::BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address)
@@ -39,47 +27,45 @@ BackendDriver::BackendDriver(const BackendFactory& make_backend, Ipv4Address loc
 
 void BackendDriver::dispatch_events() {
   result_loop_.run_ready_handlers(Duration::zero());
-  for (int batch = 0; batch < kMaxReceiveBatchCount; ++batch) {
-    if (!sockets_.receive_datagrams()) break;
-  }
+  const TimePoint deadline = Clock::now() + kMaxReceiveDuration;
+  while (sockets_.receive_datagrams() && Clock::now() < deadline) continue;
 }
 
-template <typename... Arguments>
-std::function<void(Arguments...)> BackendCall::bind_result(void (BackendCall::*member)(Arguments...)) {
-  return [&loop = driver_.result_loop_, weak_self = std::weak_ptr(self_), member](const Arguments&... arguments) {
-    loop.post_task([=] {
-      if (const auto self = weak_self.lock()) std::invoke(member, *self, arguments...);
-    });
-  };
-}
-
-BackendCall::BackendCall(BackendDriver& driver, CallRequest request, PacketHandler handle_packet)
-    : driver_(driver), request_(std::move(request)), handle_packet_(std::move(handle_packet)) {
+BackendCall::BackendCall(BackendDriver& driver, std::shared_ptr<const CallRequest> request, Observer* observer)
+    : driver_(driver), request_(std::move(request)), observer_(observer) {
   create_call();
 }
 
 BackendCall::~BackendCall() {
+  observer_ = nullptr;
   mark_lost();
   delete_call();
 }
 
 void BackendCall::create_call() {
   create_time_ = Clock::now();
-  name_ = fmt::format("{}.{:016x}", request_.name, driver_.next_call_number_++);
-  CallRequest request = request_;
+  name_ = fmt::format("{}.{:08x}", request_->name, driver_.next_call_number_++);
+  CallRequest request = *request_;
   request.name = name_;
+  const auto post_result = [&loop = driver_.result_loop_,
+                            weak_self = std::weak_ptr(self_)](Result<CallBinding> result) {
+    loop.post_task([weak_self, result = std::move(result)]() mutable {
+      if (const auto self = weak_self.lock()) (*self)->handle_result(std::move(result));
+    });
+  };
   try {
     for (std::size_t index = 0; index < kPartyCount; ++index) {
-      sockets_[index].emplace(driver_.sockets_, Endpoint{driver_.local_address_},
-                              std::bind_front(&BackendCall::handle_datagram, this, index));
-      request.parties[index].endpoint = sockets_[index]->get_local_endpoint();
+      engine::SocketSet::Socket& socket =
+          sockets_[index].emplace(driver_.sockets_, Endpoint{driver_.local_address_},
+                                  std::bind_front(&BackendCall::handle_datagram, this, index));
+      request.parties[index].endpoint = socket.get_local_endpoint();
+      party_ports_[index] = request.parties[index].endpoint.port;
     }
   } catch (const std::system_error& error) {
-    handle_result(make_error("{}", error.what()));
-    return;
+    return post_result(make_error("{}", error.what()));
   }
-  driver_.backend_loop_.post_task(std::bind_front(&Backend::create_call, driver_.backend_.get(), request,
-                                                  bind_result(&BackendCall::handle_result)));
+  driver_.backend_loop_.post_task([backend = driver_.backend_.get(), request = std::move(request),
+                                   post_result]() mutable { backend->create_call(std::move(request), post_result); });
 }
 
 void BackendCall::delete_call() {
@@ -87,40 +73,29 @@ void BackendCall::delete_call() {
 }
 
 void BackendCall::send_packet(std::size_t party_index, Bytes packet) {
-  if (status_ == Status::pending) {
-    if (held_packets_.size() == kMaxHeldPacketCount) held_packets_.pop_front();
-    held_packets_.emplace_back(party_index, to_string_view(packet));
-  } else if (status_ == Status::ready) {
-    std::vector<std::uint8_t> copy(packet.begin(), packet.end());
-    translate_payload_type(copy, binding_[party_index], &PayloadTypePair::at_party, &PayloadTypePair::at_engine);
-    sockets_[party_index]->send_datagram(binding_[party_index].endpoint, copy);
-  }
+  if (status_ == Status::ready) sockets_[party_index]->send_datagram(packet);
 }
 
-void BackendCall::check_existence() {
-  if (status_ != Status::ready) return;
-  driver_.backend_loop_.post_task(
-      std::bind_front(&Backend::check_call, driver_.backend_.get(), name_, bind_result(&BackendCall::mark_lost)));
-}
+void BackendCall::send_keepalive() { send_packet(0, std::to_array<std::uint8_t>({POMONA_KEEPALIVE_BYTES})); }
 
 void BackendCall::handle_result(Result<CallBinding> binding) {
-  if (!binding) {
-    error_ = binding.error();
-    spdlog::error("event=engine_call_failed call={:?} reason={:?}", name_, error_);
-  } else if (revoke_endpoints(*binding)) {
-    for (const PartyBinding& party : *binding) driver_.endpoint_uses_[party.endpoint].call = this;
-  } else {
+  if (binding && !revoke_endpoints(*binding)) {
     delete_call();
     return create_call();
   }
-  status_ = binding ? Status::ready : Status::failed;
-  binding_ = std::move(binding).value_or(CallBinding{});
-  for (const auto& [party_index, packet] : std::exchange(held_packets_, {})) send_packet(party_index, to_bytes(packet));
+  if (const Result<> result = binding.and_then(std::bind_front(&BackendCall::connect_sockets, this)); !result) {
+    error_ = result.error();
+    spdlog::error("event=engine_call_failed call={:?} reason={:?}", name_, error_);
+    return set_status(Status::failed);
+  }
+  binding_ = std::move(*binding);
+  for (const PartyBinding& party : binding_.parties) driver_.endpoint_uses_[party.endpoint].call = this;
+  set_status(Status::ready);
 }
 
 bool BackendCall::revoke_endpoints(const CallBinding& binding) {
   bool is_unused = true;
-  for (const PartyBinding& party : binding) {
+  for (const PartyBinding& party : binding.parties) {
     const BackendDriver::EndpointUse& use = driver_.endpoint_uses_[party.endpoint];
     if (use.call != nullptr) use.call->mark_lost();
     is_unused &= use.release_time < create_time_;
@@ -128,16 +103,34 @@ bool BackendCall::revoke_endpoints(const CallBinding& binding) {
   return is_unused;
 }
 
+Result<> BackendCall::connect_sockets(const CallBinding& binding) {
+  try {
+    for (std::size_t index = 0; index < kPartyCount; ++index) {
+      sockets_[index]->connect_to(binding.parties[index].endpoint, [this] { mark_lost(); });
+    }
+  } catch (const std::system_error& error) {
+    return make_error("{}", error.what());
+  }
+  return {};
+}
+
 void BackendCall::mark_lost() {
-  if (std::exchange(status_, Status::lost) != Status::ready) return;
-  for (const PartyBinding& party : binding_) driver_.endpoint_uses_[party.endpoint] = {.release_time = Clock::now()};
+  if (status_ != Status::ready) return;
+  // The observer stops the kernel's sending, so this precedes the release time.
+  set_status(Status::lost);
+  for (const PartyBinding& party : binding_.parties)
+    driver_.endpoint_uses_[party.endpoint] = {.release_time = Clock::now()};
+}
+
+void BackendCall::set_status(Status status) {
+  status_ = status;
+  if (observer_ != nullptr) observer_->handle_status_change();
 }
 
 void BackendCall::handle_datagram(std::size_t party_index, const port::ReceivedDatagram& datagram) {
-  if (status_ != Status::ready || datagram.source != binding_[party_index].endpoint) return;
-  translate_payload_type(datagram.bytes, binding_[party_index], &PayloadTypePair::at_engine,
-                         &PayloadTypePair::at_party);
-  handle_packet_(party_index, datagram.bytes);
+  if (status_ != Status::ready || datagram.source != binding_.parties[party_index].endpoint) return;
+  driver_.has_output_ = true;
+  if (observer_ != nullptr) observer_->handle_engine_packet(party_index, datagram.bytes);
 }
 
 }  // namespace pomona::agent

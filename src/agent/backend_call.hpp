@@ -1,7 +1,6 @@
 // The media thread's view of a Backend.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <thread>
 
@@ -9,6 +8,9 @@
 #include "engine/socket_set.hpp"
 
 namespace pomona::agent {
+
+// rtpengine ends a call that gets no packet for its `timeout`, 60 s by default.
+inline constexpr Duration kKeepaliveInterval = 8s;
 
 // Returns a request for a call that the agent makes to test the engine.
 CallRequest make_pcmu_request(std::string name);
@@ -21,8 +23,11 @@ class BackendDriver {
   // `local_address` is the agent's address toward the engine.
   BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address);
 
-  // Delivers the backend's results and the engine's packets to the calls.
+  // Delivers the backend's results and the engine's packets to the calls, for a bounded time.
   void dispatch_events();
+  // Returns whether the engine has sent a packet to any call since the last time.
+  bool take_output_flag() { return std::exchange(has_output_, false); }
+  Result<> get_recording_status() const { return backend_->get_recording_status(); }
 
  private:
   friend class BackendCall;
@@ -37,8 +42,9 @@ class BackendDriver {
   Ipv4Address local_address_;
   // By the engine's endpoint.
   std::map<Endpoint, EndpointUse> endpoint_uses_;
-  // Starts at a random value, because the engine may still have the calls of an earlier agent process.
-  std::uint64_t next_call_number_;
+  // Starts at a random value, so that the calls of an earlier agent process have other names.
+  std::uint32_t next_call_number_;
+  bool has_output_ = false;
   engine::SocketSet sockets_;
   net::EventLoop result_loop_;
   net::EventLoop backend_loop_;
@@ -49,54 +55,62 @@ class BackendDriver {
 // One call in the engine, with the agent's sockets for its parties. The destructor deletes the call.
 //
 // Each party has a socket of its own and accepts only its engine endpoint. A late packet of a deleted call therefore
-// reaches no other call, even if the engine reuses the port at once.
+// reaches no other call, even if the engine reuses the port at once. The sockets are connected, so the first packet for
+// a call that the engine has lost reports that, by its ICMP error.
 //
-// A call that the engine has lost keeps sending until that is noticed, and the engine may give its ports to a new call
-// and forward those packets. So a call is created again if another could send to one of its endpoints during its setup.
+// The engine may give the ports of such a call to a new one before that, and forward the old call's packets. So a call
+// is created again if another could send to one of its endpoints during its setup.
 class BackendCall {
  public:
   enum class Status : std::uint8_t { pending, ready, failed, lost };
-  using PacketHandler = std::function<void(std::size_t party_index, Bytes packet)>;
 
-  // Makes `request.name` unique and fills in the parties' endpoints.
-  BackendCall(BackendDriver& driver, CallRequest request, PacketHandler handle_packet);
+  // Its functions must not destroy any BackendCall.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void handle_status_change() = 0;
+    virtual void handle_engine_packet(std::size_t party_index, MutableBytes packet) = 0;
+  };
+
+  // Makes `request.name` unique and fills in the parties' endpoints. `observer` may be null.
+  BackendCall(BackendDriver& driver, std::shared_ptr<const CallRequest> request, Observer* observer = nullptr);
   BackendCall(const BackendCall&) = delete;
   ~BackendCall();
 
   Status get_status() const { return status_; }
   // Returns the cause of Status::failed.
   const std::string& get_error() const { return error_; }
-  bool is_defunct() const { return status_ == Status::failed || status_ == Status::lost; }
-  void set_packet_handler(PacketHandler handle_packet) { handle_packet_ = std::move(handle_packet); }
-  // Sends RTP or RTCP as the party. The newest few packets are held while the status is pending.
+  // These two require Status::ready.
+  const CallBinding& get_binding() const { return binding_; }
+  std::uint16_t get_party_port(std::size_t party_index) const { return party_ports_[party_index]; }
+
+  void set_observer(Observer* observer) { observer_ = observer; }
+  // Sends RTP or RTCP as the party, if the status is ready.
   void send_packet(std::size_t party_index, Bytes packet);
-  // Asks the engine whether it still has the call. If not, the status becomes lost.
-  void check_existence();
+  void send_keepalive();
 
  private:
-  // Returns a function for the backend's thread that calls `member` on the media thread, if this object still exists.
-  template <typename... Arguments>
-  std::function<void(Arguments...)> bind_result(void (BackendCall::*member)(Arguments...));
-
   // Opens new sockets, and requests a call with a new name.
   void create_call();
   void delete_call();
   void handle_result(Result<CallBinding> binding);
   // Marks the calls that use an endpoint of `binding` as lost. Returns whether none has used one since `create_time_`.
   bool revoke_endpoints(const CallBinding& binding);
+  Result<> connect_sockets(const CallBinding& binding);
   void mark_lost();
+  void set_status(Status status);
   void handle_datagram(std::size_t party_index, const port::ReceivedDatagram& datagram);
 
   BackendDriver& driver_;
-  CallRequest request_;
+  std::shared_ptr<const CallRequest> request_;
+  Observer* observer_;
   std::string name_;
   TimePoint create_time_;
-  PacketHandler handle_packet_;
   Status status_ = Status::pending;
   std::string error_;
   std::array<std::optional<engine::SocketSet::Socket>, kPartyCount> sockets_;
+  std::array<std::uint16_t, kPartyCount> party_ports_{};
   CallBinding binding_;
-  std::deque<std::pair<std::size_t, std::string>> held_packets_;
   std::shared_ptr<BackendCall*> self_ = std::make_shared<BackendCall*>(this);
 };
 

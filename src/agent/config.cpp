@@ -38,7 +38,7 @@ engine::GroupTable read_groups(const config::Table& root) {
 
 Config read_config(const config::Table& root) {
   Config result;
-  auto& [engine, secret, log_level, adapter, rtpengine] = result;
+  auto& [engine, secret, log_level, adapter, rtpengine, uses_kernel_forwarding, witness_server] = result;
   engine.name = root.get_parsed("name", config::kRequired, parse_name);
   engine.media_address = root.get_parsed("media_address", config::kRequired, parse_host_address);
   engine.capacity = root.get_integer<std::uint32_t>("capacity", config::kRequired, {.minimum = 1});
@@ -55,14 +55,18 @@ Config read_config(const config::Table& root) {
     root.report_error("prompt_directory", fmt::format("{:?} is not a directory", adapter.prompt_directory.string()));
   }
   adapter.local_address = root.get_parsed("local_address", adapter.local_address, parse_host_address);
-  adapter.prepared_call_count =
-      root.get_integer<std::uint32_t>("prepared_calls", adapter.prepared_call_count, {0, 2000});
-  adapter.health_timeout = root.get_duration("health_timeout_ms", adapter.health_timeout, {15ms, 10s});
+  adapter.max_prepared_call_count = root.get_integer<std::uint32_t>("prepared_calls", adapter.max_prepared_call_count);
+  uses_kernel_forwarding = root.get_boolean("kernel_forwarding", uses_kernel_forwarding);
+  adapter.health_timeout = root.get_duration("health_timeout_ms", adapter.health_timeout, {2ms, 10s});
 
   const config::Table table = root.get_table("rtpengine");
   rtpengine.ng_endpoint = table.get_parsed("ng", rtpengine.ng_endpoint, parse_endpoint);
   rtpengine.max_pending_command_count =
       table.get_integer<std::size_t>("max_pending_commands", rtpengine.max_pending_command_count, {1, 64});
+  if (const std::filesystem::path directory = table.get_path("recording_directory"); !directory.empty()) {
+    rtpengine.recording_directory = directory;
+  }
+  if (root.contains("witness")) witness_server = witness::read_server_config(root);
   return result;
 }
 

@@ -3,18 +3,23 @@
 
 #include "agent/adapter.hpp"
 #include "agent/rtpengine_backend.hpp"
+#include "common/cluster_secret.hpp"
 #include "config/reader.hpp"
 #include "engine/config.hpp"
 #include "net/logging.hpp"
+#include "witness/config.hpp"
 
 namespace pomona::agent {
 
 struct Config {
   engine::Config engine;
-  std::string secret;
+  ClusterSecret secret;
   spdlog::level::level_enum log_level = spdlog::level::info;
   AdapterConfig adapter;
   RtpengineConfig rtpengine;
+  bool uses_kernel_forwarding = true;
+  // Set if the agent is also a witness.
+  std::optional<witness::ServerConfig> witness_server;
 };
 
 Config read_config(const config::Table& root);

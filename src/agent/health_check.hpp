@@ -4,39 +4,45 @@
 
 namespace pomona::agent {
 
-// Passes RTP through a call of its own in the engine. The same call tells a restarted engine from a stalled one.
+// Passes RTP through a call of its own in the engine, and tells three conditions apart:
 //
-// Before that, it creates and deletes `capacity` calls. This shows that the engine can hold them, and grows the
-// descriptor tables of both processes, which would otherwise stall them during their first large re-pin.
-class HealthCheck {
+//   ended      the call's port is closed
+//   hung       the engine sends nothing, on this call or any other
+//   saturated  it sends, but most packets of this call are late or lost
+class HealthCheck final : private BackendCall::Observer {
  public:
-  // Calls `handle_restart` when the engine turns out to have lost its calls.
-  HealthCheck(BackendDriver& driver, std::uint32_t capacity, Duration timeout, std::function<void()> handle_restart)
-      : driver_(driver), capacity_(capacity), timeout_(timeout), handle_restart_(std::move(handle_restart)) {}
+  // Calls `handle_restart` from handle_tick when the engine has lost its calls.
+  HealthCheck(BackendDriver& driver, Duration timeout, std::function<void()> handle_restart)
+      : driver_(driver), timeout_(timeout), handle_restart_(std::move(handle_restart)) {}
 
-  void handle_tick(TimePoint now);
+  // `has_output` tells whether the engine has sent a packet on any call since the last tick.
+  void handle_tick(bool has_output, TimePoint now);
 
-  // Returns whether a packet that was sent within the timeout has come back.
-  bool is_healthy(TimePoint now) const { return now < returned_send_time_ + timeout_; }
+  // Silence counts only from a packet that was sent until a tick that looked for output, so a stall or a slow tick of
+  // the agent is not taken for the engine's.
+  bool is_alive() const { return is_alive_; }
+  // Returns the latest time after which the engine is known to have had this call.
+  TimePoint get_confirmed_time() const { return confirmed_time_; }
+  // Returns whether most packets since the last call were late or lost.
+  bool take_delay_flag() { return std::exchange(timely_packet_balance_, 0) < 0; }
 
  private:
-  void repair_calls(TimePoint now);
-  void create_calls();
-  std::size_t count_calls(BackendCall::Status status) const;
+  void handle_status_change() override {}
+  void handle_engine_packet(std::size_t party_index, MutableBytes bytes) override;
   void send_packet(TimePoint now);
-  void handle_packet(Bytes bytes);
 
   BackendDriver& driver_;
-  std::uint32_t capacity_;
   Duration timeout_;
   std::function<void()> handle_restart_;
-  // The first carries the RTP. The others exist only during the capacity check.
-  std::deque<BackendCall> calls_;
+  std::optional<BackendCall> call_;
   std::uint32_t sent_packet_count_ = 0;
+  // The number of timely packets less that of the others.
+  std::int64_t timely_packet_balance_ = 0;
   TimePoint next_send_time_;
-  TimePoint next_repair_time_;
-  TimePoint returned_send_time_;
-  bool was_healthy_ = false;
+  TimePoint retry_time_;
+  bool is_alive_ = false;
+  TimePoint output_deadline_ = TimePoint::max();
+  TimePoint confirmed_time_;
 };
 
 }  // namespace pomona::agent

@@ -15,7 +15,7 @@ class NgClient {
   // The error is the reply's error-reason.
   using ReplyHandler = std::function<void(const Result<boost::json::object>&)>;
   // Queued commands are sent in this order, and first-in first-out within each priority.
-  enum class Priority : std::uint8_t { high, normal, low };
+  enum class Priority : std::uint8_t { high, normal };
 
   NgClient(net::EventLoop& loop, Endpoint server, std::size_t window_size);
 

@@ -1,9 +1,8 @@
 #include "agent/rtpengine_backend.hpp"
 
 #include "agent/ng_client.hpp"
+#include "agent/recording_spool.hpp"
 #include "agent/rtpengine_commands.hpp"
-#include "common/text.hpp"
-#include "sdp/proto_conversion.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -12,83 +11,106 @@ using Priority = NgClient::Priority;
 using Reply = Result<boost::json::object>;
 
 constexpr std::size_t kMaxQueuedCommandCount = 65536;
+// That many of the longest names fit in one datagram.
+constexpr int kMaxListedCallCount = 300;
 
 // Each call has at most one unanswered command, because rtpengine's threads may execute two in either order.
 class RtpengineBackend final : public Backend {
  public:
-  RtpengineBackend(const RtpengineConfig& config, net::EventLoop& loop)
-      : client_(loop, config.ng_endpoint, config.max_pending_command_count) {}
+  RtpengineBackend(const RtpengineConfig& config, Ipv4Address media_address, net::EventLoop& loop)
+      : loop_(loop),
+        client_(loop, config.ng_endpoint, config.max_pending_command_count),
+        name_suffix_(fmt::format("{:08x}", to_underlying(media_address))),
+        spool_(config.recording_directory) {
+    delete_abandoned_calls(kMaxQueuedCommandCount / kMaxListedCallCount);
+  }
 
   void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) override {
     if (client_.get_queued_command_count() >= kMaxQueuedCommandCount) {
       return handle_result(make_error("{} ng commands are waiting", kMaxQueuedCommandCount));
     }
-    Call& call = calls_[request.name];
-    call.request = std::move(request);
-    call.handle_result = std::move(handle_result);
-    send_command(call, make_offer(call.request), Priority::normal,
-                 [&](const Reply& reply) { send_answer(call, reply); });
+    const std::string name = request.name += name_suffix_;
+    Call& call = calls_.emplace(name, Call{Negotiation(std::move(request)), std::move(handle_result)}).first->second;
+    if (is_started_) continue_setup(call, Priority::normal);
   }
 
   void delete_call(const std::string& name) override {
-    if (!calls_.contains(name)) return;
-    Call& call = calls_.at(name);
+    const auto entry = calls_.find(name + name_suffix_);
+    if (entry == calls_.end()) return;
+    Call& call = entry->second;
     call.is_deleted = true;
-    if (!call.is_awaiting_reply) send_deletion(call);
+    if (!call.handle_result) send_deletion(entry->first);
   }
 
-  void check_call(const std::string& name, std::function<void()> handle_lost) override {
-    Call& call = calls_.at(name);
-    if (call.is_awaiting_reply) return;
-    send_command(call, make_command("query", call.request), Priority::low, [handle_lost](const Reply& reply) {
-      if (!reply && equals_ignoring_case(reply.error(), "Unknown call-id")) handle_lost();
-    });
-  }
+  Result<> get_recording_status() const override { return spool_.get_status(); }
 
  private:
   struct Call {
-    CallRequest request;
+    Negotiation negotiation;
+    // Empty once the setup has ended.
     std::function<void(Result<CallBinding>)> handle_result;
-    bool is_awaiting_reply = false;
     bool is_deleted = false;
   };
 
-  void send_command(Call& call, const boost::json::object& command, Priority priority,
-                    NgClient::ReplyHandler handle_reply) {
-    call.is_awaiting_reply = true;
-    client_.send_command(command, priority, [this, &call, handle_reply = std::move(handle_reply)](const Reply& reply) {
-      call.is_awaiting_reply = false;
-      if (call.is_deleted) return send_deletion(call);
-      handle_reply(reply);
+  // They would keep their ports until rtpengine's timeout.
+  void delete_abandoned_calls(int max_batch_count) {
+    const boost::json::object command{{"command", "list"}, {"limit", kMaxListedCallCount}};
+    client_.send_command(command, Priority::normal, [this, max_batch_count](Reply reply) {
+      bool has_found_call = false;
+      if (const boost::json::array* names = reply ? (*reply)["calls"].if_array() : nullptr) {
+        for (const boost::json::value& name : *names) {
+          if (!name.is_string() || !name.get_string().ends_with(name_suffix_)) continue;
+          send_deletion(std::string(name.get_string()));
+          has_found_call = true;
+        }
+      }
+      if (has_found_call && max_batch_count > 1) return delete_abandoned_calls(max_batch_count - 1);
+      is_started_ = true;
+      for (auto& [name, call] : calls_) continue_setup(call, Priority::normal);
     });
-  }
-
-  void send_deletion(const Call& call) {
-    client_.send_command({{"command", "delete"}, {"call-id", call.request.name}, {"delete-delay", 0}}, Priority::normal,
-                         [this, name = call.request.name](const Reply&) { calls_.erase(name); });
   }
 
   // The later commands of a call go before the offers of others, so that in a burst each call resumes when it can.
-  void send_answer(Call& call, const Reply& offer_reply) {
-    const Result<Answer> answer = offer_reply.and_then(parse_reply_media).and_then([&](const proto::Media& offered) {
-      return make_answer(call.request, offered);
-    });
-    if (!answer) return call.handle_result(make_error("offer: {}", answer.error()));
-    send_command(call, answer->command, Priority::high, [&call, binding = answer->binding](const Reply& reply) {
-      const Result<proto::Media> media = reply.and_then(parse_reply_media);
-      if (!media) return call.handle_result(make_error("answer: {}", media.error()));
-      call.handle_result(CallBinding{PartyBinding{to_endpoint(media->endpoint())}, binding});
+  void continue_setup(Call& call, Priority priority) {
+    client_.send_command(call.negotiation.make_command(), priority, [this, &call](const Reply& reply) {
+      if (!reply) return finish_setup(call, make_error("rtpengine refuses the call: {}", reply.error()));
+      if (const Result<> result = call.negotiation.handle_reply(*reply); !result) {
+        return finish_setup(call, tl::make_unexpected(result.error()));
+      }
+      if (!call.is_deleted && !call.negotiation.is_complete()) return continue_setup(call, Priority::high);
+      const CallBinding& binding = call.negotiation.get_binding();
+      if (binding.recording_path.empty()) return finish_setup(call, binding);
+      spool_.check_recording(binding, [this, &call](const CallBinding& checked_binding) {
+        loop_.post_task([this, &call, checked_binding] { finish_setup(call, checked_binding); });
+      });
     });
   }
 
+  void finish_setup(Call& call, Result<CallBinding> result) {
+    const auto handle_result = std::exchange(call.handle_result, nullptr);
+    if (call.is_deleted) return send_deletion(call.negotiation.get_request().name);
+    handle_result(std::move(result));
+  }
+
+  void send_deletion(const std::string& name) {
+    client_.send_command({{"command", "delete"}, {"call-id", name}, {"delete-delay", 0}}, Priority::normal,
+                         [this, name](const Reply&) { calls_.erase(name); });
+  }
+
+  net::EventLoop& loop_;
   NgClient client_;
+  std::string name_suffix_;
+  // Calls wait for this.
+  bool is_started_ = false;
   std::map<std::string, Call> calls_;
+  RecordingSpool spool_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> make_rtpengine_backend(const RtpengineConfig& config, net::EventLoop& loop) {
-  return std::make_unique<RtpengineBackend>(config, loop);
+std::unique_ptr<Backend> make_rtpengine_backend(const RtpengineConfig& config, Ipv4Address media_address,
+                                                net::EventLoop& loop) {
+  return std::make_unique<RtpengineBackend>(config, media_address, loop);
 }
 
 }  // namespace pomona::agent

@@ -1,6 +1,6 @@
 #include "agent/rtpengine_commands.hpp"
 
-#include "common/text.hpp"
+#include "agent/payload_mapping.hpp"
 #include "sdp/description.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -9,15 +9,9 @@ namespace {
 
 using boost::json::array;
 using boost::json::object;
-using sdp::list_codecs;
-using Codecs = std::vector<proto::Codec>;
 
-const proto::Codec* find_same_encoding(const auto& codecs, const proto::Codec& other) {
-  for (const proto::Codec& codec : codecs) {
-    if (sdp::has_same_encoding(codec, other)) return &codec;
-  }
-  return nullptr;
-}
+constexpr std::array kTags{"party0", "party1"};
+constexpr std::size_t kMaxFurtherOfferCount = 8;
 
 // Keeps a client's text from adding lines to the SDP.
 std::string_view get_first_line(std::string_view text) { return text.substr(0, text.find_first_of("\r\n")); }
@@ -27,74 +21,45 @@ std::string format_encoding(const proto::Codec& codec) {
                      codec.channel_count() > 1 ? fmt::format("/{}", codec.channel_count()) : "");
 }
 
-std::string format_description(const Party& party, const Codecs& codecs) {
-  std::string payload_types;
+// The fields are name, clock rate, channels, bit rate, ptime and fmtp. For an empty fmtp rtpengine would take its own
+// default, which for AMR is not the standard's.
+std::string format_transcoding_target(const proto::Codec& codec) {
+  const auto get_field = [](std::string_view text) { return text.substr(0, text.find_first_of("\r\n/")); };
+  std::string_view parameters = get_field(codec.format_parameters());
+  if (parameters.empty() && equals_ignoring_case(codec.name().substr(0, 3), "AMR")) parameters = "octet-align=0";
+  return fmt::format("{}/{}/{}/0{}{}", get_field(codec.name()), codec.clock_rate(), std::max(codec.channel_count(), 1U),
+                     parameters.empty() ? "" : "//", parameters);
+}
+
+// rtpengine gets to know telephone-event only where it must convert the events. Otherwise, if a stream starts with one,
+// as after a re-pin, version 10.5 withholds each later digit until 10 more event packets have arrived.
+std::string format_description(const Party& party, const EngineFormats& formats, bool is_transcoded) {
+  std::string payload_types = formats.empty() ? " 0" : "";
   std::string attributes;
-  for (const proto::Codec& codec : codecs) {
-    payload_types += fmt::format(" {}", codec.payload_type());
-    attributes += fmt::format("a=rtpmap:{} {}\r\n", codec.payload_type(), format_encoding(codec));
+  for (const auto& [codec, payload_type] : formats) {
+    payload_types += fmt::format(" {}", payload_type);
+    const char* prefix = !is_transcoded && is_telephone_event(codec) ? "x-" : "";
+    attributes += fmt::format("a=rtpmap:{} {}{}\r\n", payload_type, prefix, format_encoding(codec));
     if (const std::string_view parameters = get_first_line(codec.format_parameters()); !parameters.empty()) {
-      attributes += fmt::format("a=fmtp:{} {}\r\n", codec.payload_type(), parameters);
+      attributes += fmt::format("a=fmtp:{} {}\r\n", payload_type, parameters);
     }
   }
-  if (party.media.ptime_ms() != 0) attributes += fmt::format("a=ptime:{}\r\n", party.media.ptime_ms());
+  if (party.ptime_ms != 0) attributes += fmt::format("a=ptime:{}\r\n", party.ptime_ms);
   return fmt::format(
       "v=0\r\no=- 1 1 IN IP4 {0}\r\ns=-\r\nc=IN IP4 {0}\r\nt=0 0\r\nm=audio {1} RTP/AVP{2}\r\n{3}a=rtcp-mux\r\n",
       to_string(party.endpoint.address), party.endpoint.port, payload_types, attributes);
 }
 
-object make_negotiation(std::string_view name, const CallRequest& request, const Party& party, const Codecs& codecs) {
-  object command = make_command(name, request);
-  command["sdp"] = format_description(party, codecs);
-  // Without these, rtpengine latches onto whichever socket sends first, and forwards from any source.
-  command["flags"] = array{"asymmetric", "strict source", "trust address"};
-  command["ICE"] = "remove";
-  if (request.is_recorded) command["record call"] = "yes";
-  return command;
+Result<std::string> parse_recording_path(const object& reply) {
+  const boost::json::value* value = reply.if_contains("recordings");
+  if (const array* paths = value != nullptr ? value->if_array() : nullptr;
+      paths != nullptr && !paths->empty() && paths->front().is_string()) {
+    return std::string(paths->front().get_string());
+  }
+  return make_error("service.record: rtpengine does not record; set its recording-dir, and recording-method = pcap");
 }
 
 }  // namespace
-
-object make_command(std::string_view command, const CallRequest& request) {
-  return {{"command", command}, {"call-id", request.name}, {"from-tag", "party0"}};
-}
-
-object make_offer(const CallRequest& request) {
-  const auto& [offerer, answerer] = request.parties;
-  object command = make_negotiation("offer", request, offerer, list_codecs(offerer.media));
-  const bool can_pass_through = find_same_encoding(list_codecs(answerer.media), offerer.media.codec()) != nullptr &&
-                                find_same_encoding(list_codecs(offerer.media), answerer.media.codec()) != nullptr;
-  if (!can_pass_through) {
-    command["codec"] = object{{"transcode", array{format_encoding(answerer.media.codec())}},
-                              {"accept", array{offerer.media.codec().name()}}};
-  }
-  if (offerer.media.ptime_ms() != answerer.media.ptime_ms()) {
-    command["ptime"] = answerer.media.ptime_ms();
-    command["ptime-reverse"] = offerer.media.ptime_ms();
-  }
-  return command;
-}
-
-// The answer keeps the payload types of rtpengine's offer, which chooses its own for the codecs that it adds.
-Result<Answer> make_answer(const CallRequest& request, const proto::Media& offered) {
-  const Party& answerer = request.parties[1];
-  PartyBinding binding{to_endpoint(offered.endpoint())};
-  Codecs accepted;
-  for (const proto::Codec& codec : list_codecs(answerer.media)) {
-    const proto::Codec* match = find_same_encoding(offered.codecs(), codec);
-    if (match == nullptr || find_same_encoding(accepted, codec) != nullptr) continue;
-    accepted.push_back(*match);
-    binding.payload_types.push_back(
-        {static_cast<std::uint8_t>(codec.payload_type()), static_cast<std::uint8_t>(match->payload_type())});
-  }
-  if (std::ranges::none_of(accepted, sdp::is_voice_codec)) {
-    return make_error("rtpengine cannot transcode from {:?} to {:?}", request.parties[0].media.codec().name(),
-                      answerer.media.codec().name());
-  }
-  object command = make_negotiation("answer", request, answerer, accepted);
-  command["to-tag"] = "party1";
-  return Answer{std::move(command), std::move(binding)};
-}
 
 Result<proto::Media> parse_reply_media(const object& reply) {
   const boost::json::value* text = reply.if_contains("sdp");
@@ -103,6 +68,126 @@ Result<proto::Media> parse_reply_media(const object& reply) {
   if (!description) return tl::make_unexpected(description.error());
   if (sdp::is_disabled(description->audio)) return make_error("rtpengine disabled the audio stream");
   return description->audio;
+}
+
+Negotiation::Negotiation(CallRequest request)
+    : request_(std::move(request)), is_transcoded_(needs_transcoding(request_)) {
+  for (std::size_t index = 0; index < kPartyCount; ++index) {
+    binding_.parties[index].formats =
+        is_transcoded_ ? list_party_formats(request_.parties[index]) : list_sent_formats(request_);
+  }
+}
+
+object Negotiation::make_command() const {
+  const std::size_t sender_index = step_ == Step::answer ? 1 : get_offerer_index();
+  const std::size_t offerer_index = get_offerer_index();
+  object command{{"command", step_ == Step::answer ? "answer" : "offer"},
+                 {"call-id", request_.name},
+                 {"from-tag", kTags[offerer_index]},
+                 {"sdp", format_description(request_.parties[sender_index], binding_.parties[sender_index].formats,
+                                            is_transcoded_)},
+                 {"ICE", "remove"}};
+  if (step_ != Step::offer) command["to-tag"] = kTags[1 - offerer_index];
+  // With these, rtpengine accepts only the endpoint in the SDP. With `asymmetric`, versions from 11.3 would instead
+  // accept whichever source sends first.
+  command["flags"] = array{"endpoint-learning-off", "strict source", "trust address"};
+  if (request_.is_recorded) command["record call"] = "yes";
+  if (is_transcoded_ && step_ != Step::answer) add_transcoding_options(command);
+  return command;
+}
+
+Codecs Negotiation::list_exclusive_codecs(std::size_t party_index) const {
+  Codecs other_codecs;
+  for (const EngineFormat& format : binding_.parties[1 - party_index].formats) other_codecs.push_back(format.codec);
+  Codecs codecs;
+  for (const EngineFormat& format : binding_.parties[party_index].formats) {
+    if (is_voice_codec(format.codec) && !contains_encoding(other_codecs, format.codec)) codecs.push_back(format.codec);
+  }
+  return codecs;
+}
+
+void Negotiation::add_transcoding_options(object& command) const {
+  const std::size_t offerer_index = get_offerer_index();
+  array masked;
+  array added;
+  // rtpengine itself adds telephone-event and CN at the clock rates of these, if the offerer has them at any.
+  for (const proto::Codec& codec : list_exclusive_codecs(1 - offerer_index))
+    added.emplace_back(format_transcoding_target(codec));
+  for (const proto::Codec& codec : list_exclusive_codecs(offerer_index)) {
+    masked.emplace_back(format_encoding(codec));
+    // The reply then lists the codec only if rtpengine can encode it. The answer omits it.
+    if (step_ == Step::offer) added.emplace_back(format_transcoding_target(codec));
+  }
+  command["codec"] = object{{"mask", masked}, {"transcode", added}};
+  if (changes_ptime(request_)) {
+    command["ptime"] = request_.parties[1 - offerer_index].ptime_ms;
+    command["ptime-reverse"] = request_.parties[offerer_index].ptime_ms;
+  }
+}
+
+Result<> Negotiation::handle_reply(const object& reply) {
+  const Result<proto::Media> media = parse_reply_media(reply);
+  if (!media) return tl::make_unexpected(media.error());
+  const Step step = std::exchange(step_, Step::complete);
+  binding_.parties[step == Step::answer ? 0 : 1 - get_offerer_index()].endpoint = to_endpoint(media->endpoint());
+  if (step == Step::offer) {
+    step_ = Step::answer;
+    if (request_.is_recorded) {
+      binding_.recording_status =
+          parse_recording_path(reply).map([&](const auto& path) { binding_.recording_path = path; });
+    }
+  }
+  return is_transcoded_ ? handle_codecs(step, {media->codecs().begin(), media->codecs().end()}) : Result<>{};
+}
+
+Result<> Negotiation::handle_codecs(Step step, const Codecs& codecs) {
+  const auto is_listed = [&](const proto::Codec& codec) {
+    return is_voice_codec(codec) && contains_encoding(codecs, codec);
+  };
+  if (step == Step::answer)
+    return std::ranges::all_of(list_exclusive_codecs(0), is_listed) ? Result<>{} : start_further_offer();
+  if (const Codecs& accepted = request_.parties[0].accepted_codecs;
+      step == Step::offer && !accepted.empty() && std::ranges::none_of(accepted, is_listed)) {
+    return make_transcoding_error(0);
+  }
+  const std::size_t receiver_index = 1 - get_offerer_index();
+  const EngineFormats previous_formats = binding_.parties[receiver_index].formats;
+  return adopt_payload_types(receiver_index, codecs).and_then([&] {
+    constexpr auto kType = &EngineFormat::engine_payload_type;
+    const bool is_unchanged =
+        std::ranges::equal(previous_formats, binding_.parties[receiver_index].formats, {}, kType, kType);
+    return step == Step::offer || is_unchanged ? Result<>{} : start_further_offer();
+  });
+}
+
+Result<> Negotiation::start_further_offer() {
+  if (further_offer_count_++ == kMaxFurtherOfferCount) {
+    return make_error("rtpengine still renumbers the payload types after {} offers", kMaxFurtherOfferCount);
+  }
+  step_ = Step::further_offer;
+  return {};
+}
+
+Result<> Negotiation::adopt_payload_types(std::size_t party_index, const Codecs& offered) {
+  const Codecs& accepted = request_.parties[party_index].accepted_codecs;
+  bool has_voice_codec = false;
+  EngineFormats& formats = binding_.parties[party_index].formats;
+  for (const EngineFormat& format : std::exchange(formats, {})) {
+    const auto match = std::ranges::find_if(offered, std::bind_front(has_same_encoding, PayloadFormat(format.codec)));
+    if (match == offered.end()) continue;
+    formats.push_back({format.codec, static_cast<std::uint8_t>(match->payload_type() % kPayloadTypeCount)});
+    has_voice_codec |= is_voice_codec(format.codec) && (accepted.empty() || contains_encoding(accepted, format.codec));
+  }
+  return has_voice_codec ? Result<>{} : make_transcoding_error(party_index);
+}
+
+tl::unexpected<std::string> Negotiation::make_transcoding_error(std::size_t receiver_index) const {
+  const auto get_name = [&](std::size_t index) {
+    const EngineFormats formats = list_party_formats(request_.parties[index]);
+    return formats.empty() ? std::string() : formats[0].codec.name();
+  };
+  return make_error("rtpengine cannot transcode from {:?} to {:?}", get_name(1 - receiver_index),
+                    get_name(receiver_index));
 }
 
 }  // namespace pomona::agent

@@ -9,6 +9,7 @@
 
 #include "control/requests.hpp"
 #include "control/status.hpp"
+#include "failover/status.hpp"
 
 namespace pomona::api {
 
@@ -28,7 +29,7 @@ enum class Role : std::uint8_t {
   joining,
   standby,
   active,
-  // No running relay holds the rule table; see Backend::recover_group.
+  // Too few voters answer to elect an active; see Backend::recover_group.
   table_lost,
 };
 
@@ -48,6 +49,7 @@ struct RelayStatus {
   std::vector<std::string> joining;
   bool is_arbiter_reachable = false;
   control::Status control;
+  failover::QuorumStatus quorum;
 };
 
 class Backend : public CallBackend {
@@ -60,7 +62,7 @@ class Backend : public CallBackend {
   // Hands the active role to `successor`, or to the first standby. Outcomes: ok once this relay is no longer the
   // active, not_active, no_standby, or invalid if `successor` is not a listed standby.
   virtual void request_switchover(std::optional<RelayId> successor, ResponseHandler handler) = 0;
-  // Starts the group with an empty table under a higher epoch. Outcomes: ok, or conflict if a relay holds the table.
+  // Lets the group continue without its silent voters. Outcomes: ok, or conflict unless the role is table_lost.
   virtual void recover_group(ResponseHandler handler) = 0;
 };
 

@@ -20,6 +20,9 @@ namespace json = boost::json;
 constexpr std::size_t kMaxJsonDepth = 8;
 constexpr std::size_t kMaxPromptLength = 255;
 constexpr std::size_t kMaxEngineParametersLength = 1024;
+constexpr std::size_t kMaxFormatCount = 32;
+constexpr std::size_t kMaxCodecNameLength = 32;
+constexpr std::size_t kMaxFormatParametersLength = 256;
 
 // Indexed by the values of the corresponding fields.
 constexpr std::array<std::string_view, 3> kServiceNames = {"echo", "bridge", "prompt"};
@@ -40,9 +43,48 @@ Endpoint read_remote(const Field& field) {
   return remote.value_or(Endpoint{});
 }
 
+std::string read_format_parameters(const Field& field) {
+  if (!std::ranges::all_of(field.get_text(), absl::ascii_isprint)) field.reject_value("printable ASCII");
+  return field.read_string(kMaxFormatParametersLength);
+}
+
+proto::Codec read_format(const Field& object) {
+  object.check_keys({"name", "payload_type", "clock_rate", "channel_count", "format_parameters"});
+  proto::Codec codec;
+  if (const auto field = object.find_member("name", true)) {
+    const std::string name = field->read_string(kMaxCodecNameLength);
+    if (name.empty() || !std::ranges::all_of(name, absl::ascii_isgraph) || name.find('/') != std::string::npos) {
+      field->reject_value("an encoding name as in a=rtpmap, without a clock rate");
+    }
+    const sdp::CodecInfo* info = sdp::find_codec(name);
+    codec = sdp::to_proto(info != nullptr ? *info : sdp::CodecInfo{name});
+  }
+  const bool lacks_defaults = codec.clock_rate() == 0;
+  if (const auto field = object.find_member("payload_type", lacks_defaults)) {
+    codec.set_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
+  }
+  if (const auto field = object.find_member("clock_rate", lacks_defaults)) {
+    codec.set_clock_rate(field->read_integer(sdp::kMinClockRate, sdp::kMaxClockRate));
+  }
+  if (const auto field = object.find_member("channel_count")) {
+    codec.set_channel_count(field->read_integer(0, UINT8_MAX));
+  }
+  if (const auto field = object.find_member("format_parameters")) {
+    codec.set_format_parameters(read_format_parameters(*field));
+  }
+  return codec;
+}
+
+sdp::Codecs read_formats(const Field& array) {
+  sdp::Codecs codecs;
+  const int format_count = array.read_array_size(kMaxFormatCount, 0);
+  for (int index = 0; index < format_count; ++index) codecs.Add(read_format(array.get_element(index)));
+  return codecs;
+}
+
 void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
-  object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "ptime_ms", "direction",
-                     "rtcp_mux", "shares_endpoint"});
+  object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "format_parameters",
+                     "other_codecs", "sent_codecs", "ptime_ms", "direction", "rtcp_mux", "shares_endpoint"});
   if (is_new) {
     leg.set_ptime_ms(sdp::kDefaultPtimeMs);
     leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
@@ -67,6 +109,11 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   if (const auto field = object.find_member("dtmf_payload_type")) {
     leg.set_dtmf_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
   }
+  if (const auto field = object.find_member("format_parameters")) {
+    leg.mutable_codec()->set_format_parameters(read_format_parameters(*field));
+  }
+  if (const auto field = object.find_member("other_codecs")) *leg.mutable_other_codecs() = read_formats(*field);
+  if (const auto field = object.find_member("sent_codecs")) *leg.mutable_sent_codecs() = read_formats(*field);
   if (const auto field = object.find_member("ptime_ms")) {
     leg.set_ptime_ms(field->read_integer(sdp::kMinPtimeMs, sdp::kMaxPtimeMs));
   }
@@ -112,6 +159,18 @@ json::value format_endpoint(const proto::Endpoint& endpoint) {
   return endpoint.port() == 0 ? json::value() : json::value(to_string(to_endpoint(endpoint)));
 }
 
+json::array format_codecs(const sdp::Codecs& codecs) {
+  json::array array;
+  for (const proto::Codec& codec : codecs) {
+    array.push_back({{"name", codec.name()},
+                     {"payload_type", codec.payload_type()},
+                     {"clock_rate", codec.clock_rate()},
+                     {"channel_count", codec.channel_count()},
+                     {"format_parameters", codec.format_parameters()}});
+  }
+  return array;
+}
+
 void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, json::object& object) {
   object.reserve(16);
   object["remote"] = format_endpoint(leg.remote());
@@ -119,6 +178,9 @@ void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, jso
   object["codec"] = leg.codec().name();
   object["payload_type"] = leg.codec().payload_type();
   object["dtmf_payload_type"] = leg.dtmf_payload_type();
+  object["format_parameters"] = leg.codec().format_parameters();
+  object["other_codecs"] = format_codecs(leg.other_codecs());
+  object["sent_codecs"] = format_codecs(leg.sent_codecs());
   object["ptime_ms"] = leg.ptime_ms();
   object["direction"] = sdp::kDirectionNames.at(leg.direction());
   object["rtcp_mux"] = leg.rtcp_mux();
@@ -184,6 +246,11 @@ json::object format_call(const control::CallRecord& record) {
   if (call.has_request_order()) object["request_order"] = call.request_order();
   object["age_ms"] = record.age / 1ms;
   if (record.engine_error) object["engine_error"] = *record.engine_error;
+  if (call.service().record() || !record.recordings.empty()) {
+    json::array& parts = object["recordings"].emplace_array();
+    for (const auto& [engine_name, path] : record.recordings)
+      parts.push_back({{"engine", engine_name}, {"path", path}});
+  }
   return object;
 }
 

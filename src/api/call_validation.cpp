@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/payload_formats.hpp"
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::api {
@@ -22,6 +23,14 @@ Result<> validate_leg(const proto::Leg& leg, int index) {
   if (leg.dtmf_payload_type() != 0 && leg.dtmf_payload_type() == leg.codec().payload_type()) {
     return make_error("legs[{}].dtmf_payload_type: {} is also the codec's payload type", index,
                       leg.dtmf_payload_type());
+  }
+  for (const auto& [direction, field_name] :
+       {std::pair{LegDirection::to_sbc, "other_codecs"}, std::pair{LegDirection::from_sbc, "sent_codecs"}}) {
+    const PayloadFormats formats(leg, direction);
+    for (const PayloadFormat& format : formats) {
+      if (formats.find_payload_type(format.payload_type) == &format) continue;
+      return make_error("legs[{}].{}: payload type {} is used twice", index, field_name, format.payload_type);
+    }
   }
   return {};
 }

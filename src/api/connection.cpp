@@ -11,7 +11,7 @@ using ErrorCode = boost::system::error_code;
 // A DELETE waits for the drain interval, so 50,000 teardowns per second keep about 5,000 requests in flight.
 constexpr std::size_t kMaxRequestsInFlight = 8192;
 // No request is dispatched while this many bytes wait to be written. The bodies that HEAD omits count too, since this
-// also bounds the duration of one handler, which may run on the control thread.
+// also bounds the duration of one handler.
 constexpr std::size_t kMaxQueuedOutputSize = 64 << 10;
 constexpr std::size_t kMaxQueuedEventSize = 2 << 20;
 // Comments at this interval keep proxies from closing an idle event stream.
@@ -27,8 +27,9 @@ constexpr int kDeferredWakeupSize = 16 << 10;
 
 }  // namespace
 
-Connection::Connection(Socket socket, asio::ssl::context* tls_context, const Router& router, const ServerConfig& config)
-    : socket_(std::move(socket)), router_(router), config_(config) {
+Connection::Connection(Socket socket, asio::ssl::context* tls_context, const Router& router, const ServerConfig& config,
+                       std::function<bool()> admit_persistent)
+    : socket_(std::move(socket)), router_(router), config_(config), admit_persistent_(std::move(admit_persistent)) {
   if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
 }
 
@@ -52,7 +53,7 @@ void Connection::check_timeouts(TimePoint now) {
   } else if (state_ == State::streaming_events) {
     if (now - write_start_time_ > kEventKeepAliveInterval) send_events(": keep-alive\n\n");
   } else if (slots_.empty()) {
-    const bool may_idle = is_authenticated_ && state_ == State::serving && !reader_.has_partial_request();
+    const bool may_idle = is_persistent_ && state_ == State::serving && !reader_.has_partial_request();
     const Duration timeout = may_idle ? config_.idle_timeout : config_.transfer_timeout;
     if (now - std::max(read_start_time_, write_start_time_) > timeout) close();
   }
@@ -114,10 +115,13 @@ bool Connection::dispatch_request() {
   slots_.push_back({.keeps_alive = request->keep_alive(),
                     .omits_body = request->method() == http::verb::head,
                     .is_teardown = request->method() == http::verb::delete_});
-  if (!slots_.back().keeps_alive) state_ = State::closing;
   const Access access = router_.route_request(
       *request, std::bind_front(&Connection::store_response, shared_from_this(), sequence_number));
-  is_authenticated_ |= access != Access::anonymous;
+  if (access != Access::anonymous && !is_persistent_) {
+    is_persistent_ = admit_persistent_();
+    slots_.back().keeps_alive &= is_persistent_;
+  }
+  if (!slots_.back().keeps_alive) state_ = State::closing;
   reader_.start_request();
   return true;
 }

@@ -17,8 +17,10 @@ using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asi
 // per write as are ready. All methods run on the socket's thread.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  // `tls_context` is nullptr for plain HTTP.
-  Connection(Socket socket, boost::asio::ssl::context* tls_context, const Router& router, const ServerConfig& config);
+  // `tls_context` is nullptr for plain HTTP. `admit_persistent` is called at the first valid token; if it returns
+  // false, the connection closes after that request.
+  Connection(Socket socket, boost::asio::ssl::context* tls_context, const Router& router, const ServerConfig& config,
+             std::function<bool()> admit_persistent);
 
   void start();
   void close();
@@ -30,7 +32,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool is_open() const { return socket_.is_open(); }
   bool is_event_stream() const { return state_ == State::streaming_events; }
-  bool is_authenticated() const { return is_authenticated_; }
+  bool is_persistent() const { return is_persistent_; }
 
  private:
   // Consecutive requests overlap only if both are call_write or both are call_read.
@@ -67,6 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;
   const Router& router_;
   const ServerConfig& config_;
+  const std::function<bool()> admit_persistent_;
   RequestReader reader_;
   boost::asio::steady_timer read_timer_{socket_.get_executor()};
   State state_ = State::serving;
@@ -82,7 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Not empty while a write is in progress.
   std::string active_output_;
 
-  bool is_authenticated_ = false;
+  bool is_persistent_ = false;
   bool is_reading_ = false;
   bool is_read_deferred_ = false;
   // read_timer_ has expired, and no read has started since.

@@ -13,9 +13,9 @@ FrontEndLoop::FrontEndLoop() : completions_(&create_queue()) {}
 
 // Queues last until the process ends, because handlers may outlive their loop. With a shared_ptr instead, each handler
 // would need an allocation and a reference count, both of which move between cores.
-BatchQueue<FrontEndLoop::Completion>& FrontEndLoop::create_queue() {
+ContextQueue<FrontEndLoop::Completion>& FrontEndLoop::create_queue() {
   static std::mutex mutex;
-  static std::deque<BatchQueue<Completion>> queues;
+  static std::deque<ContextQueue<Completion>> queues;
   const std::lock_guard lock(mutex);
   // The queue needs no capacity of its own: the front ends bound their requests in flight.
   return queues.emplace_back(context_, SIZE_MAX, std::bind_front(&FrontEndLoop::run_handlers, this));
@@ -27,29 +27,12 @@ void FrontEndLoop::start_thread(const char* name) {
   thread_ = std::thread([this, name] {
     pthread_setname_np(pthread_self(), name);
     const auto work_guard = boost::asio::make_work_guard(context_);
-    std::unique_lock lock(handler_mutex_);
-    while (context_.run_one() != 0) {
-      while (resume_time_.load() > Clock::now()) resume_condition_.wait_until(lock, resume_time_.load());
-    }
+    context_.run();
   });
 }
 
-std::size_t FrontEndLoop::poll_handlers(TimePoint deadline) {
-  resume_time_.store(Clock::now() + kDelegationTimeout, std::memory_order_relaxed);
-  const std::unique_lock lock(handler_mutex_, std::try_to_lock);
-  std::size_t count = 0;
-  while (lock.owns_lock() && Clock::now() < deadline && context_.poll_one() != 0) ++count;
-  return count;
-}
-
-// The caller must not wait for handler_mutex_. So the thread can miss the notification, and then wakes by its timeout.
-void FrontEndLoop::resume_thread() {
-  resume_time_ = TimePoint{};
-  resume_condition_.notify_one();
-}
-
 void FrontEndLoop::stop_thread() {
-  completions_->close();
+  completions_->close_queue();
   context_.stop();
   if (thread_.joinable()) thread_.join();
   handlers_ = {};
@@ -58,7 +41,7 @@ void FrontEndLoop::stop_thread() {
 ResponseHandler FrontEndLoop::bind_handler(ResponseHandler handler) {
   const std::uint64_t handler_id = handlers_.insert_value(std::move(handler));
   return [completions = completions_, handler_id](control::Response response) {
-    completions->push({handler_id, std::move(response)});
+    completions->push_item({handler_id, std::move(response)});
   };
 }
 

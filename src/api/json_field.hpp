@@ -45,10 +45,12 @@ class Field {
     return std::nullopt;
   }
 
-  int read_array_size(std::size_t max_size) const {
+  int read_array_size(std::size_t max_size, std::size_t min_size = 1) const {
     const boost::json::array* array = value_.if_array();
-    if (array != nullptr && !array->empty() && array->size() <= max_size) return static_cast<int>(array->size());
-    reject_value(fmt::format("an array of 1 to {} elements", max_size));
+    if (array != nullptr && array->size() >= min_size && array->size() <= max_size) {
+      return static_cast<int>(array->size());
+    }
+    reject_value(fmt::format("an array of {} to {} elements", min_size, max_size));
     return 0;
   }
 

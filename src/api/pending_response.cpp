@@ -54,6 +54,8 @@ HttpResponse PendingResponse::format_failure(const control::Response& response) 
       return make_refusal("no_capacity", message);
     case no_ports:
       return make_refusal("no_ports", message);
+    case engine_refused:
+      return make_refusal("engine_refused", message);
     case overloaded:
       return make_refusal("overloaded", message);
     case ok:

@@ -1,7 +1,6 @@
 #include "api/server.hpp"
 
 #include <sodium.h>
-#include <sys/epoll.h>
 
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
@@ -10,7 +9,7 @@
 #include "api/connection.hpp"
 #include "api/status_json.hpp"
 #include "net/asio_address.hpp"
-#include "port/descriptor.hpp"
+#include "net/logging.hpp"
 
 namespace pomona::api {
 namespace {
@@ -20,6 +19,7 @@ using ErrorCode = boost::system::error_code;
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
 constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr std::size_t kMaxSurplusConnectionCount = 8;
 constexpr std::size_t kMaxQueuedEventCount = 16384;
 
 std::shared_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config) {
@@ -58,18 +58,19 @@ class ServerThread {
   FrontEndLoop& get_loop() { return loop_; }
   asio::io_context& get_context() { return loop_.get_context(); }
 
-  // Each thread has an equal share of the connection limit. Beyond it, closes the oldest connection that has shown no
-  // token, so that anonymous clients cannot lock out the others. That is the new connection if all others are
-  // authenticated.
+  // Each thread has an equal share of the connection limit. The limit counts persistent connections, which have
+  // shown a token. A few others always fit, so a health check is answered. The oldest of them makes room for a new one.
   void add_connection(Socket socket) {
     remove_closed_connections();
-    const auto connection = connections_.emplace_back(
-        std::make_shared<Connection>(std::move(socket), settings_.tls_context.get(), router_, settings_.config));
-    connection->start();
-    if (connections_.size() > std::max(1U, settings_.config.max_connection_count / thread_count_)) {
-      (*std::ranges::find_if_not(connections_, &Connection::is_authenticated))->close();
-      remove_closed_connections();
+    const std::size_t limit = std::max(1U, settings_.config.max_connection_count / thread_count_);
+    if (connections_.size() >= limit + kMaxSurplusConnectionCount) {
+      const auto evicted = std::ranges::find_if_not(connections_, &Connection::is_persistent);
+      if (evicted != connections_.end()) (*evicted)->close();
     }
+    connections_
+        .emplace_back(std::make_shared<Connection>(std::move(socket), settings_.tls_context.get(), router_,
+                                                   settings_.config, [this, limit] { return admit_persistent(limit); }))
+        ->start();
   }
 
   void update_settings(const Settings& settings) {
@@ -88,6 +89,15 @@ class ServerThread {
   }
 
  private:
+  bool admit_persistent(std::size_t limit) {
+    const auto is_counted = [](const auto& connection) { return connection->is_open() && connection->is_persistent(); };
+    if (std::cmp_less(std::ranges::count_if(connections_, is_counted), limit)) return true;
+    if (limit_log_throttle_.try_acquire()) {
+      spdlog::warn("event=api_connection_limit max_connections={}", settings_.config.max_connection_count);
+    }
+    return false;
+  }
+
   void remove_closed_connections() { std::erase_if(connections_, std::not_fn(&Connection::is_open)); }
 
   // One periodic scan costs less than a timer operation per request.
@@ -108,6 +118,7 @@ class ServerThread {
   asio::steady_timer timer_{loop_.get_context()};
   // In the order accepted.
   std::vector<std::shared_ptr<Connection>> connections_;
+  net::LogThrottle limit_log_throttle_;
 };
 
 std::deque<ServerThread> make_threads(Backend& backend, const FailoverHistory& failovers, const Settings& settings) {
@@ -154,24 +165,7 @@ class Server::Implementation {
   void publish_event(control::Event event) {
     TimedEvent timed_event{std::chrono::system_clock::now(), std::move(event)};
     failovers_.record_event(timed_event);
-    if (!events_.push(std::move(timed_event))) ++dropped_event_count_;
-  }
-
-  std::size_t poll_handlers(TimePoint deadline) {
-    std::size_t count = 0;
-    for (ServerThread& thread : threads_) count += thread.get_loop().poll_handlers(deadline);
-    return count;
-  }
-
-  int get_event_descriptor() const { return connection_epoll_.get(); }
-
-  void clear_events() const {
-    std::array<epoll_event, 64> events{};
-    epoll_wait(connection_epoll_.get(), events.data(), events.size(), 0);
-  }
-
-  void resume_threads() {
-    for (ServerThread& thread : threads_) thread.get_loop().resume_thread();
+    if (!events_.push_item(std::move(timed_event))) ++dropped_event_count_;
   }
 
  private:
@@ -182,9 +176,6 @@ class Server::Implementation {
         accept_timer_.expires_after(kAcceptRetryDelay);
         return accept_timer_.async_wait([this](ErrorCode /*error*/) { accept_connection(); });
       }
-      // If this fails, the periodic calls of poll_handlers serve the connection.
-      epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET};
-      epoll_ctl(connection_epoll_.get(), EPOLL_CTL_ADD, socket.native_handle(), &event);
       asio::post(thread.get_context(),
                  [&thread, socket = std::move(socket)]() mutable { thread.add_connection(std::move(socket)); });
       accept_connection();
@@ -205,7 +196,6 @@ class Server::Implementation {
     }
   }
 
-  const port::Descriptor connection_epoll_ = port::create_epoll();
   FailoverHistory failovers_;
   std::deque<ServerThread> threads_;
   // Accepts connections and formats events. Destroyed before threads_, whose socket its pending accept owns.
@@ -214,8 +204,8 @@ class Server::Implementation {
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   asio::steady_timer accept_timer_{loop_.get_context()};
   std::size_t accept_count_ = 0;
-  BatchQueue<TimedEvent> events_{loop_.get_context(), kMaxQueuedEventCount,
-                                 std::bind_front(&Implementation::broadcast_events, this)};
+  ContextQueue<TimedEvent> events_{loop_.get_context(), kMaxQueuedEventCount,
+                                   std::bind_front(&Implementation::broadcast_events, this)};
   std::atomic<std::uint64_t> dropped_event_count_ = 0;
 };
 
@@ -227,14 +217,6 @@ Server::~Server() = default;
 std::uint16_t Server::get_port() const { return implementation_->get_port(); }
 
 void Server::publish_event(control::Event event) { implementation_->publish_event(std::move(event)); }
-
-std::size_t Server::poll_handlers(TimePoint deadline) { return implementation_->poll_handlers(deadline); }
-
-int Server::get_event_descriptor() const { return implementation_->get_event_descriptor(); }
-
-void Server::clear_events() { implementation_->clear_events(); }
-
-void Server::resume_threads() { implementation_->resume_threads(); }
 
 void Server::update_config(const ServerConfig& config) { implementation_->update_settings(Settings(config)); }
 

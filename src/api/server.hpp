@@ -22,15 +22,6 @@ class Server {
   // constructor does, and then changes nothing.
   void update_config(const ServerConfig& config);
 
-  // Runs ready handlers on the calling thread, and starts none after `deadline`. Returns their number. The server's
-  // threads sleep while the calls continue. Call it after responses, after events and every few milliseconds.
-  std::size_t poll_handlers(TimePoint deadline);
-  // Ends that sleep at once, instead of after FrontEndLoop::kDelegationTimeout.
-  void resume_threads();
-  // Returns a descriptor that is readable if a connection has had an I/O event since clear_events.
-  int get_event_descriptor() const;
-  void clear_events();
-
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

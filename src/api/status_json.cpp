@@ -25,6 +25,22 @@ json::object format_counters(const control::Counters& counters) {
           {"takeover_count", counters.takeover_count}};
 }
 
+json::object format_voter(const failover::VoterStatus& voter) {
+  return {{"name", voter.name},
+          {"state", to_string(voter.stage)},
+          {"control_reachable", voter.is_control_reachable},
+          {"media_reachable", voter.is_media_reachable},
+          {"round_trip_ms", to_milliseconds(std::chrono::round<std::chrono::microseconds>(voter.round_trip))}};
+}
+
+json::object format_quorum(const failover::QuorumStatus& quorum) {
+  json::object survives;
+  for (const auto& [failure, is_survived] : quorum.list_survived_failures()) survives[failure] = is_survived;
+  return {{"has_quorum", quorum.has_quorum},
+          {"tolerated_voter_failures", quorum.tolerated_voter_failure_count},
+          {"survives", std::move(survives)}};
+}
+
 }  // namespace
 
 std::string_view get_role_name(Role role) {
@@ -60,6 +76,8 @@ std::string_view get_event_type_name(control::Event::Type type) {
       return "call_detached";
     case call_failed:
       return "call_failed";
+    case merge:
+      return "merge";
     case call_unpinned:
       return "call_unpinned";
   }
@@ -110,6 +128,8 @@ json::object format_status(const RelayStatus& status, const std::vector<TimedEve
           {"standbys", format_array(status.standbys, std::identity())},
           {"joining", format_array(status.joining, std::identity())},
           {"arbiter_reachable", status.is_arbiter_reachable},
+          {"voters", format_array(status.quorum.voters, format_voter)},
+          {"quorum", format_quorum(status.quorum)},
           {"engines", format_array(status.control.engines, format_engine)},
           {"counters", format_counters(status.control.counters)},
           {"failovers", format_array(failovers, format_event)}};

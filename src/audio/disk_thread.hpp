@@ -23,6 +23,9 @@ class DiskThread {
     return true;
   }
 
+  // Queues the next step of the running task, which a full queue does not drop.
+  void post_continuation(std::function<void()> task) { loop_.post_task(std::move(task)); }
+
  private:
   net::EventLoop loop_;
   std::atomic<std::size_t> queued_task_count_ = 0;

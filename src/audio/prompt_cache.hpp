@@ -1,31 +1,26 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
-#include <mutex>
 #include <stop_token>
 
-#include "audio/audio_codec.hpp"
-#include "common/result.hpp"
+#include "audio/prompt_file.hpp"
 
 namespace pomona::audio {
 
-using SharedSamples = std::shared_ptr<const Samples>;
+using SharedFile = std::shared_ptr<PromptFile>;
 
-// Reads the file `name` in `directory`, at any sample rate and channel count. `name` may not name another directory.
-Result<Samples> load_prompt(const std::filesystem::path& directory, const std::string& name);
-
-// Shares the samples of a file for as long as something holds them and the file is unchanged. Its functions may be
-// called from several threads at once. All but get_loaded_samples wait for the disk.
+// Shares a file for as long as something holds it and it is unchanged on disk. Its functions may be called from several
+// threads at once. All but get_open_file wait for the disk.
 class PromptCache {
  public:
   explicit PromptCache(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  Result<SharedSamples> get_samples(const std::string& name);
-  // Returns the latest result of get_samples if something still holds it, and otherwise null.
-  SharedSamples get_loaded_samples(const std::string& name);
-  // Returns the samples of the largest files, which are the slowest to load, until they take `max_size` bytes or more.
-  std::vector<SharedSamples> get_largest_files(std::size_t max_size, const std::stop_token& stop_token);
+  // The caller decodes the remaining blocks.
+  Result<SharedFile> open_file(const std::string& name);
+  // Returns the latest result of open_file if something still holds it, and otherwise null.
+  SharedFile get_open_file(const std::string& name);
+  // Decodes and returns the largest files, which are the slowest to load, until they take `max_size` bytes or more.
+  std::vector<SharedFile> load_largest_files(std::size_t max_size, const std::stop_token& stop_token);
 
  private:
   // The inode, the size, and the status change time in seconds and nanoseconds.
@@ -33,10 +28,10 @@ class PromptCache {
 
   struct Entry {
     FileVersion version;
-    std::weak_ptr<const Samples> samples;
+    std::weak_ptr<PromptFile> file;
   };
 
-  SharedSamples find_samples(const std::string& name, const FileVersion& version);
+  SharedFile find_file(const std::string& name, const FileVersion& version);
 
   std::filesystem::path directory_;
   std::mutex mutex_;

@@ -7,11 +7,9 @@ namespace pomona::audio {
 
 struct Prompt {
   TimePoint request_time;
-  // The members below may be read once this is set.
-  std::atomic<bool> is_loaded = false;
-  SharedSamples samples;
-  // Set if the file cannot be loaded. `samples` is then null.
-  std::optional<std::string> error;
+  // `file` may be read once this is set.
+  std::atomic<bool> is_ready = false;
+  Result<SharedFile> file;
 };
 
 // Loads prompts in the background, and shares each among the calls that are playing it.
@@ -23,14 +21,13 @@ class PromptLibrary {
   // Waits until those files are loaded.
   PromptLibrary(const std::filesystem::path& directory, DiskThread& disk_thread);
 
-  // An empty `name` selects the built-in 440 Hz tone. A file is checked for changes at most once per second.
+  // A file is checked for changes at most once per second.
   std::shared_ptr<const Prompt> get_prompt(const std::string& name, TimePoint now);
 
  private:
   // Shared with the tasks of `disk_thread_`.
   std::shared_ptr<PromptCache> cache_;
   DiskThread& disk_thread_;
-  std::shared_ptr<Prompt> tone_ = std::make_shared<Prompt>();
   std::map<std::string, std::weak_ptr<Prompt>> prompts_;
   std::jthread preload_thread_;
 };

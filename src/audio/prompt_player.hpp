@@ -8,7 +8,8 @@ namespace pomona::audio {
 // Returns the number of samples in one packet of `leg`.
 std::size_t count_packet_samples(const proto::Leg& leg);
 
-// Divides a service's prompt into frames, paced as if it had been playing since `start_time`.
+// Divides a service's prompt into frames, paced as if it had been playing since `start_time`. A service that names
+// no file plays an endless 440 Hz tone.
 class PromptPlayer {
  public:
   struct Frame {
@@ -21,18 +22,18 @@ class PromptPlayer {
 
   // Returns the next frame if it is due. The last one is padded with silence.
   std::optional<Frame> take_due_frame(std::size_t sample_count, TimePoint now);
-  // If the prompt cannot be loaded, returns the cause and retries once per second, the interval of a SessionFailure.
-  std::optional<std::string> take_due_error(TimePoint now);
+  // Returns whether the prompt can be played, or nothing while it is being opened. Retries a failure once per second.
+  std::optional<Result<>> poll_status(TimePoint now);
 
  private:
   PromptLibrary* library_;
   std::string name_;
+  // Null for the tone.
   std::shared_ptr<const Prompt> prompt_;
   bool is_looping_;
   TimePoint start_time_;
   // In samples since `start_time_`, over all repetitions.
   std::int64_t position_;
-  TimePoint next_error_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::audio

@@ -7,6 +7,8 @@
 #include "guard/guard_config.hpp"
 #include "relay/command.hpp"
 #include "relay/relay_config.hpp"
+#include "witness/command.hpp"
+#include "witness/config.hpp"
 
 namespace pomona {
 namespace {
@@ -16,6 +18,7 @@ std::string detect_config_type(const std::string& text) {
   std::string type = "relay";
   std::ignore = config::visit_text(text, "", [&](const config::Table& root) {
     if (root.contains("interfaces")) type = "guard";
+    if (root.contains("witness") && !root.contains("id")) type = "witness";
     if (root.contains("capacity") || root.contains("rtpengine")) type = "agent";
   });
   return type;
@@ -25,6 +28,7 @@ void check_config(const std::string& path, std::string type) {
   const Result<> result = config::load_file(path).and_then([&](const std::string& text) {
     if (type.empty()) type = detect_config_type(text);
     if (type == "guard") return config::visit_text(text, path, guard::read_guard_config);
+    if (type == "witness") return config::visit_text(text, path, witness::read_config);
     if (type == "agent") return config::visit_text(text, path, agent::read_config);
     return relay::parse_relay_config(text, path).map([](const relay::RelayConfig&) {});
   });
@@ -37,7 +41,7 @@ void add_check_config_command(CLI::App& app) {
   const CLI::Option* file =
       command->add_option("file,-c,--config", "Configuration file")->type_name("FILE")->required();
   const CLI::Option* type = command->add_option("--type", "What the file configures; by default, its keys decide")
-                                ->check(CLI::IsMember({"relay", "agent", "guard"}));
+                                ->check(CLI::IsMember({"relay", "agent", "guard", "witness"}));
   command->callback([file, type] { check_config(file->as<std::string>(), type->as<std::string>()); });
 }
 
@@ -68,6 +72,7 @@ int main(int argc, char** argv) {
   pomona::relay::add_relay_command(app);
   pomona::guard::add_guard_command(app);
   pomona::agent::add_agent_command(app);
+  pomona::witness::add_witness_command(app);
   pomona::ctl::add_ctl_command(app);
   pomona::add_check_config_command(app);
   app.require_subcommand(1);

@@ -11,7 +11,7 @@ using Clock = std::chrono::steady_clock;
 using TimePoint = Clock::time_point;
 using Duration = Clock::duration;
 
-// Time since the group started with an empty table. It continues across takeovers.
+// A monotonic time that a group's relays share. It starts from the first active's wall clock.
 using GroupTime = std::chrono::microseconds;
 
 // Converts local time to group time. The active defines the origin; followers track it through heartbeats.

@@ -279,13 +279,16 @@ Result<std::string> load_trimmed_file(const std::filesystem::path& path) {
       [](std::string_view content) { return std::string(trim_whitespace(skip_byte_order_mark(content))); });
 }
 
-std::string read_cluster_secret(const Table& table) {
-  std::string secret = table.get_file_content("secret_file", kRequired);
-  if (secret.size() < kMinSecretSize) {
-    table.report_error("secret_file", fmt::format("expected a secret of at least {} characters, got {}", kMinSecretSize,
-                                                  secret.size()));
+ClusterSecret read_cluster_secret(const Table& table) {
+  std::vector<std::string> values;
+  for (const char* key : {"secret_file", "accepted_secret_file"}) {
+    if (!values.empty() && !table.contains(key)) break;
+    const std::size_t size = values.emplace_back(table.get_file_content(key, kRequired)).size();
+    if (size < kMinSecretSize) {
+      table.report_error(key, fmt::format("expected a secret of at least {} characters, got {}", kMinSecretSize, size));
+    }
   }
-  return secret;
+  return ClusterSecret(std::move(values));
 }
 
 }  // namespace pomona::config

@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/cluster_secret.hpp"
 #include "common/result.hpp"
 #include "common/time.hpp"
 
@@ -161,7 +162,8 @@ auto read_file(const std::filesystem::path& path, Reader reader) {
   return load_file(path).and_then([&](const std::string& text) { return read_text(text, path, reader); });
 }
 
-// Reads the cluster secret from the file that the key `secret_file` names. It must have at least 16 characters.
-std::string read_cluster_secret(const Table& table);
+// Reads the cluster secret from the files that `secret_file` and the optional `accepted_secret_file` name. Each must
+// have at least 16 characters.
+ClusterSecret read_cluster_secret(const Table& table);
 
 }  // namespace pomona::config

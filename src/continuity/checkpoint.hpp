@@ -12,11 +12,13 @@ namespace pomona::continuity {
 using StreamTime = std::chrono::milliseconds;
 
 // No packet is sent further ahead of a checkpoint's prediction than this.
-inline constexpr std::int32_t kSequenceBand = 512;
-inline constexpr std::int32_t kProvisionalSequenceBand = 64;
-inline constexpr StreamTime kTimestampBand = 120ms;
-// Nor is audio sent further behind it than this. A start above the band then stays within 500 ms of elapsed time.
+inline constexpr std::int32_t kSequenceWindow = 512;
+inline constexpr std::int32_t kProvisionalSequenceWindow = 64;
+inline constexpr StreamTime kTimestampWindow = 120ms;
+// Nor is audio sent further behind it than this. A start above the window then stays within 500 ms of elapsed time.
 inline constexpr StreamTime kMaxTimestampLag = 300ms;
+// Bound on the difference between two relays' group clocks.
+inline constexpr StreamTime kClockErrorMargin = 50ms;
 
 // Returns `left - right` in serial number arithmetic (RFC 1982).
 constexpr std::int32_t subtract_serial(std::uint32_t left, std::uint32_t right) {
@@ -41,6 +43,23 @@ constexpr StreamTime to_stream_time(std::int64_t ticks, std::uint32_t clock_rate
   return StreamTime{ticks * 1000 / clock_rate};
 }
 
+// A group time in four bytes. Differences are right up to 24 days.
+class ShortTime {
+ public:
+  constexpr ShortTime() = default;
+  constexpr ShortTime(StreamTime time) : milliseconds_(static_cast<std::uint32_t>(time.count())) {}
+
+  constexpr StreamTime extend_near(StreamTime reference) const { return reference + (*this - reference); }
+
+  friend constexpr StreamTime operator-(ShortTime left, ShortTime right) {
+    return StreamTime{subtract_serial(left.milliseconds_, right.milliseconds_)};
+  }
+  bool operator==(const ShortTime&) const = default;
+
+ private:
+  std::uint32_t milliseconds_ = 0;
+};
+
 // A stream's output position at `time`, and how fast it moves. Sequence numbers are extended to 32 bits.
 struct Checkpoint {
   StreamTime time{};
@@ -64,6 +83,10 @@ struct Checkpoint {
 
   StreamTime get_timestamp_lead(std::uint32_t value, StreamTime now) const {
     return to_stream_time(subtract_serial(value, predict_timestamp(now)), clock_rate);
+  }
+
+  bool has_same_clock(const Checkpoint& other) const {
+    return clock_rate == other.clock_rate && predict_timestamp(other.time) == other.timestamp;
   }
 
   bool operator==(const Checkpoint&) const = default;

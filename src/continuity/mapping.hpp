@@ -5,7 +5,7 @@
 
 #include "common/encoded_mapping.hpp"
 #include "common/identifiers.hpp"
-#include "continuity/checkpoint.hpp"
+#include "continuity/position.hpp"
 
 namespace pomona::continuity {
 
@@ -17,50 +17,96 @@ struct Anchor {
   Ssrc source_ssrc{};
   // The source that this one replaced under the same pin; equal to `source_ssrc` if there was none.
   Ssrc previous_ssrc{};
-  // Output sequence number of the source's first packet.
+  // Output values of the source's first packet.
   std::uint32_t first_sequence = 0;
+  std::uint32_t first_timestamp = 0;
   std::uint32_t timestamp_offset = 0;
   // An upper bound: the active that reserved sequence numbers for inserted events uses less until they are spent.
   std::uint16_t sequence_offset = 0;
+  // Of the first packet.
+  std::uint16_t first_input_sequence = 0;
+  std::uint8_t payload_type = 0;
+
+  // After hours, first_timestamp is too far behind to compare.
+  bool starts_after(std::uint32_t timestamp, StreamTime now) const {
+    return now - time < 1h && subtract_serial(timestamp, first_timestamp) < 0;
+  }
 
   bool operator==(const Anchor&) const = default;
 };
 
-// Fixes the output timestamp of one RFC 4733 event that the Anchor does not map.
-struct DigitAnchor {
+// What the packets of one RFC 4733 event from one source have in common.
+struct DigitKey {
   Ssrc source_ssrc{};
   std::uint32_t input_timestamp = 0;
+  std::uint8_t code = 0;
+
+  bool operator==(const DigitKey&) const = default;
+};
+
+// Fixes the output timestamp of one event that the Anchor does not map.
+struct DigitAnchor {
+  DigitKey key;
   std::uint32_t output_timestamp = 0;
 
   bool operator==(const DigitAnchor&) const = default;
 };
 
-enum class Band : std::uint8_t {
+enum class Window : std::uint8_t {
   full,
-  // No timestamp above the checkpoint's is sent. This applies from a start above an inherited band until the first
-  // audio packet, so that further takeovers in between do not each add a band to the step that the SBC sees.
+  // No timestamp above the checkpoint's is sent. This applies from a start above an inherited window until the first
+  // audio packet, so that further takeovers in between do not each add a window to the step that the SBC sees.
+  // It also applies from a change of the clock rate.
   provisional,
+};
+
+// Whose clock the output timestamps follow.
+enum class Timing : std::uint8_t {
+  source,
+  // The source's clock does not follow real time. The active changes the offsets without a commit, so its
+  // successor starts above the inherited position.
+  relay,
 };
 
 struct Mapping {
   // The attribute lets the next members use the anchor's padding.
   [[no_unique_address]] Anchor anchor;
-  Band band = Band::full;
+  Window window = Window::full;
+  Timing timing = Timing::source;
+  // Differs between successive mappings of a slot.
+  std::uint16_t revision = 0;
+  // The rate at which the sequence limit of a Position grows.
+  std::uint16_t max_packets_per_second = 0;
   // Output sequence number of the stream's first packet.
   std::uint32_t initial_sequence = 0;
-  Checkpoint checkpoint;
+  // Later packets must have higher values, apart from the timestamps of events.
+  RtpCounters passed;
+  // The epoch whose active reported `position` along with this mapping; 0 if it reported none.
+  Epoch position_epoch{};
+  Position position;
   std::optional<DigitAnchor> digit;
+  Checkpoint checkpoint;
 
-  bool is_provisional() const { return band == Band::provisional; }
-  std::int32_t get_sequence_band() const { return is_provisional() ? kProvisionalSequenceBand : kSequenceBand; }
+  bool is_provisional() const { return window == Window::provisional; }
+  std::int32_t get_sequence_window() const { return is_provisional() ? kProvisionalSequenceWindow : kSequenceWindow; }
 
   bool permits_timestamp(std::uint32_t timestamp, StreamTime now) const {
     return is_provisional() ? subtract_serial(timestamp, checkpoint.timestamp) <= 0
-                            : checkpoint.get_timestamp_lead(timestamp, now) < kTimestampBand;
+                            : checkpoint.get_timestamp_lead(timestamp, now) < kTimestampWindow;
   }
 
-  bool permits_packet(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const {
-    return checkpoint.get_sequence_lead(sequence, now) < get_sequence_band() && permits_timestamp(timestamp, now);
+  bool permits_packet(RtpCounters counters, StreamTime now) const {
+    return checkpoint.get_sequence_lead(counters.sequence, now) < get_sequence_window() &&
+           permits_timestamp(counters.timestamp, now);
+  }
+
+  std::uint32_t estimate_packet_count(StreamTime now) const {
+    return checkpoint.predict_sequence(now) - initial_sequence;
+  }
+
+  // For a position that was reported under this mapping.
+  std::optional<RtpCounters> find_limits(const Position& reported, StreamTime now) const {
+    return reported.find_limits(max_packets_per_second, checkpoint.clock_rate, now);
   }
 
   bool operator==(const Mapping&) const = default;

@@ -7,13 +7,6 @@ namespace {
 
 // After a source change, packets of the previous source are taken for reordered ones for this long.
 constexpr StreamTime kSourceOverlap = 200ms;
-// The second packet of a restarted source may follow the first by this many sequence numbers.
-constexpr std::uint16_t kMaxConfirmationStep = 8;
-// A lag persists if it has not shrunk by more than the tolerance within the duration.
-constexpr StreamTime kLagTolerance = 10ms;
-constexpr StreamTime kMinLagDuration = 35ms;
-// No RTP payload type has this value.
-constexpr std::uint8_t kNoPayloadType = 0xff;
 
 // A reservation for inserted events changes the sequence offset, but not the anchor.
 bool is_same_anchor(Anchor left, const Anchor& right) {
@@ -25,48 +18,61 @@ bool is_same_anchor(Anchor left, const Anchor& right) {
 
 void Stream::set_parameters(const StreamParameters& parameters) {
   if (parameters.pin_token != parameters_.pin_token) {
-    local_.is_digit_of_earlier_pin = true;
-    local_.split_digit = {};
-    local_.proposal.reset();
-    local_.is_blocked = false;
-    hot_.has_unsent_proposal = false;
+    local_.digits.end_source();
+    local_.sequencer.end_source();
+    clear_proposal();
   }
-  check_invariant(parameters.clock_rate != 0 && parameters.ptime_ms != 0, "clock_rate and ptime_ms are positive");
+  check_invariant(parameters.payload_types.get_default_clock_rate() != 0 && parameters.ptime_ms != 0,
+                  "the default clock rate and ptime_ms are positive");
   parameters_ = parameters;
-  hot_.event_payload_type = parameters.dtmf_payload_type != 0 ? parameters.dtmf_payload_type : kNoPayloadType;
   disable_fast_path();
 }
 
 void Stream::install_mapping(const Mapping& mapping) {
+  // A repeated proposal can commit twice.
+  if (mapping == mapping_) return;
   if (mapping == local_.proposal) {
-    local_.proposal.reset();
-    local_.is_blocked = false;
-    hot_.has_unsent_proposal = false;
-  } else if (!local_.proposal && (!mapping_ || local_.is_position_inherited)) {
-    // This relay has sent nothing, so the position must be derived from `mapping`.
-    local_.epoch = Epoch{};
+    clear_proposal();
+  } else {
+    received_position_ = mapping.position;
+    received_epoch_ = mapping.position_epoch;
+    has_received_limits_ = received_epoch_ != Epoch{};
+    // If this relay has sent nothing, the position must be derived from `mapping`.
+    if (!local_.proposal && (!mapping_ || local_.is_position_inherited)) local_.epoch = Epoch{};
   }
   if (!mapping_ || !is_same_anchor(mapping_->anchor, mapping.anchor)) {
     hot_.sequence_offset = mapping.anchor.sequence_offset;
+    hot_.timestamp_offset = mapping.anchor.timestamp_offset;
   }
+  if (!mapping_ || !mapping_->checkpoint.has_same_clock(mapping.checkpoint)) local_.peak_lead = {};
+  local_.positions = {};
+  if (mapping.position_epoch != Epoch{}) local_.positions.add_position(mapping.position);
   mapping_ = mapping;
+  passed_ = mapping.passed;
+  has_final_report_ = false;
+  revision_ = mapping.revision;
   disable_fast_path();
 }
 
 std::optional<Mapping> Stream::take_proposal(const Context& context) {
   enter_epoch(context);
-  return std::exchange(hot_.has_unsent_proposal, false) ? local_.proposal : std::nullopt;
+  if (!local_.has_unsent_proposal) return std::nullopt;
+  local_.has_unsent_proposal = false;
+  return local_.proposal;
 }
 
-bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, Epoch epoch) const {
+bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, const Context& context) const {
+  // A successor that has the position can tell a longer step back from a restart.
+  const std::int32_t max_distance = context.reports_positions ? kMaxNeighborDistance : kMaxMisorder;
   const auto is_behind = [&](std::uint16_t sequence_offset) {
-    return static_cast<std::uint16_t>(hot_.highest_sequence - header.sequence_number - sequence_offset) < kMaxMisorder;
+    return static_cast<std::uint16_t>(hot_.highest_sequence - header.sequence_number - sequence_offset) < max_distance;
   };
   // A steady stream needs only its hot state.
-  if (has_fast_path() && hot_.epoch == static_cast<std::uint16_t>(epoch)) {
-    return header.ssrc == hot_.source_ssrc && is_behind(hot_.sequence_offset);
+  if (hot_.sequence_limit != static_cast<std::uint16_t>(hot_.highest_sequence) &&
+      hot_.epoch == static_cast<std::uint16_t>(context.epoch)) {
+    return header.ssrc == Ssrc{hot_.source_ssrc} && is_behind(hot_.sequence_offset);
   }
-  if (local_.epoch != epoch || local_.is_position_inherited) return false;
+  if (local_.epoch != context.epoch || local_.is_position_inherited) return false;
   if (is_current_source(header.ssrc)) return is_behind(hot_.sequence_offset);
   // start_source may have sent the first packet of the pending anchor.
   return local_.proposal && local_.proposal->anchor.source_ssrc == header.ssrc &&
@@ -78,10 +84,10 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
   enter_epoch(context);
   if (!is_anchored()) return std::nullopt;
   const Anchor& anchor = mapping_->anchor;
-  const bool has_counts = !local_.is_position_inherited;
+  const bool has_counts = !local_.lacks_octet_count;
   return SourceView{.ssrc = anchor.source_ssrc,
                     .sequence_offset = hot_.sequence_offset,
-                    .timestamp_offset = anchor.timestamp_offset,
+                    .timestamp_offset = hot_.timestamp_offset,
                     .first_sequence = anchor.first_sequence,
                     .highest_sequence = hot_.highest_sequence,
                     .is_first_source = anchor.first_sequence == mapping_->initial_sequence,
@@ -89,82 +95,40 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
                     .octet_count = has_counts ? hot_.octet_count : 0};
 }
 
-Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payload, const Context& context) {
+Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payload, StreamTime arrival_time,
+                                           const Context& context) {
   enter_epoch(context);
   if (local_.is_blocked) return Verdict::hold;
-  if (is_previous_source(header.ssrc) && context.now - mapping_->anchor.time < kSourceOverlap) {
+  const auto [clock_rate, is_event] = parameters_.payload_types.get_class(header.payload_type);
+  if (!is_event && is_previous_source(header.ssrc) && arrival_time - mapping_->anchor.time < kSourceOverlap) {
     return Verdict::late_or_duplicate;
   }
   if (!mapping_) {
     // The output starts with the first source's own values.
     hot_.highest_sequence = header.sequence_number - 1U;
-    set_audio_position(header.timestamp - to_ticks(StreamTime{parameters_.ptime_ms}, parameters_.clock_rate),
-                       context.now);
-  } else if (local_.is_position_inherited) {
+    set_audio_position(header.timestamp - to_ticks(get_ptime(), get_clock_rate()), arrival_time - get_ptime());
+  } else if (local_.lacks_octet_count) {
     // Earlier actives' octet count is not replicated, so estimate it.
-    hot_.octet_count =
-        (mapping_->checkpoint.predict_sequence(context.now) - mapping_->initial_sequence) * payload.size();
+    hot_.octet_count = mapping_->estimate_packet_count(context.now) * payload.size();
   }
-  const Verdict verdict = header.payload_type == hot_.event_payload_type
-                              ? translate_event(header, payload, context)
-                              : translate_audio(header, payload.size(), context.now);
-  local_.is_blocked |= verdict == Verdict::hold;
+  InputPacket packet{header, payload, arrival_time, clock_rate};
+  const Verdict verdict = is_event ? translate_event(packet, context) : translate_audio(packet, context);
+  if (verdict == Verdict::hold) {
+    // A pending proposal has now become urgent.
+    repeat_proposal();
+    local_.is_blocked = true;
+  }
   disable_fast_path();
-  if (is_anchored() && !local_.proposal && !local_.is_position_inherited && !local_.needs_marker &&
-      !mapping_->is_provisional() && get_highest_timestamp(context.now) == hot_.highest_timestamp) {
-    enable_fast_path(context.now);
-  }
+  // Only a packet that is forwarded here releases the waiting ones.
+  local_.is_steady = verdict == Verdict::forward && !is_event && is_anchored() && !local_.proposal &&
+                     !mapping_->is_provisional() && mapping_->timing == Timing::source &&
+                     !local_.sequencer.has_waiting_packet(context.now);
+  update_fast_path(context.now);
   return verdict;
 }
 
-Verdict Stream::translate_audio(packet::RtpHeader& header, std::size_t payload_size, StreamTime now) {
-  const auto restart_if_confirmed = [&] {
-    return confirm_source(header) ? propose_anchor(header, now) : Verdict::unconfirmed_source;
-  };
-  if (is_previous_source(header.ssrc)) return restart_if_confirmed();
-  if (!is_current_source(header.ssrc)) return start_source(header, payload_size, now);
-
-  const std::uint32_t sequence = map_sequence(header);
-  const std::uint32_t timestamp = header.timestamp + mapping_->anchor.timestamp_offset;
-  const std::int32_t step = subtract_serial(sequence, hot_.highest_sequence);
-  const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(timestamp, now);
-  // However long a backlog is, its dropped packets are no jump of the sequence numbers.
-  if (!local_.is_position_inherited && !(is_dropping_stale_audio() && is_stale(timestamp, now))) {
-    if (step <= 0 && step > -kMaxMisorder && std::chrono::abs(lead) <= kMaxReorderDelay) {
-      return Verdict::late_or_duplicate;
-    }
-    if (is_overtaken_by_backlog(step, timestamp, now)) return Verdict::late_or_duplicate;
-    if (step <= 0 || step > kMaxSequenceStep) return restart_if_confirmed();
-    if (subtract_serial(timestamp, hot_.highest_timestamp) <= 0) {
-      // The next sequence number shows that this is no stray packet.
-      return step == 1 ? propose_anchor(header, now) : restart_if_confirmed();
-    }
-  }
-  if (is_stale(timestamp, now)) {
-    // Some sources stop their clock during silence. Their talkspurts must not lose their first packets.
-    const bool starts_talkspurt = header.marker && step == 1;
-    return starts_talkspurt || confirm_lag(lead, now) ? propose_anchor(header, now) : Verdict::stale_audio;
-  }
-  if (!mapping_->permits_timestamp(timestamp, now)) {
-    return step == 1 || lead <= kMaxTimestampLead ? propose_anchor(header, now) : restart_if_confirmed();
-  }
-  if (!resume_position(sequence, timestamp, now)) return restart_if_confirmed();
-  if (subtract_serial(timestamp, get_highest_timestamp(now)) < 0) return propose_anchor(header, now);
-  if (lead >= kTimestampThreshold) advance_checkpoint(sequence, timestamp, now);
-  if (!admit_to_band(sequence, timestamp, now)) return Verdict::hold;
-
-  emit_audio(header, sequence, timestamp, payload_size, now);
-  if (mapping_->is_provisional() && !local_.proposal) {
-    Mapping mapping = *mapping_;
-    mapping.band = Band::full;
-    propose_mapping(mapping, now);
-  }
-  return Verdict::forward;
-}
-
 bool Stream::is_anchored() const {
-  return mapping_ && parameters_.pin_token != PinToken::none && mapping_->anchor.pin_token == parameters_.pin_token &&
-         mapping_->checkpoint.clock_rate == parameters_.clock_rate;
+  return mapping_ && parameters_.pin_token != PinToken::none && mapping_->anchor.pin_token == parameters_.pin_token;
 }
 
 bool Stream::is_current_source(Ssrc ssrc) const { return is_anchored() && ssrc == mapping_->anchor.source_ssrc; }
@@ -173,125 +137,105 @@ bool Stream::is_previous_source(Ssrc ssrc) const {
   return is_anchored() && ssrc != mapping_->anchor.source_ssrc && ssrc == mapping_->anchor.previous_ssrc;
 }
 
-// Returns whether `header` follows the previous packet that did not fit, with nothing sent in between.
-bool Stream::confirm_source(const packet::RtpHeader& header) {
-  const Candidate current{header.sequence_number, static_cast<std::uint16_t>(hot_.highest_sequence)};
-  if (local_.candidate && local_.candidate->output_sequence == current.output_sequence) {
-    const std::uint16_t step = current.input_sequence - local_.candidate->input_sequence;
-    if (step >= 1 && step <= kMaxConfirmationStep) return true;
-  }
-  local_.candidate = current;
-  return false;
+std::uint32_t Stream::get_clock_rate() const {
+  return mapping_ ? mapping_->checkpoint.clock_rate : parameters_.payload_types.get_default_clock_rate();
+}
+
+RtpCounters Stream::map_counters(const packet::RtpHeader& header) const {
+  return {extend_sequence(header.sequence_number + hot_.sequence_offset, hot_.highest_sequence),
+          header.timestamp + hot_.timestamp_offset};
+}
+
+// Returns whether a packet is whole ptimes behind the stream, as a late one nearly always is.
+bool Stream::is_aligned(RtpCounters counters, StreamTime now) const {
+  const auto [sequence, timestamp] = counters;
+  if (mapping_->timing == Timing::relay && hot_.highest_sequence - sequence >= kMaxNeighborDistance) return false;
+  const std::uint32_t interval = std::max(to_ticks(get_ptime(), get_clock_rate()), 1U);
+  return (hot_.highest_timestamp - timestamp) % interval == 0 ||
+         (get_highest_timestamp(now) - timestamp) % interval == 0;
 }
 
 // A backlog arrives in a burst, so a short delay puts one of its packets far behind. Restarted counters can look the
-// same, so this holds only just after stale audio has been dropped.
-bool Stream::is_overtaken_by_backlog(std::int32_t sequence_step, std::uint32_t timestamp, StreamTime now) const {
-  constexpr StreamTime kMaxBacklogDuration = 10s;
-  return sequence_step < 0 && sequence_step > -kMaxSequenceStep &&
-         hot_.highest_timestamp - timestamp <= to_ticks(kMaxBacklogDuration, parameters_.clock_rate) &&
-         local_.stale_audio && get_age(local_.stale_audio->time, now) <= kMaxReorderDelay;
+// same, so this holds only just after a backlog.
+bool Stream::is_overtaken_by_backlog(RtpCounters counters, StreamTime now) const {
+  return local_.sequencer.has_recent_backlog(now) && hot_.highest_sequence - counters.sequence < kMaxSequenceStep &&
+         get_highest_timestamp(now) - counters.timestamp <= to_ticks(kMaxTimestampAge, get_clock_rate());
 }
 
-bool Stream::is_stale(std::uint32_t timestamp, StreamTime now) const {
-  const auto lags_mapping = [&](const std::optional<Mapping>& mapping) {
-    return mapping && mapping->checkpoint.get_timestamp_lead(timestamp, now) < -kMaxTimestampLag;
-  };
-  return lags_mapping(mapping_) || lags_mapping(local_.proposal);
+Verdict Stream::wait_until(StreamTime time) {
+  local_.retry_time = time;
+  return Verdict::wait;
 }
 
-bool Stream::is_dropping_stale_audio() const {
-  return local_.stale_audio && (local_.is_position_inherited ||
-                                local_.stale_audio->audio_time == static_cast<std::uint16_t>(hot_.audio_time));
-}
-
-// Returns whether the lag of the stale audio persists. That of a backlog shrinks with each packet; that of a source
-// whose clock stood still, or whose path has become longer, does not.
-bool Stream::confirm_lag(StreamTime lead, StreamTime now) {
-  const StaleAudio current{static_cast<std::uint16_t>(lead.count()), static_cast<std::uint16_t>(now.count()),
-                           static_cast<std::uint16_t>(hot_.audio_time)};
-  const auto& previous = local_.stale_audio;
-  if (is_dropping_stale_audio() &&
-      StreamTime{static_cast<std::int16_t>(current.lead - previous->lead)} <= kLagTolerance) {
-    return get_age(previous->time, now) >= kMinLagDuration;
+// Returns nullopt if it is the turn of `packet`.
+std::optional<Verdict> Stream::wait_for_predecessors(const InputPacket& packet, std::int32_t sequence_step,
+                                                     StreamTime now) {
+  const std::int32_t missing_count = local_.is_position_inherited || local_.is_anchor_unused ? 0 : sequence_step - 1;
+  StreamTime due_time = packet.arrival_time;
+  if (missing_count > 0 && is_current_source(packet.header.ssrc)) {
+    const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(map_counters(packet.header).timestamp, now);
+    due_time = std::min(get_audio_time().extend_near(now) + sequence_step * get_ptime(),
+                        now + lead - std::min<StreamTime>(local_.peak_lead, 0ms));
   }
-  local_.stale_audio = current;
-  return false;
+  const StreamTime release_time = local_.sequencer.get_release_time(packet.get_arrival(), missing_count, due_time, now);
+  return now < release_time ? std::optional(wait_until(release_time)) : std::nullopt;
 }
 
-std::uint32_t Stream::map_sequence(const packet::RtpHeader& header) const {
-  return extend_sequence(header.sequence_number + hot_.sequence_offset, hot_.highest_sequence);
-}
-
-// Returns the timestamp for a packet that starts a source at `now`. Elapsed time counts at the previous clock rate
-// (RFC 7160 section 4.2).
-std::uint32_t Stream::get_next_timestamp(StreamTime now) const {
-  const std::uint32_t clock_rate = mapping_ ? mapping_->checkpoint.clock_rate : parameters_.clock_rate;
-  // A step of 2^31 or more would read as a step back.
-  const StreamTime elapsed_time = std::min(get_elapsed_time(hot_.audio_time, now), to_stream_time(1 << 30, clock_rate));
-  // The top of a band is no packet, so no ptime has to follow it.
-  const bool is_top_of_band = local_.is_position_inherited || elapsed_time < 0ms;
-  const StreamTime min_step = is_top_of_band ? 1ms : StreamTime{parameters_.ptime_ms};
-  return get_later_serial(hot_.highest_timestamp + to_ticks(elapsed_time, clock_rate),
-                          get_highest_timestamp(now) + to_ticks(min_step, clock_rate));
-}
-
-// The first packet under a new pin need not wait for its anchor. The pin is committed, so no relay resumes the previous
-// source, and one that lacks the anchor starts above the band. See journal/repin.md.
-Verdict Stream::start_source(packet::RtpHeader& header, std::size_t payload_size, StreamTime now) {
-  const bool may_precede_anchor = has_anchor_of_earlier_pin() && mapping_->anchor.pin_token != PinToken::none &&
-                                  mapping_->checkpoint.clock_rate == parameters_.clock_rate &&
-                                  !mapping_->is_provisional() && !local_.is_position_inherited && !local_.proposal;
-  propose_anchor(header, now);
-  const Checkpoint& start = local_.proposal->checkpoint;
-  if (!may_precede_anchor || !mapping_->permits_packet(start.sequence, start.timestamp, now)) return Verdict::hold;
-  local_.is_blocked = true;
-  emit_audio(header, start.sequence, start.timestamp, payload_size, now);
-  return Verdict::forward;
-}
-
-void Stream::emit_audio(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
-                        std::size_t payload_size, StreamTime now) {
-  header.marker |= local_.needs_marker;
-  local_.needs_marker = false;
-  set_audio_position(timestamp, now);
-  emit_packet(header, sequence, timestamp, payload_size);
-}
-
-Verdict Stream::propose_anchor(const packet::RtpHeader& header, StreamTime now) {
-  if (local_.proposal) return Verdict::hold;
-  const std::uint32_t sequence = hot_.highest_sequence + 1;
-  std::uint32_t timestamp = get_next_timestamp(now);
-  // The delay of the last packet is not carried into the new anchor, where successive delays would add up.
-  if (mapping_ && !is_stale(timestamp, now) && mapping_->checkpoint.get_timestamp_lead(timestamp, now) < 0ms) {
-    timestamp = mapping_->checkpoint.predict_timestamp(now);
-  }
-  Mapping mapping = copy_mapping();
-  mapping.anchor = {.pin_token = parameters_.pin_token,
-                    .time = now,
-                    .source_ssrc = header.ssrc,
-                    .previous_ssrc = is_anchored() ? mapping_->anchor.source_ssrc : header.ssrc,
-                    .first_sequence = sequence,
-                    .timestamp_offset = timestamp - header.timestamp,
-                    .sequence_offset = static_cast<std::uint16_t>(sequence - header.sequence_number)};
-  mapping.checkpoint = make_checkpoint(sequence, timestamp, now);
-  mapping.checkpoint.clock_rate = parameters_.clock_rate;
-  if (local_.is_position_inherited) mapping.band = Band::provisional;
-  local_.is_position_inherited = false;
-  propose_mapping(mapping, now);
-  local_.needs_marker = true;
-  return Verdict::hold;
+void Stream::emit_packet(InputPacket& packet, RtpCounters counters) {
+  local_.sequencer.record_late_packet(packet.get_arrival());
+  local_.sequencer.finish_wait(packet.header);
+  local_.has_sent_packet = true;
+  local_.lacks_octet_count = false;
+  hot_.highest_sequence = counters.sequence;
+  hot_.octet_count += packet.payload.size();
+  packet.header.sequence_number = counters.sequence;
+  packet.header.timestamp = counters.timestamp;
 }
 
 Mapping Stream::copy_mapping() const {
-  return mapping_.value_or(Mapping{.initial_sequence = hot_.highest_sequence + 1});
+  const std::uint32_t sequence = hot_.highest_sequence + 1;
+  Mapping mapping = mapping_.value_or(Mapping{
+      .anchor = {.first_sequence = sequence, .first_timestamp = hot_.highest_timestamp}, .initial_sequence = sequence});
+  // A digit in progress keeps its timestamp if the offset changes.
+  if (const auto digit = local_.digits.get_latest_digit(); digit && !local_.is_digit_anchor_unused) {
+    mapping.digit = digit;
+  }
+  return mapping;
 }
 
-void Stream::propose_mapping(const Mapping& mapping, StreamTime now) {
+// For a mapping whose first packet follows the highest one so far.
+void Stream::start_above_position(Mapping& mapping) {
+  if (local_.is_position_inherited && !local_.is_position_reported) mapping.window = Window::provisional;
+  local_.is_position_inherited = false;
+}
+
+// A commit cancels the reported positions, so `mapping` gets a new one, which permits `next_packet`.
+void Stream::propose_mapping(Mapping mapping, const Context& context, std::optional<RtpCounters> next_packet) {
+  // It also differs from that of a canceled proposal, and from those of the slot's previous leg.
+  mapping.revision = (mapping_ ? mapping_->revision : context.now.count()) + ++local_.proposal_count;
+  const std::uint32_t nominal_rate = 1'000'000U / parameters_.ptime_ms;
+  mapping.max_packets_per_second = (std::max(nominal_rate, mapping.checkpoint.packets_per_kilosecond) + 500) / 1000;
+  if (local_.correction_score == kMaxCorrectionScore) mapping.timing = Timing::relay;
+  const Anchor& anchor = mapping.anchor;
+  const bool is_new_anchor = !mapping_ || !is_same_anchor(mapping_->anchor, anchor);
+  mapping.passed = is_new_anchor            ? RtpCounters{anchor.first_sequence - 1, anchor.first_timestamp - 1}
+                   : local_.has_sent_packet ? get_passed_counters(context.now)
+                                            : passed_;
+  RtpCounters highest{hot_.highest_sequence, get_highest_timestamp(context.now)};
+  if (next_packet) highest = {next_packet->sequence, get_later_serial(next_packet->timestamp, highest.timestamp)};
+  const bool keeps_clock = mapping_ && mapping_->checkpoint.has_same_clock(mapping.checkpoint);
+  mapping.position =
+      make_position(mapping.checkpoint, keeps_clock ? StreamTime{local_.peak_lead} : 0ms, highest, context.now);
+  mapping.position_epoch = context.reports_positions ? context.epoch : Epoch{};
   local_.proposal = mapping;
-  local_.proposal_time = static_cast<std::uint16_t>(now.count());
-  hot_.has_unsent_proposal = true;
+  local_.proposal_time = context.now;
+  local_.has_unsent_proposal = true;
   disable_fast_path();
+}
+
+void Stream::clear_proposal() {
+  local_.proposal.reset();
+  local_.is_blocked = local_.is_at_position_limit = local_.has_unsent_proposal = false;
 }
 
 }  // namespace pomona::continuity

@@ -1,37 +1,49 @@
 // Rewrites the RTP of successive engine sources into one stream that only moves forward. See docs/media.md.
 #pragma once
 
-#include "continuity/mapping.hpp"
-#include "packet/rtp.hpp"
+#include "common/payload_type_table.hpp"
+#include "continuity/digit_mapper.hpp"
+#include "continuity/steady_state.hpp"
 
 namespace pomona::continuity {
 
 struct StreamParameters {
   PinToken pin_token = PinToken::none;
-  std::uint32_t clock_rate = 8000;
+  PayloadTypeTable payload_types;
   std::uint16_t ptime_ms = 20;
-  // 0 if RFC 4733 was not negotiated.
-  std::uint8_t dtmf_payload_type = 0;
   // Any value that differs between streams, so that their checkpoints do not fall due together.
   std::uint8_t stagger = 0;
+  // Signaling has stopped the stream.
+  bool is_on_hold = false;
 };
 
 // What all streams of the active relay have in common.
 struct Context {
   StreamTime now{};
   Epoch epoch{};
-  // Earlier actives sent nothing after this time. It advances until they are known to be fenced.
+  // Earlier actives sent nothing after this time.
   StreamTime predecessor_end_time{};
+  // The group clock of the previous epoch's active was at most this far ahead of this relay's. Empty if that is not
+  // known, which makes its positions unusable.
+  std::optional<StreamTime> predecessor_clock_lead;
+  // A standby receives this relay's positions.
+  bool reports_positions = false;
+  // The previous active handed over.
+  bool follows_switchover = false;
+  // Steady packets do not wait for missing ones. An overload leaves gaps in all streams, and waiting would sustain it.
+  bool is_overloaded = false;
 };
 
 enum class Verdict : std::uint8_t {
   forward,
-  // Offer the packet again, in arrival order, after the next install_mapping() or set_parameters().
+  // Offer the packet again after the next install_mapping() or set_parameters(), in the order of precedes_packet().
   hold,
+  // The same, but also after the next packet that is forwarded, and at get_retry_time().
+  wait,
   late_or_duplicate,
-  // Audio that lags the stream by more than kMaxTimestampLag. If the lag persists, a later packet starts a new anchor.
+  // Part of a backlog, and more than kMaxTimestampLag late.
   stale_audio,
-  // The packet does not fit the stream. If the next one follows it, that one starts a new anchor.
+  // The packet does not fit the stream, and no other one has followed it.
   unconfirmed_source,
   // The rest of a digit whose start may have been sent under another timestamp.
   repeated_digit,
@@ -53,8 +65,10 @@ struct SourceView {
 
 class Stream {
  public:
-  // translate_packet() touches only this many leading bytes for a packet of a steady stream.
-  static constexpr std::size_t kHotSize = 40;
+  // translate_steady_packet() touches only this many leading bytes.
+  static constexpr std::size_t kHotSize = sizeof(SteadyState);
+  // report_position() touches at most this many, for a steady stream.
+  static constexpr std::size_t kReportSize = 304;
   static constexpr StreamTime kProposalRetryInterval = 1s;
 
   // A new pin token cancels the pending proposal.
@@ -62,237 +76,229 @@ class Stream {
   // Installs a committed mapping, whichever relay proposed it.
   void install_mapping(const Mapping& mapping);
 
-  // On Verdict::forward, `header` has the output's sequence number, timestamp and marker, and counts as sent.
-  Verdict translate_packet(packet::RtpHeader& header, Bytes payload, const Context& context) {
-    const std::uint16_t sequence_step = header.sequence_number + hot_.sequence_offset - hot_.highest_sequence;
-    const std::uint16_t sequence_window = hot_.sequence_limit - hot_.highest_sequence;
-    const std::uint32_t timestamp = header.timestamp + hot_.timestamp_offset;
-    const std::int32_t timestamp_step = subtract_serial(timestamp, hot_.highest_timestamp);
-    const std::uint32_t timestamp_limit = hot_.timestamp_limit_origin + to_ticks(context.now, hot_.clock_rate);
-    // The last comparison is unsigned: it passes timestamps from 250 ms below the limit up to the limit.
-    if (header.ssrc != hot_.source_ssrc || header.payload_type == hot_.event_payload_type ||
-        static_cast<std::uint16_t>(context.epoch) != hot_.epoch || sequence_step == 0 ||
-        sequence_step > sequence_window || timestamp_step <= 0 || timestamp_limit - timestamp > hot_.clock_rate / 4)
-        [[unlikely]] {
-      return translate_irregular_packet(header, payload, context);
+  // Returns true for Verdict::forward, and false if the packet needs translate_irregular_packet().
+  bool translate_steady_packet(packet::RtpHeader& header, std::size_t payload_size, const Context& context) {
+    SteadyPacket packet{to_underlying(header.ssrc), header.timestamp, header.sequence_number,
+                        static_cast<std::uint16_t>(payload_size), header.payload_type};
+    if (hot_.epoch != static_cast<std::uint16_t>(context.epoch) ||
+        !continuity::translate_steady_packet(hot_, packet, context.now.count(), context.predecessor_end_time.count(),
+                                             context.is_overloaded)) [[unlikely]] {
+      return false;
     }
-    set_audio_position(timestamp, context.now);
-    emit_packet(header, hot_.highest_sequence + sequence_step, timestamp, payload.size());
-    return Verdict::forward;
+    header.sequence_number = packet.sequence_number;
+    header.timestamp = packet.timestamp;
+    return true;
   }
+  // On Verdict::forward, `header` has the output's sequence number, timestamp and marker, and counts as sent.
+  Verdict translate_irregular_packet(packet::RtpHeader& header, Bytes payload, StreamTime arrival_time,
+                                     const Context& context);
+  // For the latest Verdict::wait.
+  StreamTime get_retry_time(StreamTime now) const { return local_.retry_time.extend_near(now); }
 
-  // Proposes a checkpoint for a stream that has fallen behind its band, and repeats an unanswered proposal. The active
-  // calls it about once per second.
-  void check_band(const Context& context);
+  // Returns a state with which another forwarder can translate packets, or nullopt if all need this object. On a
+  // standby, context.epoch is 0, and the state resumes the stream after a takeover.
+  std::optional<SteadyState> export_steady_state(const Context& context);
+  // Takes back a state that has translated a packet under context.epoch. No other call may come between the two.
+  void import_steady_state(const SteadyState& state, const Context& context);
 
-  // The pinned engine has sent nothing for `duration`. If the position is inherited, proposes to stop its band at the
+  // Proposes a checkpoint for a stream that has fallen behind its window, and repeats an unanswered proposal. The
+  // active calls it about once per second.
+  void check_window(const Context& context);
+
+  // The active calls it once per kPositionInterval, and from then on keeps the stream within the result's limits.
+  // It reports once more, with `is_final`, when it stops for a switchover.
+  std::optional<PositionReport> report_position(const Context& context, bool is_final = false);
+  // Stores a report from the active of `epoch`, on a standby. Returns false if it is obsolete.
+  bool receive_position(const PositionReport& report, Epoch epoch);
+  void prefetch_received_position() const { __builtin_prefetch(&received_position_); }
+
+  // The pinned engine has sent nothing for `duration`. If the position is inherited, proposes to stop its window at the
   // start of that outage, and holds packets until then.
   void record_outage(StreamTime duration, const Context& context);
 
-  // May become true in translate_packet(), check_band() and record_outage().
-  bool has_unsent_proposal() const { return hot_.has_unsent_proposal; }
+  // May become true in translate_irregular_packet(), check_window() and record_outage().
+  bool has_unsent_proposal() const { return local_.has_unsent_proposal; }
   // Returns the mapping to commit, once. At most one is pending at a time.
   std::optional<Mapping> take_proposal(const Context& context);
   // Makes take_proposal() return the pending proposal again, for when it may have been discarded.
-  void repeat_proposal() { hot_.has_unsent_proposal = local_.proposal.has_value(); }
-  // Returns whether packets wait for the pending proposal.
+  void repeat_proposal() { local_.has_unsent_proposal = local_.proposal.has_value(); }
+  // Returns whether all packets are held for the pending proposal.
   bool is_blocked() const { return local_.is_blocked; }
+  // Returns whether any packet waits for the pending proposal.
+  bool is_proposal_awaited() const { return local_.is_blocked || local_.is_at_position_limit; }
   bool has_anchor_of_earlier_pin() const { return mapping_ && mapping_->anchor.pin_token != parameters_.pin_token; }
   bool has_mapping() const { return mapping_.has_value(); }
 
-  // Returns whether this relay, while active under `epoch`, sent this packet or a later one.
-  bool is_late_or_duplicate(const packet::RtpHeader& header, Epoch epoch) const;
+  // Returns whether this relay, under `context`, sent this packet or a later one, and its successor may not
+  // know that.
+  bool is_late_or_duplicate(const packet::RtpHeader& header, const Context& context) const;
 
   std::optional<SourceView> find_source(const Context& context);
 
  private:
-  struct HotState {
-    Ssrc source_ssrc{};
-    std::uint32_t timestamp_offset = 0;
-    std::uint32_t clock_rate = 0;
-    // The timestamp at which a checkpoint falls due, at group time 0.
-    std::uint32_t timestamp_limit_origin = 0;
-    std::uint32_t highest_sequence = 0;
-    // The latest audio packet's timestamp, and the low 32 bits of its time.
-    std::uint32_t highest_timestamp = 0;
-    std::uint32_t audio_time = 0;
-    std::uint32_t octet_count = 0;
-    std::uint16_t sequence_offset = 0;
-    // The last sequence number that needs no further check. Equal to highest_sequence if every packet needs one.
-    std::uint16_t sequence_limit = 0;
-    std::uint16_t epoch = 0;
-    std::uint8_t event_payload_type = 0;
-    bool has_unsent_proposal = false;
-  };
-  static_assert(sizeof(HotState) == kHotSize);
+  struct InputPacket {
+    packet::RtpHeader& header;
+    Bytes payload;
+    StreamTime arrival_time;
+    std::uint32_t clock_rate;
 
-  // The latest RFC 4733 packet sent.
-  struct SentDigit {
-    DigitAnchor anchor;
-    std::uint32_t time = 0;
-    std::uint16_t duration = 0;
-    std::uint8_t code = 0;
-    bool is_end = false;
-  };
-
-  // The latest digit that a source took over from another one, whose packets may still arrive.
-  struct SplitDigit {
-    // What is known of the superseded source.
-    enum class Origin : std::uint8_t {
-      // There is no such digit under this pin.
-      none,
-      // Packets of the digit were sent from it.
-      known,
-      // No packet has arrived from it, so it may have any SSRC.
-      any_source,
-      // The same, but a later digit has begun. Only a source that was in use before the split still counts.
-      earlier_source,
-      // The digit came from the pin's first source, which explains its missing start. It counts only until its end.
-      pin_start,
-      // A packet that may be from it was dropped.
-      suspected,
-    };
-
-    // Hashes of the superseded source's values. Until one of its packets arrives, the SSRC is the previous digit's.
-    std::uint16_t ssrc_hash = 0;
-    std::uint16_t timestamp_hash = 0;
-    // Of the first packet from the source that took over.
-    std::uint16_t duration = 0;
-    std::uint8_t code = 0;
-    Origin origin = Origin::none;
-
-    bool matches_packet(const packet::RtpHeader& header, packet::TelephoneEvent event) const;
-  };
-
-  // The latest packet that did not fit, and the output position when it arrived.
-  struct Candidate {
-    std::uint16_t input_sequence = 0;
-    std::uint16_t output_sequence = 0;
-  };
-
-  // The stale audio packet that lagged least. All members are milliseconds modulo 2^16.
-  struct StaleAudio {
-    std::uint16_t lead = 0;
-    std::uint16_t time = 0;
-    // HotState::audio_time when it arrived.
-    std::uint16_t audio_time = 0;
+    Arrival get_arrival() const { return {header, arrival_time}; }
   };
 
   // Unreplicated state that is valid for one epoch.
   struct LocalState {
     Epoch epoch{};
-    // The latest output position at which a digit was in progress, or may have been under an earlier active.
-    std::uint32_t digit_sequence = 0;
-    std::optional<Mapping> proposal;
-    std::optional<SentDigit> digit;
-    std::uint16_t digit_input_sequence = 0;
-    SplitDigit split_digit;
-    std::optional<Candidate> candidate;
-    std::optional<StaleAudio> stale_audio;
-    // Low bits of HotState::audio_time at the previous check_band(), if the timestamps were then behind the band.
-    std::optional<std::uint16_t> lagging_audio_time;
-    // Milliseconds modulo 2^16.
-    std::uint16_t proposal_time = 0;
-    // An earlier active may have sent packets of this stream.
-    bool has_predecessor : 1 = false;
-    // A re-pin has followed `digit`, so its source has ended, even if the next one has the same SSRC.
-    bool is_digit_of_earlier_pin : 1 = false;
-    // This relay has proposed a new DigitAnchor, and sent no event since.
-    bool is_digit_anchor_unused : 1 = false;
-    // The position is the top of an earlier active's band, not that of a packet.
+    // The position is a bound on what an earlier active has sent, not that of a packet.
     bool is_position_inherited : 1 = false;
+    // That bound comes from `received_position_`.
+    bool is_position_reported : 1 = false;
+    // The position is that of a packet.
+    bool has_sent_packet : 1 = false;
+    // An earlier active has used offsets that are not replicated; see Timing::relay.
+    bool lacks_offsets : 1 = false;
+    // The position was inherited at the previous check_window().
+    bool was_inherited_at_check : 1 = false;
+    bool lacks_octet_count : 1 = false;
+    // Packets may take the fast path.
+    bool is_steady : 1 = false;
     bool is_blocked : 1 = false;
-    bool needs_marker : 1 = false;
+    bool is_at_position_limit : 1 = false;
+    bool has_unsent_proposal : 1 = false;
+    // This relay has proposed an anchor, and sent no audio since.
+    bool is_anchor_unused : 1 = false;
+    // That anchor is the first of its source.
+    bool is_source_new : 1 = false;
+    // This relay has proposed a DigitAnchor for a new digit, and sent no event since.
+    bool is_digit_anchor_unused : 1 = false;
+    bool has_proposed_digit : 1 = false;
+    // Rises with each correction of the source's clock, and falls by one per check_window().
+    std::uint8_t correction_score = 0;
+    // The lead over the checkpoint of the recent audio packet that was delayed least.
+    ShortLead peak_lead{};
+    std::uint16_t proposal_count = 0;
+    // The positions that this relay has reported under the installed mapping.
+    PositionList positions;
+    ShortTime retry_time;
+    ShortTime proposal_time;
+    // The audio time at the previous check_window(), if the timestamps were then behind the window.
+    std::optional<ShortTime> lagging_audio_time;
+    PacketSequencer sequencer;
+    DigitMapper digits;
+    std::optional<Mapping> proposal;
   };
 
   // A source may skip this many sequence numbers and keep its anchor.
   static constexpr std::int32_t kMaxSequenceStep = 1000;
   // A timestamp that leads the checkpoint by more is not explained by jitter.
   static constexpr StreamTime kMaxTimestampLead = 400ms;
-  // A checkpoint falls due at this lead, which leaves the rest of the band as time to commit it.
-  static constexpr StreamTime kTimestampThreshold = kTimestampBand / 2;
-  // A packet is taken for a reordered one only if it is at most this late.
-  static constexpr StreamTime kMaxReorderDelay = 500ms;
-  // MAX_MISORDER of RFC 3550.
-  static constexpr std::int32_t kMaxMisorder = 100;
+  // An older timestamp suggests restarted counters. It allows for the longest event at 8 kHz.
+  static constexpr StreamTime kMaxTimestampAge = 10s;
+  // A checkpoint falls due at this lead, which leaves the rest of the window as time to commit it.
+  static constexpr StreamTime kTimestampThreshold = kTimestampWindow / 2;
+  // At this correction_score, a stream changes to Timing::relay. It changes back at 0.
+  static constexpr std::uint8_t kMaxCorrectionScore = 35;
 
-  static std::uint32_t truncate_time(StreamTime time) { return static_cast<std::uint32_t>(time.count()); }
-  static StreamTime get_elapsed_time(std::uint32_t truncated_time, StreamTime now) {
-    return StreamTime{subtract_serial(truncate_time(now), truncated_time)};
-  }
-  // For a time in milliseconds modulo 2^16, which is not after `now`.
-  static StreamTime get_age(std::uint16_t truncated_time, StreamTime now) {
-    return StreamTime{static_cast<std::uint16_t>(now.count() - truncated_time)};
-  }
-
+  StreamTime get_ptime() const { return StreamTime{parameters_.ptime_ms}; }
+  ShortTime get_audio_time() const { return StreamTime{hot_.audio_time}; }
   void set_audio_position(std::uint32_t timestamp, StreamTime time) {
     hot_.highest_timestamp = timestamp;
-    hot_.audio_time = truncate_time(time);
+    hot_.audio_time = time.count();
+    hot_.clock_rate = get_clock_rate();
   }
 
-  void emit_packet(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp,
-                   std::size_t payload_size) {
-    hot_.highest_sequence = sequence;
-    hot_.octet_count += payload_size;
-    header.sequence_number = static_cast<std::uint16_t>(sequence);
-    header.timestamp = timestamp;
-  }
-
-  // stream.cpp: sources and anchors.
-  Verdict translate_irregular_packet(packet::RtpHeader& header, Bytes payload, const Context& context);
-  Verdict translate_audio(packet::RtpHeader& header, std::size_t payload_size, StreamTime now);
+  // stream.cpp: sources, order and proposals.
   bool is_anchored() const;
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
-  bool confirm_source(const packet::RtpHeader& header);
-  bool is_overtaken_by_backlog(std::int32_t sequence_step, std::uint32_t timestamp, StreamTime now) const;
-  bool is_stale(std::uint32_t timestamp, StreamTime now) const;
-  bool is_dropping_stale_audio() const;
-  bool confirm_lag(StreamTime lead, StreamTime now);
-  std::uint32_t map_sequence(const packet::RtpHeader& header) const;
-  std::uint32_t get_next_timestamp(StreamTime now) const;
-  Verdict start_source(packet::RtpHeader& header, std::size_t payload_size, StreamTime now);
-  void emit_audio(packet::RtpHeader& header, std::uint32_t sequence, std::uint32_t timestamp, std::size_t payload_size,
-                  StreamTime now);
-  Verdict propose_anchor(const packet::RtpHeader& header, StreamTime now);
+  std::uint32_t get_clock_rate() const;
+  RtpCounters map_counters(const packet::RtpHeader& header) const;
+  bool is_aligned(RtpCounters counters, StreamTime now) const;
+  bool is_overtaken_by_backlog(RtpCounters counters, StreamTime now) const;
+  Verdict wait_until(StreamTime time);
+  std::optional<Verdict> wait_for_predecessors(const InputPacket& packet, std::int32_t sequence_step, StreamTime now);
+  void emit_packet(InputPacket& packet, RtpCounters counters);
   Mapping copy_mapping() const;
-  void propose_mapping(const Mapping& mapping, StreamTime now);
+  void start_above_position(Mapping& mapping);
+  void propose_mapping(Mapping mapping, const Context& context, std::optional<RtpCounters> next_packet = {});
+  void clear_proposal();
 
-  // stream_band.cpp: checkpoints, and the position after a takeover.
-  void enter_epoch(const Context& context);
-  bool resume_position(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
-  bool admit_to_band(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
-  Checkpoint make_checkpoint(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now) const;
-  void advance_checkpoint(std::uint32_t sequence, std::uint32_t timestamp, StreamTime now);
+  // stream_audio.cpp: anchors and the source's clock.
+  Verdict translate_audio(InputPacket& packet, const Context& context);
+  Verdict translate_anchored_audio(InputPacket& packet, const Context& context);
+  Verdict send_anchored_audio(InputPacket& packet, RtpCounters counters, const Context& context);
+  bool is_late_audio(RtpCounters counters, StreamTime now) const;
+  bool is_lagging(std::uint32_t timestamp, StreamTime now) const;
+  bool has_slow_clock(const InputPacket& packet, std::uint32_t timestamp) const;
+  bool has_fast_clock(const InputPacket& packet, RtpCounters counters) const;
+  bool fits_timestamp(std::uint32_t timestamp, StreamTime now) const;
+  std::uint32_t get_next_timestamp(StreamTime time) const;
+  std::uint32_t correct_timestamp(const InputPacket& packet, RtpCounters counters, StreamTime now);
+  void count_correction();
+  Verdict start_source(InputPacket& packet, const Context& context);
+  Verdict restart_if_confirmed(const InputPacket& packet, const Context& context);
+  Verdict correct_clock(const InputPacket& packet, std::uint32_t timestamp, const Context& context);
+  Verdict propose_anchor(const Arrival& arrival, std::uint32_t clock_rate, const Context& context,
+                         bool keeps_lag = false);
+  void emit_audio(InputPacket& packet, RtpCounters counters);
+
+  // stream_window.cpp: checkpoints and the limits of the output.
+  std::optional<Verdict> wait_for_window(const InputPacket& packet, RtpCounters counters, const Context& context);
+  RtpCounters add_headroom(RtpCounters counters, StreamTime now) const;
+  bool has_event_surplus() const;
+  Checkpoint make_checkpoint(RtpCounters counters, StreamTime now) const;
+  void advance_checkpoint(RtpCounters counters, const Context& context);
   Checkpoint make_stopped_checkpoint(std::uint32_t sequence, StreamTime now) const;
-  void propose_checkpoint(const Checkpoint& checkpoint);
+  void propose_checkpoint(const Checkpoint& checkpoint, const Context& context);
   std::int32_t get_sequence_threshold() const;
-  void enable_fast_path(StreamTime now);
-  bool has_fast_path() const { return hot_.sequence_limit != static_cast<std::uint16_t>(hot_.highest_sequence); }
-  void disable_fast_path() { hot_.sequence_limit = static_cast<std::uint16_t>(hot_.highest_sequence); }
+  RtpCounters get_thresholds(StreamTime now) const;
+  void open_steady_state(SteadyState& state, RtpCounters limits, StreamTime now) const;
+  void update_fast_path(StreamTime now);
+  void expect_timestamp_step(std::uint32_t step) { hot_.short_step = std::min(step * 7 / 8, kMaxShortStep); }
+  void disable_fast_path();
+
+  // stream_position.cpp: reported positions, and the position after a takeover.
+  void enter_epoch(const Context& context);
+  void inherit_position(const Context& context);
+  void adopt_final_position(const Context& context);
+  SteadyState make_resume_state(StreamTime takeover_time) const;
+  bool can_resume_sequence(std::uint32_t sequence) const;
+  std::optional<Verdict> check_first_audio(const InputPacket& packet, RtpCounters counters, const Context& context);
+  void resume_position(std::uint32_t sequence);
+  static Position make_position(const Checkpoint& checkpoint, StreamTime lead, RtpCounters highest, StreamTime now);
+  RtpCounters apply_position_limits(RtpCounters limits, StreamTime now) const;
+  bool is_within_positions(RtpCounters counters, StreamTime now) const;
+  void raise_peak_lead(StreamTime lead);
 
   // stream_events.cpp: RFC 4733.
-  Verdict translate_event(packet::RtpHeader& header, Bytes payload, const Context& context);
-  bool is_repeated_event_packet(const packet::RtpHeader& header) const;
-  bool may_be_within_digit() const;
+  Verdict translate_event(InputPacket& packet, const Context& context);
+  bool is_late_event(const DigitPacket& packet, RtpCounters counters, StreamTime now) const;
+  bool can_map_event(RtpCounters counters, StreamTime now) const;
+  std::uint32_t include_digits(std::uint32_t timestamp, StreamTime now) const;
+  std::uint32_t get_highest_timestamp(StreamTime now) const { return include_digits(hot_.highest_timestamp, now); }
+  RtpCounters get_passed_counters(StreamTime now) const;
   std::uint32_t get_insertion_timestamp(StreamTime now) const;
-  std::optional<std::uint32_t> map_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
-                                                   StreamTime now) const;
-  std::uint32_t get_highest_timestamp(StreamTime now) const;
-  std::optional<std::uint32_t> choose_digit_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
-                                                      const Context& context);
-  std::optional<std::uint32_t> choose_first_timestamp(const packet::RtpHeader& header, packet::TelephoneEvent event,
-                                                      const Context& context);
-  bool has_digit_of_other_source(Ssrc ssrc) const;
-  bool may_repeat_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, const Context& context) const;
-  bool continues_sent_digit(const packet::RtpHeader& header, packet::TelephoneEvent event, StreamTime now) const;
-  bool may_precede_split(const packet::RtpHeader& header, packet::TelephoneEvent event) const;
+  bool is_inherited_digit_overtaken(const DigitPacket& packet) const;
+  std::optional<std::uint32_t> find_anchored_timestamp(const DigitPacket& packet) const;
+  std::optional<std::uint32_t> map_digit_timestamp(const DigitPacket& packet, StreamTime now) const;
+  bool is_derivable(const DigitAnchor& digit, bool is_inserted) const;
   bool has_reserved_sequence() const;
-  Verdict propose_digit(const DigitAnchor& digit, bool ends_anchor, StreamTime now);
+  Verdict propose_digit(const DigitAnchor& digit, bool is_new, bool is_inserted, const Context& context);
 
-  HotState hot_;
-  StreamParameters parameters_;
+  SteadyState hot_{};
+  // The latest position that another relay has reported under the installed mapping, and that relay's epoch.
+  Position received_position_;
+  Epoch received_epoch_{};
+  // Like the members of `mapping_`, in the one cache line that a report touches. Reports also raise `passed_`.
+  RtpCounters passed_;
+  std::uint16_t revision_ = 0;
+  // Clear if the only report of `received_epoch_` is a final one.
+  bool has_received_limits_ = false;
+  // Whether the latest report is a ReportKind::final_packet, and then its values.
+  bool has_final_report_ = false;
+  std::uint16_t final_sequence_offset_ = 0;
+  ShortLead final_lead_{};
   std::optional<Mapping> mapping_;
+  StreamParameters parameters_;
   LocalState local_;
 };
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "control/endpoint_claims.hpp"
+#include "control/missing_copies.hpp"
+
 namespace pomona::control {
 namespace {
 
@@ -19,6 +22,15 @@ Response make_not_found(std::string_view id) {
 
 Response make_no_capacity(const rules::CallDescription& call) {
   return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost);
+}
+
+Response make_repeated_refusal(const rules::CallDescription& call) {
+  return make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id());
+}
+
+Response make_stale_call_refusal(std::string_view id) {
+  return make_failure(Outcome::overloaded, "call {:?} may be stale, because an engine has not reported its calls yet",
+                      id);
 }
 
 std::uint64_t get_refusal_key(Fingerprint fingerprint) { return ~to_underlying(fingerprint); }
@@ -55,22 +67,54 @@ CallService::CallService(const Config& config, ReplicatedTable& state, const Res
       counters_(counters) {}
 
 PendingResponse CallService::execute_request(const Request& request) {
-  return std::visit([this](const auto& body) { return execute(body); }, request);
+  const bool is_write = !std::holds_alternative<GetCall>(request) && !std::holds_alternative<ListCalls>(request);
+  // A new call is validated first, and then needs a standby anyway.
+  const auto* setup = std::get_if<CreateCall>(&request);
+  // With a standby, a teardown takes effect although it cannot be acknowledged, because a SIP proxy does not repeat it.
+  const bool is_teardown = std::holds_alternative<DeleteCall>(request);
+  const bool lacks_engine = has_only_silent_engines(state_) && !std::holds_alternative<SetEngineDraining>(request);
+  if (is_write && (has_standby_ ? lacks_engine && !is_teardown : !table_.has_live_engine()) &&
+      (setup == nullptr || table_.find_rule(setup->call.get_id()) != nullptr)) {
+    return {.response = make_failure(Outcome::no_standby, "no engine could store the change")};
+  }
+  PendingResponse result = std::visit([this](const auto& body) { return execute(body); }, request);
+  if (lacks_engine && is_teardown)
+    return {.response = make_failure(Outcome::overloaded, "no engine could store the change")};
+  const Outcome outcome = result.response.outcome;
+  if (setup != nullptr && setup->call.is_emergency && result.call_key) {
+    record_emergency_setup(state_, *setup);
+    result.waits_for_all_engines = true;
+  }
+  // The teardown of an unknown call leaves a tombstone.
+  result.is_write = is_write && !std::holds_alternative<SetEngineDraining>(request) &&
+                    (outcome == Outcome::ok || outcome == Outcome::duplicate || outcome == Outcome::not_found);
+  return result;
 }
 
 void CallService::record_refusal(const Request& request) {
   const auto* setup = std::get_if<CreateCall>(&request);
-  if (setup != nullptr && setup->fingerprint != Fingerprint::none) add_tombstone(get_refusal_key(setup->fingerprint));
+  if (setup != nullptr && setup->call.is_emergency) record_emergency_setup(state_, *setup);
+  if (setup != nullptr && setup->fingerprint != Fingerprint::none) {
+    state_.add_tombstone(get_refusal_key(setup->fingerprint), {});
+  }
+}
+
+void CallService::roll_back(const rules::Rule& rule, const Rollback& rollback) {
+  if (rollback.fingerprint != Fingerprint::none) state_.add_tombstone(get_refusal_key(rollback.fingerprint), rule.pin);
+  if (rollback.previous_call.empty()) {
+    ++counters_.refused_call_count;
+    return state_.erase_rule(rule);
+  }
+  const UpdateCall update{.call = rules::parse_call_description(rollback.previous_call),
+                          .claims = {.yields_to_holders = true}};
+  update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}));
 }
 
 PendingResponse CallService::execute(const CreateCall& request) {
   const rules::CallDescription& call = request.call;
   const rules::Rule* rule = table_.find_rule(call.get_id());
-  if (is_duplicate(request.fingerprint)) return describe_result(Outcome::duplicate, rule);
-  if (request.fingerprint != Fingerprint::none && has_tombstone(get_refusal_key(request.fingerprint))) {
-    return {.response =
-                make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id())};
-  }
+  if (was_refused(request.fingerprint)) return {.response = make_repeated_refusal(call)};
+  if (is_duplicate(request.fingerprint)) return repeat_result(call.get_id(), rule, request.fingerprint);
   if (rule != nullptr) {
     if (rule->call.get_bytes() == call.serialized.get_bytes()) return describe_result(Outcome::ok, rule);
     return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.get_id())};
@@ -81,6 +125,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (!has_standby_) return {.response = make_failure(Outcome::no_standby, "the group has no confirmed standby")};
+  if (may_be_duplicate(state_, request)) {
+    return {.response = make_failure(Outcome::overloaded, "an engine has not reported its calls yet")};
+  }
   const std::optional<rules::Pin> pin = admit_call(call, nullptr);
   if (!pin) return {.response = make_no_capacity(call)};
 
@@ -101,20 +148,22 @@ PendingResponse CallService::execute(const CreateCall& request) {
 PendingResponse CallService::execute(const UpdateCall& request) {
   const rules::CallDescription& call = request.call;
   const rules::Rule* rule = table_.find_rule(call.get_id());
+  if (was_refused(request.fingerprint)) return {.response = make_repeated_refusal(call)};
   if (is_duplicate(request.fingerprint)) {
     // The original may have changed an endpoint, and may still be draining.
-    PendingResponse result = describe_result(Outcome::duplicate, rule);
+    PendingResponse result = repeat_result(call.get_id(), rule, request.fingerprint);
     result.waits_for_drain = true;
     return result;
   }
-  if (rule == nullptr) return {.response = make_not_found(call.get_id())};
+  if (rule == nullptr) return {.response = describe_missing_call(call.get_id())};
+  if (may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(call.get_id())};
   if (rule->version != request.expected_version) {
     return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.get_id(),
                                      rule->version, request.expected_version)};
   }
-  if (call.request_order && call.request_order < rule->request_order) {
+  if (call.request_order && call.request_order < rule->get_request_order()) {
     return {.response = make_failure(Outcome::conflict, "request_order: {} is lower than the call's, which is {}",
-                                     *call.request_order, rule->request_order.value_or(0))};
+                                     *call.request_order, rule->request_order)};
   }
   if (rule->legs.size() != call.legs.size()) {
     return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
@@ -123,12 +172,16 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   if (auto failure = check_endpoints(call, rule)) return {.response = std::move(*failure)};
   const std::optional<rules::Pin> pin = admit_call(call, rule);
   if (!pin) return {.response = make_no_capacity(call)};
+  return update_rule(*rule, request, *pin);
+}
 
+PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin) {
+  const rules::CallDescription& call = request.call;
   proto::PutRule state;
-  rules::encode_rule(*rule, state);
+  rules::encode_rule(rule, state);
   bool releases_endpoint = false;
   for (int index = 0; index < std::ssize(call.legs); ++index) {
-    const rules::Leg& leg = rule->legs[index];
+    const rules::Leg& leg = rule.legs[index];
     const rules::LegDescription& description = call.legs[index];
     proto::LegState& leg_state = *state.mutable_legs(index);
     if (request.claims.renewed_leg_index == index) {
@@ -138,14 +191,19 @@ PendingResponse CallService::execute(const UpdateCall& request) {
     const bool keeps_remote = description.remote == leg.remote;
     if (keeps_remote && description.remote_rtcp == leg.remote_rtcp) continue;
     const auto yields_endpoint = [&](Endpoint endpoint) {
-      return request.claims.yields_to_holders && has_other_holder(*rule, description, endpoint);
+      return request.claims.yields_to_holders && find_displaced_call(table_, &rule, description, endpoint) != nullptr;
     };
-    if (!keeps_remote) leg_state.set_is_detached(yields_endpoint(description.remote));
+    if (!keeps_remote) {
+      leg_state.set_is_detached(yields_endpoint(description.remote));
+      leg_state.set_is_unconfirmed(leg.is_unconfirmed && request.claims.yields_to_holders);
+    }
     leg_state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp));
     releases_endpoint |= leg.holds_endpoint();
   }
-  if (restarts_service(*rule, call)) state.set_service_start_time_us(state_.get_time().count());
-  PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
+  if (restarts_service(rule, call)) state.set_service_start_time_us(state_.get_time().count());
+  std::string previous_call(rule.call.get_bytes());
+  PendingResponse result = put_rule(std::move(state), call, pin, request.fingerprint);
+  result.rollback->previous_call = std::move(previous_call);
   result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint;
   return result;
@@ -154,18 +212,25 @@ PendingResponse CallService::execute(const UpdateCall& request) {
 PendingResponse CallService::execute(const DeleteCall& request) {
   const rules::Rule* rule = table_.find_rule(request.id);
   PendingResponse result;
+  const rules::Pin pin = rule != nullptr ? rule->pin : rules::Pin{};
   if (is_duplicate(request.fingerprint)) {
+    if (rule == nullptr) block_adoption(state_, request.id, rule);
     result = describe_result(Outcome::duplicate, rule);
   } else {
-    add_tombstone(request.fingerprint == Fingerprint::none ? rules::compute_tombstone_key(request.id)
-                                                           : to_underlying(request.fingerprint));
+    // While the table may lack calls, the identifier's tombstone keeps a late copy from restoring this one.
+    if (request.fingerprint == Fingerprint::none || table_.is_adopting(state_.get_time())) {
+      state_.add_tombstone(rules::compute_tombstone_key(request.id), pin);
+    }
+    block_adoption(state_, request.id, rule);
     if (rule == nullptr) {
       result.response = make_not_found(request.id);
     } else {
-      erase_rule(*rule);
+      state_.erase_rule(*rule);
       ++counters_.deleted_call_count;
     }
   }
+  // Also for a duplicate: the previous active may have failed before an engine had the tombstone.
+  if (request.fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(request.fingerprint), pin);
   // Also for an unknown call: this may be a retry while the first attempt is still draining.
   result.waits_for_drain = request.waits_for_drain;
   return result;
@@ -173,10 +238,14 @@ PendingResponse CallService::execute(const DeleteCall& request) {
 
 PendingResponse CallService::execute(const GetCall& request) const {
   const rules::Rule* rule = table_.find_rule(request.id);
-  if (rule == nullptr) return {.response = make_not_found(request.id)};
+  if (rule == nullptr) {
+    return {.response = request.is_speculative ? make_not_found(request.id) : describe_missing_call(request.id)};
+  }
+  if (!request.is_speculative && may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(request.id)};
   return {.response = {.calls = {describe_call(*rule)}},
           .waits_for_drain = request.waits_for_drain,
-          .includes_statistics = request.includes_statistics};
+          .includes_statistics = request.includes_statistics,
+          .call_key = rule->get_key()};
 }
 
 PendingResponse CallService::execute(const ListCalls& request) const {
@@ -207,6 +276,14 @@ PendingResponse CallService::execute(const SetEngineDraining& request) {
   return {.response = std::move(response)};
 }
 
+void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {
+  const rules::Rule* rule = table_.find_rule(report.slot);
+  if (rule == nullptr || rule->get_leg(report.slot).ssrc != report.ssrc || !rule->get_leg(report.slot).is_unconfirmed) {
+    return;
+  }
+  state_.execute_command([&](proto::Command& command) { command.set_confirm_leg(to_underlying(report.slot)); });
+}
+
 void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint now) {
   const rules::Rule* rule = table_.find_rule(report.slot);
   if (rule == nullptr || rule->get_leg(report.slot).ssrc != report.ssrc) return;
@@ -214,24 +291,27 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
     idle_legs_.clear();
     idle_legs_start_time_ = now;
   }
-  idle_legs_.emplace(report.slot, report.ssrc);
-  if (!std::ranges::all_of(rule->legs, [&](const rules::Leg& leg) {
-        return idle_legs_.contains({leg.slot, leg.ssrc});
-      })) {
-    return;
-  }
+  idle_legs_[{report.slot, report.ssrc}] = report;
+  // An earlier report says nothing about the time after its check_time: that leg may have resumed.
+  const auto is_idle_simultaneously = [&](const rules::Leg& leg) {
+    const auto entry = idle_legs_.find({leg.slot, leg.ssrc});
+    return entry != idle_legs_.end() && entry->second.check_time >= report.expiry_time &&
+           entry->second.expiry_time <= report.check_time;
+  };
+  if (!std::ranges::all_of(rule->legs, is_idle_simultaneously)) return;
   state_.get_transaction().events.push_back({{.type = Event::Type::call_reaped,
                                               .subject = std::string(rule->get_id()),
                                               .cause = "idle_timeout",
                                               .call_count = 1}});
-  add_tombstone(rules::compute_tombstone_key(rule->get_id()));
-  erase_rule(*rule);
+  state_.add_tombstone(rules::compute_tombstone_key(rule->get_id()), rule->pin);
+  block_adoption(state_, rule->get_id(), rule);
+  state_.erase_rule(*rule);
 }
 
 std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call,
                                                      const rules::Rule* rule) const {
   // An update that repeats the call's request_order says nothing about when it was sent.
-  const bool is_ordered = call.request_order && (rule == nullptr || rule->request_order != call.request_order);
+  const bool is_ordered = call.request_order && (rule == nullptr || rule->get_request_order() != call.request_order);
   for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::LegDescription& leg = call.legs[index];
     const Endpoint remote = leg.remote;
@@ -271,44 +351,12 @@ const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& 
     const rules::Rule& holder = *table_.find_rule(slot);
     const rules::Leg& other = holder.get_leg(slot);
     if (leg.shares_endpoint && other.shares_endpoint) break;
-    if (holder.get_id() != call.get_id() && holder.request_order > call.request_order &&
+    if (holder.get_id() != call.get_id() && holder.get_request_order() > call.request_order &&
         !rules::is_default_rtcp_endpoint(endpoint, other.remote)) {
       return &holder;
     }
   }
   return nullptr;
-}
-
-bool CallService::has_other_holder(const rules::Rule& rule, const rules::LegDescription& leg, Endpoint endpoint) const {
-  return std::ranges::any_of(table_.find_endpoint_holders(endpoint), [&](LegSlot slot) {
-    const rules::Rule& holder = *table_.find_rule(slot);
-    const rules::Leg& other = holder.get_leg(slot);
-    return &holder != &rule && !(leg.shares_endpoint && other.shares_endpoint) &&
-           !rules::is_default_rtcp_endpoint(endpoint, other.remote);
-  });
-}
-
-void CallService::claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint) {
-  const auto detach_rtcp = [&](LegSlot slot) {
-    state_.execute_command([&](proto::Command& command) { command.set_detach_rtcp(to_underlying(slot)); });
-  };
-  // `leg` is the last holder. If there are several before it, all of those share the endpoint.
-  while (true) {
-    const LegSlot slot = table_.find_endpoint_holders(endpoint).front();
-    const rules::Rule& holder = *table_.find_rule(slot);
-    const rules::Leg& other = holder.get_leg(slot);
-    if (&holder == &rule || (leg.shares_endpoint && other.shares_endpoint)) return;
-    if (other.remote != endpoint) {
-      detach_rtcp(slot);
-      continue;
-    }
-    if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
-    state_.get_transaction().events.push_back({{.type = Event::Type::call_detached,
-                                                .subject = std::string(holder.get_id()),
-                                                .cause = "endpoint_reused",
-                                                .call_count = 1}});
-    state_.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
-  }
 }
 
 std::optional<rules::Pin> CallService::admit_call(const rules::CallDescription& call, const rules::Rule* rule) {
@@ -352,32 +400,47 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
   state.set_version(state.version() + 1);
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
-  state_.put_rule(std::move(state), call);
-  if (fingerprint != Fingerprint::none) add_tombstone(to_underlying(fingerprint));
+  state_.put_rule(state, call);
+  if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint), pin);
   const rules::Rule& rule = *table_.find_rule(first_slot);
-  for (const rules::Leg& leg : rule.legs) {
-    for (const Endpoint endpoint : leg.list_held_endpoints()) claim_endpoint(rule, leg, endpoint);
+  claim_endpoints(state_, rule);
+  PendingResponse result = describe_result(Outcome::ok, &rule);
+  result.rollback = {.fingerprint = fingerprint};
+  return result;
+}
+
+Response CallService::describe_missing_call(std::string_view id) const {
+  const std::uint64_t key = rules::compute_tombstone_key(id);
+  if (!may_lack_calls(state_) || has_tombstone(key) || has_marker(state_, MarkerType::deleted_id, key)) {
+    return make_not_found(id);
   }
-  return describe_result(Outcome::ok, &rule);
+  return make_failure(Outcome::overloaded, "call {:?} is unknown, but an engine has not reported its calls yet", id);
 }
 
-void CallService::erase_rule(const rules::Rule& rule) {
-  state_.execute_command(
-      [&](proto::Command& command) { command.set_erase_rule(to_underlying(rule.get_first_slot())); });
-}
-
-void CallService::add_tombstone(std::uint64_t key) {
-  state_.execute_command([&](proto::Command& command) { command.set_add_tombstone(key); });
+bool CallService::was_refused(Fingerprint fingerprint) const {
+  return fingerprint != Fingerprint::none && has_tombstone(get_refusal_key(fingerprint));
 }
 
 bool CallService::is_duplicate(Fingerprint fingerprint) const {
   return fingerprint != Fingerprint::none && has_tombstone(to_underlying(fingerprint));
 }
 
+PendingResponse CallService::repeat_result(std::string_view id, const rules::Rule* rule, Fingerprint fingerprint) {
+  // The previous active may have failed before an engine had the tombstone.
+  state_.add_tombstone(to_underlying(fingerprint), rule != nullptr ? rule->pin : rules::Pin{});
+  if (rule == nullptr) {
+    if (Response response = describe_missing_call(id); is_refusal(response.outcome))
+      return {.response = std::move(response)};
+  }
+  return describe_result(Outcome::duplicate, rule);
+}
+
 PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule* rule) const {
   PendingResponse result{.response = {.outcome = outcome}};
   if (rule == nullptr) return result;
   result.response.calls.push_back(summarize_call(*rule));
+  result.call_key = rule->get_key();
+  result.waits_for_acceptance = true;
   result.waits_for_drain = std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) {
     return responses_.is_draining(leg.remote) || responses_.is_draining(leg.remote_rtcp);
   });
@@ -387,6 +450,8 @@ PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule*
 CallRecord CallService::describe_call(const rules::Rule& rule) const {
   CallRecord record = summarize_call(rule);
   record.description = rule.call.get_bytes();
+  for (const proto::RecordingPart& part : rule.recordings)
+    record.recordings.push_back({part.engine_name(), part.path()});
   return record;
 }
 

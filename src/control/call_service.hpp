@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "control/engine_links.hpp"
 #include "control/token_generator.hpp"
@@ -18,8 +18,11 @@ class CallService {
   // Makes the refusal of a setup with a fingerprint final. Its client reuses the endpoint, so a delayed copy that was
   // admitted would detach a live call.
   void record_refusal(const Request& request);
+  // Undoes the request that gave `rule` its version, and makes that refusal final.
+  void roll_back(const rules::Rule& rule, const Rollback& rollback);
 
-  // Reaps the call if all its legs are idle.
+  void confirm_leg(const dataplane::SourceConfirmed& report);
+  // Reaps the call if all its legs were idle at one instant.
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
@@ -45,21 +48,20 @@ class CallService {
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
   const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
                                        Endpoint endpoint) const;
-  // Returns true if `leg` of `rule` would displace another call by claiming `endpoint`.
-  bool has_other_holder(const rules::Rule& rule, const rules::LegDescription& leg, Endpoint endpoint) const;
-  // Takes `endpoint`, which `leg` of `rule` holds, from the legs of other calls.
-  void claim_endpoint(const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns false if a call of `cost` cannot be admitted.
   bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
   PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
                            Fingerprint fingerprint);
-  void erase_rule(const rules::Rule& rule);
-  void add_tombstone(std::uint64_t key);
+  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin);
 
   bool has_tombstone(std::uint64_t key) const { return table_.has_tombstone(key, state_.get_time()); }
+  Response describe_missing_call(std::string_view id) const;
+  bool was_refused(Fingerprint fingerprint) const;
   bool is_duplicate(Fingerprint fingerprint) const;
+  // Answers a duplicate of a setup or an update.
+  PendingResponse repeat_result(std::string_view id, const rules::Rule* rule, Fingerprint fingerprint);
   // Describes `rule`, if there is one.
   PendingResponse describe_result(Outcome outcome, const rules::Rule* rule) const;
   CallRecord describe_call(const rules::Rule& rule) const;
@@ -75,8 +77,8 @@ class CallService {
   Counters& counters_;
   bool has_standby_ = false;
   Allowance allowance_;
-  // Legs that were reported idle since idle_legs_start_time_.
-  absl::flat_hash_set<std::pair<LegSlot, Ssrc>> idle_legs_;
+  // Each leg's latest report since idle_legs_start_time_.
+  absl::flat_hash_map<std::pair<LegSlot, Ssrc>, dataplane::LegIdle> idle_legs_;
   TimePoint idle_legs_start_time_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "placement/health_monitor.hpp"
 #include "replication/config.hpp"
 
+#include "common/cluster_secret.hpp"
 #include "control/group_prefix.hpp"
 
 namespace pomona::control {
@@ -15,11 +17,16 @@ namespace pomona::control {
 struct Config {
   // Names this relay and its group.
   replication::Config replication;
+  // The other relays of the group.
+  std::set<RelayId> peers;
   // The cluster secret, which makes pin tokens unpredictable.
-  std::string secret;
+  ClusterSecret secret;
+  Ipv4Address media_address{};
   VirtualEndpointSpace virtual_endpoints;
   // Of this group and of the others.
   std::vector<GroupPrefix> group_prefixes;
+  // An engine with one of these as its media address fails together with this relay.
+  std::vector<Ipv4Address> host_addresses;
 
   // The longest time that a packet may take from the relay to an SBC.
   Duration drain_interval = 100ms;

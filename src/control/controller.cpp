@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/prefetch.hpp"
-#include "control/prefetch.hpp"
+#include "control/table_merge.hpp"
 
 namespace pomona::control {
 namespace {
@@ -19,14 +19,10 @@ constexpr Duration kIdleProbeInterval = 10ms;
 constexpr Duration kSwitchoverFlightTime = 3ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
-// Requests that are waiting, uncommitted or draining. More are refused, ordinary setups first.
-constexpr std::size_t kMaxPendingRequestCount = 65536;
-constexpr std::size_t kMaxPendingRequestCountForSetup = 32768;
+// An engine that is dialing a relay has connected by this time after the relay's start (net/message_transport.hpp).
+constexpr Duration kEngineConnectionTime = 600ms;
 // Bounds the size of a log entry.
-constexpr std::size_t kMaxRequestsPerEntry = 128;
 constexpr std::size_t kMaxCommandsPerEntry = 4096;
-// Bounds the time that waiting requests take from one round.
-constexpr std::size_t kMaxRetriesPerRound = 512;
 
 // Returns whether applying or encoding `transaction` takes longer than a round trip to the standbys.
 bool is_large(const Transaction& transaction) { return transaction.dataplane_commands.size() >= 1024; }
@@ -35,21 +31,32 @@ bool is_large(const Transaction& transaction) { return transaction.dataplane_com
 
 Controller::Controller(Config config, Effects& effects) : config_(std::move(config)), effects_(effects) {}
 
+Controller::ActiveState::ActiveState(Controller& owner)
+    : tokens(owner.config_.secret, owner.config_.replication.group, owner.assignment_.epoch),
+      replicator(owner.config_, owner.state_, owner.engine_links_, tokens),
+      receipts(owner.state_.get_table(), replicator, owner.engine_outbox_, owner.responses_, owner.effects_) {}
+
 void Controller::handle_assignment(const failover::Assignment& assignment, TimePoint now) {
   replica_.apply_committed_entries();
   append_transaction(now);
   const failover::Assignment previous = std::exchange(assignment_, assignment);
   const bool changes_role = assignment.role != previous.role || assignment.epoch != previous.epoch;
   if (changes_role && previous.role == Role::active) step_down();
-  if (assignment.clock != previous.clock) effects_.send_to_dataplane(dataplane::SetGroupClock{assignment.clock});
-  replica_.handle_assignment(assignment, now);
-  append_transaction(now);
-
+  advance_time(now);
+  if (assignment.role == Role::standby) needs_merge_ = false;
   if (changes_role && assignment.role == Role::active) {
-    tokens_.emplace(config_.secret, config_.replication.group, assignment.epoch);
+    election_time_ = now;
     responses_.hold_responses();
+    recovery_.emplace(config_, state_, engine_links_, effects_, assignment.epoch, assignment.clock,
+                      std::bind_front(&Controller::append_transaction, this));
+    needs_merge_ |= assignment.needs_merge;
+    if (needs_merge_) {
+      replica_.apply_all_entries();
+      recovery_->start_collection(table_clock_, *start_time_ + kEngineConnectionTime, now);
+    }
   }
-  update_executor();
+  update_replica(now);
+  update_executor(now);
   update_dataplane_role(now);
 
   if (assignment.switchover_phase != previous.switchover_phase) {
@@ -61,26 +68,8 @@ void Controller::handle_assignment(const failover::Assignment& assignment, TimeP
       switchover_barrier_ = responses_.send_barrier(/*is_urgent=*/true);
     }
   }
-  state_.advance_time(assignment_.clock.to_group_time(now));
+  advance_time(now);
   retry_waiting_requests(now);
-}
-
-void Controller::handle_request(RequestId id, Request request, TimePoint now) {
-  const std::size_t pending_count =
-      waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count();
-  const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
-  if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
-    counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
-    return effects_.send_response(id, {.outcome = Outcome::overloaded, .message = "too many requests are pending"});
-  }
-  state_.advance_time(assignment_.clock.to_group_time(now));
-  WaitingRequest waiting{id, std::move(request), now + config_.admission_timeout};
-  if (!try_request(waiting, now)) waiting_requests_.push_back(std::move(waiting));
-}
-
-void Controller::handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now) {
-  prefetch_requests(state_.get_table(), responses_, requests);
-  for (auto& [id, request] : requests) handle_request(id, std::move(request), now);
 }
 
 void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint now) {
@@ -95,12 +84,13 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (const auto* reply = std::get_if<dataplane::LegStatisticsReply>(&event)) responses_.handle_statistics(*reply);
   if (!executor_) return;
 
-  state_.advance_time(assignment_.clock.to_group_time(now));
+  advance_time(now);
   if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event);
       proposal != nullptr && !executor_->repin_anchors.offer_proposal(*proposal)) {
     executor_->deferred_proposals.push_back(*proposal);
     if (proposal->is_urgent) commit_deferred_mappings(now);
   }
+  if (const auto* report = std::get_if<dataplane::SourceConfirmed>(&event)) executor_->calls.confirm_leg(*report);
   // An SBC sends nothing before it has the response, so a delayed one restarts the idle timers.
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
       report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
@@ -115,28 +105,27 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
 }
 
-Result<> Controller::handle_peer_message(std::string_view message, TimePoint now) {
-  return replica_.handle_message(message, now);
-}
-
-Result<> Controller::handle_engine_message(ConnectionId connection, std::string_view message, TimePoint now) {
-  state_.advance_time(assignment_.clock.to_group_time(now));
-  return engine_links_.handle_message(connection, message);
-}
-
 TimePoint Controller::poll(TimePoint now) {
   if (replica_.has_unapplied_entries()) {
     send_peer_messages(now);
     effects_.flush_peer_messages();
     replica_.apply_committed_entries();
   }
-  state_.advance_time(assignment_.clock.to_group_time(now));
+  advance_time(now);
+  if (recovery_ && recovery_->is_merge_due(now)) {
+    merge_table(now);
+    // The merge takes long, so the rest needs a new reading of the clock.
+    return now;
+  }
   update_dataplane_role(now);
+  if (!executor_ || replica_.has_standby()) standby_loss_time_ = now;
   if (now >= next_round_time_ || !state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
   if (now >= next_round_time_) run_round(now);
   if (now >= switchover_confirmation_time_) {
     switchover_confirmation_time_ = TimePoint::max();
-    replica_.confirm_switchover();
+    // A successor that has lost its engines lets the switchover time out.
+    if (assignment_.role == Role::active || get_engine_coverage() != replication::Message::FEW)
+      replica_.confirm_switchover();
   }
 
   append_transaction(now);
@@ -150,8 +139,12 @@ TimePoint Controller::poll(TimePoint now) {
     uncommitted_transactions_.pop_front();
   }
   send_peer_messages(now);
-  responses_.send_drained_responses(now);
-  engine_outbox_.send_due_messages(now);
+  if (active_ && (replica_.has_standby() ? has_only_silent_engines(state_) : !get_table().has_live_engine())) {
+    active_->receipts.abandon_writes(make_redirect());
+  }
+  if (active_) active_->receipts.release_effects(effects_.has_lease(assignment_.epoch));
+  responses_.send_drained_responses(active_ ? active_->receipts.get_acknowledgeable_revision() : 0, now);
+  engine_outbox_.send_due_batches(now);
 
   if (failover::Progress progress = replica_.get_progress(now); progress != progress_) {
     progress_ = progress;
@@ -166,38 +159,17 @@ bool Controller::has_committed_transaction() const {
          uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
 }
 
-Status Controller::get_status() const {
-  const rules::RuleTable& table = state_.get_table();
-  Status status{.is_serving = dataplane_role_.is_active,
-                .call_count = table.get_call_count(),
-                .unpinned_call_count = table.get_unpinned_calls().rules.size(),
-                .free_slot_count = table.get_slots().get_free_count(),
-                .admissible_cost =
-                    get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
-                .counters = counters_};
-  for (const rules::Engine& engine : table.get_engines()) {
-    if (!engine.is_present()) continue;
-    status.engines.push_back({.name = engine.record.name(),
-                              .failure_domain = engine.record.failure_domain(),
-                              .media_address = Ipv4Address{engine.record.media_address()},
-                              .is_up = engine.record.is_up(),
-                              .is_connected = engine_links_.is_connected(engine),
-                              .is_draining = engine.is_emptying(),
-                              .capacity = engine.record.capacity(),
-                              .quota = engine.record.quota(),
-                              .load = static_cast<std::uint32_t>(engine.calls.load),
-                              .call_count = static_cast<std::uint32_t>(engine.calls.rules.size())});
-  }
-  return status;
-}
-
 void Controller::step_down() {
   executor_.reset();
   engine_links_.deactivate_links();
   // The table holds the uncommitted entries, so the data plane must get them too, but only once it is silent.
   if (std::exchange(dataplane_role_.is_active, false)) effects_.send_to_dataplane(dataplane_role_);
   const Response redirect = make_redirect();
+  if (active_) active_->receipts.abandon_effects(redirect);
   responses_.replace_held_responses(redirect);
+  engine_outbox_.send_all_batches();
+  active_.reset();
+  recovery_.reset();
   for (Transaction& transaction : std::exchange(uncommitted_transactions_, {})) {
     for (const PendingResponse& pending : transaction.responses) effects_.send_response(pending.request, redirect);
     follow_transaction(std::move(transaction));
@@ -209,28 +181,72 @@ void Controller::step_down() {
   }
 }
 
-void Controller::update_executor() {
-  const bool may_execute =
-      assignment_.role == Role::active && assignment_.switchover_phase != SwitchoverPhase::draining;
-  if (may_execute && !executor_) {
-    executor_ = std::make_unique<Executor>(CallService(config_, state_, responses_, engine_links_, *tokens_, counters_),
-                                           EngineSupervisor(config_, state_, engine_links_, *tokens_));
+void Controller::update_replica(TimePoint now) {
+  failover::Assignment assignment = assignment_;
+  assignment.needs_merge = needs_merge_;
+  if (recovery_ && recovery_->is_collecting()) assignment = {.version = assignment_.version};
+  has_withheld_followers_ = std::erase_if(assignment.followers, [&](const failover::Follower& follower) {
+                              return recovery_->needs_copy(follower.member.relay);
+                            }) > 0;
+  replica_.handle_assignment(assignment, now);
+  append_transaction(now);
+}
+
+void Controller::update_executor(TimePoint now) {
+  if (recovery_ && !needs_merge_ && !active_) {
+    active_ = std::make_unique<ActiveState>(*this);
     engine_links_.activate_links(assignment_.epoch);
-  } else if (!may_execute && executor_) {
-    executor_.reset();
-    engine_links_.deactivate_links();
+  }
+  if (!active_ || assignment_.switchover_phase == SwitchoverPhase::draining) {
+    // The receipts that responses wait for then arrive before the switchover ends.
+    engine_outbox_.send_all_batches();
+    return executor_.reset();
+  }
+  if (!executor_) {
+    executor_ = std::make_unique<Executor>(
+        CallService(config_, state_, responses_, engine_links_, active_->tokens, counters_),
+        EngineSupervisor(config_, state_, engine_links_, active_->replicator, active_->tokens));
+    state_.advance_revision(rules::get_first_revision(assignment_.epoch));
+  }
+  active_->replicator.set_has_standby(replica_.has_standby());
+  // An error would only have closed the connection.
+  for (auto& [connection, message] : std::exchange(active_->deferred_messages, {})) {
+    std::ignore = dispatch_engine_message(connection, message, now);
+  }
+}
+
+void Controller::merge_table(TimePoint now) {
+  recovery_->merge_table(now);
+  std::vector<PendingEvent> events = std::exchange(state_.get_transaction().events, {});
+  advance_time(now);
+  update_replica(now);
+  needs_merge_ = false;
+  update_executor(now);
+  state_.get_transaction().events = std::move(events);
+}
+
+void Controller::advance_time(TimePoint now) {
+  start_time_ = start_time_.value_or(now);
+  const GroupClock clock{assignment_.clock.origin - GroupTime(state_.get_table().get_merge_state().clock_offset_us())};
+  if (std::exchange(group_clock_, clock) != clock) effects_.send_to_dataplane(dataplane::SetGroupClock{clock});
+  state_.advance_time(clock.to_group_time(now));
+  const rules::RuleTable& table = state_.get_complete_table();
+  if (&table == &state_.get_table() && table.get_revision() != 0 &&
+      rules::get_epoch(table.get_revision()) == assignment_.epoch) {
+    table_clock_ = clock;
   }
 }
 
 void Controller::update_dataplane_role(TimePoint now) {
   dataplane::SetRole role{.is_active = executor_ && replica_.is_established(), .epoch = assignment_.epoch};
   if (assignment_.switchover_phase == SwitchoverPhase::draining ||
-      assignment_.switchover_phase == SwitchoverPhase::passing_on) {
+      assignment_.switchover_phase == SwitchoverPhase::forwarding) {
     role.successor = assignment_.successor_mac;
   }
-  // An unhealthy active does not wait for switchover_retry_delay, so it may have overtaken frames that it passed on.
+  // An unhealthy active does not wait for switchover_retry_delay, so it may have overtaken frames that it forwarded.
   role.follows_switchover = assignment_.cause == failover::EpochCause::switchover;
-  role.previous_active_mac = assignment_.previous_active_mac;
+  role.is_recovery = recovery_ && recovery_->has_merged();
+  role.election_time = election_time_;
   if (role == dataplane_role_) return;
   dataplane_role_ = role;
   effects_.send_to_dataplane(role);
@@ -242,7 +258,7 @@ void Controller::update_dataplane_role(TimePoint now) {
     report_event({.type = Event::Type::takeover,
                   .cause = std::string(to_string(assignment_.cause)),
                   .call_count = state_.get_table().get_call_count(),
-                  .duration = now - assignment_.previous_active_heard_at});
+                  .duration = now - assignment_.last_heartbeat_time});
   }
 }
 
@@ -263,29 +279,41 @@ void Controller::run_round(TimePoint now) {
   next_round_time_ = std::max(next_round_time_, now - interval / 4) + interval;
   responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
-  if (dataplane_role_.is_active) {
-    // Otherwise a call that is moved in the entry that creates it never reaches the engine that its response names.
-    engine_links_.encode_session_changes();
-    const Duration probe_interval = get_probe_interval();
-    if (!replica_.is_backlogged()) executor_->engines.finish_round(probe_interval, now);
-
-    const rules::RuleTable& table = state_.get_table();
-    const placement::CapacityPlan plan(table.get_engines());
-    // Without an engine nothing can confirm the fence, and the previous active has nothing to forward.
-    if (std::ranges::none_of(table.get_engines(), [](const auto& engine) { return engine.record.is_up(); })) {
-      responses_.resume_responses(now);
-    }
-    proto::Demand demand;
-    std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
-    for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
-    demand.set_load(load);
-    demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
-    demand.set_quota(plan.get_total_quota());
-    demand.set_engine_count(plan.get_engine_count());
-    if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
-    engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
-  }
+  if (recovery_ && (recovery_->is_collecting() || executor_)) recovery_->finish_round(interval);
+  if (has_withheld_followers_) update_replica(now);
+  if (dataplane_role_.is_active) supervise_engines(now);
   retry_waiting_requests(now);
+}
+
+void Controller::supervise_engines(TimePoint now) {
+  EngineReplicator& replicator = active_->replicator;
+  // Not in the first round, whose end the workers wait for.
+  if (last_probe_ == first_active_probe_ + 1) state_.repeat_recent_changes();
+  proto::Demand demand;
+  demand.set_stored_revision(replicator.finish_round());
+  const Duration probe_interval = get_probe_interval();
+  if (!replica_.is_backlogged()) executor_->engines.finish_round(probe_interval, now);
+  active_->receipts.fail_refused_requests(
+      [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); },
+      std::bind_front(&CallService::roll_back, &executor_->calls), now);
+  // Deletions precede the QuotaCommit that they allow.
+  replicator.encode_changes();
+
+  const rules::RuleTable& table = state_.get_table();
+  const placement::CapacityPlan plan(table.get_engines());
+  // Without an engine nothing can confirm the fence, and the previous active has nothing to forward.
+  if (!table.has_live_engine()) responses_.resume_responses(now);
+  std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
+  for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
+  demand.set_load(load);
+  demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
+  demand.set_quota(plan.get_total_quota());
+  demand.set_engine_count(plan.get_engine_count());
+  if (get_repin_batch_time() != TimePoint::max()) {
+    // Without a standby, the new pins wait for all engines.
+    replica_.has_standby() ? engine_links_.defer_activation() : engine_links_.request_all_inventories();
+  }
+  engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
 }
 
 TimePoint Controller::get_repin_batch_time() const {
@@ -319,9 +347,7 @@ void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
     return;
   }
   ++counters_.mapping_commit_count;
-  state_.execute_command([&](proto::Command& command) {
-    rules::encode_mapping(proposal.slot, proposal.mapping, *command.mutable_set_mapping());
-  });
+  state_.set_mapping(*rule, proposal);
 }
 
 void Controller::commit_deferred_mappings(TimePoint now) {
@@ -336,104 +362,37 @@ void Controller::commit_deferred_mappings(TimePoint now) {
   executor_->deferred_proposals.clear();
 }
 
-bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
-  const bool may_wait = now < request.deadline;
-  if (!executor_) {
-    // During a switchover, a redirect would name the relay that is about to stop being the active.
-    if (may_wait && (assignment_.switchover_phase == SwitchoverPhase::draining ||
-                     assignment_.switchover_phase == SwitchoverPhase::receiving)) {
-      return false;
-    }
-    effects_.send_response(request.id, make_redirect());
-    return true;
-  }
-
-  executor_->calls.set_has_standby(replica_.has_standby());
-  PendingResponse pending = executor_->calls.execute_request(request.request);
-  const Outcome outcome = pending.response.outcome;
-  if (may_wait &&
-      (outcome == Outcome::no_standby ||
-       (outcome == Outcome::no_capacity && (executor_->engines.request_capacity(now) || may_gain_quota())))) {
-    return false;
-  }
-  if (is_refusal(outcome)) {
-    ++counters_.refused_call_count;
-    executor_->calls.record_refusal(request.request);
-  }
-  pending.request = request.id;
-  executor_->engines.add_engine_errors(pending.response.calls, now);
-  if (const auto* read = std::get_if<GetCall>(&request.request); read != nullptr && read->is_speculative) {
-    responses_.send_response(std::move(pending));
-    return true;
-  }
-  // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
-  std::vector<PendingResponse>& responses = state_.get_transaction().responses;
-  responses.push_back(std::move(pending));
-  ++uncommitted_response_count_;
-  if (responses.size() >= kMaxRequestsPerEntry) append_transaction(now);
-  return true;
-}
-
-void Controller::retry_waiting_requests(TimePoint now) {
-  // The oldest has the earliest deadline, and what makes it wait applies to most of the others.
-  for (std::size_t count = 0; !waiting_requests_.empty() && (count < kMaxRetriesPerRound || !executor_); ++count) {
-    if (!try_request(waiting_requests_.front(), now)) return;
-    waiting_requests_.pop_front();
-  }
-}
-
-bool Controller::may_gain_quota() const {
-  const auto is_other_group = [&](const GroupPrefix& entry) { return entry.group != config_.replication.group; };
-  const auto is_shared = [](const rules::Engine& engine) {
-    return engine.accepts_calls() && engine.record.quota() < engine.record.capacity();
-  };
-  return std::ranges::any_of(config_.group_prefixes, is_other_group) ||
-         std::ranges::any_of(state_.get_table().get_engines(), is_shared);
-}
-
-Response Controller::make_redirect() const {
-  Response response{.outcome = Outcome::not_active, .message = "this relay is not the active"};
-  // The view can name an earlier incarnation of this relay.
-  if (assignment_.active &&
-      (assignment_.active->relay != config_.replication.self.relay || assignment_.role == Role::active)) {
-    response.active_relay = assignment_.active->relay;
-  }
-  return response;
-}
-
 void Controller::append_transaction(TimePoint now) {
   Transaction& transaction = state_.get_transaction();
   if (!executor_) return follow_transaction(std::exchange(transaction, {}));
   // The sessions of a re-pin are encoded while the standbys confirm it.
-  if (!is_large(transaction)) engine_links_.encode_session_changes();
+  if (!is_large(transaction)) active_->replicator.encode_changes();
   if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.events.empty() &&
       transaction.engine_messages.empty() && !is_large(transaction)) {
     return;
   }
   commit_notice_time_ = now + kCommitNoticeDelay;
+  transaction.revision = state_.get_table().get_revision();
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);
   if (is_large(transaction)) {
     send_peer_messages(now);
     effects_.flush_peer_messages();
-    engine_links_.encode_session_changes();
+    active_->replicator.encode_changes();
   }
   uncommitted_transactions_.push_back(std::exchange(transaction, {}));
 }
 
 void Controller::send_peer_messages(TimePoint now) {
+  if (assignment_.role == Role::joining) replica_.set_engine_coverage(get_engine_coverage());
   for (replication::OutgoingMessage& message : replica_.take_messages(now < commit_notice_time_)) {
     effects_.send_to_peer(message.destination, std::move(message.payload));
   }
 }
 
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {
-  // The data plane goes first: it must know a pin before the engine's first packet under it arrives.
-  for (dataplane::Command& command : transaction.dataplane_commands) effects_.send_to_dataplane(std::move(command));
-  for (PendingEngineMessage& message : transaction.engine_messages) {
-    engine_outbox_.send_message(std::move(message), now);
-  }
   uncommitted_response_count_ -= transaction.responses.size();
-  responses_.add_transaction(transaction);
+  active_->receipts.add_transaction(transaction, replica_.has_standby(), now);
+  if (!executor_) engine_outbox_.send_all_batches();
   if (transaction.repin_batch_size > 0) {
     repin_window_.record_commit(transaction.repin_batch_size, responses_.send_barrier(/*is_urgent=*/true));
   }
@@ -444,20 +403,9 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
 }
 
 void Controller::follow_transaction(Transaction transaction) {
-  Transaction local_effects{.dataplane_commands = std::move(transaction.dataplane_commands),
-                            .released_endpoints = std::move(transaction.released_endpoints)};
-  release_transaction(local_effects, {});
-}
-
-void Controller::report_event(Event event) {
-  event.epoch = assignment_.epoch;
-  if (event.type == Event::Type::takeover) ++counters_.takeover_count;
-  if (event.type == Event::Type::engine_down) ++counters_.engine_failure_count;
-  if (event.type == Event::Type::repin) counters_.repinned_call_count += event.call_count;
-  if (event.type == Event::Type::call_reaped) ++counters_.reaped_call_count;
-  if (event.type == Event::Type::call_failed) ++counters_.failed_call_count;
-  if (event.type == Event::Type::call_detached) ++counters_.detached_leg_count;
-  effects_.report_event(std::move(event));
+  for (const PendingMapping& mapping : transaction.mappings) effects_.send_to_dataplane(mapping.command);
+  for (dataplane::Command& command : transaction.dataplane_commands) effects_.send_to_dataplane(std::move(command));
+  responses_.add_drain(std::move(transaction.released_endpoints), {}, 0);
 }
 
 }  // namespace pomona::control

@@ -8,6 +8,8 @@
 #include "control/call_service.hpp"
 #include "control/engine_outbox.hpp"
 #include "control/engine_supervisor.hpp"
+#include "control/receipt_queue.hpp"
+#include "control/recovery.hpp"
 #include "control/repin_window.hpp"
 #include "replication/replica.hpp"
 
@@ -32,15 +34,14 @@ class Controller {
   // After an error from either of these two, close the connection.
   Result<> handle_peer_message(std::string_view message, TimePoint now);
   Result<> handle_engine_message(ConnectionId connection, std::string_view message, TimePoint now);
-  void handle_engine_disconnection(ConnectionId connection) { engine_links_.handle_disconnection(connection); }
+  void handle_engine_disconnection(ConnectionId connection);
 
   // Runs timers, appends the log entry and releases what has committed. Call it after each batch of inputs, and again
   // no later than the time that it returns.
   TimePoint poll(TimePoint now);
 
+  void set_peers(std::set<RelayId> peers) { config_.peers = std::move(peers); }
   void set_group_prefixes(std::vector<GroupPrefix> prefixes) { config_.group_prefixes = std::move(prefixes); }
-  // Returns whether the next poll has the effects of a commit to send.
-  bool has_committed_transaction() const;
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
@@ -52,31 +53,55 @@ class Controller {
     TimePoint deadline;
   };
 
-  // Exists while this relay may execute commands: in the active role, except while it hands over.
+  // Exists in the active role, once the table is known to be current.
+  struct ActiveState {
+    explicit ActiveState(Controller& owner);
+
+    TokenGenerator tokens;
+    EngineReplicator replicator;
+    ReceiptQueue receipts;
+    // What arrived during a switchover and would change the table. It is handled if the switchover is canceled.
+    std::vector<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
+  };
+
+  // Exists while this relay may execute commands: like ActiveState, except while it hands over.
   struct Executor {
     CallService calls;
     EngineSupervisor engines;
     std::vector<dataplane::MappingProposal> deferred_proposals;
     AnchorQueue repin_anchors;
+    TimePoint capacity_refusal_time = TimePoint::min();
   };
 
   void step_down();
-  void update_executor();
+  void update_replica(TimePoint now);
+  void update_executor(TimePoint now);
+  void merge_table(TimePoint now);
+  void advance_time(TimePoint now);
   void update_dataplane_role(TimePoint now);
+  replication::Message::EngineCoverage get_engine_coverage() const;
   Duration get_probe_interval() const;
   Duration get_round_interval() const;
   void run_round(TimePoint now);
+  void supervise_engines(TimePoint now);
   TimePoint get_repin_batch_time() const;
   void append_repin_batch(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);
   void commit_deferred_mappings(TimePoint now);
 
+  // These are in controller_messages.cpp.
+  Result<> dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message, TimePoint now);
+  Result<> handle_copy_message(std::string_view payload, TimePoint now);
+
+  // These are in controller_requests.cpp.
   // Answers or executes the request, unless it should wait; returns false then.
   bool try_request(const WaitingRequest& request, TimePoint now);
+  bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
   bool may_gain_quota() const;
   Response make_redirect() const;
 
+  bool has_committed_transaction() const;
   void append_transaction(TimePoint now);
   void send_peer_messages(TimePoint now);
   void release_transaction(Transaction& transaction, TimePoint now);
@@ -94,10 +119,20 @@ class Controller {
   EngineLinks engine_links_{config_, state_, engine_outbox_, effects_};
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
-  std::optional<TokenGenerator> tokens_;
+  // The table may be stale. That outlasts an epoch which ends before its merge.
+  bool needs_merge_ = false;
+  TimePoint election_time_;
+  // Exists in the active role.
+  std::optional<Recovery> recovery_;
+  std::unique_ptr<ActiveState> active_;
   std::unique_ptr<Executor> executor_;
 
   failover::Assignment assignment_;
+  bool has_withheld_followers_ = false;
+  std::optional<TimePoint> start_time_;
+  GroupClock group_clock_;
+  // That of the epoch of the complete table.
+  std::optional<GroupClock> table_clock_;
   failover::Progress progress_;
   dataplane::SetRole dataplane_role_;
   Epoch last_served_epoch_{};
@@ -105,6 +140,8 @@ class Controller {
   TimePoint commit_notice_time_;
   std::size_t uncommitted_response_count_ = 0;
   std::deque<WaitingRequest> waiting_requests_;
+  // The last time at which this relay was not an active without a confirmed standby.
+  TimePoint standby_loss_time_;
 
   TimePoint next_round_time_;
   std::uint64_t last_probe_ = 0;

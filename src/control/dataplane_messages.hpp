@@ -7,6 +7,7 @@
 
 #include "common/address.hpp"
 #include "common/encoded_mapping.hpp"
+#include "common/payload_type_table.hpp"
 #include "common/time.hpp"
 
 namespace pomona::dataplane {
@@ -24,14 +25,17 @@ struct SetLeg {
   // False while the SBC has asked not to receive RTP. RTCP still flows.
   bool sends_rtp_to_remote = true;
   Ssrc ssrc{};
-  std::uint32_t clock_rate = 8000;
+  // Of the RTP toward the SBC, and of that from it.
+  PayloadTypeTable payload_types;
+  PayloadTypeTable remote_payload_types;
   std::uint16_t ptime_ms = 20;
-  // 0 if RFC 4733 was not negotiated.
-  std::uint8_t dtmf_payload_type = 0;
   // PinToken::none while the call is unpinned.
   PinToken pin_token = PinToken::none;
   EngineIndex engine{};
   std::uint32_t idle_timeout_s = 60;
+  // Nothing is sent to the SBC until a packet from `remote` or `remote_rtcp` has arrived, which SourceConfirmed
+  // reports.
+  bool awaits_source = false;
 };
 
 struct ClearLeg {
@@ -65,11 +69,13 @@ struct SetRole {
   // Set on the previous active, from the start of a switchover or after a takeover: the relay to pass received frames
   // to.
   std::optional<MacAddress> successor;
-  // The previous active handed over, so the frames that it passed on are current. Otherwise they date from a canceled
+  // The previous active handed over, so the frames that it forwarded are current. Otherwise they date from a canceled
   // switchover.
   bool follows_switchover = false;
-  // Set on an active that replaced a failed one.
-  std::optional<MacAddress> previous_active_mac;
+  // This relay became active with a copy of the table that may have been stale.
+  bool is_recovery = false;
+  // Earlier actives sent nothing after this time, or after the submission of this command if that is earlier.
+  TimePoint election_time = TimePoint::max();
 
   bool operator==(const SetRole&) const = default;
 };
@@ -100,11 +106,18 @@ struct QueryLegStatistics {
   LegSlot slot{};
 };
 
-// A UDP payload on the ng port of a virtual IP: reassembled when received, fragmented when sent.
+// The port of a relay's own media address that carries replication and engine control while TCP is stalled.
+inline constexpr std::uint16_t kLinkPort = 7298;
+
+// A UDP payload on kLinkPort, or on the ng port of a virtual IP. The latter is reassembled and fragmented.
 struct ControlDatagram {
   Endpoint local;
   Endpoint remote;
   std::string payload;
+  // In a reply, the request. It goes to the successor if this relay can no longer answer; `payload` may then be empty.
+  std::string request;
+  // A reply repeats that of its request, which is not forwarded any later.
+  TimePoint request_deadline = TimePoint::max();
 };
 
 using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
@@ -146,8 +159,18 @@ struct ProbeReply {
 struct LegIdle {
   LegSlot slot{};
   Ssrc ssrc{};
+  // The timeout expired at expiry_time, and the leg was still silent at check_time.
+  TimePoint expiry_time;
+  TimePoint check_time;
 };
 inline constexpr Duration kIdleReportInterval = 2s;
+
+// Reported by the active about once per second, until a SetLeg clears awaits_source. It does not wake the control
+// thread.
+struct SourceConfirmed {
+  LegSlot slot{};
+  Ssrc ssrc{};
+};
 
 struct LegStatistics {
   // RTP from the SBC, as seen by this relay since it became active.
@@ -170,7 +193,7 @@ struct HigherEpochSeen {
   Epoch epoch{};
 };
 
-using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, LegStatisticsReply, HigherEpochSeen,
-                           ControlDatagram>;
+using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, SourceConfirmed, LegStatisticsReply,
+                           HigherEpochSeen, ControlDatagram>;
 
 }  // namespace pomona::dataplane

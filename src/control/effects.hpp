@@ -25,9 +25,15 @@ class Effects {
   virtual void flush_peer_messages() {}
 
   virtual void send_to_dataplane(dataplane::Command command) = 0;
+  // Like flush_peer_messages, for those commands.
+  virtual void flush_dataplane_commands() {}
+  // Returns whether this relay holds the lease of `epoch` at this instant, so that no other relay can be the active.
+  virtual bool has_lease(Epoch epoch) = 0;
   // Called exactly once for each request.
   virtual void send_response(RequestId request, Response response) = 0;
   virtual void report_progress(failover::Progress progress) = 0;
+  // An engine knows `epoch`, and ignores an active of a lower one.
+  virtual void report_higher_epoch(Epoch /*epoch*/) {}
   virtual void report_event(Event event) = 0;
 };
 

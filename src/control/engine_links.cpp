@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/engine_protocol.hpp"
+#include "control/recording_parts.hpp"
 
 namespace pomona::control {
 namespace {
@@ -23,8 +24,6 @@ constexpr Duration kMaxActivationDelay = 120ms;
 // The sessions of a re-pin this recent may not have left the previous active. See journal/random-schedules.md.
 constexpr GroupTime kSessionDeliveryTime = 500ms;
 constexpr std::size_t kActivationRoundCount = 12;
-// A longer list of sessions is split, to stay far below the transport's limit.
-constexpr std::size_t kMaxSessionBatchSize = std::size_t{256} << 10;
 
 Result<> validate_registration(const proto::Register& registration, GroupId group) {
   if (registration.protocol_version() != kEngineProtocolVersion) {
@@ -45,53 +44,21 @@ Result<> validate_registration(const proto::Register& registration, GroupId grou
   return {};
 }
 
-void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
-  session.set_pin_token(to_underlying(rule.pin.token));
-  session.mutable_call()->assign(rule.call.get_bytes());
-  session.set_version(rule.version);
-  for (const rules::Leg& leg : rule.legs) session.add_leg_slots(to_underlying(leg.slot));
-  session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
-}
-
-// Adds sessions to the serialized RelayMessage in `payload` until it is full, and returns their number. Concatenated
-// messages parse as one, so a single Session object serves them all.
-std::size_t append_sessions(std::span<const rules::Rule* const> rules, GroupTime now, std::string& payload) {
-  if (rules.empty()) return 0;
-  proto::RelayMessage message;
-  proto::Session& session = *message.mutable_session_batch()->add_sessions();
-  constexpr std::size_t kSessionOverhead = 48;
-  payload.reserve(payload.size() + std::min(rules.size() * (rules[0]->call.get_bytes().size() + kSessionOverhead),
-                                            kMaxSessionBatchSize));
-  std::size_t index = 0;
-  for (; index < rules.size() && (index == 0 || payload.size() < kMaxSessionBatchSize); ++index) {
-    if (index + 2 * kPrefetchDistance < rules.size()) {
-      prefetch_bytes(rules[index + 2 * kPrefetchDistance], sizeof(rules::Rule));
-    }
-    session.Clear();
-    encode_session(*rules[index], now, session);
-    message.AppendToString(&payload);
-  }
-  return index;
-}
-
 }  // namespace
 
-Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view payload) {
-  proto::EngineMessage message;
-  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-    return make_error("{} bytes are not an EngineMessage", payload.size());
-  }
+Result<> EngineLinks::handle_message(ConnectionId connection, const proto::EngineMessage& message) {
   const auto entry = links_.find(connection);
   if (entry == links_.end()) {
     // Other messages can still arrive on a connection that the engine has replaced.
     return message.has_registration() ? register_engine(connection, message.registration())
                                       : make_error("the connection has no current registration");
   }
-  if (active_epoch_ != Epoch{message.epoch()}) return {};
+  if (active_epoch_ != Epoch{message.epoch()} || is_collecting_reports_) return {};
 
   Link& link = entry->second;
   if (message.has_session_failure()) store_session_failure(message.session_failure());
-  if (message.has_inventory()) reconcile_sessions(connection, link, message.inventory());
+  if (message.has_recording_report()) store_recording_parts(message.recording_report(), config_, state_);
+  if (message.has_receipt()) link.receipt_delay.reset();
   if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
     link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_lead_time;
   }
@@ -102,13 +69,28 @@ Result<> EngineLinks::handle_message(ConnectionId connection, std::string_view p
   return message.has_quota_offer() ? accept_offer(connection, link, message.quota_offer()) : Result<>{};
 }
 
+std::optional<std::uint64_t> EngineLinks::find_sender(ConnectionId connection,
+                                                      const proto::EngineMessage& message) const {
+  const auto entry = links_.find(connection);
+  if (entry == links_.end() || active_epoch_ != Epoch{message.epoch()}) return std::nullopt;
+  return entry->second.registration.incarnation();
+}
+
 void EngineLinks::handle_disconnection(ConnectionId connection) {
   if (const auto node = links_.extract(connection)) {
     connections_by_incarnation_.erase(node.mapped().registration.incarnation());
   }
 }
 
+void EngineLinks::request_reports(Epoch epoch, rules::Revision known_revision) {
+  known_revision_ = known_revision;
+  active_epoch_ = epoch;
+  is_collecting_reports_ = true;
+  for (const std::uint64_t incarnation : list_incarnations()) request_report(incarnation, known_revision);
+}
+
 void EngineLinks::activate_links(Epoch epoch) {
+  deactivate_links();
   active_epoch_ = epoch;
   activation_delay_ = state_.get_table().get_call_count() > 0 ? kActivationDelay : Duration{};
   remaining_deferral_ = kMaxActivationDelay;
@@ -119,47 +101,58 @@ void EngineLinks::defer_activation() { activation_delay_ = std::min(kActivationD
 
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
+  is_collecting_reports_ = false;
   for (auto& [connection, link] : links_) link = {.registration = link.registration};
 }
 
-void EngineLinks::encode_session_changes() {
-  Transaction& transaction = state_.get_transaction();
-  const rules::RuleTable& table = state_.get_table();
-  std::map<EngineIndex, std::vector<const rules::Rule*>> rules_by_engine;
-  const std::span<const SessionChange> session_changes = transaction.session_changes;
-  for (std::size_t index = 0; const auto& [pin, slot, has_call_ended] : session_changes) {
-    if (++index + 4 * kPrefetchDistance < session_changes.size()) {
-      if (const auto next = session_changes[index + 4 * kPrefetchDistance].slot) table.prefetch_slot(*next);
-      if (const auto next = session_changes[index + 2 * kPrefetchDistance].slot)
-        __builtin_prefetch(table.find_rule(*next));
-    }
-    const rules::Rule* rule = slot ? table.find_rule(*slot) : nullptr;
-    if (rule != nullptr && rule->pin == pin) {
-      rules_by_engine[pin.engine].push_back(rule);
-    } else if (const auto connection = prepare_connection(pin.engine, /*is_urgent=*/false)) {
-      transaction.engine_messages.push_back({*connection, SessionDeletion{*active_epoch_, pin.token, has_call_ended}});
-    }
-  }
-  transaction.session_changes.clear();
-
-  for (const auto& [engine, engine_rules] : rules_by_engine) {
-    const auto connection = prepare_connection(engine, /*is_urgent=*/true);
-    if (!connection) continue;
-    for (std::span<const rules::Rule* const> rules = engine_rules; !rules.empty();) {
-      std::string payload = create_message().SerializeAsString();
-      rules = rules.subspan(append_sessions(rules, state_.get_time(), payload));
-      transaction.engine_messages.push_back({*connection, std::move(payload)});
-    }
-  }
+void EngineLinks::request_report(std::uint64_t incarnation, rules::Revision known_revision) {
+  const std::optional<ConnectionId> connection = find_connection(incarnation);
+  if (!connection) return;
+  activate_link(*connection);
+  proto::RelayMessage message = create_message();
+  message.mutable_report_request()->set_known_revision(known_revision);
+  effects_.send_to_engine(*connection, message.SerializeAsString());
+  if (is_collecting_reports_) return;
+  links_.at(*connection).is_inventory_requested = false;
+  request_inventory(incarnation);
 }
 
-std::optional<ConnectionId> EngineLinks::prepare_connection(EngineIndex engine, bool is_urgent) {
-  const auto entry = connections_by_incarnation_.find(state_.get_table().get_engine(engine).record.incarnation());
-  if (entry == connections_by_incarnation_.end()) return std::nullopt;
-  Link& link = links_.at(entry->second);
-  if (link.is_reconciled) return entry->second;
-  if (is_urgent || activation_delay_ == 0s) activate_link(entry->second, link);
-  return std::nullopt;
+void EngineLinks::request_inventory(std::uint64_t incarnation) {
+  const std::optional<ConnectionId> connection = find_connection(incarnation);
+  if (!connection || std::exchange(links_.at(*connection).is_inventory_requested, true)) return;
+  activate_link(*connection);
+  proto::RelayMessage message = create_message();
+  message.mutable_inventory_request();
+  effects_.send_to_engine(*connection, message.SerializeAsString());
+  links_.at(*connection).request_time = state_.get_time();
+}
+
+void EngineLinks::mark_reconciled(std::uint64_t incarnation) {
+  if (const auto connection = find_connection(incarnation)) links_.at(*connection).is_reconciled = true;
+}
+
+void EngineLinks::request_all_inventories() {
+  for (const std::uint64_t incarnation : list_incarnations()) request_inventory(incarnation);
+}
+
+std::optional<EngineLinks::Channel> EngineLinks::find_channel(std::uint64_t incarnation) const {
+  const std::optional<ConnectionId> connection = find_connection(incarnation);
+  if (!connection) return std::nullopt;
+  const Link& link = links_.at(*connection);
+  if (link.is_interrupted && !link.is_reconciled) return std::nullopt;
+  return Channel{*connection, link.is_reconciled};
+}
+
+void EngineLinks::expect_receipt(ConnectionId connection) {
+  std::optional<Duration>& delay = links_.at(connection).receipt_delay;
+  delay = delay.value_or(0s);
+}
+
+std::vector<std::uint64_t> EngineLinks::list_incarnations() const {
+  std::vector<std::uint64_t> incarnations;
+  incarnations.reserve(links_.size());
+  for (const auto& [connection, link] : links_) incarnations.push_back(link.registration.incarnation());
+  return incarnations;
 }
 
 void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {
@@ -170,23 +163,29 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
   std::size_t demand_count = 0;
   for (auto& [connection, link] : links_) {
-    if (has_interrupted_repin_) activate_link(connection, link);
-    if (activation_delay_ > 0s && !link.is_activated && !link.is_suspect && !has_waiting_requests) continue;
+    if (has_interrupted_repin_) request_inventory(link.registration.incarnation());
+    if (activation_delay_ > 0s && !link.is_inventory_requested && !link.is_suspect && !has_waiting_requests) continue;
     if (!link.is_suspect && !link.silence && !is_confirmed(link)) {
       if (may_confirm()) {
         link.demand_delay = {};
-      } else if (!link.is_activated) {
+      } else if (!link.is_inventory_requested) {
         continue;
       }
     }
-    activate_link(connection, link);
+    request_inventory(link.registration.incarnation());
     if (link.silence) *link.silence += probe_interval;
+    if (link.receipt_delay) *link.receipt_delay += probe_interval;
+    if (link.receipt_delay >= kDemandRepeatInterval) {
+      link.receipt_delay.reset();
+      link.demand_delay = {};
+    }
     link.demand_delay -= probe_interval;
     if (link.demand_delay > 0s) continue;
     proto::RelayMessage message = create_message();
     *message.mutable_demand() = demand;
     message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
-    outbox_.send_waiting_deletions(connection);
+    if (!link.is_reconciled) message.mutable_demand()->clear_stored_revision();
+    outbox_.send_waiting_batch(connection);
     effects_.send_to_engine(connection, message.SerializeAsString());
     if (!link.silence) link.request_time = state_.get_time();
     link.silence = link.silence.value_or(0s);
@@ -231,7 +230,7 @@ bool EngineLinks::is_replaced(const proto::EngineRecord& record) const {
     const proto::Register& registration = entry.second.registration;
     if (registration.name() != record.name()) return false;
     return !record.is_draining() || registration.run_id() != record.run_id() ||
-           find_engine(registration.incarnation()) != nullptr;
+           state_.get_table().find_engine(registration.incarnation()) != nullptr;
   });
 }
 
@@ -253,42 +252,20 @@ Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Regi
     links_.erase(previous->second);
   }
   connections_by_incarnation_[registration.incarnation()] = connection;
-  Link& link = links_[connection] = {.registration = registration};
-  if (active_epoch_) activate_link(connection, link);
+  links_[connection] = {.registration = registration, .is_interrupted = active_epoch_.has_value()};
+  if (is_collecting_reports_) {
+    request_report(registration.incarnation(), known_revision_);
+  } else if (active_epoch_) {
+    request_inventory(registration.incarnation());
+  }
   return {};
 }
 
-void EngineLinks::activate_link(ConnectionId connection, Link& link) {
-  if (std::exchange(link.is_activated, true)) return;
+void EngineLinks::activate_link(ConnectionId connection) {
+  if (std::exchange(links_.at(connection).is_activated, true)) return;
   proto::RelayMessage message = create_message();
   message.mutable_activate();
   effects_.send_to_engine(connection, message.SerializeAsString());
-  link.request_time = state_.get_time();
-}
-
-void EngineLinks::reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory) {
-  if (std::exchange(link.is_reconciled, true)) return;
-  Transaction& transaction = state_.get_transaction();
-  absl::flat_hash_map<std::uint64_t, std::uint64_t> unmatched_versions(inventory.pin_tokens_size());
-  for (int index = 0; index < inventory.pin_tokens_size(); ++index) {
-    unmatched_versions[inventory.pin_tokens(index)] = index < inventory.versions_size() ? inventory.versions(index) : 0;
-  }
-  if (const rules::Engine* engine = find_engine(link.registration.incarnation())) {
-    const std::span<rules::Rule* const> rules = engine->calls.rules;
-    for (std::size_t next_index = std::size_t{4} * kPrefetchDistance; const rules::Rule* rule : rules) {
-      if (next_index < rules.size()) __builtin_prefetch(rules[next_index++]);
-      const auto session = unmatched_versions.extract(to_underlying(rule->pin.token));
-      if (!session || session.mapped() != rule->version) {
-        transaction.session_changes.push_back({rule->pin, rule->get_first_slot()});
-      }
-    }
-  }
-  if (unmatched_versions.empty()) return;
-  proto::RelayMessage message = create_message();
-  for (const std::uint64_t token : inventory.pin_tokens()) {
-    if (unmatched_versions.contains(token)) message.mutable_session_batch()->add_deleted_pin_tokens(token);
-  }
-  transaction.engine_messages.push_back({connection, message.SerializeAsString()});
 }
 
 void EngineLinks::store_session_failure(const proto::SessionFailure& failure) {
@@ -306,15 +283,15 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
   if (offer.quota() > registration.capacity()) {
     return make_error("quota {} exceeds capacity {}", offer.quota(), registration.capacity());
   }
-  const rules::Engine* engine = find_engine(registration.incarnation());
+  const rules::Engine* engine = state_.get_table().find_engine(registration.incarnation());
   proto::EngineRecord record = engine != nullptr ? engine->record : proto::EngineRecord{};
   if (engine == nullptr && offer.quota() == 0) withdraw_previous_quota(registration.name());
   if (engine == nullptr && offer.quota() > 0) {
-    const rules::Engine* free_entry = find_engine(0);
-    record.set_index(free_entry != nullptr ? free_entry->record.index() : state_.get_table().get_engines().size());
+    record.set_index(state_.get_table().find_free_engine_index());
     if (record.index() >= kMaxEngineCount) return make_error("the group already has {} engines", kMaxEngineCount);
     record.set_name(registration.name());
     record.set_incarnation(registration.incarnation());
+    record.set_is_vacated(true);
     record.set_run_id(registration.run_id());
     record.set_is_draining(is_run_drained(registration.run_id()));
     record.set_media_address(registration.media_address());
@@ -324,7 +301,7 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
   if (record.incarnation() != 0 && (record.quota() != offer.quota() || record.is_leaving() != offer.is_leaving())) {
     record.set_quota(offer.quota());
     record.set_is_leaving(offer.is_leaving());
-    state_.execute_command([&](proto::Command& command) { *command.mutable_put_engine() = record; });
+    state_.put_engine(record);
   }
   link.offer = offer;
   report_quota(connection, link);
@@ -344,13 +321,11 @@ void EngineLinks::withdraw_previous_quota(std::string_view name) {
 }
 
 std::uint64_t EngineLinks::get_quota_in_use(const Link& link) const {
-  const rules::Engine* engine = find_engine(link.registration.incarnation());
+  const rules::Engine* engine = state_.get_table().find_engine(link.registration.incarnation());
   return std::max<std::uint64_t>(link.offer.quota(), engine != nullptr ? engine->calls.load : 0);
 }
 
 void EngineLinks::report_quota(ConnectionId connection, Link& link) {
-  // The engine must end the sessions that freed the quota before it gives the quota to another group.
-  encode_session_changes();
   link.reported_quota = get_quota_in_use(link);
   proto::RelayMessage message = create_message();
   message.mutable_quota_commit()->set_sequence_number(link.offer.sequence_number());
@@ -358,22 +333,21 @@ void EngineLinks::report_quota(ConnectionId connection, Link& link) {
   state_.get_transaction().engine_messages.push_back({connection, message.SerializeAsString()});
 }
 
-const rules::Engine* EngineLinks::find_engine(std::uint64_t incarnation) const {
-  const auto engines = state_.get_table().get_engines();
-  const auto engine =
-      std::ranges::find(engines, incarnation, [](const rules::Engine& entry) { return entry.record.incarnation(); });
-  return engine == engines.end() ? nullptr : &*engine;
+std::optional<ConnectionId> EngineLinks::find_connection(std::uint64_t incarnation) const {
+  const auto entry = connections_by_incarnation_.find(incarnation);
+  return entry == connections_by_incarnation_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 const EngineLinks::Link* EngineLinks::find_link(const rules::Engine& engine) const {
-  const auto connection = connections_by_incarnation_.find(engine.record.incarnation());
-  return connection == connections_by_incarnation_.end() ? nullptr : &links_.at(connection->second);
+  const std::optional<ConnectionId> connection = find_connection(engine.record.incarnation());
+  return connection ? &links_.at(*connection) : nullptr;
 }
 
 proto::RelayMessage EngineLinks::create_message() const {
   proto::RelayMessage message;
   message.set_epoch(to_underlying(*active_epoch_));
-  message.set_group_time_us(state_.get_time().count());
+  // The engine's clock is the one that the merge continues.
+  if (!is_collecting_reports_) message.set_group_time_us(state_.get_time().count());
   return message;
 }
 

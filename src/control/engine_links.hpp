@@ -24,24 +24,46 @@ struct SessionFailure {
 };
 
 // The relay's side of the engines' control connections (docs/engine-protocol.md): registration on every relay, and on
-// the active reconciliation, sessions and quotas.
+// the active activation, liveness and quotas.
 class EngineLinks {
  public:
+  // A connection on which the engine has missed no batch of this epoch.
+  struct Channel {
+    ConnectionId connection{};
+    // Otherwise it may have missed some of the previous epoch.
+    bool is_reconciled = false;
+  };
+
   EngineLinks(const Config& config, ReplicatedTable& state, EngineOutbox& outbox, Effects& effects)
       : config_(config), state_(state), outbox_(outbox), effects_(effects) {}
 
-  Result<> handle_message(ConnectionId connection, std::string_view payload);
+  Result<> handle_message(ConnectionId connection, const proto::EngineMessage& message);
+  // Returns the incarnation that sent `message`, if the message is for this relay as the active.
+  std::optional<std::uint64_t> find_sender(ConnectionId connection, const proto::EngineMessage& message) const;
   void handle_disconnection(ConnectionId connection);
 
-  // Starts acting as the active of `epoch`. Engines are told after a delay and over several rounds, unless a call, a
-  // suspicion or a recent re-pin needs them sooner: their inventories would delay the commits that the media waits for.
+  // Until activate_links, fences each engine with `epoch` and asks for its report.
+  void request_reports(Epoch epoch, rules::Revision known_revision);
+  // Starts acting as the active of `epoch`. Inventories are requested after a delay and over several rounds, unless a
+  // call, a suspicion or a recent re-pin needs them sooner: they would delay the commits that the media waits for.
   void activate_links(Epoch epoch);
   // Keeps the inventories that nothing waits for from delaying a re-pin, for a limited time.
   void defer_activation();
   void deactivate_links();
 
-  // Turns the open transaction's session changes into deletions, followed by one message of sessions per engine.
-  void encode_session_changes();
+  // These three do nothing if the engine has no connection. After a merge, a new inventory follows the report.
+  void request_report(std::uint64_t incarnation, rules::Revision known_revision = 0);
+  void request_inventory(std::uint64_t incarnation);
+  void mark_reconciled(std::uint64_t incarnation);
+  void request_all_inventories();
+  std::optional<Channel> find_channel(std::uint64_t incarnation) const;
+  // Sends Activate, unless it has been sent.
+  void activate_link(ConnectionId connection);
+  // Something waits for a receipt on `connection`, so a lost segment has to be retransmitted soon.
+  void expect_receipt(ConnectionId connection);
+  proto::RelayMessage create_message() const;
+  // Returns the engines that are connected.
+  std::vector<std::uint64_t> list_incarnations() const;
 
   // Called once per probe round. Sends `demand` where it is due, and reports loads that fell toward a lowered quota.
   void finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests);
@@ -66,10 +88,15 @@ class EngineLinks {
   struct Link {
     proto::Register registration;
     bool is_activated = false;
+    bool is_inventory_requested = false;
+    // It was opened during this relay's epoch, so batches for the engine may have been lost.
+    bool is_interrupted = false;
     // Its sessions equal the table's once the messages of all transactions have arrived.
     bool is_reconciled = false;
     // Set while a Demand is unanswered, and counted in rounds.
     std::optional<Duration> silence;
+    // Likewise for a batch.
+    std::optional<Duration> receipt_delay;
     bool has_answered = false;
     bool is_suspect = false;
     bool is_unstable = false;
@@ -85,13 +112,9 @@ class EngineLinks {
   };
 
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
-  void activate_link(ConnectionId connection, Link& link);
-  // Returns the connection if it is reconciled. Otherwise activates it, if `is_urgent` or activation_delay_ is over.
-  std::optional<ConnectionId> prepare_connection(EngineIndex engine, bool is_urgent);
-  void reconcile_sessions(ConnectionId connection, Link& link, const proto::Inventory& inventory);
   void store_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
-  // A restarted engine may serve other groups, and visits this one too briefly for is_replaced. Without quota, its
+  // A restarted engine may serve other groups, and queries this one too briefly for is_replaced. Without quota, its
   // previous record is erased instead of staying down.
   void withdraw_previous_quota(std::string_view name);
   // Returns the bound on the group's load that the table implies for the link's last offer.
@@ -99,17 +122,18 @@ class EngineLinks {
   void report_quota(ConnectionId connection, Link& link);
   bool is_confirmed(const Link& link) const;
   bool is_run_drained(std::uint64_t run_id) const;
-  const rules::Engine* find_engine(std::uint64_t incarnation) const;
+  std::optional<ConnectionId> find_connection(std::uint64_t incarnation) const;
   const Link* find_link(const rules::Engine& engine) const;
   Link* find_link(const rules::Engine& engine) { return const_cast<Link*>(std::as_const(*this).find_link(engine)); }
-  proto::RelayMessage create_message() const;
 
   const Config& config_;
   ReplicatedTable& state_;
   EngineOutbox& outbox_;
   Effects& effects_;
   std::optional<Epoch> active_epoch_;
-  // Until engines are activated without need, counted in rounds.
+  bool is_collecting_reports_ = false;
+  rules::Revision known_revision_ = 0;
+  // Until inventories are requested without need, counted in rounds.
   Duration activation_delay_{};
   Duration remaining_deferral_{};
   bool has_interrupted_repin_ = false;

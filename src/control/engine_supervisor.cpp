@@ -68,7 +68,8 @@ bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
   for (const placement::HealthChange& change : changes) {
     proto::EngineRecord record = table.get_engine(change.engine).record;
     record.set_is_up(change.is_up);
-    state_.execute_command([&](proto::Command& command) { *command.mutable_put_engine() = record; });
+    record.set_is_vacated(false);
+    state_.put_engine(record);
     state_.get_transaction().events.push_back(
         {{.type = change.is_up ? Event::Type::engine_up : Event::Type::engine_down,
           .subject = record.name(),
@@ -234,11 +235,14 @@ void EngineSupervisor::drain_engines() {
 }
 
 void EngineSupervisor::erase_unused_engines(TimePoint now) {
-  // Pending session changes name their engines by index, which an erasure would free for reuse.
-  links_.encode_session_changes();
+  // Pending record changes name their engines by index, which an erasure would free for reuse.
+  replicator_.encode_changes();
   const auto engines = state_.get_table().get_engines();
   for (const rules::Engine& engine : engines) {
-    if (!engine.is_present() || !engine.calls.rules.empty()) continue;
+    // A merge adopts nothing from an engine without a record.
+    const bool may_have_only_copy =
+        engine.record.is_unmerged() || !(engine.record.is_up() || engine.record.is_vacated());
+    if (!engine.is_present() || !engine.calls.rules.empty() || may_have_only_copy) continue;
     const Duration retention = engine.record.is_draining() ? kDrainedEngineRetention : kDownEngineRetention;
     const bool is_gone =
         !engine.record.is_up() && !links_.is_connected(engine) &&

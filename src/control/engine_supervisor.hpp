@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "control/engine_links.hpp"
+#include "control/engine_replicator.hpp"
 #include "control/refusal_history.hpp"
 #include "control/token_generator.hpp"
 
@@ -12,8 +12,14 @@ namespace pomona::control {
 // are down or draining.
 class EngineSupervisor {
  public:
-  EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, TokenGenerator& tokens)
-      : config_(config), state_(state), links_(links), tokens_(tokens), health_(config.engine_health) {}
+  EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, EngineReplicator& replicator,
+                   TokenGenerator& tokens)
+      : config_(config),
+        state_(state),
+        links_(links),
+        replicator_(replicator),
+        tokens_(tokens),
+        health_(config.engine_health) {}
 
   void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
   // Called once per `probe_interval`.
@@ -24,6 +30,10 @@ class EngineSupervisor {
 
   // Sets the engine_error of `calls`, which must exist.
   void add_engine_errors(std::span<CallRecord> calls, TimePoint now) const;
+  // Returns the reason if the engine of `rule` refuses it, and no other engine is left to try.
+  std::optional<std::string> find_final_refusal(const rules::Rule& rule, TimePoint now) const {
+    return refusals_.is_final(rule) ? refusals_.find_reason(rule, now) : std::nullopt;
+  }
 
   bool has_planned_moves() const { return !planned_moves_.empty(); }
   // Returns whether `engine` has calls, and is down because its media is silent.
@@ -58,6 +68,7 @@ class EngineSupervisor {
   const Config& config_;
   ReplicatedTable& state_;
   EngineLinks& links_;
+  EngineReplicator& replicator_;
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
   RefusalHistory refusals_;

@@ -7,7 +7,7 @@
 
 namespace pomona::control {
 
-// Remembers which engines have refused a call, so that it visits each only once. It is not replicated: an engine
+// Remembers which engines have refused a call, so that it tries each only once. It is not replicated: an engine
 // repeats its SessionFailure, and a new active starts over.
 class RefusalHistory {
  public:
@@ -32,6 +32,11 @@ class RefusalHistory {
   }
 
   bool is_empty() const { return entries_.empty(); }
+
+  bool is_final(const rules::Rule& rule) const {
+    const auto entry = entries_.find(make_key(rule));
+    return entry != entries_.end() && entry->second.is_reported;
+  }
 
   // Returns why the present engine of `rule` has recently refused it, if it has.
   std::optional<std::string> find_reason(const rules::Rule& rule, TimePoint now) const {

@@ -41,10 +41,65 @@ void ReplicatedTable::advance_time(GroupTime now) {
   time_ = now;
 }
 
-void ReplicatedTable::put_rule(proto::PutRule state, const rules::CallDescription& call) {
-  state.mutable_call()->assign(call.serialized.get_bytes());
+void ReplicatedTable::put_rule(proto::PutRule& state, const rules::CallDescription& call) {
   table_->put_rule(state, call, *this);
+  if (!is_logging_) return;
+  state.mutable_call()->assign(call.serialized.get_bytes());
   append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
+}
+
+void ReplicatedTable::set_mapping(const rules::Rule& rule, const dataplane::MappingProposal& proposal) {
+  execute_command([&](proto::Command& command) {
+    rules::encode_mapping(proposal.slot, proposal.mapping, *command.mutable_set_mapping());
+  });
+  transaction_.dataplane_commands.pop_back();
+  transaction_.mappings.push_back({{proposal.slot, proposal.mapping}, rule.get_key(), rule.pin, rule.media_revision});
+  transaction_.record_changes.push_back({RecordChange::Type::media_state, rule.pin, to_underlying(rule.get_key())});
+  transaction_.has_urgent_mapping |= proposal.is_urgent;
+}
+
+void ReplicatedTable::repeat_recent_changes() {
+  // A takeover's detection time, and the time for which the previous active waited for an engine.
+  constexpr GroupTime kMaxAge = 200ms;
+  for (const auto& [time, slot] : recent_mappings_) {
+    if (const rules::Rule* rule = time >= time_ - kMaxAge ? table_->find_rule(slot) : nullptr) {
+      transaction_.record_changes.push_back(
+          {RecordChange::Type::media_state, rule->pin, to_underlying(rule->get_key())});
+    }
+  }
+  const rules::TimedQueue<std::uint64_t>& ended_calls = table_->get_ended_calls();
+  const GroupTime min_deadline = time_ - kMaxAge + config_.tombstone_lifetime;
+  for (std::size_t count = ended_calls.get_size(); count > 0 && !ended_calls.is_due(count - 1, min_deadline); --count) {
+    transaction_.record_changes.push_back(
+        {.type = RecordChange::Type::erasure, .key = ended_calls.get_value(count - 1)});
+  }
+}
+
+void ReplicatedTable::add_tombstone(std::uint64_t key, rules::Pin pin) {
+  execute_command([&](proto::Command& command) { command.set_add_tombstone(key); });
+  transaction_.record_changes.push_back({RecordChange::Type::request_tombstone, pin, key});
+}
+
+void ReplicatedTable::erase_rule(const rules::Rule& rule) {
+  execute_command([&](proto::Command& command) { command.set_erase_rule(to_underlying(rule.get_first_slot())); });
+}
+
+void ReplicatedTable::put_engine(const proto::EngineRecord& record) {
+  execute_command([&](proto::Command& command) { *command.mutable_put_engine() = record; });
+}
+
+void ReplicatedTable::advance_revision(rules::Revision minimum) {
+  const rules::Revision revision = std::max(table_->get_revision() + 1, minimum);
+  execute_command([&](proto::Command& command) { command.set_set_revision(revision); });
+}
+
+void ReplicatedTable::rewrite_table(absl::FunctionRef<void()> change_table) {
+  if (previous_table_) reset_state();
+  finish_restore();
+  is_logging_ = false;
+  change_table();
+  is_logging_ = true;
+  recent_mappings_.clear();
 }
 
 std::string ReplicatedTable::take_entry() {
@@ -67,7 +122,7 @@ std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() 
 }
 
 void ReplicatedTable::reset_state() {
-  table_.reset();
+  if (!previous_table_) previous_table_ = std::move(table_);
   table_ = create_table(config_);
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
@@ -97,28 +152,34 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .rtcp_mux = leg.rtcp_mux,
         .sends_rtp_to_remote = leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY,
         .ssrc = leg.ssrc,
-        .clock_rate = leg.clock_rate,
+        .payload_types = leg.payload_types,
+        .remote_payload_types = leg.remote_payload_types,
         .ptime_ms = leg.ptime_ms,
-        .dtmf_payload_type = leg.dtmf_payload_type,
         .pin_token = rule.pin.token,
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
+        .awaits_source = leg.is_unconfirmed,
     });
   }
+  const std::uint64_t key = to_underlying(rule.get_key());
   if (previous_pin.is_set() && previous_pin != rule.pin) {
-    transaction_.session_changes.push_back({previous_pin});
+    transaction_.record_changes.push_back({RecordChange::Type::move, previous_pin, key});
     last_repin_time_ = time_;
   }
-  if (rule.pin.is_set()) transaction_.session_changes.push_back({rule.pin, rule.get_first_slot()});
+  // Confirming a leg, or restoring a rule as its engine has it, gives it no new revision.
+  if (rule.get_revision() == table_->get_revision()) {
+    transaction_.record_changes.push_back({RecordChange::Type::rule, rule.pin, key});
+  }
 }
 
 void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
-  if (rule.pin.is_set()) transaction_.session_changes.push_back({.pin = rule.pin, .has_call_ended = true});
+  transaction_.record_changes.push_back({RecordChange::Type::erasure, rule.pin, to_underlying(rule.get_key())});
 }
 
 void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {
   transaction_.dataplane_commands.emplace_back(dataplane::SetMapping{leg.slot, leg.mapping});
+  recent_mappings_.push_back({time_, leg.slot});
 }
 
 void ReplicatedTable::handle_endpoint_release(Endpoint remote) {
@@ -126,8 +187,17 @@ void ReplicatedTable::handle_endpoint_release(Endpoint remote) {
   transaction_.released_endpoints.push_back(remote);
 }
 
-void ReplicatedTable::handle_engine_address_change(EngineIndex engine, Ipv4Address media_address) {
-  transaction_.dataplane_commands.emplace_back(dataplane::SetEngine{engine, media_address});
+void ReplicatedTable::handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) {
+  if (record.media_address() != previous.media_address()) {
+    transaction_.dataplane_commands.emplace_back(
+        dataplane::SetEngine{static_cast<EngineIndex>(record.index()), Ipv4Address{record.media_address()}});
+  }
+  // Quotas change often in a shared pool, and an engine's report states its own.
+  const auto get_state = [](const proto::EngineRecord& entry) {
+    return std::tuple(entry.incarnation(), entry.is_up(), entry.is_draining(), entry.is_vacated(), entry.is_unmerged(),
+                      entry.is_on_active_host());
+  };
+  transaction_.changes_roster |= get_state(record) != get_state(previous);
 }
 
 }  // namespace pomona::control

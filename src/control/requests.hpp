@@ -97,6 +97,8 @@ enum class Outcome : std::uint8_t {
   no_standby,
   no_capacity,
   no_ports,
+  // Every engine with capacity has refused the call, and the request has been undone.
+  engine_refused,
   overloaded,
 };
 
@@ -107,6 +109,12 @@ struct LegRecord {
   Ssrc ssrc{};
   bool is_detached = false;
   std::optional<dataplane::LegStatistics> statistics;
+};
+
+// One file of a call's recording, on the host of an engine.
+struct RecordingRecord {
+  std::string engine_name;
+  std::string path;
 };
 
 struct CallRecord {
@@ -120,6 +128,8 @@ struct CallRecord {
   std::string engine_name;
   // Why that engine refuses the call.
   std::optional<std::string> engine_error;
+  // Oldest first.
+  std::vector<RecordingRecord> recordings;
   Duration age{};
   boost::container::static_vector<LegRecord, kMaxLegCount> legs;
 };

@@ -5,21 +5,20 @@
 
 namespace pomona::control {
 
-void ResponseQueue::add_transaction(Transaction& transaction) {
-  Drain drain{.creation_time = last_poll_time_, .endpoints = std::move(transaction.released_endpoints)};
-  for (PendingResponse& pending : transaction.responses) {
-    if (pending.waits_for_drain) {
-      drain.responses.push_back(std::move(pending));
-    } else if (is_holding_) {
-      held_responses_.push_back(std::move(pending));
-    } else {
-      send_response(std::move(pending));
-    }
-  }
-  if (drain.endpoints.empty() && drain.responses.empty()) return;
-  drain.barrier = last_barrier_ + 1;
-  draining_response_count_ += drain.responses.size();
-  drains_.push_back(std::move(drain));
+void ResponseQueue::add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses,
+                              rules::Revision revision) {
+  if (endpoints.empty() && responses.empty()) return;
+  draining_response_count_ += responses.size();
+  drains_.push_back({.barrier = last_barrier_ + 1,
+                     .revision = revision,
+                     .creation_time = last_poll_time_,
+                     .endpoints = std::move(endpoints),
+                     .responses = std::move(responses)});
+}
+
+void ResponseQueue::add_response(PendingResponse pending) {
+  if (!is_holding_) return send_response(std::move(pending));
+  held_responses_.push_back(std::move(pending));
 }
 
 std::uint64_t ResponseQueue::send_barrier(bool is_urgent) {
@@ -57,10 +56,11 @@ TimePoint ResponseQueue::get_last_delay_time(TimePoint now) const {
   return has_late_drain || !held_responses_.empty() ? now : last_delay_time_;
 }
 
-void ResponseQueue::send_drained_responses(TimePoint now) {
+void ResponseQueue::send_drained_responses(rules::Revision stored_revision, TimePoint now) {
   last_poll_time_ = now;
   last_delay_time_ = get_last_delay_time(now);
-  while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now) {
+  while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now &&
+         drains_.front().revision <= stored_revision) {
     Drain& drain = drains_.front();
     for (const Endpoint remote : drain.endpoints) drain_counts_.prefetch_value(remote);
     for (const Endpoint remote : drain.endpoints) drain_counts_.set_value(remote, drain_counts_.get_value(remote) - 1);
@@ -82,13 +82,21 @@ void ResponseQueue::resume_responses(TimePoint now) {
 
 void ResponseQueue::replace_held_responses(const Response& response) {
   if (!std::exchange(is_holding_, false)) return;
-  const auto replace_responses = [&](std::vector<PendingResponse>& responses) {
-    for (const PendingResponse& pending : responses) effects_.send_response(pending.request, response);
-    responses.clear();
-  };
-  replace_responses(held_responses_);
-  for (Drain& drain : drains_) replace_responses(drain.responses);
-  draining_response_count_ = 0;
+  for (const PendingResponse& pending : std::exchange(held_responses_, {}))
+    effects_.send_response(pending.request, response);
+  for (Drain& drain : drains_) replace_responses(drain, response);
+}
+
+void ResponseQueue::replace_unstored_responses(rules::Revision stored_revision, const Response& response) {
+  for (Drain& drain : drains_) {
+    if (std::exchange(drain.revision, 0) > stored_revision) replace_responses(drain, response);
+  }
+}
+
+void ResponseQueue::replace_responses(Drain& drain, const Response& response) {
+  draining_response_count_ -= drain.responses.size();
+  for (const PendingResponse& pending : std::exchange(drain.responses, {}))
+    effects_.send_response(pending.request, response);
 }
 
 void ResponseQueue::send_response(PendingResponse pending) {

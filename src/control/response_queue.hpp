@@ -20,8 +20,10 @@ class ResponseQueue {
   bool is_draining(Endpoint remote) const { return drain_counts_.get_value(remote) > 0; }
   void prefetch_endpoint(Endpoint remote) const { drain_counts_.prefetch_value(remote); }
 
-  // Takes the responses and released endpoints of a transaction whose data plane commands have been sent.
-  void add_transaction(Transaction& transaction);
+  // Starts a drain after the data plane commands that have been sent. It also waits until the engines have `revision`.
+  void add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses, rules::Revision revision);
+  // Sends a response that waits for no drain, unless responses are held.
+  void add_response(PendingResponse pending);
   // Waits for nothing but the statistics, if `pending` includes them.
   void send_response(PendingResponse pending);
   // Returns the sequence number of a new data plane barrier.
@@ -30,7 +32,8 @@ class ResponseQueue {
   void send_due_barrier();
   void handle_barrier(std::uint64_t sequence_number, TimePoint now);
   void handle_statistics(const dataplane::LegStatisticsReply& reply);
-  void send_drained_responses(TimePoint now);
+  // `stored_revision` is what all engines have.
+  void send_drained_responses(rules::Revision stored_revision, TimePoint now);
 
   // Holds everything, because the previous active may not be fenced yet.
   void hold_responses() { is_holding_ = true; }
@@ -38,6 +41,8 @@ class ResponseQueue {
   void resume_responses(TimePoint now);
   // Ends the hold, and answers all that it held with `response` instead.
   void replace_held_responses(const Response& response);
+  // Likewise for the drains that wait for a revision above `stored_revision`.
+  void replace_unstored_responses(rules::Revision stored_revision, const Response& response);
 
   // Returns the last time at which a response was waiting for a fence or a stalled thread.
   TimePoint get_last_delay_time(TimePoint now) const;
@@ -46,12 +51,15 @@ class ResponseQueue {
  private:
   struct Drain {
     std::uint64_t barrier = 0;
+    rules::Revision revision = 0;
     TimePoint deadline = TimePoint::max();
     // At most one poll before the drain was added.
     TimePoint creation_time;
     std::vector<Endpoint> endpoints;
     std::vector<PendingResponse> responses;
   };
+
+  void replace_responses(Drain& drain, const Response& response);
 
   const Config& config_;
   Effects& effects_;

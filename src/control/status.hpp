@@ -60,6 +60,7 @@ struct Event {
     call_detached,
     call_unpinned,
     call_failed,
+    merge,
   };
 
   Type type{};

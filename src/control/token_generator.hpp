@@ -5,16 +5,17 @@
 #include <string>
 #include <utility>
 
+#include "common/cluster_secret.hpp"
 #include "common/identifiers.hpp"
-#include "common/keyed_hash.hpp"
 
 namespace pomona::control {
 
 // Generates pin tokens that never repeat and that a host without the cluster secret cannot guess: a counter, which
-// starts in a separate range for each epoch, under a keyed permutation (a four-round Feistel network).
+// starts in a separate range for each epoch, under a keyed permutation (a four-round Feistel network). A
+// rotation of the secret changes the permutation; a token then equals a given earlier one with probability 2^-64.
 class TokenGenerator {
  public:
-  TokenGenerator(std::string_view secret, GroupId group, Epoch epoch)
+  TokenGenerator(const ClusterSecret& secret, GroupId group, Epoch epoch)
       : round_function_(secret, "pin token " + std::to_string(to_underlying(group))),
         counter_(std::uint64_t{to_underlying(epoch)} << 40) {}
 
@@ -33,7 +34,7 @@ class TokenGenerator {
   Ssrc generate_ssrc() { return static_cast<Ssrc>(to_underlying(generate_pin_token()) % UINT32_MAX + 1); }
 
  private:
-  KeyedHash round_function_;
+  Authenticator round_function_;
   std::uint64_t counter_;
 };
 

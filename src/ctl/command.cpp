@@ -23,6 +23,7 @@ struct Options {
   std::size_t max_call_count = SIZE_MAX;
   std::size_t min_standby_count = 1;
   std::size_t min_engine_count = 1;
+  std::size_t min_voter_count = 0;
   bool waits = false;
   bool is_confirmed = false;
 };
@@ -114,6 +115,14 @@ Result<> check_readiness(const Options& options, const json::value& status) {
   if (engine_count < options.min_engine_count) {
     return make_error("{} engines are up, expected {}", engine_count, options.min_engine_count);
   }
+  const auto count_voters = [&](std::string_view state) -> std::size_t {
+    return std::ranges::count_if(status.at("voters").as_array(),
+                                 [&](const json::value& voter) { return voter.at("state").as_string() == state; });
+  };
+  if (count_voters("joining") > 0) return make_error("{} voters have yet to get a vote", count_voters("joining"));
+  if (count_voters("voting") < options.min_voter_count) {
+    return make_error("{} voters are voting, expected {}", count_voters("voting"), options.min_voter_count);
+  }
   if (!status.at("arbiter_reachable").as_bool()) return make_error("the active cannot reach etcd");
   return {};
 }
@@ -162,9 +171,10 @@ Output request_switchover(const Options& options) {
 Output recover_group(const Options& options) {
   if (!options.is_confirmed) {
     throw std::runtime_error(
-        "recovery discards every call of the group; pass --yes once no relay that holds the table can return");
+        "recovery can make two relays active if the silent voters still run; pass --yes once their hosts are off");
   }
-  return {ApiClient(options.client).send_request("POST", "/v1/recover"), "The group starts with an empty table.\n"};
+  return {ApiClient(options.client).send_request("POST", "/v1/recover"),
+          "The group continues without its silent voters.\n"};
 }
 
 void add_common_options(CLI::App& ctl, Options& options) {
@@ -197,9 +207,12 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   CLI::App* ctl = app.add_subcommand("ctl", "Inspect and operate a relay group")->require_subcommand(1)->fallthrough();
   add_common_options(*ctl, *options);
   add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status);
-  CLI::App* wait =
-      add_action(ctl, "wait", "Wait until the group has an active, standbys, engines and etcd", wait_for_readiness);
+  CLI::App* wait = add_action(ctl, "wait", "Wait until the group has an active, standbys, voters, engines and etcd",
+                              wait_for_readiness);
   wait->add_option("--standbys", options->min_standby_count, "Minimum number of confirmed standbys")
+      ->check(CLI::Range(0, 255))
+      ->capture_default_str();
+  wait->add_option("--voters", options->min_voter_count, "Minimum number of relays and witnesses that vote")
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
   wait->add_option("--engines", options->min_engine_count, "Minimum number of engines that are up")
@@ -231,8 +244,8 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
       ->add_option("address", options->subject, "Show only the group that owns this SBC media address");
   add_action(ctl, "switchover", "Hand the active role to a standby", request_switchover)
       ->add_option("--to", options->subject, "Name of the standby; default: the first");
-  add_action(ctl, "recover", "Start a group that has lost its table, with no calls", recover_group)
-      ->add_flag("--yes", options->is_confirmed, "Confirm that no relay that holds the table can return");
+  add_action(ctl, "recover", "Let a group that has lost most of its voters continue without them", recover_group)
+      ->add_flag("--yes", options->is_confirmed, "Confirm that the hosts of the silent voters are off");
 }
 
 }  // namespace pomona::ctl

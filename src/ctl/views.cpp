@@ -70,6 +70,14 @@ json::value summarize_engines(const json::value& status) {
   return json::value(fmt::format("{} of {}", up_count, engines.size()));
 }
 
+json::value list_failures(bool is_survived, const json::value& status) {
+  json::array failures;
+  for (const auto& [failure, value] : status.at_pointer("/quorum/survives").as_object()) {
+    if (value.as_bool() == is_survived) failures.emplace_back(failure);
+  }
+  return failures;
+}
+
 json::value format_age(const json::value& call) {
   const auto seconds = call.at("age_ms").to_number<std::int64_t>() / 1000;
   return json::value(fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
@@ -98,11 +106,20 @@ std::string format_status(const json::value& status) {
                                             {"Standbys", "/standbys"},
                                             {"Joining", "/joining"},
                                             {"etcd reachable", "/arbiter_reachable"},
+                                            {"Quorum", "/quorum/has_quorum"},
+                                            {"Spare voters", "/quorum/tolerated_voter_failures"},
+                                            {"Survives loss of", std::bind_front(list_failures, true)},
+                                            {"Stops on loss of", std::bind_front(list_failures, false)},
                                             {"Calls", "/call_count"},
                                             {"Unpinned calls", "/unpinned_call_count"},
                                             {"Engines up", summarize_engines},
                                             {"Admissible cost", "/admissible_cost"},
                                             {"Free port pairs", "/free_slot_count"}});
+  text += '\n' + format_list(status.at("voters"), {{"VOTER", "/name"},
+                                                   {"STATE", "/state"},
+                                                   {"CONTROL", "/control_reachable"},
+                                                   {"MEDIA", "/media_reachable"},
+                                                   {"ROUND_TRIP_MS", "/round_trip_ms"}});
   if (status.at("failovers").as_array().empty()) return text;
   return text + '\n' +
          format_list(status.at("failovers"), {{"TIME", "/time"},
@@ -150,6 +167,9 @@ std::string format_call(const json::value& call) {
                                             {"Cost", "/cost"},
                                             {"Priority", "/priority"}});
   if (call.as_object().contains("engine_error")) fields += format_fields(call, {{"Engine error", "/engine_error"}});
+  if (const json::value* parts = call.as_object().if_contains("recordings")) {
+    fields += '\n' + format_list(*parts, {{"ENGINE", "/engine"}, {"RECORDING", "/path"}});
+  }
   return fields + '\n' +
          format_list(call.at("legs"), {{"LOCAL", "/local"},
                                        {"REMOTE", "/remote"},

@@ -7,36 +7,44 @@ namespace pomona::dataplane {
 
 class Announcer {
  public:
-  Announcer(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
-      : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
+  Announcer(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors);
 
-  // Broadcasts every virtual IP, and starts the burst and the unicast announcements. Each worker calls it before its
-  // first media of an epoch, because the guard drops that media until it has seen an announcement.
+  // Sends the first announcement of an epoch, and schedules the others. Each worker calls it before its first media,
+  // because a guard drops that media until it has seen an announcement.
   void announce_epoch();
-  // Restarts the burst after another host has claimed a virtual IP.
-  void defend_addresses();
+  // Starts a round of announcements with `address`, which another host has claimed.
+  void defend_address(Ipv4Address address);
   // Requires the transmit permission.
   void send_due_announcements();
 
   // Sends `message`, whose sender is a virtual IP, with the epoch in its padding.
-  void send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message,
-                       std::optional<MacAddress> source = {});
+  void send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message);
   // Returns the epoch that `packet` names for this group, if it is authentic.
   std::optional<Epoch> verify_epoch(const packet::ArpPacket& packet) const;
 
  private:
-  void broadcast_addresses();
-  void claim_adopted_mac();
+  void send_next_announcement();
+  void update_neighbor_caches();
+  void send_burst();
   void announce_to_neighbor(Neighbor& neighbor);
-  void announce_address(std::uint32_t address_index, const MacAddress& destination);
+  void announce_in_both_forms(std::uint32_t address_index, const MacAddress& destination);
+  void announce_address(std::uint32_t address_index, const MacAddress& destination, packet::ArpOperation form);
 
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
-  const KeyedHash key_{context_.config.cluster_secret, packet::kArpKeyPurpose};
+  const Authenticator key_{context_.config.cluster_secret, packet::kArpKeyPurpose};
+  TimePoint last_announcement_time_;
+  Duration interval_{};
+  // Where the rotation through the virtual IPs began, and how far it has come.
+  std::uint32_t first_address_index_ = 0;
+  std::uint32_t announcement_count_ = 0;
+
+  // The rest is used only without a virtual MAC, when every neighbor's ARP cache must change.
   TimePoint epoch_start_time_;
-  TimePoint last_broadcast_time_;
-  Duration broadcast_interval_{};
+  TimePoint last_burst_time_;
+  Duration burst_interval_{};
+  std::size_t burst_cursor_ = 0;
   std::size_t neighbor_cursor_ = 0;
 };
 

@@ -20,7 +20,7 @@ void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
   if (message.operation == packet::ArpOperation::request) {
     answer_request(message, frame.header.source);
   } else if (message.target_address == context_.config.media_address) {
-    link_monitor_.record_round_trip();
+    link_monitor_.record_arp_reply(message.sender_address);
   }
 }
 
@@ -39,18 +39,21 @@ void ArpHandler::publish_results() {
 
 void ArpHandler::handle_address_conflict(const packet::ArpPacket& packet) {
   const Epoch epoch = announcer_.verify_epoch(packet).value_or(Epoch{});
-  if (epoch <= context_.role.epoch) return announcer_.defend_addresses();
+  if (epoch <= context_.role.epoch) {
+    // An announcement of the current epoch is this relay's own, which the network has reflected.
+    if (epoch != context_.role.epoch) announcer_.defend_address(packet.message.sender_address);
+    return;
+  }
   context_.shared.permission.record_epoch(epoch);
   conflicting_epoch_ = std::max(conflicting_epoch_, epoch);
 }
 
 // The reply goes to the frame's source, so that a request cannot direct it at a third host.
 void ArpHandler::answer_request(const packet::ArpMessage& request, const MacAddress& source) {
-  const packet::ArpMessage reply = packet::make_arp_reply(request, context_.mac);
   if (request.target_address == context_.config.media_address) {
-    transmitter_.send_arp(Fencing::exempt, source, {reply});
+    transmitter_.send_arp(Fencing::exempt, source, {packet::make_arp_reply(request, context_.mac)});
   } else if (context_.role.is_active && context_.config.endpoint_space.contains(request.target_address)) {
-    announcer_.send_signed_arp(source, reply);
+    announcer_.send_signed_arp(source, packet::make_arp_reply(request, context_.service_mac));
   }
 }
 

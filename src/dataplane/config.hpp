@@ -4,18 +4,30 @@
 #include <string>
 #include <vector>
 
+#include "common/cluster_secret.hpp"
 #include "common/time.hpp"
 #include "common/virtual_endpoint_space.hpp"
+#include "packet/byte_order.hpp"
 
 namespace pomona::dataplane {
 
 inline constexpr std::size_t kMaxPeerCount = 8;
 
+// Whether the network carries frames from and to a MAC other than the interface's own.
+enum class SecondMacState : std::uint8_t { untested, accepted, refused };
+
+// Returns a locally administered unicast address that ends with `address`.
+inline MacAddress derive_mac_address(std::uint8_t second_byte, Ipv4Address address) {
+  MacAddress mac_address{0x02, second_byte};
+  packet::store_big_endian(&mac_address[2], address);
+  return mac_address;
+}
+
 struct DataplaneConfig {
   GroupId group{};
   // Probe replies must name it, so that replies to an earlier process cannot be replayed.
   Incarnation incarnation{};
-  std::string cluster_secret;
+  ClusterSecret cluster_secret;
   VirtualEndpointSpace endpoint_space;
 
   // This relay's own address on the media network.
@@ -34,15 +46,9 @@ struct DataplaneConfig {
   std::vector<std::uint16_t> control_ports;
   std::vector<Ipv4Prefix> control_sources;
 
-  // Lets an active without a lease keep forwarding while engines answer its probes under its epoch, so that calls
-  // survive the loss of a standby and etcd together. Off by default because only a guard then stops the previous
-  // active's packets after a takeover; turn it on if every relay's switch port has one. See journal/data-plane.md.
-  bool is_behind_guard = false;
-
-  // Makes a new active claim the MAC of a failed one, so that neighbors which miss the announcements keep their audio.
-  // Off by default without a guard, because port security may shut down a switch port that shows a second MAC; turn it
-  // on if the relays' ports allow that. See journal/takeover-gap.md.
-  bool adopts_previous_mac = is_behind_guard;
+  // The virtual IPs have one MAC, which moves with the active role, so a takeover changes no ARP cache. Turn it off
+  // only on a network that allows one MAC per port. See journal/virtual-mac.md.
+  bool uses_virtual_mac = true;
 
   // While media keeps arriving, a worker starts its next cycle no sooner than this after the previous one. It adds up
   // to this much latency, and spreads the fixed cost of a system call over more frames.
@@ -53,6 +59,10 @@ struct DataplaneConfig {
 
   // The media link counts as down when no ARP request or probe has been answered for this long.
   Duration media_link_timeout = 120ms;
+
+  MacAddress get_virtual_mac() const { return derive_mac_address(0x56, endpoint_space.first_address); }
+  // The address with which this relay proves that its port accepts a second MAC.
+  MacAddress get_test_mac() const { return derive_mac_address(0x54, media_address); }
 };
 
 }  // namespace pomona::dataplane

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kMaxReceiveQueueSize = 8 << 20;
 constexpr std::size_t kMaxQueuedDatagramCount = 2048;
+// Far below the tombstone lifetime, so that a request which waited in a stalled relay cannot revive a deleted call.
+constexpr Duration kMaxForwardedRequestAge = 1s;
 
 }  // namespace
 
@@ -19,8 +21,9 @@ void ControlSocket::receive_datagram(const packet::UdpDatagram& datagram) {
     return context_.count_drop(DropReason::control_overflow);
   }
   context_.shared.queued_datagram_size += datagram.payload.size();
-  context_.emit_event(
-      ControlDatagram{datagram.destination, datagram.source, std::string(to_string_view(datagram.payload))});
+  context_.emit_event(ControlDatagram{datagram.destination, datagram.source,
+                                      std::string(to_string_view(datagram.payload)), "",
+                                      context_.now + kMaxForwardedRequestAge});
 }
 
 void ControlSocket::receive_fragment(const packet::Ipv4Packet& fragment) {
@@ -37,23 +40,33 @@ void ControlSocket::receive_fragment(const packet::Ipv4Packet& fragment) {
 }
 
 void ControlSocket::queue_datagram(ControlDatagram datagram) {
-  if (!context_.role.is_active) return context_.count_drop(DropReason::not_active);
+  if (!context_.role.is_active && !context_.role.successor && !successor_) {
+    return context_.count_drop(DropReason::not_active);
+  }
   if (packet::kUdpHeaderSize + datagram.payload.size() > kMaxDatagramSize) {
     return context_.count_drop(DropReason::oversized);
   }
   if (queued_datagrams_.size() == kMaxQueuedDatagramCount) return context_.count_drop(DropReason::control_overflow);
   const NeighborIndex next_hop = neighbors_.acquire_next_hop(datagram.remote.address);
-  queued_datagrams_.push_back({std::move(datagram), next_hop, context_.now + kRoleHoldTimeout});
+  queued_datagrams_.push_back({std::move(datagram), next_hop, context_.now + kMaxFrameAge});
 }
 
 void ControlSocket::send_datagrams(bool may_transmit) {
   reassembler_.expire_datagrams();
+  if (context_.role.is_active || context_.role.successor) successor_ = context_.role.successor;
+  if (successor_) {
+    reassembler_.take_fragments(
+        [this](const packet::Ipv4Packet& fragment) { send_ipv4(Fencing::exempt, *successor_, fragment); });
+  }
   std::erase_if(queued_datagrams_, [&](const QueuedDatagram& queued) {
+    const auto& [local, remote, reply, request, request_deadline] = queued.datagram;
     const Neighbor& next_hop = neighbors_.get_neighbor(queued.next_hop);
     if (queued.deadline <= context_.now) {
       context_.count_drop(next_hop.is_resolved ? DropReason::no_lease : DropReason::unresolved_neighbor);
-    } else if (may_transmit && next_hop.is_resolved) {
-      send_fragments(queued.datagram, next_hop.mac);
+    } else if (successor_) {
+      if (context_.now < request_deadline) send_udp(Fencing::exempt, *successor_, remote, local, request);
+    } else if (may_transmit && next_hop.is_resolved && !reply.empty()) {
+      send_udp(Fencing::required, next_hop.mac, local, remote, reply);
     } else {
       return false;
     }
@@ -68,20 +81,27 @@ bool ControlSocket::admit_source(Ipv4Address source) {
   return is_allowed;
 }
 
-void ControlSocket::send_fragments(const ControlDatagram& datagram, const MacAddress& next_hop) {
-  const auto& [local, remote, payload] = datagram;
+void ControlSocket::send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,
+                             std::string_view payload) {
   std::vector<std::uint8_t> bytes(packet::kUdpHeaderSize + payload.size());
-  std::ranges::copy(to_bytes(payload), packet::write_udp_header(bytes.data(), local.port, remote.port, payload.size()));
-  packet::set_udp_checksum(bytes, local.address, remote.address);
+  std::ranges::copy(to_bytes(payload),
+                    packet::write_udp_header(bytes.data(), source.port, destination.port, payload.size()));
+  packet::set_udp_checksum(bytes, source.address, destination.address);
 
-  packet::Ipv4Header header{.source = local.address, .destination = remote.address};
+  packet::Ipv4Header header{.source = source.address, .destination = destination.address};
   header.identification =
       bytes.size() > kMaxIpv4PayloadSize ? ++fragment_identification_ : packet::to_identification(context_.role.epoch);
+  send_ipv4(fencing, next_hop, {header, bytes});
+}
+
+// Fragments `packet`, which may itself be a fragment.
+void ControlSocket::send_ipv4(Fencing fencing, const MacAddress& next_hop, const packet::Ipv4Packet& packet) {
+  auto [header, bytes] = packet;
   for (std::size_t offset = 0; offset < bytes.size(); offset += kMaxIpv4PayloadSize) {
     const std::size_t size = std::min(kMaxIpv4PayloadSize, bytes.size() - offset);
-    header.fragment_offset = offset;
-    header.more_fragments = offset + size < bytes.size();
-    std::copy_n(&bytes[offset], size, transmitter_.allocate_ipv4(Fencing::required, next_hop, header, size));
+    header.fragment_offset = packet.header.fragment_offset + offset;
+    header.more_fragments = packet.header.more_fragments || offset + size < bytes.size();
+    std::copy_n(&bytes[offset], size, transmitter_.allocate_ipv4(fencing, next_hop, header, size));
   }
 }
 

@@ -19,6 +19,7 @@ class ControlSocket {
 
   void queue_datagram(ControlDatagram datagram);
   // Sends the queued datagrams whose next hop is resolved, if `may_transmit`, and drops what has waited too long.
+  // A relay that has a successor forwards their requests to it instead. Executing a request twice changes nothing.
   void send_datagrams(bool may_transmit);
 
  private:
@@ -29,13 +30,17 @@ class ControlSocket {
   };
 
   bool admit_source(Ipv4Address source);
-  void send_fragments(const ControlDatagram& datagram, const MacAddress& next_hop);
+  void send_ipv4(Fencing fencing, const MacAddress& next_hop, const packet::Ipv4Packet& packet);
+  void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,
+                std::string_view payload);
 
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
   Reassembler reassembler_{context_};
   std::deque<QueuedDatagram> queued_datagrams_;
+  // Kept until this relay is active again: a reply that waits for the drain interval can outlast the next switchover.
+  std::optional<MacAddress> successor_;
   std::uint16_t fragment_identification_ = 0;
 };
 

@@ -31,6 +31,8 @@ struct Counters {
   // RTP and RTCP.
   std::uint64_t to_engine_packet_count = 0;
   std::uint64_t to_remote_packet_count = 0;
+  // The part of those two that the kernel forwarded without a worker.
+  std::uint64_t kernel_packet_count = 0;
   // Frames passed to the successor during a switchover.
   std::uint64_t to_successor_frame_count = 0;
   std::uint64_t anchor_proposal_count = 0;

@@ -106,9 +106,13 @@ void Dataplane::submit_command(const Command& command) {
       state_->shared.probe_sequence_number = body.sequence_number;
       state_->shared.is_probe_requested = true;
       links[0].request_wake();
+    } else if constexpr (std::is_same_v<Body, SetRole>) {
+      state_->shared.may_prefault = false;
+      SetRole role = body;
+      role.election_time = std::min(role.election_time, state_->shared.read_clock());
+      for (WorkerLink& link : links) link.submit_command(role);
     } else {
       if constexpr (std::is_same_v<Body, PrefaultFramePool>) state_->shared.may_prefault = true;
-      if constexpr (std::is_same_v<Body, SetRole>) state_->shared.may_prefault = false;
       for (WorkerLink& link : links) link.submit_command(command);
     }
   };
@@ -142,8 +146,7 @@ void Dataplane::set_peer_media_addresses(const std::vector<Ipv4Address>& address
   }
 }
 
-void Dataplane::run_worker(std::size_t worker_index, const std::function<void()>& before_poll,
-                           const std::stop_token& stop_token) {
+void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop_token) {
   SharedState& shared = state_->shared;
   port::Queue& queue = shared.port.get_queue(worker_index);
   const Counters& counters = shared.channels[worker_index].counters;
@@ -153,7 +156,6 @@ void Dataplane::run_worker(std::size_t worker_index, const std::function<void()>
     const TimePoint start_time = shared.read_clock();
     Duration timeout{};
     while (timeout == Duration::zero() && !stop_token.stop_requested()) {
-      before_poll();
       timeout = poll_worker(worker_index);
     }
     if (const auto next_start_time = pacer.finish_cycle(start_time, counters)) {
@@ -169,8 +171,12 @@ Duration Dataplane::poll_worker(std::size_t worker_index) { return state_->worke
 std::size_t Dataplane::get_worker_count() const { return state_->workers.size(); }
 
 void Dataplane::set_lease(Epoch epoch, TimePoint deadline) {
+  // The port is first, so that it accepts what a worker transmits under a renewed lease.
+  state_->shared.port.set_lease(epoch, deadline);
   state_->shared.permission.lease.set_deadline(epoch, deadline);
 }
+
+bool Dataplane::has_lease(Epoch epoch, TimePoint now) const { return state_->shared.permission.is_granted(epoch, now); }
 
 TimePoint Dataplane::get_progress_time() const {
   TimePoint earliest = TimePoint::max();
@@ -182,8 +188,22 @@ TimePoint Dataplane::get_progress_time() const {
 
 bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up; }
 
+SecondMacState Dataplane::get_second_mac_state() const { return state_->shared.second_mac_state; }
+
+const MediaPaths& Dataplane::get_media_paths() const { return state_->shared.media_paths; }
+
+VoteChannel& Dataplane::get_vote_channel() { return state_->shared.votes; }
+
 Counters Dataplane::get_counters() const {
   Counters totals;
+  if (const port::KernelForwarder* const forwarder = state_->shared.port.get_kernel_forwarder()) {
+    const port::KernelCounters kernel = forwarder->get_kernel_counters();
+    totals.to_engine_packet_count = kernel.to_engine_packet_count;
+    totals.to_remote_packet_count = kernel.to_remote_packet_count;
+    totals.kernel_packet_count = kernel.to_engine_packet_count + kernel.to_remote_packet_count;
+    totals.to_successor_frame_count = kernel.to_successor_frame_count;
+    totals.received_frame_count = totals.kernel_packet_count + kernel.to_successor_frame_count;
+  }
   for (WorkerChannel& channel : state_->shared.channels) {
     for (const auto member : {&Counters::received_frame_count, &Counters::to_engine_packet_count,
                               &Counters::to_remote_packet_count, &Counters::to_successor_frame_count,

@@ -9,6 +9,8 @@
 #include "control/dataplane_messages.hpp"
 #include "dataplane/config.hpp"
 #include "dataplane/counters.hpp"
+#include "dataplane/path_monitor.hpp"
+#include "dataplane/vote_channel.hpp"
 #include "port/port.hpp"
 
 namespace pomona::dataplane {
@@ -35,9 +37,8 @@ class Dataplane {
 
   // The next two are for the thread of worker `worker_index`.
 
-  // Polls and sleeps until a stop is requested: the whole body of a std::jthread. Calls `before_poll` each time.
-  void run_worker(std::size_t worker_index, const std::function<void()>& before_poll,
-                  const std::stop_token& stop_token);
+  // Polls and sleeps until a stop is requested: the whole body of a std::jthread.
+  void run_worker(std::size_t worker_index, const std::stop_token& stop_token);
   // Handles one bounded batch of commands, frames and timers without blocking. Returns how long the worker may sleep
   // unless a frame or command arrives; zero if it must be polled again at once.
   Duration poll_worker(std::size_t worker_index);
@@ -49,12 +50,17 @@ class Dataplane {
   // Replaces the previous lease. TimePoint::max() suits an active with no standby. Calls must not overlap. In a
   // switchover, let the lease run until a Barrier after SetRole is reached, or the batch in progress is lost.
   void set_lease(Epoch epoch, TimePoint deadline);
+  bool has_lease(Epoch epoch, TimePoint now) const;
   // Returns the earliest of the workers' latest poll times. An idle worker polls every kMaxWorkerSleep.
   TimePoint get_progress_time() const;
-  // Returns whether a round trip over the media link completed within media_link_timeout, and no transmit queue
-  // has been blocked for that long. Time during which the workers were stalled does not count.
+  // Returns whether a round trip over the media link completed within media_link_timeout, no transmit queue
+  // has been blocked for that long, and a second MAC is not refused. Time during which the workers were stalled does
+  // not count.
   bool is_media_link_up() const;
+  SecondMacState get_second_mac_state() const;
   Counters get_counters() const;
+  const MediaPaths& get_media_paths() const;
+  VoteChannel& get_vote_channel();
 
  private:
   struct State;

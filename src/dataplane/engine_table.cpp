@@ -5,8 +5,6 @@
 namespace pomona::dataplane {
 namespace {
 
-// Behind a guard, an answered probe permits transmission for this long after it was sent.
-constexpr Duration kConfirmationDuration = 100ms;
 // Steers replies to worker 0.
 constexpr std::uint16_t kProbePort = get_tunnel_port(LegSlot{0});
 
@@ -20,28 +18,19 @@ void EngineTable::set_engine(const SetEngine& command) {
   index_limit_ = std::max(index_limit_, index + 1);
 }
 
-void EngineTable::clear_engines() {
-  for (std::size_t index = 0; index < index_limit_; ++index) set_engine({static_cast<EngineIndex>(index), {}});
-}
-
 void EngineTable::send_probes() {
   const DataplaneConfig& config = context_.config;
   const SetRole& role = context_.role;
   const std::uint64_t sequence_number = context_.shared.probe_sequence_number;
-  SentProbe& sent = sent_probes_[sequence_number % sent_probes_.size()];
-  if (!sent.time || sent.sequence_number != sequence_number) sent = {sequence_number, context_.now};
-
-  // Without the permission, an active probes as a standby does. Behind a guard it probes from the virtual IP even so:
-  // the guard passes that only under the current epoch, and the reply restores the permission.
-  const bool is_permitted = context_.may_transmit(context_.now);
-  const bool is_active = is_permitted || (role.is_active && config.is_behind_guard &&
-                                          !context_.shared.permission.is_superseded(role.epoch));
-  const Fencing fencing = is_permitted && !config.is_behind_guard ? Fencing::required : Fencing::exempt;
+  // Without the permission, an active probes as a standby does.
+  const bool is_active = context_.may_transmit(context_.now);
+  const Fencing fencing = is_active ? Fencing::required : Fencing::exempt;
   const Endpoint source{is_active ? config.endpoint_space.first_address : config.media_address, kProbePort};
 
   for (std::size_t index = 0; index < index_limit_; ++index) {
     const Neighbor& next_hop = neighbors_.get_neighbor(engines_[index].next_hop);
     if (!next_hop.is_resolved) continue;
+    link_monitor_.record_probe();
     const Endpoint destination{engines_[index].address, kProbePort};
     if (role.is_active) send_canary(fencing, next_hop.mac, source, destination);
     const packet::Probe probe{
@@ -65,16 +54,11 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   if (sequence_number < engine.min_reply_sequence_number) return;
   engine.min_reply_sequence_number = sequence_number + 1;
 
-  link_monitor_.record_round_trip();
+  link_monitor_.record_probe_reply();
   neighbors_.mark_verified(engine.next_hop);
   const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
-  if (has_crossed_guard && reply->epoch == context_.role.epoch) {
-    if (context_.shared.fenced_epoch != reply->epoch) {
-      context_.shared.fence_time = context_.shared.read_clock();
-      context_.shared.fenced_epoch = reply->epoch;
-    }
-    if (config.is_behind_guard) renew_confirmation(sequence_number);
-    if (reply->media_outage_s != 0) record_media_outage(*reply);
+  if (has_crossed_guard && reply->epoch == context_.role.epoch && reply->media_outage_s != 0) {
+    record_media_outage(*reply);
   }
   if (context_.channel.events.write_available() == 0) return context_.count_drop(DropReason::control_overflow);
   context_.queue_event(ProbeReply{.engine = reply->echo.engine,
@@ -99,14 +83,6 @@ void EngineTable::record_media_outage(const packet::ProbeReply& reply) {
   if (end_time.find_deadline(reply.epoch)) return;
   end_time.set_deadline(reply.epoch, context_.shared.read_clock() - std::chrono::seconds{reply.media_outage_s});
   ++context_.shared.media_outage_count;
-}
-
-// Counting from the send time makes replies that were queued during a pause worthless.
-void EngineTable::renew_confirmation(std::uint64_t sequence_number) {
-  const SentProbe& sent = sent_probes_[sequence_number % sent_probes_.size()];
-  if (sent.sequence_number != sequence_number || sent.time <= confirmed_send_time_) return;
-  confirmed_send_time_ = *sent.time;
-  context_.shared.permission.engine_confirmation.set_deadline(context_.role.epoch, *sent.time + kConfirmationDuration);
 }
 
 }  // namespace pomona::dataplane

@@ -20,7 +20,7 @@ class EngineTable {
       : context_(context), transmitter_(transmitter), neighbors_(neighbors), link_monitor_(link_monitor) {}
 
   void set_engine(const SetEngine& command);
-  void clear_engines();
+  std::size_t get_index_limit() const { return index_limit_; }
   const Engine& get_engine(EngineIndex index) const { return engines_[to_underlying(index)]; }
 
   // Sends every engine a probe with the sequence number of the latest SendProbes.
@@ -28,26 +28,17 @@ class EngineTable {
   void handle_probe_reply(Endpoint source, Endpoint destination, Bytes payload);
 
  private:
-  struct SentProbe {
-    std::uint64_t sequence_number = 0;
-    std::optional<TimePoint> time;
-  };
-
   void send_canary(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination);
   void record_media_outage(const packet::ProbeReply& reply);
-  void renew_confirmation(std::uint64_t sequence_number);
 
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
   LinkMonitor& link_monitor_;
-  const KeyedHash key_{context_.config.cluster_secret, packet::kProbeKeyPurpose};
+  const Authenticator key_{context_.config.cluster_secret, packet::kProbeKeyPurpose};
   // One more than the highest index that has been used.
   std::size_t index_limit_ = 0;
   std::array<Engine, kMaxEngineCount> engines_{};
-  // Indexed by sequence number, modulo the size.
-  std::array<SentProbe, 128> sent_probes_{};
-  TimePoint confirmed_send_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::dataplane

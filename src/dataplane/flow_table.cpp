@@ -6,12 +6,21 @@ namespace pomona::dataplane {
 
 static_assert(std::is_trivially_destructible_v<Leg>);
 
+bool Leg::select_audio_type(std::uint8_t payload_type) {
+  const auto [clock_rate, is_event] = remote_payload_types.get_class(payload_type);
+  if (is_event) return false;
+  inbound.payload_type = payload_type;
+  inbound.clock_rate = clock_rate;
+  return true;
+}
+
 Leg& FlowTable::find_or_add_leg(LegSlot slot) {
   if (Leg* const leg = find_leg(slot)) return *leg;
   if (free_entry_numbers_.empty()) free_entry_numbers_.push_back(++entry_count_);
   get_entry_number(slot) = free_entry_numbers_.back();
   free_entry_numbers_.pop_back();
-  return *new (find_leg(slot)) Leg{.slot = slot};
+  new (peek_leg(slot)) Leg{.slot = slot};
+  return *find_leg(slot);
 }
 
 void FlowTable::remove_leg(Leg& leg) {

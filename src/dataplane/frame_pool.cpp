@@ -4,17 +4,44 @@
 
 namespace pomona::dataplane {
 
-void FramePool::hold_frame(FrameList& list, Bytes frame, Duration timeout, std::uint32_t max_frame_count) {
+void FramePool::hold_rtp_frame(FrameList& list, Bytes frame, Bytes rtp, std::uint32_t max_frame_count) {
   if (frame.size() > port::kMaxFrameSize) return context_.count_drop(DropReason::oversized);
   if (list.frame_count >= max_frame_count) expire_frames(list);
   const auto offset = list.frame_count < max_frame_count ? allocate_cell(frame.size()) : std::nullopt;
   if (!offset) return context_.count_drop(DropReason::hold_overflow);
-  get_cell(*offset) = {context_.now + timeout, 0, static_cast<std::uint32_t>(frame.size())};
-  std::memcpy(region_.get_pointer<std::uint8_t>(*offset + sizeof(Cell)), frame.data(), frame.size());
-  (list.is_empty() ? list.first_offset : get_cell(list.last_offset).next_offset) = *offset;
-  list.last_offset = *offset;
+  get_cell(*offset) = {get_arrival_time(frame), 0, static_cast<std::uint16_t>(frame.size()),
+                       static_cast<std::uint16_t>(rtp.empty() ? 0 : rtp.data() - frame.data())};
+  std::memcpy(get_frame(*offset), frame.data(), frame.size());
+  insert_cell(list, *offset);
   ++list.frame_count;
   ++frame_count_;
+}
+
+void FramePool::insert_cell(FrameList& list, std::uint32_t offset) {
+  std::uint32_t* link = &list.first_offset;
+  for (std::uint32_t index = 0; get_cell(offset).rtp_offset != 0 && index < list.frame_count; ++index) {
+    if (precedes_frame(offset, *link)) {
+      get_cell(offset).next_offset = std::exchange(*link, offset);
+      return;
+    }
+    link = &get_cell(*link).next_offset;
+  }
+  (list.is_empty() ? list.first_offset : get_cell(list.last_offset).next_offset) = offset;
+  list.last_offset = offset;
+}
+
+bool FramePool::precedes_frame(std::uint32_t left_offset, std::uint32_t right_offset) const {
+  const auto read_header = [&](std::uint32_t offset) {
+    return packet::read_rtp_header(get_frame(offset) + get_cell(offset).rtp_offset);
+  };
+  return get_cell(right_offset).rtp_offset != 0 &&
+         continuity::precedes_packet(read_header(left_offset), read_header(right_offset));
+}
+
+TimePoint FramePool::get_arrival_time(Bytes frame) const {
+  const std::uintptr_t offset =
+      std::bit_cast<std::uintptr_t>(frame.data()) - std::bit_cast<std::uintptr_t>(get_frame(0));
+  return offset < allocated_size_ ? get_cell(offset).arrival_time : context_.now;
 }
 
 void FramePool::prepend_frames(FrameList& source, FrameList& destination) {
@@ -26,7 +53,7 @@ void FramePool::prepend_frames(FrameList& source, FrameList& destination) {
 }
 
 void FramePool::expire_frames(FrameList& list, DropReason reason) {
-  while (!list.is_empty() && get_cell(list.first_offset).deadline <= context_.now) {
+  while (!list.is_empty() && has_expired(get_cell(list.first_offset))) {
     remove_frames(list, 1);
     context_.count_drop(reason);
   }
@@ -42,8 +69,8 @@ std::span<const MutableBytes> FramePool::peek_frames(const FrameList& list, std:
   std::size_t count = 0;
   for (std::uint32_t offset = list.first_offset; count < max_count; ++count) {
     const Cell& cell = get_cell(offset);
-    if (cell.deadline <= context_.now) break;
-    frames[count] = {region_.get_pointer<std::uint8_t>(offset + sizeof(Cell)), cell.frame_size};
+    if (has_expired(cell)) break;
+    frames[count] = {get_frame(offset), cell.frame_size};
     offset = cell.next_offset;
   }
   return frames.first(count);

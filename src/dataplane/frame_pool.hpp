@@ -1,4 +1,4 @@
-// Bounded storage for frames that wait: for an anchor, a neighbor, the lease or the active role.
+// Bounded storage for frames that wait: for a missing packet, a commit, a neighbor, the lease or the active role.
 #pragma once
 
 #include "dataplane/memory_region.hpp"
@@ -6,10 +6,8 @@
 
 namespace pomona::dataplane {
 
-// How long a frame waits for the lease or the active role.
-inline constexpr Duration kRoleHoldTimeout = 200ms;
-// How long a frame waits for a commit or an ARP reply.
-inline constexpr Duration kReplyHoldTimeout = 300ms;
+// How long a frame waits in total, counted from its arrival, whatever it waits for.
+inline constexpr Duration kMaxFrameAge = 200ms;
 
 // Media that a stall of this relay has delayed for longer is dropped.
 inline constexpr Duration kMaxStallDelay = 300ms;
@@ -28,7 +26,13 @@ class FramePool {
   FramePool(WorkerContext& context, std::size_t capacity_bytes) : context_(context), region_(capacity_bytes) {}
 
   // Appends a copy of `frame`, or counts a drop if the pool is full or `list` has `max_frame_count` unexpired frames.
-  void hold_frame(FrameList& list, Bytes frame, Duration timeout, std::uint32_t max_frame_count = UINT32_MAX);
+  void hold_frame(FrameList& list, Bytes frame, std::uint32_t max_frame_count = UINT32_MAX) {
+    hold_rtp_frame(list, frame, {}, max_frame_count);
+  }
+  // Like hold_frame(), but inserts the frame before the first one that it precedes. `rtp` is its valid RTP packet.
+  void hold_rtp_frame(FrameList& list, Bytes frame, Bytes rtp, std::uint32_t max_frame_count);
+  // For a frame from peek_frames(), returns when it was first held. Any other frame has just arrived.
+  TimePoint get_arrival_time(Bytes frame) const;
   // Moves all frames of `source` to the front of `destination`.
   void prepend_frames(FrameList& source, FrameList& destination);
   // Drops the expired frames at the front of `list`.
@@ -51,9 +55,11 @@ class FramePool {
  private:
   // Precedes each frame.
   struct Cell {
-    TimePoint deadline;
+    TimePoint arrival_time;
     std::uint32_t next_offset;
-    std::uint32_t frame_size;
+    std::uint16_t frame_size;
+    // Of the RTP header in the frame; 0 if the frame is not ordered by it.
+    std::uint16_t rtp_offset;
   };
 
   static constexpr std::size_t get_line_count(std::size_t frame_size) {
@@ -61,6 +67,12 @@ class FramePool {
   }
 
   Cell& get_cell(std::uint32_t offset) const { return *region_.get_pointer<Cell>(offset); }
+  std::uint8_t* get_frame(std::uint32_t offset) const {
+    return region_.get_pointer<std::uint8_t>(offset + sizeof(Cell));
+  }
+  bool has_expired(const Cell& cell) const { return cell.arrival_time + kMaxFrameAge <= context_.now; }
+  bool precedes_frame(std::uint32_t left_offset, std::uint32_t right_offset) const;
+  void insert_cell(FrameList& list, std::uint32_t offset);
   std::optional<std::uint32_t> allocate_cell(std::size_t frame_size);
 
   WorkerContext& context_;

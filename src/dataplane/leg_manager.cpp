@@ -2,12 +2,9 @@
 
 #include <utility>
 
-#include "dataplane/dataplane.hpp"
-
 namespace pomona::dataplane {
 namespace {
 
-constexpr std::chrono::duration<double> kSweepPeriod = kIdleReportInterval / 2;
 // A longer interval between sweeps means that this worker was not active, had no lease or was paused.
 constexpr Duration kMaxReceptionGap = 500ms;
 
@@ -21,25 +18,27 @@ void LegManager::set_leg(const SetLeg& command) {
   Leg& leg = table_.find_or_add_leg(command.slot);
 
   const Endpoint remote = command.remote.is_specified() ? command.remote : Endpoint{};
-  if (remote != Endpoint{leg.inbound.remote_address, leg.inbound.remote_port} ||
-      command.idle_timeout_s != leg.idle_timeout_s) {
-    leg.activity_time = context_.now;
-  }
+  const bool has_same_remote = remote == Endpoint{leg.inbound.remote_address, leg.inbound.remote_port};
+  const bool awaits_source = command.awaits_source && !(has_same_remote && leg.has_confirmed_source());
+  leg.needs_source_report = command.awaits_source;
+  leg.sends_rtp_to_remote = command.sends_rtp_to_remote;
+  leg.remote_payload_types = command.remote_payload_types;
+  if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
                  .remote_address = remote.address,
-                 .clock_rate = command.clock_rate,
+                 .clock_rate = command.remote_payload_types.get_default_clock_rate(),
                  .remote_port = remote.port,
                  .engine = engine,
                  .engine_port = get_tunnel_port(command.first_slot),
                  .leg_index = command.leg_index,
-                 .dtmf_payload_type = command.dtmf_payload_type,
                  .has_received = leg.inbound.has_received,
+                 .awaits_source = awaits_source,
                  .statistics = leg.inbound.statistics};
   leg.outbound = {.pin_token = command.pin_token,
                   .remote_address = remote.address,
                   .ssrc = command.ssrc,
-                  .remote_port = command.sends_rtp_to_remote ? remote.port : std::uint16_t{0},
+                  .remote_port = command.sends_rtp_to_remote && !awaits_source ? remote.port : std::uint16_t{0},
                   .next_hop = neighbors_.acquire_next_hop(remote.address),
                   .engine = engine,
                   .sent_packet_count = leg.outbound.sent_packet_count};
@@ -48,9 +47,14 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.rtcp_next_hop = neighbors_.acquire_next_hop(leg.remote_rtcp.address);
   ++get_address_use(leg).leg_count;
 
-  leg.stream.set_parameters({command.pin_token, command.clock_rate, command.ptime_ms, command.dtmf_payload_type,
-                             static_cast<std::uint8_t>(command.slot)});
+  leg.stream.set_parameters({command.pin_token, command.payload_types, command.ptime_ms,
+                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote});
   release_held_frames(leg);
+}
+
+void LegManager::confirm_source(Leg& leg) {
+  leg.inbound.awaits_source = false;
+  if (leg.sends_rtp_to_remote) leg.outbound.remote_port = leg.inbound.remote_port;
 }
 
 void LegManager::set_mapping(const SetMapping& command) {
@@ -80,19 +84,43 @@ void LegManager::release_all_held_frames() {
   // A standby's legs hold nothing, so a takeover does not visit them.
   if (!context_.role.is_active) return;
   for (Leg& leg : table_.get_entries()) {
-    if (leg.held_frames.is_empty() && !leg.stream.is_blocked()) continue;
+    if (leg.held_frames.is_empty() && !leg.stream.is_proposal_awaited()) continue;
     pool_.prepend_frames(leg.held_frames, backlog_);
     // A canceled switchover resumes the same epoch, and its proposals were discarded.
     leg.stream.repeat_proposal();
   }
 }
 
+void LegManager::schedule_release(Leg& leg, continuity::StreamTime time) {
+  if (leg.release_time && *leg.release_time - time <= 0ms) return;
+  leg.release_time = time;
+  releases_.emplace(time, *leg.slot);
+}
+
+void LegManager::release_due_frames() {
+  for (; !releases_.empty() && releases_.top().first <= context_.stream_context.now; releases_.pop()) {
+    const auto [time, slot] = releases_.top();
+    Leg* const leg = table_.find_leg(slot);
+    if (leg == nullptr || leg->release_time != time) continue;
+    leg->release_time.reset();
+    release_held_frames(*leg);
+  }
+}
+
+Duration LegManager::get_release_delay() const {
+  if (releases_.empty()) return Duration::max();
+  return std::max<Duration>(releases_.top().first - context_.group_clock.to_group_time(context_.now), {});
+}
+
 LegStatistics LegManager::get_statistics(LegSlot slot) const {
   const Leg* const leg = find_leg(slot);
   if (leg == nullptr) return {};
-  LegStatistics statistics = leg->inbound.statistics.get_statistics(leg->inbound.clock_rate);
-  statistics.sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count;
-  return statistics;
+  const continuity::ReceptionStatistics& received = leg->inbound.statistics;
+  return {.received_packet_count = received.packet_count,
+          .received_byte_count = received.byte_count,
+          .lost_packet_count = received.lost_count,
+          .jitter_ms = 1000.0 * received.scaled_jitter / continuity::kJitterScale / leg->inbound.clock_rate,
+          .sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count};
 }
 
 Neighbor::AddressUse& LegManager::get_address_use(const Leg& leg) {
@@ -121,7 +149,7 @@ void LegManager::send_proposals() {
     Counters& counters = context_.channel.counters;
     WorkerContext::add_count(leg->stream.is_blocked() ? counters.anchor_proposal_count
                                                       : counters.checkpoint_proposal_count);
-    const bool is_urgent = leg->stream.is_blocked() && leg->stream.has_mapping();
+    const bool is_urgent = leg->stream.is_proposal_awaited() && leg->stream.has_mapping();
     context_.has_new_events |= is_urgent;
     context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->outbound.pin_token,
                                          continuity::encode_mapping(*mapping), is_urgent,
@@ -138,12 +166,7 @@ void LegManager::sweep_legs() {
     reception_start_time_ = context_.now;
   reception_start_time_ = std::max(reception_start_time_, context_.activation_time);
 
-  const std::span<Leg> entries = table_.get_entries();
-  sweep_credit_ += entries.size() * (std::min(interval, 2 * kMaxWorkerSleep) / kSweepPeriod);
-  for (; sweep_credit_ >= 1; --sweep_credit_) {
-    if (++sweep_cursor_ >= entries.size()) sweep_cursor_ = 0;
-    if (entries[sweep_cursor_].slot) sweep_leg(entries[sweep_cursor_]);
-  }
+  sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { sweep_leg(leg); });
 }
 
 void LegManager::apply_media_outages() {
@@ -154,6 +177,7 @@ void LegManager::apply_media_outages() {
     const auto end_time =
         context_.shared.media_end_times[to_underlying(leg.outbound.engine)].find_deadline(context_.role.epoch);
     if (!end_time) continue;
+    table_.find_leg(*leg.slot);
     leg.stream.record_outage(std::chrono::floor<continuity::StreamTime>(context_.now - *end_time),
                              context_.stream_context);
     if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
@@ -163,13 +187,17 @@ void LegManager::apply_media_outages() {
 void LegManager::sweep_leg(Leg& leg) {
   leg.swept_sent_packet_count += std::exchange(leg.outbound.sent_packet_count, 0);
   pool_.expire_frames(leg.held_frames);
-  leg.stream.check_band(context_.stream_context);
+  leg.stream.check_window(context_.stream_context);
   if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
+  if (leg.has_confirmed_source() && context_.has_bulk_event_space()) {
+    context_.queue_event(SourceConfirmed{*leg.slot, leg.outbound.ssrc});
+  }
 
   if (std::exchange(leg.inbound.has_received, false)) leg.activity_time = context_.now;
-  const Duration idle_time = context_.now - std::max(leg.activity_time, reception_start_time_);
-  if (idle_time >= std::chrono::seconds{leg.idle_timeout_s} && context_.has_bulk_event_space()) {
-    context_.emit_event(LegIdle{*leg.slot, leg.outbound.ssrc});
+  const TimePoint expiry_time =
+      std::max(leg.activity_time, reception_start_time_) + std::chrono::seconds{leg.idle_timeout_s};
+  if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
+    context_.emit_event(LegIdle{*leg.slot, leg.outbound.ssrc, expiry_time, context_.now});
   }
 }
 

@@ -1,6 +1,8 @@
 // A worker's per-leg work outside the packet path: commands, proposals and the periodic sweep.
 #pragma once
 
+#include <queue>
+
 #include "dataplane/flow_table.hpp"
 
 namespace pomona::dataplane {
@@ -17,20 +19,27 @@ class LegManager {
   void set_mapping(const SetMapping& command);
   void clear_leg(LegSlot slot);
   void clear_legs();
-  void release_all_held_frames();
+  static void confirm_source(Leg& leg);
   LegStatistics get_statistics(LegSlot slot) const;
 
   // Returns the record of the leg's virtual IP at its next hop.
   Neighbor::AddressUse& get_address_use(const Leg& leg);
+
+  // Makes release_due_frames() release the leg's held frames no later than `time`.
+  void schedule_release(Leg& leg, continuity::StreamTime time);
+  // Call these two only while forwarding.
+  void release_due_frames();
+  Duration get_release_delay() const;
+  void release_all_held_frames();
 
   void queue_proposal(Leg& leg);
   // Emits the queued proposals for which the event queue has space.
   void send_proposals();
   bool has_queued_proposals() const { return !proposal_slots_.empty(); }
 
-  // Visits the legs that are due, to check their bands and report the idle ones. Call it only while forwarding.
+  // Visits the legs that are due, to check their windows and report the idle ones. Call it only while forwarding.
   void sweep_legs();
-  // Stops the inherited bands of the legs whose engines have reported an outage since the previous call.
+  // Stops the inherited windows of the legs whose engines have reported an outage since the previous call.
   void apply_media_outages();
 
  private:
@@ -46,9 +55,10 @@ class LegManager {
   FrameList& backlog_;
   // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
   std::vector<LegSlot> proposal_slots_;
-  std::size_t sweep_cursor_ = 0;
-  // Entries that are due, including a fraction.
-  double sweep_credit_ = 0;
+  // An entry is obsolete unless its time is the leg's release_time.
+  using Release = std::pair<continuity::StreamTime, LegSlot>;
+  std::priority_queue<Release, std::vector<Release>, std::greater<>> releases_;
+  LegSweep sweep_{kIdleReportInterval / 2, context_.now};
   std::uint32_t media_outage_count_ = 0;
   TimePoint sweep_time_ = context_.now;
   // Idle time counts only from here: before it, this worker may have missed packets.

@@ -1,21 +1,31 @@
-// Judges the media link by round trips, so that it detects a failure in either direction, and by the progress of
-// every transmit queue.
+// Checks the media link by round trips, so that it detects a failure in either direction, a blocked transmit queue of
+// any worker, and a switch port that refuses a second MAC.
 #pragma once
 
 #include "dataplane/neighbor_table.hpp"
 
 namespace pomona::dataplane {
 
+// Relays answer each other's echo requests on this UDP port of their media addresses. It steers to worker 0.
+inline constexpr std::uint16_t kEchoPort = kFirstTunnelPort - 2 * kSteeringBucketCount;
+
 class LinkMonitor {
  public:
   // Keeps the peer relays and the gateway resolved.
-  LinkMonitor(WorkerContext& context, NeighborTable& neighbors);
+  LinkMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors);
 
-  // Call it for each answer to an ARP request or a probe.
-  void record_round_trip();
-  // Publishes the link's state. While nothing else is answered, sends ARP requests to known neighbors.
+  void record_probe() { context_.shared.media_paths.engines.record_request(context_.now, empty_queue_time_); }
+  void record_probe_reply();
+  void record_arp_reply(Ipv4Address sender);
+  void record_empty_queue() { empty_queue_time_ = context_.now; }
+  // Call it for each frame whose destination is WorkerContext::test_mac.
+  void record_test_mac_reply();
+  void handle_echo(const MacAddress& source_mac, const packet::UdpDatagram& datagram);
+  // Sends the requests that are due, and publishes the link's state.
   void check_link();
 
+  // Returns zeros unless the peer exists and is resolved.
+  MacAddress get_peer_mac(std::size_t index) const { return neighbors_.get_neighbor(peers_[index].next_hop).mac; }
   bool is_peer_mac(const MacAddress& mac) const;
 
  private:
@@ -24,10 +34,18 @@ class LinkMonitor {
     NeighborIndex next_hop = NeighborIndex::none;
   };
 
+  void record_round_trip() { silence_ = {}; }
   void update_peers();
-  void send_requests(bool includes_all_neighbors);
+  void check_gateway();
+  void check_transmit_queue();
+  bool has_blocked_transmit_queue() const;
+  void check_second_mac();
+  void send_echo_requests(const MacAddress& source_mac);
+  void send_echo(const packet::EthernetHeader& ethernet, Ipv4Address destination, Bytes payload);
+  void send_arp_requests(bool includes_all_neighbors);
 
   WorkerContext& context_;
+  Transmitter& transmitter_;
   NeighborTable& neighbors_;
   std::array<Peer, kMaxPeerCount> peers_{};
   NeighborIndex gateway_;
@@ -35,6 +53,16 @@ class LinkMonitor {
   TimePoint check_time_ = context_.now;
   TimePoint next_request_time_ = TimePoint::min();
   Duration silence_{};
+  TimePoint empty_queue_time_ = TimePoint::min();
+  TimePoint gateway_request_time_ = TimePoint::min();
+  int gateway_request_count_ = 0;
+
+  TimePoint next_echo_time_ = TimePoint::min();
+  // SharedState::echo_reply_count at this worker's previous request.
+  std::uint32_t echo_reply_count_ = 0;
+
+  TimePoint next_mac_test_time_ = TimePoint::min();
+  int mac_test_count_ = 0;
 };
 
 }  // namespace pomona::dataplane

@@ -10,11 +10,14 @@ using continuity::Verdict;
 constexpr std::size_t kMaxMediaSize = kMaxUdpPayloadSize - packet::kTunnelHeaderSize;
 static_assert(continuity::kMaxRtcpGrowth <= packet::kTunnelHeaderSize);
 
-// Covers kReplyHoldTimeout at a ptime of 10 ms with interleaved events.
+// Covers kMaxFrameAge and a backlog, at a ptime of 10 ms with interleaved events.
 constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 
 // The first packet of each engine stream in an epoch reads most of its leg. This covers the usual ptimes.
 constexpr Duration kWarmUpDuration = 80ms;
+
+// A worker that receives this many frames without emptying its queue is overloaded. It is about 20 ms of peak load.
+constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
 
 }  // namespace
 
@@ -67,6 +70,9 @@ constexpr Duration kWarmUpDuration = 80ms;
   }
   // Keepalives that are not RTP (RFC 6263) count as activity too.
   flow.has_received = true;
+  if (flow.awaits_source) [[unlikely]] {
+    LegManager::confirm_source(leg);
+  }
   if (flow.confirmed_epoch != context_.role.epoch && !has_confirmed_next_hop_) [[unlikely]] {
     confirm_next_hop(frame, leg);
   }
@@ -82,9 +88,11 @@ constexpr Duration kWarmUpDuration = 80ms;
   if (repin_hold_.has_engine(flow.engine)) [[unlikely]] {
     if (repin_hold_.hold_frame(leg, frame.frame)) return;
   }
-  const bool is_event = flow.dtmf_payload_type != 0 && rtp->header.payload_type == flow.dtmf_payload_type;
-  flow.statistics.record_packet(rtp->header, frame.media.size(), arrival_time_us_ * flow.clock_rate / 1'000'000,
-                                is_event);
+  const bool is_event =
+      rtp->header.payload_type != flow.payload_type && !leg.select_audio_type(rtp->header.payload_type);
+  record_reception(flow.statistics,
+                   {to_underlying(rtp->header.ssrc), rtp->header.timestamp, rtp->header.sequence_number},
+                   frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
   send_to_engine(frame, flow, *next_hop, packet::TunnelType::rtp, frame.media);
 }
 
@@ -107,20 +115,31 @@ constexpr Duration kWarmUpDuration = 80ms;
   if (next_hop == nullptr) return;
 
   packet::RtpHeader header = rtp->header;
-  const Verdict verdict = leg.stream.translate_packet(header, rtp->payload, context_.stream_context);
-  if (leg.stream.has_unsent_proposal()) [[unlikely]] {
-    legs_.queue_proposal(leg);
-  }
-  if (verdict != Verdict::forward) [[unlikely]] {
-    return reject_rtp(frame, leg, verdict);
+  if (!leg.stream.translate_steady_packet(header, rtp->payload.size(), context_.stream_context)) [[unlikely]] {
+    return forward_irregular_rtp(frame, leg, *next_hop);
   }
   header.ssrc = flow.ssrc;
   send_rtp_to_remote(frame, flow, *next_hop, header);
 }
 
+[[gnu::noinline]] void MediaForwarder::forward_irregular_rtp(const MediaFrame& frame, Leg& leg,
+                                                             const MacAddress& next_hop) {
+  auto [header, payload] = *packet::parse_rtp(frame.media);
+  const continuity::Context& stream_context = context_.stream_context;
+  const Verdict verdict = leg.stream.translate_irregular_packet(
+      header, payload, context_.to_stream_time(pool_.get_arrival_time(frame.frame)), stream_context);
+  if (leg.stream.has_unsent_proposal()) legs_.queue_proposal(leg);
+  if (verdict != Verdict::forward) return reject_rtp(frame, leg, verdict);
+  if (!leg.held_frames.is_empty()) legs_.schedule_release(leg, stream_context.now);
+  header.ssrc = leg.outbound.ssrc;
+  send_rtp_to_remote(frame, leg.outbound, next_hop, header);
+}
+
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
-  has_confirmed_next_hop_ = false;
+  // With a virtual MAC, no neighbor has to learn anything.
+  has_confirmed_next_hop_ = context_.config.uses_virtual_mac;
+  context_.stream_context.is_overloaded = context_.continuous_frame_count > kMaxContinuousFrameCount;
   const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
   const auto find_and_prefetch_leg = [&](MediaFrame& frame) {
     frame.leg = table_.find_leg(frame.slot);
@@ -144,7 +163,7 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
 bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {
   const Leg* const leg = table_.find_leg(slot);
   const auto rtp = packet::parse_rtp(media);
-  return leg != nullptr && rtp && leg->stream.is_late_or_duplicate(rtp->header, context_.stream_context.epoch);
+  return leg != nullptr && rtp && leg->stream.is_late_or_duplicate(rtp->header, context_.stream_context);
 }
 
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
@@ -160,7 +179,8 @@ void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg)
 }
 
 void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg) {
-  if (!leg.remote_rtcp.is_specified()) return context_.count_drop(DropReason::remote_not_receiving);
+  if (!leg.remote_rtcp.is_specified() || leg.inbound.awaits_source)
+    return context_.count_drop(DropReason::remote_not_receiving);
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);
   const MacAddress* const next_hop = neighbors_.resolve_or_hold(leg.rtcp_next_hop, frame.frame);
@@ -176,7 +196,7 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
                         [&](std::uint8_t* output) { std::memcpy(output, buffer.data(), size); });
 }
 
-// Ends the unicast announcements of the leg's virtual IP to its next hop, unless another relay passed the frame on.
+// Ends the unicast announcements of the leg's virtual IP to its next hop, unless another relay forwarded the frame.
 void MediaForwarder::confirm_next_hop(const MediaFrame& frame, Leg& leg) {
   const packet::EthernetHeader ethernet = packet::parse_ethernet(frame.frame)->header;
   if (ethernet.destination != context_.mac || link_monitor_.is_peer_mac(ethernet.source)) return;
@@ -187,8 +207,11 @@ void MediaForwarder::confirm_next_hop(const MediaFrame& frame, Leg& leg) {
 
 void MediaForwarder::reject_rtp(const MediaFrame& frame, Leg& leg, Verdict verdict) {
   switch (verdict) {
+    case Verdict::wait:
+      legs_.schedule_release(leg, leg.stream.get_retry_time(context_.stream_context.now));
+      [[fallthrough]];
     case Verdict::hold:
-      return pool_.hold_frame(leg.held_frames, frame.frame, kReplyHoldTimeout, kMaxHeldFramesPerLeg);
+      return pool_.hold_rtp_frame(leg.held_frames, frame.frame, frame.media, kMaxHeldFramesPerLeg);
     case Verdict::late_or_duplicate:
       return context_.count_drop(DropReason::late_or_duplicate);
     case Verdict::stale_audio:

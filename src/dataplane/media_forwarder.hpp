@@ -51,6 +51,7 @@ class MediaForwarder {
  private:
   void forward_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_from_engine(const MediaFrame& frame, Leg& leg);
+  void forward_irregular_rtp(const MediaFrame& frame, Leg& leg, const MacAddress& next_hop);
   void forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg);
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);

@@ -12,6 +12,12 @@ constexpr std::size_t kMaxRefreshCount = 256;
 // Keeps a neighbor that never answers from filling the frame pool.
 constexpr std::uint32_t kMaxHeldFrameCount = 2048;
 
+// Returns 50 to 100% of kRefreshInterval, so that neighbors that were resolved together are not refreshed in a burst.
+Duration get_refresh_interval(Ipv4Address address) {
+  const std::uint32_t hash = to_underlying(address) * 0x9e3779b9 >> 24;
+  return kRefreshInterval * (256 + hash) / 512;
+}
+
 }  // namespace
 
 NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
@@ -45,15 +51,16 @@ bool NeighborTable::admit_binding(const NeighborBinding& binding) {
   return false;
 }
 
-void NeighborTable::learn_binding(const NeighborBinding& binding, FrameList& backlog) {
+NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, FrameList& backlog) {
   const auto found = indexes_.find(binding.address);
-  if (found == indexes_.end()) return;
+  if (found == indexes_.end()) return NeighborIndex::none;
   Neighbor& neighbor = get_neighbor(found->second);
   neighbor.mac = binding.mac;
   neighbor.is_resolved = true;
-  neighbor.next_request_time = context_.now + kRefreshInterval;
+  neighbor.next_request_time = context_.now + get_refresh_interval(binding.address);
   neighbor.request_interval = {};
   pool_.prepend_frames(neighbor.held_frames, backlog);
+  return found->second;
 }
 
 void NeighborTable::refresh_neighbors() {
@@ -87,15 +94,30 @@ void NeighborTable::hold_frame(Neighbor& neighbor, Bytes frame) {
     neighbor.next_request_time = context_.now;
     send_due_request(neighbor);
   }
-  pool_.hold_frame(neighbor.held_frames, frame, kReplyHoldTimeout, kMaxHeldFrameCount);
+  pool_.hold_frame(neighbor.held_frames, frame, kMaxHeldFrameCount);
 }
 
 // A neighbor that stops answering keeps its last MAC: sending there is never worse than dropping.
 void NeighborTable::send_due_request(Neighbor& neighbor) {
   if (context_.now < neighbor.next_request_time) return;
-  neighbor.request_interval = std::clamp(2 * neighbor.request_interval, kMinRequestInterval, kMaxRequestInterval);
+  if (claim_request(neighbor)) send_request(neighbor, packet::kBroadcastMac);
+  neighbor.request_interval = neighbor.is_resolved
+                                  ? std::clamp(2 * neighbor.request_interval, kMaxRequestInterval, kRefreshInterval)
+                                  : std::clamp(2 * neighbor.request_interval, kMinRequestInterval, kMaxRequestInterval);
   neighbor.next_request_time = context_.now + neighbor.request_interval;
-  send_request(neighbor, packet::kBroadcastMac);
+}
+
+// Every worker learns from every reply, so one request per interval serves them all. Returns false if that one has been
+// sent. A hash collision or a race only causes another request.
+bool NeighborTable::claim_request(const Neighbor& neighbor) {
+  auto& requests = context_.shared.recent_arp_requests;
+  std::atomic<RecentArpRequest>& entry = requests[to_underlying(neighbor.address) % requests.size()];
+  const auto now_ms = static_cast<std::uint32_t>(context_.now.time_since_epoch() / 1ms);
+  const RecentArpRequest previous = entry;
+  const Duration interval = std::max(neighbor.request_interval, neighbor.is_resolved ? kMinRequestInterval : 0ms);
+  if (previous.address == neighbor.address && (now_ms - previous.time_ms) * 1ms < interval) return false;
+  entry = {neighbor.address, now_ms};
+  return true;
 }
 
 }  // namespace pomona::dataplane

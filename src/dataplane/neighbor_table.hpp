@@ -61,7 +61,8 @@ class NeighborTable {
   // an engine's media. The neighbor is then asked again, in case it has really moved.
   bool admit_binding(const NeighborBinding& binding);
   // Updates an existing entry, and moves the frames that waited for it to the front of `backlog`.
-  void learn_binding(const NeighborBinding& binding, FrameList& backlog);
+  // Returns its index, or NeighborIndex::none.
+  NeighborIndex learn_binding(const NeighborBinding& binding, FrameList& backlog);
   // Sends the requests that are due, for a bounded number of entries.
   void refresh_neighbors();
   void send_request(const Neighbor& neighbor, const MacAddress& destination);
@@ -79,6 +80,7 @@ class NeighborTable {
   NeighborIndex add_neighbor(Ipv4Address address);
   void hold_frame(Neighbor& neighbor, Bytes frame);
   void send_due_request(Neighbor& neighbor);
+  bool claim_request(const Neighbor& neighbor);
 
   WorkerContext& context_;
   FramePool& pool_;

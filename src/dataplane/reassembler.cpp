@@ -39,6 +39,21 @@ void Reassembler::expire_datagrams() {
   while (!datagrams_.empty() && datagrams_.front().deadline <= context_.now) drop_oldest_datagram();
 }
 
+void Reassembler::take_fragments(const std::function<void(const packet::Ipv4Packet&)>& handle_fragment) {
+  for (const Datagram& datagram : std::exchange(datagrams_, {})) {
+    const Bytes payload = datagram.payload;
+    packet::Ipv4Header header{.source = datagram.source,
+                              .destination = context_.config.endpoint_space.first_address,
+                              .identification = datagram.identification};
+    for (std::size_t start = 0, end = 0; start < payload.size(); start = end += kBlockSize) {
+      while (end < payload.size() && datagram.received_blocks[end / kBlockSize]) end += kBlockSize;
+      header.fragment_offset = start;
+      header.more_fragments = end < payload.size() || !datagram.has_last_fragment;
+      if (end > start) handle_fragment({header, payload.subspan(start, std::min(end, payload.size()) - start)});
+    }
+  }
+}
+
 std::list<Reassembler::Datagram>::iterator Reassembler::find_or_add_datagram(const packet::Ipv4Header& header) {
   const auto found = std::ranges::find_if(datagrams_, [&](const Datagram& datagram) {
     return datagram.source == header.source && datagram.identification == header.identification;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 #include <list>
 
 #include "dataplane/worker_context.hpp"
@@ -17,6 +18,8 @@ class Reassembler {
   // Returns the IPv4 payload if `fragment` completes it.
   std::optional<std::vector<std::uint8_t>> add_fragment(const packet::Ipv4Packet& fragment);
   void expire_datagrams();
+  // Removes every incomplete datagram, and passes each contiguous part of it to `handle_fragment`.
+  void take_fragments(const std::function<void(const packet::Ipv4Packet&)>& handle_fragment);
 
  private:
   static constexpr std::size_t kBlockSize = 8;

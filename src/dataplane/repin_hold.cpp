@@ -9,7 +9,7 @@ bool RepinHold::hold_frame(Leg& leg, Bytes frame) {
     return false;
   }
   release_time_ = std::min(release_time_, end_times_[to_underlying(leg.inbound.engine)]);
-  pool_.hold_frame(leg.held_frames, frame, kReplyHoldTimeout);
+  pool_.hold_frame(leg.held_frames, frame);
   return true;
 }
 

@@ -8,7 +8,9 @@
 #include "control/dataplane_messages.hpp"
 #include "dataplane/config.hpp"
 #include "dataplane/counters.hpp"
+#include "dataplane/path_monitor.hpp"
 #include "dataplane/transmit_permission.hpp"
+#include "dataplane/vote_channel.hpp"
 #include "port/port.hpp"
 
 namespace pomona::dataplane {
@@ -16,6 +18,11 @@ namespace pomona::dataplane {
 struct NeighborBinding {
   Ipv4Address address{};
   MacAddress mac{};
+};
+
+struct alignas(8) RecentArpRequest {
+  Ipv4Address address{};
+  std::uint32_t time_ms = 0;
 };
 
 struct WorkerChannel {
@@ -29,6 +36,8 @@ struct WorkerChannel {
   boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};
   // The control thread has commands that did not fit, and needs a wake-up when there is space.
   std::atomic<bool> has_command_backlog = false;
+  // The worker's consecutive echo requests that no peer has answered, although peers have answered other workers.
+  std::atomic<int> missed_echo_count = 0;
 
   alignas(kCacheLineSize) std::atomic<TimePoint> progress_time{};
   // Written by the worker and read by any thread, through std::atomic_ref.
@@ -42,9 +51,15 @@ struct SharedState {
   const std::function<void()> wake_control_thread;
 
   std::vector<WorkerChannel> channels = std::vector<WorkerChannel>(port.get_queue_count());
+  alignas(kCacheLineSize) MediaPaths media_paths;
+  VoteChannel votes{port.get_queue(0)};
   alignas(kCacheLineSize) TransmitPermission permission;
   std::atomic<bool> is_control_wake_pending = false;
   std::atomic<bool> is_media_link_up = true;
+  std::atomic<SecondMacState> second_mac_state = SecondMacState::untested;
+  std::atomic<std::uint32_t> echo_reply_count = 0;
+  // Indexed by address, modulo the size.
+  std::array<std::atomic<RecentArpRequest>, 1021> recent_arp_requests{};
   // Unused elements are 0. Workers poll it.
   std::array<std::atomic<Ipv4Address>, kMaxPeerCount> peer_media_addresses{};
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
@@ -52,10 +67,6 @@ struct SharedState {
   std::atomic<bool> is_probe_requested = false;
   // Cleared when a SetRole is submitted, so that a takeover does not wait for an earlier PrefaultFramePool.
   std::atomic<bool> may_prefault = false;
-  // The latest epoch under which a probe has crossed the guard, which has then fenced all earlier actives.
-  std::atomic<Epoch> fenced_epoch{};
-  // When that became known. It is stored before `fenced_epoch`.
-  std::atomic<TimePoint> fence_time{};
   // By engine: the epoch of the reply that reported an outage, and the start of that outage.
   std::array<EpochDeadline, kMaxEngineCount> media_end_times;
   // Advances after each change of `media_end_times`.

@@ -1,4 +1,5 @@
-// The only code that transmits. It checks the transmit permission, with a fresh clock, before every batch.
+// The only code that transmits. It checks the transmit permission, with a fresh clock, before every batch, and has the
+// port check it again for every frame.
 #pragma once
 
 #include "dataplane/frame_pool.hpp"
@@ -44,21 +45,23 @@ class Transmitter {
   // The steps of send_udp(). The packet path reads a leg's fields after the first, which is a virtual call, so that
   // they need not be saved on the stack.
   std::uint8_t* allocate_udp(Fencing fencing, std::size_t payload_size) {
-    return allocate_frame(udp_template_.get_header_size() + payload_size, fencing);
+    return allocate_frame(udp_templates_[0].get_header_size() + payload_size, fencing);
   }
   [[gnu::always_inline]] std::uint8_t* write_udp_header(std::uint8_t* frame, const MacAddress& next_hop,
                                                         Endpoint source, Endpoint destination,
                                                         std::size_t payload_size) const {
-    return udp_template_.write_header(frame, next_hop, source, destination, payload_size);
+    // An engine may reply to the source MAC, which must then lead to the relay whose epoch the reply has.
+    const bool is_for_sbc_side = source.address != context_.config.media_address && !is_tunnel_port(source.port);
+    return udp_templates_[is_for_sbc_side].write_header(frame, next_hop, source, destination, payload_size);
   }
   void finish_udp() {
     if (emits_udp_checksums_) set_last_udp_checksum();
   }
 
-  // Call it after each change of the role's epoch, which send_udp() puts in the IPv4 Identification.
-  void update_epoch() { udp_template_ = make_udp_template(); }
+  // Applies the role's epoch, which send_udp() puts in the IPv4 Identification, and the current source MAC.
+  void update_templates() { udp_templates_ = make_udp_templates(); }
 
-  // `source` replaces this relay's MAC in the Ethernet header.
+  // `source` replaces the usual MAC in the Ethernet header.
   void send_arp(Fencing fencing, const MacAddress& destination, const packet::ArpPacket& packet,
                 std::optional<MacAddress> source = {});
 
@@ -73,14 +76,18 @@ class Transmitter {
   static constexpr std::size_t kMaxBatchFrameCount = 4096;
 
   std::uint8_t* allocate_in_new_batch(std::size_t size, Fencing fencing);
-  packet::UdpFrameTemplate make_udp_template() const;
+  const MacAddress& get_source_mac(Fencing fencing) const {
+    return fencing == Fencing::required ? context_.get_fenced_source_mac() : context_.mac;
+  }
+  std::array<packet::UdpFrameTemplate, 2> make_udp_templates() const;
   void set_last_udp_checksum();
 
   WorkerContext& context_;
   FramePool& pool_;
   port::Queue& queue_;
   const bool emits_udp_checksums_ = context_.config.emits_udp_checksums;
-  packet::UdpFrameTemplate udp_template_ = make_udp_template();
+  // With this relay's own MAC, and with that of fenced frames.
+  std::array<packet::UdpFrameTemplate, 2> udp_templates_ = make_udp_templates();
   Fencing fencing_ = Fencing::required;
   std::size_t frame_count_ = 0;
   FrameList held_frames_;

@@ -17,23 +17,26 @@ constexpr Duration kRetryInterval = 500us;
 
 }  // namespace
 
+Worker::Worker(SharedState& shared, std::size_t worker_index) : context_{shared, worker_index} {
+  if (port::KernelForwarder* const forwarder = shared.port.get_kernel_forwarder()) {
+    kernel_flows_.emplace(context_, *forwarder, table_, legs_, engines_, neighbors_, link_monitor_);
+  }
+}
+
 Duration Worker::poll_queues() {
   SharedState& shared = context_.shared;
   WorkerChannel& channel = context_.channel;
-  // Read before the clock. Without a guard, earlier leases have expired by the activation.
-  const Epoch fenced_epoch = context_.config.is_behind_guard ? shared.fenced_epoch.load() : active_epoch_;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
-  if (std::exchange(fenced_epoch_, fenced_epoch) != fenced_epoch) {
-    // This worker may have been stalled since worker 0 got the first probe reply.
-    fence_time_ = shared.fenced_epoch == fenced_epoch ? shared.fence_time.load() : context_.now;
-  }
   const Duration poll_interval = context_.now - previous_poll_time;
   remaining_discard_time_ -= std::min({poll_interval, kMaxDiscardTimePerPoll, remaining_discard_time_});
   if (poll_interval > kMaxStallDelay) remaining_discard_time_ = kMaxDiscardDuration;
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
   const bool has_applied_commands = apply_commands();
-  channel.bindings.consume_all([&](const NeighborBinding& binding) { neighbors_.learn_binding(binding, backlog_); });
+  channel.bindings.consume_all([&](const NeighborBinding& binding) {
+    const NeighborIndex index = neighbors_.learn_binding(binding, backlog_);
+    if (kernel_flows_) kernel_flows_->update_neighbor(index);
+  });
   transmitter_.retransmit_held_frames();
   const Disposition disposition = get_disposition();
   const bool is_forwarding = disposition == Disposition::forward;
@@ -46,6 +49,7 @@ Duration Worker::poll_queues() {
   replay_backlog(disposition);
   receive_frames(disposition);
 
+  vote_socket_.send_datagrams();
   control_socket_.send_datagrams(is_forwarding);
   if (context_.now >= next_timer_time_) run_timers(is_forwarding);
   arp_handler_.publish_results();
@@ -55,13 +59,15 @@ Duration Worker::poll_queues() {
     wake_control_thread();
   }
   transmitter_.flush_frames();
+  if (kernel_flows_) update_kernel_flows();
 
   if (has_applied_commands || last_batch_size_ > 0 || !unhandled_frames_.empty() ||
       (disposition != Disposition::hold && !backlog_.is_empty()))
     return {};
   const bool is_waiting =
       is_forwarding ? legs_.has_queued_proposals() || transmitter_.has_held_frames() : context_.role.is_active;
-  return is_waiting || channel.commands.read_available() > 0 ? kRetryInterval : kMaxWorkerSleep;
+  if (is_waiting || channel.commands.read_available() > 0) return kRetryInterval;
+  return is_forwarding ? std::min(legs_.get_release_delay(), kMaxWorkerSleep) : kMaxWorkerSleep;
 }
 
 bool Worker::apply_commands() {
@@ -83,24 +89,45 @@ void Worker::apply_command(const PrefaultFramePool& /*command*/) {
   pool_.start_prefault(table_.get_entries().size() * kBytesPerLeg);
 }
 
+void Worker::apply_command(const SetEngine& command) {
+  engines_.set_engine(command);
+  if (kernel_flows_) kernel_flows_->update_engine(command.engine);
+}
+
+void Worker::apply_command(const ExpectRepin& command) {
+  repin_hold_.add_engine(command.engine);
+  if (kernel_flows_) kernel_flows_->hold_engine(command.engine, context_.now + RepinHold::kDuration);
+}
+
 void Worker::apply_command(const ClearAll& /*command*/) {
   legs_.clear_legs();
-  engines_.clear_engines();
+  for (std::size_t index = 0; index < engines_.get_index_limit(); ++index) {
+    apply_command(SetEngine{static_cast<EngineIndex>(index)});
+  }
 }
 
 void Worker::apply_command(const SetRole& command) {
   if (command.is_active != context_.role.is_active || command.epoch != context_.role.epoch) {
+    if (kernel_flows_) kernel_flows_->stop_forwarding();
+    if (context_.role.is_active && command.successor && command.epoch == context_.role.epoch) {
+      positions_.report_final_positions();
+    }
     transmitter_.drop_held_frames();
     context_.activation_time = context_.now;
     announced_epoch_ = {};
     legs_.release_all_held_frames();
   }
+  // Another relay may have been active: in a skipped epoch, or in the one that ends this relay's without a switchover.
+  const bool ends_own_epoch = context_.role.epoch == active_epoch_ && command.epoch > active_epoch_;
+  const bool skips_epoch = to_underlying(command.epoch) > to_underlying(context_.role.epoch) + 1;
+  const bool is_queue_stale = context_.role.epoch != Epoch{} &&
+                              (skips_epoch || (ends_own_epoch && !command.is_active && !command.follows_switchover));
   context_.role = command;
-  transmitter_.update_epoch();
+  transmitter_.update_templates();
   if (command.is_active) active_epoch_ = command.epoch;
   pool_.prepend_frames(returned_frames_, backlog_);
-  if (!is_replaced()) return;
-  // The successor has already forwarded later packets than those that are waiting here.
+  if (!is_queue_stale) return;
+  // That relay has already forwarded later packets than those that are waiting here.
   pool_.drop_frames(backlog_, DropReason::not_active);
   remaining_discard_time_ = kMaxDiscardDuration;
 }
@@ -121,16 +148,15 @@ void Worker::apply_command(const QueryLegStatistics& command) {
 
 Worker::Disposition Worker::get_disposition() {
   if (context_.may_transmit(context_.now)) return Disposition::forward;
-  return context_.role.successor ? Disposition::pass_to_successor : Disposition::hold;
+  return context_.role.successor ? Disposition::forward_to_successor : Disposition::hold;
 }
 
 void Worker::begin_forwarding() {
-  const auto to_stream_time = [&](TimePoint time) {
-    return std::chrono::floor<continuity::StreamTime>(group_clock_.to_group_time(time));
-  };
   const Epoch epoch = context_.role.epoch;
-  const TimePoint predecessor_end_time = fenced_epoch_ == epoch ? fence_time_ : context_.now;
-  context_.stream_context = {to_stream_time(context_.now), epoch, to_stream_time(predecessor_end_time)};
+  context_.stream_context = {context_.to_stream_time(context_.now), epoch,
+                             context_.to_stream_time(context_.role.election_time)};
+  positions_.update_stream_context();
+  legs_.release_due_frames();
   legs_.apply_media_outages();
   if (std::exchange(announced_epoch_, epoch) == epoch) return;
   announcer_.announce_epoch();
@@ -143,12 +169,28 @@ void Worker::begin_forwarding() {
 void Worker::run_timers(bool is_forwarding) {
   next_timer_time_ = context_.now + kTimerInterval;
   if (is_forwarding) {
+    transmitter_.update_templates();
     announcer_.send_due_announcements();
     legs_.sweep_legs();
+  } else if (kernel_flows_) {
+    kernel_flows_->refresh_due_legs();
   }
+  positions_.send_due_messages(is_forwarding);
   pool_.expire_frames(returned_frames_, DropReason::not_active);
   neighbors_.refresh_neighbors();
   link_monitor_.check_link();
+  if (!kernel_flows_) return;
+  for (const auto& address : context_.shared.peer_media_addresses) kernel_flows_->add_cluster_host(address);
+  for (const Endpoint voter : vote_socket_.get_voters()) kernel_flows_->add_cluster_host(voter.address);
+}
+
+void Worker::update_kernel_flows() {
+  kernel_flows_->finish_poll({.has_begun_epoch = context_.role.is_active && announced_epoch_ == context_.role.epoch,
+                              .is_handing_over = !context_.role.is_active && context_.role.successor && !is_replaced(),
+                              .has_unsent_frames = transmitter_.has_held_frames(),
+                              .has_unhandled_frames = !unhandled_frames_.empty(),
+                              .waiting_frame_count = backlog_.frame_count,
+                              .appended_frame_count = appended_frame_count_});
 }
 
 void Worker::wake_control_thread() {

@@ -3,14 +3,18 @@
 
 #include "dataplane/arp_handler.hpp"
 #include "dataplane/control_socket.hpp"
+#include "dataplane/kernel_flows.hpp"
+#include "dataplane/link_socket.hpp"
 #include "dataplane/media_forwarder.hpp"
+#include "dataplane/position_exchange.hpp"
+#include "dataplane/vote_socket.hpp"
 #include "packet/udp_template.hpp"
 
 namespace pomona::dataplane {
 
 class Worker {
  public:
-  Worker(SharedState& shared, std::size_t worker_index) : context_{shared, worker_index} {}
+  Worker(SharedState& shared, std::size_t worker_index);
 
   // See Dataplane::poll_worker.
   Duration poll_queues();
@@ -20,17 +24,20 @@ class Worker {
   static constexpr std::size_t kMaxCommandsPerPoll = 512;
 
   // What happens to a frame for a virtual IP.
-  enum class Disposition : std::uint8_t { forward, pass_to_successor, hold, discard };
+  enum class Disposition : std::uint8_t { forward, forward_to_successor, hold, discard };
 
   bool apply_commands();
   void apply_command(const SetLeg& command) { legs_.set_leg(command); }
   void apply_command(const ClearLeg& command) { legs_.clear_leg(command.slot); }
   void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
-  void apply_command(const SetEngine& command) { engines_.set_engine(command); }
-  void apply_command(const ExpectRepin& command) { repin_hold_.add_engine(command.engine); }
-  void apply_command(const SetGroupClock& command) { group_clock_ = command.clock; }
+  void apply_command(const SetEngine& command);
+  void apply_command(const ExpectRepin& command);
+  void apply_command(const SetGroupClock& command) { context_.group_clock = command.clock; }
   void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }
-  void apply_command(ControlDatagram& command) { control_socket_.queue_datagram(std::move(command)); }
+  void apply_command(ControlDatagram& command) {
+    if (command.local.address == context_.config.media_address) return link_socket_.send_datagram(command);
+    control_socket_.queue_datagram(std::move(command));
+  }
   void apply_command(const PrefaultFramePool& command);
   void apply_command(const ClearAll& command);
   void apply_command(const SetRole& command);
@@ -38,14 +45,16 @@ class Worker {
   void apply_command(const QueryLegStatistics& command);
 
   Disposition get_disposition();
-  // Returns whether this relay passes frames on to one that took over from it.
+  // Returns whether this relay forwards frames to one that took over from it.
   bool is_replaced() const {
     return context_.role.successor && !context_.role.follows_switchover && context_.role.epoch > active_epoch_;
   }
   void begin_forwarding();
   void run_timers(bool is_forwarding);
   void wake_control_thread();
+  void update_kernel_flows();
 
+  std::size_t get_frames_per_poll() const;
   void receive_frames(Disposition disposition);
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
@@ -55,7 +64,7 @@ class Worker {
   bool dispatch_unmatched_frame(Bytes frame, MediaFrame& media_frame);
   bool dispatch_datagram(Bytes frame, const packet::UdpDatagram& datagram, MediaFrame& media_frame);
   bool dispatch_tunnel_frame(Endpoint destination, MediaFrame& media_frame);
-  bool is_from_stale_neighbor(Bytes frame) const;
+  void dispatch_own_datagram(Bytes frame, const packet::UdpDatagram& datagram);
   void dispatch_other_frame(Bytes frame);
   void dispatch_non_udp_packet(Bytes frame, packet::ParseError error);
   bool admit_frame(Bytes frame, Ipv4Address destination);
@@ -63,33 +72,36 @@ class Worker {
   void divert_frame(Bytes frame);
 
   WorkerContext context_;
-  const packet::UdpFrameMatcher frame_matcher_{context_.mac, context_.config.vlan_id};
+  const packet::UdpFrameMatcher frame_matcher_{context_.service_mac, context_.mac, context_.config.vlan_id};
   FramePool pool_{context_, context_.config.hold_capacity_bytes / context_.shared.channels.size()};
   // Received frames that wait for the active role or the lease, or whose wait for something else has ended. While it
   // has frames, new ones join it, which keeps each stream in order.
   FrameList backlog_;
+  // The received frames that have ever joined it.
+  std::uint64_t appended_frame_count_ = 0;
   // Frames that came from the successor. They join the backlog at the next SetRole.
   FrameList returned_frames_;
   Transmitter transmitter_{context_, pool_};
   NeighborTable neighbors_{context_, pool_, transmitter_};
-  LinkMonitor link_monitor_{context_, neighbors_};
+  LinkMonitor link_monitor_{context_, transmitter_, neighbors_};
   Announcer announcer_{context_, transmitter_, neighbors_};
   ArpHandler arp_handler_{context_, transmitter_, neighbors_, announcer_, link_monitor_};
   EngineTable engines_{context_, transmitter_, neighbors_, link_monitor_};
+  LinkSocket link_socket_{context_, transmitter_, neighbors_};
   ControlSocket control_socket_{context_, transmitter_, neighbors_};
+  VoteSocket vote_socket_{context_, transmitter_, neighbors_};
   FlowTable table_{context_.config.endpoint_space.get_slot_count()};
   LegManager legs_{context_, table_, neighbors_, pool_, backlog_};
+  // Empty unless the port forwards in the kernel.
+  std::optional<KernelFlows> kernel_flows_;
+  PositionExchange positions_{context_, table_, neighbors_, transmitter_};
   RepinHold repin_hold_{context_, table_, pool_, backlog_};
   MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_, engines_,
                             neighbors_, link_monitor_, pool_, transmitter_};
 
-  GroupClock group_clock_{context_.now};
   // The latest epoch in which this relay was active.
   Epoch active_epoch_{};
   Epoch announced_epoch_{};
-  // Behind a guard, an earlier active needs no lease, so it may go on sending long after this relay's activation.
-  Epoch fenced_epoch_{};
-  TimePoint fence_time_;
   TimePoint next_timer_time_ = context_.now;
   // For this much running time, or until the port's queue is empty, received frames date from a stall.
   Duration remaining_discard_time_{};

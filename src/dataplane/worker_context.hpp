@@ -13,6 +13,10 @@ constexpr DropReason to_drop_reason(packet::ParseError error) {
   return DropReason::malformed_frame;
 }
 
+// After a switchover, the previous active keeps the virtual MAC and passes frames on while the engines learn the new
+// epoch. A frame of the previous epoch that arrived directly would have to be dropped.
+inline constexpr Duration kVirtualMacClaimDelay = 4ms;
+
 // What the parts of one worker have in common.
 struct WorkerContext {
   SharedState& shared;
@@ -21,21 +25,34 @@ struct WorkerContext {
   const DataplaneConfig config = shared.config;
   WorkerChannel& channel = shared.channels[worker_index];
   const MacAddress mac = shared.port.get_mac_address();
+  // The MAC to which the virtual IPs resolve while this relay is active.
+  const MacAddress service_mac = config.uses_virtual_mac ? config.get_virtual_mac() : mac;
+  const MacAddress test_mac = config.get_test_mac();
 
   // The start of the current poll.
   TimePoint now = shared.read_clock();
   SetRole role;
   TimePoint activation_time = now;
+  GroupClock group_clock{now};
   continuity::Context stream_context;
   bool has_new_events = false;
+  // Since the port's queue was last empty.
+  std::size_t continuous_frame_count = 0;
 
   // Worker 0 receives all ARP, fragments and probe replies, and runs the timers that the relay needs only once.
   bool is_first_worker() const { return worker_index == 0; }
 
   bool may_transmit(TimePoint time) const { return role.is_active && shared.permission.is_granted(role.epoch, time); }
 
-  std::optional<MacAddress> get_adopted_mac() const {
-    return config.adopts_previous_mac ? role.previous_active_mac : std::nullopt;
+  continuity::StreamTime to_stream_time(TimePoint time) const {
+    return std::chrono::floor<continuity::StreamTime>(group_clock.to_group_time(time));
+  }
+
+  bool is_local_mac(const MacAddress& address) const { return address == mac || address == service_mac; }
+
+  // Returns the Ethernet source for frames that need the transmit permission.
+  const MacAddress& get_fenced_source_mac() const {
+    return role.follows_switchover && now < activation_time + kVirtualMacClaimDelay ? mac : service_mac;
   }
 
   static void add_count(std::uint64_t& counter, std::uint64_t count = 1) {

@@ -4,11 +4,6 @@
 namespace pomona::dataplane {
 namespace {
 
-// A poll receives no further batch after this many frames.
-constexpr std::size_t kFramesPerPoll = 2048;
-// A poll replays this many frames more than the previous one received, so that the backlog shrinks.
-constexpr std::size_t kReplaySurplus = 2048;
-
 std::size_t get_udp_offset(Bytes frame, std::size_t ipv4_offset) {
   return ipv4_offset + packet::get_ipv4_header_size(&frame[ipv4_offset]);
 }
@@ -29,7 +24,7 @@ std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
 
 }  // namespace
 
-// Returns whether to handle a frame now. Otherwise it has been dropped, held or passed on.
+// Returns whether to handle a frame now. Otherwise it has been dropped, held or forwarded to the successor.
 [[gnu::always_inline]] inline bool Worker::admit_frame(Bytes frame, Ipv4Address destination) {
   if (!context_.config.endpoint_space.contains(destination)) [[unlikely]] {
     context_.count_drop(DropReason::other_destination);
@@ -79,6 +74,10 @@ std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
   media_frame.source = datagram.source;
   if (is_tunnel_port(destination.port)) return dispatch_tunnel_frame(destination, media_frame);
 
+  if (destination.address == context_.config.media_address) [[unlikely]] {
+    dispatch_own_datagram(frame, datagram);
+    return false;
+  }
   if (!admit_frame(frame, destination.address)) return false;
   const auto slot = context_.config.endpoint_space.find_slot(destination);
   if (!slot) [[unlikely]] {
@@ -101,8 +100,7 @@ std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
 [[gnu::noinline]] bool Worker::dispatch_unmatched_frame(Bytes frame, MediaFrame& media_frame) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet || ethernet->ether_type != packet::EtherType::ipv4 ||
-      ethernet->header.vlan_id != context_.config.vlan_id ||
-      (ethernet->header.destination != context_.mac && !is_from_stale_neighbor(frame))) {
+      ethernet->header.vlan_id != context_.config.vlan_id || !context_.is_local_mac(ethernet->header.destination)) {
     dispatch_other_frame(frame);
     return false;
   }
@@ -141,7 +139,7 @@ void Worker::handle_group(std::span<const MutableBytes> frames) {
     tunnel_count += is_tunneled;
   }
   std::copy_n(tunnel_frames.begin(), tunnel_count, ordered_frames.begin() + other_count);
-  if (disposition_ == Disposition::pass_to_successor) [[unlikely]] {
+  if (disposition_ == Disposition::forward_to_successor) [[unlikely]] {
     prefetch_outbound_flows(std::span(tunnel_frames).first(tunnel_count), ipv4_offset);
   }
 
@@ -152,30 +150,37 @@ void Worker::handle_group(std::span<const MutableBytes> frames) {
   forwarder_.forward_frames({media_frames_.data(), media_end});
 }
 
-// For is_overtaken. Without it, passing frames on is slower than they arrive at peak load.
+// For is_overtaken. Without it, forwarding frames to the successor is slower than they arrive at peak load.
 void Worker::prefetch_outbound_flows(std::span<const MutableBytes* const> tunnel_frames,
                                      std::size_t ipv4_offset) const {
   for (const MutableBytes* frame : tunnel_frames) {
     const std::optional<LegSlot> slot = peek_tunnel_slot(*frame, ipv4_offset);
     if (!slot || !table_.contains(*slot)) continue;
-    if (const Leg* const leg = table_.find_leg(*slot)) prefetch_line(&leg->outbound);
+    if (const Leg* const leg = table_.peek_leg(*slot)) prefetch_line(&leg->outbound);
   }
 }
+
+// A poll receives no further batch after this many frames. The kernel sends a worker all frames of the legs that its
+// poll has touched, so long polls would keep the whole load with it. See journal/kernel-queues.md.
+std::size_t Worker::get_frames_per_poll() const { return kernel_flows_ ? 60 : 2048; }
 
 void Worker::receive_frames(Disposition disposition) {
   port::Queue& queue = context_.shared.port.get_queue(context_.worker_index);
   const auto& commands = context_.channel.commands;
   const bool has_command_backlog = commands.read_available() >= kMaxCommandsPerPoll;
-  for (last_batch_size_ = 0; last_batch_size_ < kFramesPerPoll;) {
+  for (last_batch_size_ = 0; last_batch_size_ < get_frames_per_poll();) {
     if (unhandled_frames_.empty()) {
       unhandled_frames_ = queue.receive_frames();
-      if (unhandled_frames_.empty()) remaining_discard_time_ = {};
+      if (unhandled_frames_.empty()) {
+        remaining_discard_time_ = {};
+        context_.continuous_frame_count = 0;
+        link_monitor_.record_empty_queue();
+      }
       // A call's first packet must not overtake its SetLeg, so the next poll applies the commands first.
       if (unhandled_frames_.empty() || (commands.read_available() > 0 && !has_command_backlog)) return;
-      // An earlier active may have sent packets since this poll read the clock, but not since these frames arrived.
-      if (disposition == Disposition::forward && fenced_epoch_ != active_epoch_) return;
     }
     last_batch_size_ += unhandled_frames_.size();
+    context_.continuous_frame_count += unhandled_frames_.size();
     WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());
     disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
     if (remaining_discard_time_ > Duration::zero()) disposition_ = Disposition::discard;
@@ -190,8 +195,11 @@ void Worker::replay_backlog(Disposition disposition) {
   if (disposition == Disposition::hold) return;
   disposition_ = disposition;
   std::array<MutableBytes, kMaxGroupSize> buffer;
-  for (std::size_t count = 0; count < last_batch_size_ + kReplaySurplus && !backlog_.is_empty();) {
-    const auto frames = pool_.peek_frames(backlog_, buffer);
+  // More than the previous poll received, so that the backlog shrinks.
+  const std::size_t max_count = last_batch_size_ + get_frames_per_poll();
+  for (std::size_t count = 0; count < max_count && !backlog_.is_empty();) {
+    const auto frames =
+        pool_.peek_frames(backlog_, std::span(buffer).first(std::min(buffer.size(), max_count - count)));
     handle_frames(frames);
     pool_.remove_frames(backlog_, frames.size());
     pool_.expire_frames(backlog_, expiry_reason);
@@ -199,11 +207,17 @@ void Worker::replay_backlog(Disposition disposition) {
   }
 }
 
-// Engine frames to the adopted MAC do not count, because its owner may have forwarded later ones.
-bool Worker::is_from_stale_neighbor(Bytes frame) const {
-  if (packet::load_mac_address(frame.data()) != context_.get_adopted_mac()) return false;
-  const auto udp = packet::parse_udp_frame(frame);
-  return !udp || !is_tunnel_port(udp->header.destination.port);
+// Handles a datagram for this relay's media address, in any role.
+void Worker::dispatch_own_datagram(Bytes frame, const packet::UdpDatagram& datagram) {
+  if (is_position_port(datagram.destination.port)) {
+    return positions_.receive_datagram(datagram.source.address, datagram.payload);
+  }
+  if (datagram.destination.port == kVotePort) return vote_socket_.receive_datagram(datagram.source, datagram.payload);
+  if (datagram.destination.port == kEchoPort) {
+    return link_monitor_.handle_echo(packet::parse_ethernet(frame)->header.source, datagram);
+  }
+  if (datagram.destination.port == kLinkPort) return link_socket_.receive_datagram(datagram);
+  context_.count_drop(DropReason::other_destination);
 }
 
 // Handles a frame that is not IPv4 for this relay's MAC and VLAN.
@@ -211,9 +225,10 @@ void Worker::dispatch_other_frame(Bytes frame) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet) return context_.count_drop(DropReason::malformed_frame);
   const packet::EthernetHeader& header = ethernet->header;
+  if (header.destination == context_.test_mac) return link_monitor_.record_test_mac_reply();
   if (ethernet->ether_type != packet::EtherType::arp || !context_.is_first_worker() ||
       header.vlan_id != context_.config.vlan_id ||
-      (header.destination != context_.mac && header.destination != packet::kBroadcastMac)) {
+      (!context_.is_local_mac(header.destination) && header.destination != packet::kBroadcastMac)) {
     return context_.count_drop(DropReason::other_destination);
   }
   arp_handler_.handle_frame(*ethernet);
@@ -233,22 +248,27 @@ bool Worker::is_overtaken(const MediaFrame& frame) const {
   if (is_replaced()) return true;
   const auto [header, media] = *packet::parse_tunnel(frame.media);
   if (header.epoch < active_epoch_) {
-    // Unless the previous active passed it on, it was sent to this relay before another relay's time as the active.
-    const bool is_passed_on = context_.role.follows_switchover &&
-                              link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
-    if (!is_passed_on || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
+    // Unless the previous active forwarded it, it was sent to this relay before another relay's time as the active.
+    const bool is_from_predecessor = context_.role.follows_switchover &&
+                                     link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
+    if (!is_from_predecessor || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
   }
-  return disposition_ == Disposition::pass_to_successor && forwarder_.is_late_or_duplicate(header.slot, media);
+  return disposition_ == Disposition::forward_to_successor && forwarder_.is_late_or_duplicate(header.slot, media);
 }
 
 void Worker::divert_frame(Bytes frame) {
   if (disposition_ == Disposition::discard) return context_.count_drop(DropReason::queued_during_stall);
-  if (disposition_ == Disposition::hold) return pool_.hold_frame(backlog_, frame, kRoleHoldTimeout);
+  if (disposition_ == Disposition::hold) {
+    const std::size_t initial_count = backlog_.frame_count;
+    pool_.hold_frame(backlog_, frame);
+    appended_frame_count_ += backlog_.frame_count - initial_count;
+    return;
+  }
   if (frame.size() > port::kMaxFrameSize) return context_.count_drop(DropReason::oversized);
   const MacAddress& successor_mac = *context_.role.successor;
   if (packet::parse_ethernet(frame)->header.source == successor_mac) {
     // The successor is handing the role back. Returning its frame would create a loop.
-    return pool_.hold_frame(returned_frames_, frame, kRoleHoldTimeout);
+    return pool_.hold_frame(returned_frames_, frame);
   }
   std::uint8_t* const output = transmitter_.allocate_frame(frame.size(), Fencing::exempt);
   std::memcpy(output, frame.data(), frame.size());

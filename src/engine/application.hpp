@@ -2,7 +2,7 @@
 #pragma once
 
 #include <array>
-#include <functional>
+#include <optional>
 #include <span>
 
 #include "common/bytes.hpp"
@@ -31,15 +31,34 @@ struct SessionAddress {
   }
 };
 
-// Reports that a session cannot be served. It is called about once per second while that lasts.
-using FailureHandler = std::function<void(const SessionAddress&, const std::string& reason)>;
-
 struct SessionDescription {
   SessionAddress address;
   // Has 1 to kMaxLegCount legs.
   proto::Call call;
   // When the call's service started, on the local clock. It lies in the past after a re-pin.
   TimePoint start_time;
+  // Changes whenever `call` does.
+  std::uint64_t version = 0;
+};
+
+// The application's answer to a SessionDescription, and to all earlier versions of it.
+struct SessionResult {
+  SessionAddress address;
+  std::uint64_t version = 0;
+  // Why the session cannot be served. The client sees it.
+  std::optional<std::string> error;
+  // Every file that the session has recorded to on this engine, oldest first.
+  std::vector<std::string> recording_paths;
+};
+
+// What the library checks and fills in for each packet of a group.
+struct GroupState {
+  GroupId id{};
+  Epoch epoch{};
+  // The only accepted source of media, and its destination. 0 until an active has probed.
+  Ipv4Address relay_address{};
+  // No media is sent from this time on.
+  TimePoint expiry_time;
 };
 
 struct MediaPacket {
@@ -56,6 +75,10 @@ class MediaOutput {
   // must be filled before the next call, or nullptr if no active relay is known or `size` exceeds kMaxMediaPacketSize.
   virtual std::uint8_t* allocate_packet(const packet::TunnelHeader& header, std::size_t size) = 0;
 
+  // Answers start_session or update_session, as soon as the outcome is known, if Application::can_refuse. Call it again
+  // when `result` changes, and once per second while it has an error. ResultReporter implements this.
+  virtual void report_result(SessionResult result) = 0;
+
   void send_packet(const packet::TunnelHeader& header, Bytes bytes) {
     if (std::uint8_t* buffer = allocate_packet(header, bytes.size())) std::ranges::copy(bytes, buffer);
   }
@@ -66,6 +89,9 @@ class Application {
  public:
   virtual ~Application() = default;
 
+  // Returns false if the application serves every such call, so that the client need not wait for a SessionResult.
+  // Any thread may call it.
+  virtual bool can_refuse(const proto::Call& /*call*/) const { return false; }
   virtual void start_session(SessionIndex session, const SessionDescription& description, TimePoint now) = 0;
   virtual void update_session(SessionIndex session, const SessionDescription& description, TimePoint now) = 0;
   virtual void stop_session(SessionIndex session, TimePoint now) = 0;
@@ -73,6 +99,8 @@ class Application {
   virtual void handle_packets(std::span<const MediaPacket> packets, TimePoint now, MediaOutput& output) = 0;
   // For diagnostics: reports, on arrival, a packet that names no session. The library holds or drops it.
   virtual void handle_unmatched_packet(const packet::TunnelPacket& /*tunnel*/, TimePoint /*now*/) {}
+  // For an application that forwards packets without the library: follows each probe and each change of epoch.
+  virtual void handle_group_state(const GroupState& /*group*/, TimePoint /*now*/) {}
   // Called at least once per tick interval.
   virtual void handle_tick(TimePoint now, MediaOutput& output) = 0;
 

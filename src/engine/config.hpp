@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "common/address.hpp"
 #include "common/time.hpp"
+#include "proto/call.pb.h"
 
 namespace pomona::engine {
 
@@ -25,9 +27,11 @@ struct Config {
   std::uint32_t max_served_group_count = 3;
   // How long the engine waits for a group to move its calls elsewhere before it drops them.
   Duration leave_timeout = 30s;
+  // Runtime sets it to Application::can_refuse. If it is empty, every session is accepted at once.
+  std::function<bool(const proto::Call&)> can_refuse;
 };
 
-// Groups that the engine is visiting, or whose last calls it is finishing.
+// Groups that the engine is querying, or whose last calls it is finishing.
 inline constexpr std::uint32_t kExtraGroupCount = 1;
 
 }  // namespace pomona::engine

@@ -9,11 +9,11 @@ namespace {
 
 // With more groups than it can serve, an engine starts with this many random ones and adds others where demand is.
 constexpr std::uint32_t kInitialGroupCount = 2;
-// The random choice can leave a group with one engine or none, so the first visits follow quickly. The mean interval
-// between visits doubles with each evaluated candidate, from the minimum to the maximum.
-constexpr Duration kMinVisitInterval = 30ms;
-constexpr Duration kMaxVisitInterval = 1s;
-constexpr Duration kVisitTimeout = 1s;
+// The random choice can leave a group with one engine or none, so the first queries follow quickly. The mean interval
+// between queries doubles with each evaluated candidate, from the minimum to the maximum.
+constexpr Duration kMinQueryInterval = 30ms;
+constexpr Duration kMaxQueryInterval = 1s;
+constexpr Duration kQueryTimeout = 1s;
 // A served group that has neither sessions nor an active relay for this long is replaced by another.
 constexpr Duration kAbsenceTimeout = 5s;
 // An offer is replaced when it differs from the target by this fraction of the target's unused part.
@@ -22,15 +22,15 @@ constexpr double kOfferTolerance = 0.1;
 }  // namespace
 
 ControlPlane::ControlPlane(Config config, std::uint64_t seed)
-    : config_(std::move(config)), random_(seed), mean_visit_interval_(kMinVisitInterval) {}
+    : config_(std::move(config)), random_(seed), mean_query_interval_(kMinQueryInterval) {}
 
 void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
   remove_finished_groups(now, effects);
   add_initial_groups(now, effects);
-  if (next_visit_time_ <= now) {
-    if (next_visit_time_) start_visit(now, effects);
+  if (next_query_time_ <= now) {
+    if (next_query_time_) query_group_demand(now, effects);
     // Random intervals keep engines from all reacting to the same Demand.
-    next_visit_time_ = now + Duration(random_() % (2 * mean_visit_interval_).count());
+    next_query_time_ = now + Duration(random_() % (2 * mean_query_interval_).count());
   }
   update_offers(effects);
 }
@@ -48,9 +48,9 @@ void ControlPlane::handle_message(RelayAddress relay, const proto::RelayMessage&
   Group& group = groups_.at(relay.group);
   group.membership.handle_message(relay.endpoint, message, now, effects);
   if (message.has_session_batch()) return;
-  if (group.phase == Phase::visiting && group.membership.get_demand()) {
+  if (group.phase == Phase::querying && group.membership.get_demand()) {
     group.phase = Phase::retiring;
-    visited_relays_[relay.group] = relay.endpoint;
+    queried_relays_[relay.group] = relay.endpoint;
     evaluate_candidate(relay.group, group, effects);
   }
   remove_finished_groups(now, effects);
@@ -86,10 +86,10 @@ void ControlPlane::limit_capacity(std::uint32_t capacity, Effects& effects) {
   update_offers(effects);
 }
 
-void ControlPlane::report_session_failure(const SessionAddress& address, const std::string& reason,
-                                          Effects& effects) const {
-  if (groups_.contains(address.group))
-    groups_.at(address.group).membership.report_session_failure(address, reason, effects);
+void ControlPlane::handle_session_result(const SessionResult& result, Effects& effects) {
+  if (const auto group = groups_.find(result.address.group); group != groups_.end()) {
+    group->second.membership.handle_session_result(result, effects);
+  }
 }
 
 std::uint64_t ControlPlane::get_held_quota() const {
@@ -101,9 +101,9 @@ std::uint64_t ControlPlane::get_held_quota() const {
 void ControlPlane::add_group(GroupId id, Phase phase, TimePoint now, Effects& effects) {
   groups_.emplace(id, Group{Membership(config_, id, run_id_, Incarnation{generate_identifier()}, now, effects), phase});
   const std::vector<Endpoint>& relays = config_.groups.at(id);
-  const auto visited = visited_relays_.extract(id);
-  const bool knows_active = phase == Phase::visiting && visited && std::ranges::count(relays, visited.mapped()) > 0;
-  groups_.at(id).membership.set_relays(knows_active ? std::vector{visited.mapped()} : relays, effects);
+  const auto queried = queried_relays_.extract(id);
+  const bool knows_active = phase == Phase::querying && queried && std::ranges::count(relays, queried.mapped()) > 0;
+  groups_.at(id).membership.set_relays(knows_active ? std::vector{queried.mapped()} : relays, effects);
 }
 
 void ControlPlane::start_serving(GroupId id, Effects& effects) {
@@ -139,7 +139,7 @@ void ControlPlane::remove_finished_groups(TimePoint now, Effects& effects) {
 bool ControlPlane::is_finished(const Group& group, TimePoint now) const {
   const Membership& membership = group.membership;
   const Duration silence = now - membership.get_last_contact_time();
-  if (group.phase == Phase::visiting) return silence > kVisitTimeout;
+  if (group.phase == Phase::querying) return silence > kQueryTimeout;
   const bool is_absent = !membership.has_active_relay() && !membership.has_sessions() && silence > kAbsenceTimeout;
   const bool is_empty = !membership.has_sessions() && membership.get_held_quota() == 0;
   if (group.phase == Phase::serving) return is_absent && !(is_empty && can_serve_all_groups());
@@ -165,7 +165,7 @@ std::optional<GroupId> ControlPlane::select_next_candidate() {
   return std::nullopt;
 }
 
-void ControlPlane::start_visit(TimePoint now, Effects& effects) {
+void ControlPlane::query_group_demand(TimePoint now, Effects& effects) {
   if (count_groups(Phase::serving) > config_.max_served_group_count) {
     const ServedGroups served = list_served_groups();
     if (const auto index = select_surplus_group(served.demands)) served.groups[*index]->phase = Phase::retiring;
@@ -175,17 +175,17 @@ void ControlPlane::start_visit(TimePoint now, Effects& effects) {
   if (groups_.contains(*id)) {
     evaluate_candidate(*id, groups_.at(*id), effects);
   } else {
-    add_group(*id, Phase::visiting, now, effects);
+    add_group(*id, Phase::querying, now, effects);
   }
 }
 
 void ControlPlane::evaluate_candidate(GroupId id, Group& candidate, Effects& effects) {
-  mean_visit_interval_ = std::min(2 * mean_visit_interval_, kMaxVisitInterval);
+  mean_query_interval_ = std::min(2 * mean_query_interval_, kMaxQueryInterval);
   const std::optional<GroupDemand>& demand = candidate.membership.get_demand();
   if (!demand || !candidate.membership.has_active_relay() || is_drained()) return;
   const ServedGroups served = list_served_groups();
   if (is_needed_for_failover(*demand, served.demands)) {
-    mean_visit_interval_ = kMinVisitInterval;
+    mean_query_interval_ = kMinQueryInterval;
     return start_serving(id, effects);
   }
   if (!should_serve_group(*demand, served.demands, config_.capacity)) return;

@@ -29,8 +29,8 @@ class ControlPlane {
   void renew_incarnation(TimePoint now, Effects& effects);
   // From now on offers at most `capacity`, or Config::capacity if that is less. Sessions beyond it stay.
   void limit_capacity(std::uint32_t capacity, Effects& effects);
-  // Tells the active relay that the engine cannot serve the session.
-  void report_session_failure(const SessionAddress& address, const std::string& reason, Effects& effects) const;
+  // Takes what the application passed to MediaOutput::report_result.
+  void handle_session_result(const SessionResult& result, Effects& effects);
 
   // Returns the number of groups to which the engine is connected or connecting.
   std::size_t get_group_count() const { return groups_.size(); }
@@ -39,7 +39,7 @@ class ControlPlane {
  private:
   enum class Phase : std::uint8_t {
     // Offers nothing, and waits for the group's Demand.
-    visiting,
+    querying,
     serving,
     // Offers nothing, and waits for the group's calls to end.
     retiring,
@@ -67,7 +67,7 @@ class ControlPlane {
   bool is_finished(const Group& group, TimePoint now) const;
 
   std::optional<GroupId> select_next_candidate();
-  void start_visit(TimePoint now, Effects& effects);
+  void query_group_demand(TimePoint now, Effects& effects);
   void evaluate_candidate(GroupId id, Group& candidate, Effects& effects);
 
   void update_offers(Effects& effects);
@@ -87,10 +87,10 @@ class ControlPlane {
   std::map<GroupId, Group> groups_;
   // The rest of a random permutation of the configured groups.
   std::vector<GroupId> candidates_;
-  // The relay that answered the last visit of each group. The next visit dials only this one.
-  std::map<GroupId, Endpoint> visited_relays_;
-  std::optional<TimePoint> next_visit_time_;
-  Duration mean_visit_interval_;
+  // The relay that answered the last query of each group. The next query dials only this one.
+  std::map<GroupId, Endpoint> queried_relays_;
+  std::optional<TimePoint> next_query_time_;
+  Duration mean_query_interval_;
 };
 
 }  // namespace pomona::engine

@@ -8,8 +8,19 @@
 namespace pomona::engine {
 namespace {
 
-// Bounds the time for which one busy transport delays the others and the transmission of probe replies.
+// These bound the time for which one busy transport delays the others and the transmission of probe replies.
 constexpr int kMaxBatchesPerTick = 8;
+constexpr Duration kMaxReceiveDuration = 2ms;
+
+// Returns whether packets may remain.
+bool receive_batches(MediaPlane& plane, Transport& transport) {
+  TimePoint now = Clock::now();
+  const TimePoint deadline = now + kMaxReceiveDuration;
+  for (int count = 0; count < kMaxBatchesPerTick && now < deadline; ++count, now = Clock::now()) {
+    if (!plane.receive_packets(transport, now)) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -27,7 +38,8 @@ std::size_t MediaLoop::get_queued_command_count() {
   return commands_.size();
 }
 
-void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control) {
+void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control,
+                          const std::function<void(std::vector<SessionResult>)>& handle_results) {
   pthread_setname_np(pthread_self(), "engine-media");
   std::vector<pollfd> descriptors;
   descriptors.reserve(transports_.size());
@@ -40,10 +52,7 @@ void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function
     poll(descriptors.data(), descriptors.size(), 0);
     for (std::size_t index = 0; index < transports_.size(); ++index) {
       if (descriptors[index].fd >= 0 && descriptors[index].revents == 0) continue;
-      int batch_count = 0;
-      while (batch_count < kMaxBatchesPerTick && plane_.receive_packets(*transports_[index], Clock::now()))
-        ++batch_count;
-      has_backlog |= batch_count == kMaxBatchesPerTick;
+      has_backlog |= receive_batches(plane_, *transports_[index]);
     }
     poll_control();
     // A control thread that is preempted inside submit_commands must not delay the probe replies.
@@ -52,6 +61,8 @@ void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function
     }
     plane_.handle_tick(Clock::now());
     for (const auto& transport : transports_) transport->transmit_datagrams();
+    if (std::vector<SessionResult> results = plane_.take_results(); !results.empty())
+      handle_results(std::move(results));
     if (!has_backlog && !plane_.has_pending_commands()) std::this_thread::sleep_until(start_time + tick_interval_);
   }
 }

@@ -15,8 +15,10 @@ class MediaLoop {
   // `plane` must outlive this object, and no other thread may use it meanwhile.
   MediaLoop(MediaPlane& plane, std::vector<std::unique_ptr<Transport>> transports, Duration tick_interval);
 
-  // Calls `poll_control` once per tick, before the submitted commands are applied.
-  void run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control);
+  // Calls `poll_control` once per tick, before the submitted commands are applied, and `handle_results` after each tick
+  // in which the application reported any.
+  void run_ticks(const std::stop_token& stop_token, const std::function<void()>& poll_control,
+                 const std::function<void(std::vector<SessionResult>)>& handle_results);
 
   // Moves the entries out of `commands`. Any thread may call it.
   void submit_commands(std::vector<MediaCommand>& commands);

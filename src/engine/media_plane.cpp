@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "common/virtual_endpoint_space.hpp"
+#include "net/multipath_link.hpp"
 #include "packet/probe.hpp"
 
 namespace pomona::engine {
 
 using packet::TunnelType;
 
-MediaPlane::MediaPlane(Ipv4Address media_address, std::string_view secret, Application& application)
+MediaPlane::MediaPlane(Ipv4Address media_address, const ClusterSecret& secret, Application& application)
     : media_address_(media_address), probe_key_(secret, packet::kProbeKeyPurpose), application_(application) {}
 
 void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
@@ -23,6 +24,11 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   const bool is_healthy = application_.is_healthy(now);
   for (const Datagram& datagram : datagrams) {
     const auto tunnel = packet::parse_tunnel(datagram.payload);
+    if (!tunnel && net::parse_link_id(to_string_view(datagram.payload))) {
+      link_mailbox_.incoming.push(
+          {{&transport, datagram.source, datagram.source_port}, std::string(to_string_view(datagram.payload))});
+      continue;
+    }
     if (!tunnel || tunnel->header.type == TunnelType::probe_reply) {
       ++drops_.malformed;
       continue;
@@ -74,6 +80,7 @@ void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram
     path = {&transport, datagram.source, order, path.resume_time,
             now >= path.resume_time ? now + kReturnPathTimeout : path.expiry_time};
   }
+  publish_group_state(group, now);
   const bool has_expired = path.transport != nullptr && now >= path.expiry_time;
   const std::uint16_t outage_s = has_expired ? std::min<std::int64_t>((now - path.expiry_time) / 1s, UINT16_MAX) : 0;
   // A probe of an older epoch is answered too: the reply tells its sender that it has been replaced.
@@ -83,6 +90,11 @@ void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram
         reply, {group.id, group.epoch, probe->echo, group.incarnation, group.consumed_packet_count, outage_s},
         media_address_, probe_key_);
   }
+}
+
+void MediaPlane::publish_group_state(const Group& group, TimePoint now) {
+  const ReturnPath& path = group.return_path;
+  application_.handle_group_state({group.id, group.epoch, path.peer.address, path.expiry_time}, now);
 }
 
 bool MediaPlane::accept_media(Group& group, const packet::TunnelPacket& tunnel, Ipv4Address source, TimePoint now) {
@@ -144,6 +156,12 @@ void MediaPlane::handle_tick(TimePoint now) {
     pending_commands_.pop_front();
   }
   application_.handle_tick(now, *this);
+  link_mailbox_.outgoing.consume_all([](const LinkDatagram& datagram) {
+    const auto& [path, payload] = datagram;
+    if (std::uint8_t* buffer = path.transport->allocate_datagram(path.peer, path.port, payload.size())) {
+      std::ranges::copy(payload, buffer);
+    }
+  });
 }
 
 void MediaPlane::apply_command(Group& group, const AttachGroup& command, TimePoint) {
@@ -159,8 +177,9 @@ void MediaPlane::apply_command(Group& group, const DetachGroup&, TimePoint now) 
   group.incarnation = {};
 }
 
-void MediaPlane::apply_command(Group& group, const RaiseEpoch& command, TimePoint) {
+void MediaPlane::apply_command(Group& group, const RaiseEpoch& command, TimePoint now) {
   group.epoch = std::max(group.epoch, command.epoch);
+  publish_group_state(group, now);
 }
 
 void MediaPlane::apply_command(Group& group, const SetSession& command, TimePoint now) {

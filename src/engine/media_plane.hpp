@@ -8,8 +8,9 @@
 #include <map>
 #include <vector>
 
-#include "common/keyed_hash.hpp"
+#include "common/cluster_secret.hpp"
 #include "engine/hold_buffer.hpp"
+#include "engine/link_mailbox.hpp"
 #include "engine/media_commands.hpp"
 #include "engine/transport.hpp"
 
@@ -33,7 +34,7 @@ class MediaPlane final : public MediaOutput {
   // Media then resumes once an active has probed for this long, so that all its workers have learned of the outage.
   static constexpr Duration kResumeDelay = 50ms;
 
-  MediaPlane(Ipv4Address media_address, std::string_view secret, Application& application);
+  MediaPlane(Ipv4Address media_address, const ClusterSecret& secret, Application& application);
 
   // Queues `commands` for handle_tick.
   void submit_commands(std::vector<MediaCommand> commands);
@@ -45,7 +46,12 @@ class MediaPlane final : public MediaOutput {
   void handle_tick(TimePoint now);
 
   std::uint8_t* allocate_packet(const packet::TunnelHeader& header, std::size_t size) override;
+  void report_result(SessionResult result) override { results_.push_back(std::move(result)); }
+  // The caller passes them to ControlPlane::handle_session_result.
+  std::vector<SessionResult> take_results() { return std::exchange(results_, {}); }
 
+  // The control thread uses its other end.
+  LinkMailbox& get_link_mailbox() { return link_mailbox_; }
   const DropCounters& get_drop_counters() const { return drops_; }
 
  private:
@@ -81,6 +87,7 @@ class MediaPlane final : public MediaOutput {
   void prefetch_sessions(std::span<const Datagram> datagrams);
   Group* find_attached_group(GroupId id);
   void answer_probe(Group& group, Transport& transport, const Datagram& datagram, TimePoint now);
+  void publish_group_state(const Group& group, TimePoint now);
   // Returns whether `tunnel` counts as consumed.
   bool accept_media(Group& group, const packet::TunnelPacket& tunnel, Ipv4Address source, TimePoint now);
   bool append_packet(SessionKey session, const packet::TunnelPacket& tunnel);
@@ -93,7 +100,7 @@ class MediaPlane final : public MediaOutput {
   void apply_command(Group& group, const DeleteSession& command, TimePoint now);
 
   Ipv4Address media_address_;
-  KeyedHash probe_key_;
+  Authenticator probe_key_;
   Application& application_;
   std::map<GroupId, Group> groups_;
   // Of the running receive_packets or handle_tick.
@@ -103,6 +110,8 @@ class MediaPlane final : public MediaOutput {
   std::vector<SessionIndex> free_indexes_;
   std::deque<MediaCommand> pending_commands_;
   std::vector<MediaPacket> packets_;
+  std::vector<SessionResult> results_;
+  LinkMailbox link_mailbox_;
   DropCounters drops_;
 };
 

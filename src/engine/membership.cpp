@@ -17,6 +17,7 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
   auto description = std::make_unique<SessionDescription>();
   description->address.group = group;
   description->address.pin_token = PinToken{session.pin_token()};
+  description->version = session.version();
   description->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
   // A new service starts late instead, so that the caller hears the whole prompt.
   if (session.elapsed_us() > 0) description->start_time -= delay;
@@ -35,7 +36,7 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
 
 Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation,
                        TimePoint now, Effects& effects)
-    : group_(group), last_contact_time_(now) {
+    : group_(group), can_refuse_(config.can_refuse), last_contact_time_(now) {
   registration_.set_protocol_version(kEngineProtocolVersion);
   registration_.set_group_id(to_underlying(group));
   registration_.set_name(config.name);
@@ -86,10 +87,19 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
 
   last_contact_time_ = now;
   const Duration delay = measure_delay(message, now);
+  is_reconciled_ |= message.session_batch().revision() != 0;
+  if (is_reconciled_) record_clock_ = clock_tracker_.get_clock();
   if (message.has_session_batch()) handle_sessions(message.session_batch(), delay, now, effects);
+  if (message.has_inventory_request()) send_inventory(effects);
+  if (message.has_report_request()) send_report(message.report_request(), now, effects);
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
   if (message.has_demand()) {
     const proto::Demand& demand = message.demand();
+    // Before the reconciliation, a merge may need all tombstones, and the active may have another clock.
+    if (is_reconciled_) {
+      records_.erase_obsolete_entries(decode_group_time(message.group_time_us()).value_or(0s),
+                                      demand.stored_revision());
+    }
     is_drained_ = demand.is_draining();
     // The total counts offers, not a load that exceeds them.
     const std::uint32_t own_quota = offer_ ? std::min(offer_->quota(), committed_quota_) : committed_quota_;
@@ -105,39 +115,73 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
   epoch_ = epoch;
   active_relay_ = relay;
   offer_.reset();
+  is_reconciled_ = false;
   clock_tracker_.invalidate_clock();
   effects.media_commands.push_back({group_, RaiseEpoch{epoch}});
-  proto::Inventory& inventory = *add_message(relay, effects).mutable_inventory();
-  auto& pin_tokens = *inventory.mutable_pin_tokens();
-  for (const auto& [pin_token, session] : sessions_) pin_tokens.Add(to_underlying(pin_token));
-  std::sort(pin_tokens.begin(), pin_tokens.end());
-  for (const std::uint64_t pin_token : pin_tokens) inventory.add_versions(sessions_.at(PinToken{pin_token}).version);
+  for (const auto& [pin_token, report] : recording_reports_)
+    *add_message(relay, effects).mutable_recording_report() = report;
+}
+
+void Membership::send_inventory(Effects& effects) const {
+  proto::Inventory& inventory = *add_message(*active_relay_, effects).mutable_inventory();
+  records_.fill_inventory(inventory);
+  for (const PinToken pin_token : pending_sessions_) inventory.add_pending_pin_tokens(to_underlying(pin_token));
+}
+
+void Membership::send_report(const proto::ReportRequest& request, TimePoint now, Effects& effects) const {
+  std::vector<proto::Report> pages = records_.create_report(request.known_revision());
+  if (record_clock_) pages.front().set_group_time_us(record_clock_->to_group_time(now).count());
+  pages.front().set_quota(get_held_quota());
+  for (proto::Report& page : pages) *add_message(*active_relay_, effects).mutable_report() = std::move(page);
 }
 
 Duration Membership::measure_delay(const proto::RelayMessage& message, TimePoint now) {
-  if (message.group_time_us() == 0 || message.group_time_us() > kMaxElapsedUs) return {};
-  const GroupTime creation_time(message.group_time_us());
-  clock_tracker_.add_sample(creation_time, now);
-  return std::max<Duration>(clock_tracker_.get_clock().to_group_time(now) - creation_time, {});
+  const std::optional<GroupTime> creation_time = decode_group_time(message.group_time_us());
+  if (!creation_time) return {};
+  clock_tracker_.add_sample(*creation_time, now);
+  return std::max<Duration>(clock_tracker_.get_clock().to_group_time(now) - *creation_time, {});
 }
 
 void Membership::handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects) {
-  for (const std::uint64_t pin_token : batch.deleted_pin_tokens()) {
-    const auto node = sessions_.extract(PinToken{pin_token});
-    if (node.empty()) continue;
-    load_ -= node.mapped().cost;
-    effects.media_commands.push_back({group_, DeleteSession{node.key()}});
+  records_.apply_batch(batch);
+  proto::Receipt& receipt = *add_message(*active_relay_, effects).mutable_receipt();
+  receipt.set_revision(batch.revision());
+  receipt.set_media_revision(batch.media_revision());
+  for (const auto* pin_tokens : {&batch.ended_pin_tokens(), &batch.moved_pin_tokens()}) {
+    for (const std::uint64_t pin_token : *pin_tokens) stop_session(PinToken{pin_token}, receipt, effects);
   }
   for (const proto::Session& session : batch.sessions()) {
+    const PinToken pin_token{session.pin_token()};
+    const auto previous = sessions_.find(pin_token);
+    if (session.role() != proto::Session::RUNNING ||
+        (previous != sessions_.end() && previous->second.version == session.version())) {
+      continue;
+    }
     auto description = parse_session(group_, session, delay, now);
     if (!description) {
       spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
+      if (previous == sessions_.end()) records_.erase_record(session.pin_token());
       continue;
     }
-    const std::uint32_t cost = (*description)->call.cost();
-    load_ += cost - std::exchange(sessions_[(*description)->address.pin_token], Session{session.version(), cost}).cost;
+    const proto::Call& call = (*description)->call;
+    load_ += call.cost() - std::exchange(sessions_[pin_token], Session{session.version(), call.cost()}).cost;
+    if (can_refuse_ && can_refuse_(call)) {
+      pending_sessions_.insert(pin_token);
+      receipt.add_pending_pin_tokens(session.pin_token());
+    } else if (pending_sessions_.erase(pin_token) > 0) {
+      receipt.add_accepted_pin_tokens(session.pin_token());
+    }
     effects.media_commands.push_back({group_, SetSession{std::move(*description)}});
   }
+}
+
+void Membership::stop_session(PinToken pin_token, proto::Receipt& receipt, Effects& effects) {
+  const auto node = sessions_.extract(pin_token);
+  if (node.empty()) return;
+  load_ -= node.mapped().cost;
+  recording_reports_.erase(pin_token);
+  if (pending_sessions_.erase(pin_token) > 0) receipt.add_accepted_pin_tokens(to_underlying(pin_token));
+  effects.media_commands.push_back({group_, DeleteSession{pin_token}});
 }
 
 void Membership::handle_commit(const proto::QuotaCommit& commit) {
@@ -145,13 +189,26 @@ void Membership::handle_commit(const proto::QuotaCommit& commit) {
   if (commit.sequence_number() == last_sequence_number_) unconfirmed_quota_ = 0;
 }
 
-void Membership::report_session_failure(const SessionAddress& address, const std::string& reason,
-                                        Effects& effects) const {
-  if (!active_relay_ || !sessions_.contains(address.pin_token)) return;
+void Membership::handle_session_result(const SessionResult& result, Effects& effects) {
+  const SessionAddress& address = result.address;
+  const auto session = sessions_.find(address.pin_token);
+  if (session == sessions_.end()) return;
+  if (!result.recording_paths.empty()) {
+    proto::RecordingReport& report = recording_reports_[address.pin_token];
+    report.set_pin_token(to_underlying(address.pin_token));
+    report.set_first_leg_slot(to_underlying(address.leg_slots[0]));
+    report.mutable_paths()->Assign(result.recording_paths.begin(), result.recording_paths.end());
+    if (active_relay_) *add_message(*active_relay_, effects).mutable_recording_report() = report;
+  }
+  if (result.version != session->second.version) return;
+  if (!result.error && pending_sessions_.erase(address.pin_token) > 0 && active_relay_) {
+    add_message(*active_relay_, effects).mutable_receipt()->add_accepted_pin_tokens(to_underlying(address.pin_token));
+  }
+  if (!result.error || !active_relay_) return;
   proto::SessionFailure& failure = *add_message(*active_relay_, effects).mutable_session_failure();
   failure.set_pin_token(to_underlying(address.pin_token));
   failure.set_first_leg_slot(to_underlying(address.leg_slots[0]));
-  failure.set_reason(reason);
+  failure.set_reason(*result.error);
 }
 
 void Membership::send_offer(std::uint32_t quota, bool is_leaving, Effects& effects) {

@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <set>
 
 #include "common/clock_tracker.hpp"
 #include "engine/config.hpp"
 #include "engine/effects.hpp"
 #include "engine/quota_policy.hpp"
+#include "engine/record_store.hpp"
 
 namespace pomona::engine {
 
@@ -32,8 +34,8 @@ class Membership {
 
   // Requires has_active_relay().
   void send_offer(std::uint32_t quota, bool is_leaving, Effects& effects);
-  // Does nothing unless the session exists and there is an active relay.
-  void report_session_failure(const SessionAddress& address, const std::string& reason, Effects& effects) const;
+  // Does nothing unless the session exists.
+  void handle_session_result(const SessionResult& result, Effects& effects);
 
   bool has_active_relay() const { return active_relay_.has_value(); }
   // Returns when the active last sent a message, or when the membership began.
@@ -54,21 +56,33 @@ class Membership {
 
   proto::EngineMessage& add_message(Endpoint relay, Effects& effects) const;
   void handle_activate(Endpoint relay, Epoch epoch, Effects& effects);
+  void send_inventory(Effects& effects) const;
+  void send_report(const proto::ReportRequest& request, TimePoint now, Effects& effects) const;
   // Returns for how long `message` has waited for its commit, in the network or in the socket of a paused engine.
   Duration measure_delay(const proto::RelayMessage& message, TimePoint now);
   void handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects);
+  void stop_session(PinToken pin_token, proto::Receipt& receipt, Effects& effects);
   void handle_commit(const proto::QuotaCommit& commit);
 
   GroupId group_;
+  std::function<bool(const proto::Call&)> can_refuse_;
   proto::Register registration_;
   std::vector<Endpoint> relays_;
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
   TimePoint last_contact_time_;
   ClockTracker clock_tracker_;
+  // Whether the present active has reconciled the records, and the clock of the last one that did.
+  bool is_reconciled_ = false;
+  std::optional<GroupClock> record_clock_;
   std::string last_rejection_reason_;
 
+  RecordStore records_;
+  // The running sessions, and those of them that the application has not accepted.
   absl::flat_hash_map<PinToken, Session> sessions_;
+  std::set<PinToken> pending_sessions_;
+  // Of the recorded sessions. They are repeated to each new active, whose log may lack them.
+  std::map<PinToken, proto::RecordingReport> recording_reports_;
   std::uint32_t load_ = 0;
 
   std::optional<proto::QuotaOffer> offer_;

@@ -16,17 +16,28 @@ class SocketSet {
   class Socket {
    public:
     // Port 0 in `local` selects a free port. Throws std::system_error.
-    Socket(SocketSet& set, Endpoint local, Handler handler);
+    Socket(SocketSet& set, Endpoint local, Handler handler, bool shares_port = false);
+
+    // From now on, sending or receiving calls `handle_refusal` once an ICMP error shows that `remote` is closed. It
+    // must not destroy a socket. Throws std::system_error.
+    void connect_to(Endpoint remote, std::function<void()> handle_refusal);
 
     // A datagram that the kernel refuses is dropped.
     void send_datagram(Endpoint destination, Bytes payload);
+    // Sends to the connected endpoint.
+    void send_datagram(Bytes payload);
+    int get_descriptor() const { return socket_.get_descriptor(); }
+    port::PortCounters get_counters() const { return socket_.get_counters(); }
     Endpoint get_local_endpoint() const { return socket_.get_local_endpoint(); }
 
    private:
     friend SocketSet;
 
+    void handle_error() const;
+
     port::DatagramSocket socket_;
     Handler handler_;
+    std::function<void()> handle_refusal_;
   };
 
   // Passes a bounded number of datagrams to the handlers of their sockets. Returns whether any socket was readable.

@@ -1,9 +1,9 @@
-// The view store: one key in etcd.
+// The record store: one key in etcd.
 #pragma once
 
 #include <vector>
 
-#include "failover/view_store.hpp"
+#include "failover/record_store.hpp"
 #include "net/http_client.hpp"
 #include "net/logging.hpp"
 

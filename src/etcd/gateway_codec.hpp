@@ -1,7 +1,7 @@
 // Requests and responses of etcd's v3 JSON gateway. The gateway ignores unknown fields and omits default values.
 #pragma once
 
-#include "failover/view_store.hpp"
+#include "failover/record_store.hpp"
 #include "net/http_client.hpp"
 
 namespace pomona::etcd {

@@ -1,21 +1,19 @@
 #include "failover/active_role.hpp"
 
 namespace pomona::failover {
+namespace {
 
-ActiveRole::ActiveRole(GroupState& state, TimePoint previous_active_heard_at)
+// After a switchover is cancelled while forwarding frames, the next waits this long. It exceeds the time for which the
+// successor keeps those frames, which the active has overtaken since.
+constexpr Duration kSwitchoverRetryDelay = 600ms;
+
+}  // namespace
+
+ActiveRole::ActiveRole(GroupState& state, TimePoint previous_heartbeat_time)
     : state_(state),
       followers_(state),
-      started_at_(state.get_running_time()),
-      previous_active_heard_at_(previous_active_heard_at) {}
-
-void ActiveRole::handle_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat) {
-  if (heartbeat.has_grant()) {
-    followers_.handle_grant(peer, heartbeat.grant());
-  }
-  if (get_successor() == peer.get_member() && heartbeat.ready_switchover_id() == switchover_id_) {
-    switchover_->is_successor_ready = true;
-  }
-}
+      start_time_(state.get_running_time()),
+      previous_heartbeat_time_(previous_heartbeat_time) {}
 
 Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   if (switchover_) {
@@ -25,135 +23,147 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
     return make_error("a switchover has just been cancelled; retry in {:.0f} ms",
                       to_milliseconds(earliest_switchover_time_ - state_.now));
   }
-  const Peer* peer = find_successor(successor);
-  if (peer == nullptr) {
+  if (!has_spare_epoch()) return make_error("the reserved epochs are used up, and etcd has not reserved more");
+  const VoterLink* link = find_successor(successor);
+  if (link == nullptr) {
     return successor ? make_error("successor {} is not a reachable standby", to_underlying(*successor))
                      : make_error("the view lists no reachable standby");
   }
-  if (peer->get_health() < state_.health && !state_.is_leaving) {
-    return make_error("successor {} has health {}", to_underlying(peer->get_member().relay),
-                      to_string(peer->get_health()));
+  const RelayState& relay = link->get_relay_state();
+  if (relay.health < state_.health && !state_.is_leaving) {
+    return make_error("successor {} has health {}", to_underlying(link->get_member().relay), to_string(relay.health));
   }
-  switchover_ = Switchover{.successor = peer->get_member(),
-                           .successor_mac = peer->get_media_mac(),
-                           .started_at = state_.now,
-                           .deadline = state_.now + state_.config.timers.switchover_timeout};
+  TimePoint start_time = state_.now;
+  if (state_.view->cause == EpochCause::switchover) {
+    start_time +=
+        std::max(start_time_ + state_.config.min_switchover_interval - state_.get_running_time(), Duration::zero());
+  }
+  switchover_ = Switchover{link->get_member(), relay.media_mac, start_time, start_time + kSwitchoverTimeout};
   ++switchover_id_;
+  state_.request_heartbeats();
   return {};
 }
 
-const Peer* ActiveRole::find_successor(std::optional<RelayId> relay) const {
-  const Peer* successor = nullptr;
-  for (const Member standby : state_.get_view().standbys) {
-    const Peer* peer = state_.find_peer(standby);
-    if (state_.is_reachable(standby) && !peer->is_leaving() && relay.value_or(standby.relay) == standby.relay &&
-        (successor == nullptr || peer->get_health() > successor->get_health())) {
-      successor = peer;
+std::uint64_t ActiveRole::get_switchover_id(Member relay) const {
+  return get_successor() == relay && (state_.now >= switchover_->start_time || state_.is_leaving) ? switchover_id_ : 0;
+}
+
+const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const {
+  const VoterLink* successor = nullptr;
+  for (const Member standby : state_.view->standbys) {
+    const VoterLink* link = state_.find_link(standby);
+    if (state_.is_reachable(link) && !link->get_relay_state().is_leaving &&
+        relay.value_or(standby.relay) == standby.relay &&
+        (successor == nullptr || link->get_relay_state().health > successor->get_relay_state().health)) {
+      successor = link;
     }
   }
   return successor;
 }
 
-void ActiveRole::make_decisions() {
+void ActiveRole::make_decisions(bool has_lease) {
   followers_.update_unlisted_followers();
   // Each step may propose a view, and only one proposal can be pending.
-  const std::optional<View>& proposal = state_.tracker.get_proposal();
-  if (!proposal) {
-    consider_handover();
-  }
-  if (!proposal) {
-    followers_.propose_standbys();
-  }
-  if (switchover_ || (state_.is_leaving && start_switchover(std::nullopt))) {
-    advance_switchover();
-  }
+  if (has_lease && !state_.proposal && has_spare_epoch()) consider_handover();
+  if (has_lease && !state_.proposal) followers_.propose_standbys();
+  if (switchover_ || (state_.is_leaving && start_switchover(std::nullopt))) advance_switchover(has_lease);
 }
 
-void ActiveRole::advance_switchover() {
-  const std::optional<View>& proposal = state_.tracker.get_proposal();
+void ActiveRole::advance_switchover(bool has_lease) {
   const Member successor = switchover_->successor;
-  if (proposal && proposal->active == successor) {
-    return;
-  }
-  const bool is_successor_lost = !state_.get_view().has_standby(successor) || !state_.is_reachable(successor);
-  // Until frames are passed on, waiting for a successor that has stalled costs nothing. A relay that is leaving selects
+  if (state_.proposal && state_.proposal->active == successor) return;
+  const VoterLink* link = state_.find_link(successor);
+  const bool is_successor_lost = !state_.view->has_standby(successor);
+  // Until frames are forwarded, waiting for a successor that has stalled costs nothing. A relay that is leaving selects
   // another one instead.
   const bool can_wait = !switchover_->is_draining && !state_.is_leaving;
   if ((is_successor_lost && !can_wait) || state_.now >= switchover_->deadline) {
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
                       to_underlying(successor.relay), is_successor_lost ? "successor_lost" : "timeout");
-    if (switchover_->is_draining) earliest_switchover_time_ = state_.now + state_.config.timers.switchover_retry_delay;
+    if (switchover_->is_draining) earliest_switchover_time_ = state_.now + kSwitchoverRetryDelay;
     switchover_.reset();
     return;
   }
-  if (is_successor_lost) {
-    switchover_->is_successor_ready = false;
-    return;
-  }
-  if (proposal || !state_.tracker.verify_store(switchover_->started_at, state_.now)) {
-    return;
-  }
+  if (is_successor_lost || !state_.is_responsive(link) || state_.proposal || !has_lease) return;
   if (!switchover_->is_draining) {
-    switchover_->is_draining = switchover_->is_successor_ready;
-    if (switchover_->is_draining) {
-      switchover_->deadline = std::max(switchover_->deadline, state_.now + state_.config.timers.min_draining_timeout);
-    }
+    const RelayState& relay = link->get_relay_state();
+    switchover_->is_draining = relay.view == state_.view && relay.switchover_id == switchover_id_;
+    // A cancellation loses the frames that were forwarded.
+    if (switchover_->is_draining)
+      switchover_->deadline = std::max(switchover_->deadline, state_.now + kGroupFaultDelay);
   } else if (state_.progress.is_switchover_ready) {
-    View view = state_.make_successor_view(successor, EpochCause::switchover);
+    state_.proposal = state_.make_successor_view(*state_.view, successor, EpochCause::switchover);
     // This relay has applied only committed entries and appends no more, so it qualifies as a standby.
-    if (!state_.is_leaving) {
-      view.standbys.push_back(state_.config.self);
-    }
-    state_.tracker.propose_view(std::move(view));
+    if (!state_.is_leaving) state_.proposal->standbys.push_back(state_.config.self);
   }
 }
 
 // Needs nothing from the control thread or the workers, which may be what has failed.
 void ActiveRole::consider_handover() {
-  const Timers& timers = state_.config.timers;
-  const Peer* successor = find_successor(std::nullopt);
-  if (successor == nullptr || successor->get_health() <= state_.health) {
-    less_healthy_since_.reset();
+  const View& view = *state_.view;
+  if (is_cut_off_from_standbys()) {
+    state_.add_notice(Notice::Severity::warning, "event=handover cause=standbys_unreachable");
+    state_.proposal = state_.make_successor_view(view, view.standbys.front(), EpochCause::active_unhealthy);
+    state_.proposal->standbys.assign(view.standbys.begin() + 1, view.standbys.end());
     return;
   }
-  less_healthy_since_ = less_healthy_since_.value_or(state_.get_running_time());
-  if (state_.check_timeout(*less_healthy_since_, timers.handover_delay) &&
-      (state_.health == Health::stalled || state_.get_view().cause != EpochCause::active_unhealthy ||
-       state_.check_timeout(started_at_, timers.handover_interval)) &&
-      // The proposal ends the lease, which must not happen while the store cannot answer it.
-      state_.tracker.verify_store(state_.now - (state_.get_running_time() - *less_healthy_since_), state_.now)) {
-    state_.tracker.propose_view(state_.make_successor_view(successor->get_member(), EpochCause::active_unhealthy));
+  const VoterLink* successor = find_successor(std::nullopt);
+  const bool has_silent_path = state_.health == Health::partial_media;
+  if (successor == nullptr || successor->get_relay_state().health <= state_.health ||
+      (has_silent_path && !reaches_silent_path(*successor))) {
+    degradation_time_.reset();
+    return;
   }
+  degradation_time_ = degradation_time_.value_or(state_.get_running_time());
+  // An active with a lossy control link still forwards, so it can wait longer, and then hand over without loss.
+  const bool is_forwarding = state_.health == Health::lossy_control;
+  const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
+  // A fault that follows the active role must not move it all the time.
+  const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;
+  if (!state_.check_timeout(*degradation_time_, has_silent_path ? state_.lease_duration : delay) ||
+      (state_.health != Health::stalled && may_repeat && !state_.check_timeout(start_time_, kGroupFaultDelay))) {
+    return;
+  }
+  if (!is_forwarding || followers_.has_lagging_standby()) {
+    state_.proposal = state_.make_successor_view(view, successor->get_member(), EpochCause::active_unhealthy);
+  } else if (!start_switchover(successor->get_member().relay)) {
+    return;
+  }
+  state_.add_notice(Notice::Severity::warning, "event=handover cause={}", to_string(state_.health));
 }
 
-void ActiveRole::fill_heartbeat(const Peer& peer, GroupClock clock, proto::Heartbeat& heartbeat) const {
-  const Timers& timers = state_.config.timers;
-  proto::Heartbeat::ActiveState& request = *heartbeat.mutable_active_state();
-  request.set_lease_duration_ns(
-      (timers.lease_duration + std::min(peer.get_round_trip(), timers.max_round_trip)).count());
-  request.set_has_lease(state_.now < get_lease_deadline());
-  request.set_group_time_us(clock.to_group_time(state_.now).count());
-  if (get_successor() == peer.get_member()) {
-    request.set_switchover_id(switchover_id_);
+bool ActiveRole::reaches_silent_path(const VoterLink& standby) const {
+  for (std::size_t index = 0; index < kMediaPathCount; ++index) {
+    const TimePoint reply_time = standby.get_request_time() - standby.get_relay_state().media_reply_ages.at(index);
+    if (reply_time > state_.media_silence_times.at(index).value_or(TimePoint::max())) return true;
   }
+  return false;
+}
+
+bool ActiveRole::is_cut_off_from_standbys() const {
+  const Duration timeout = state_.silence_timeout;
+  // After a stall of this relay's network, the witnesses may merely be the first to answer.
+  const auto has_just_reconnected = [&](const auto& entry) {
+    return state_.get_running_time() < entry.second.get_reconnection_time() + timeout;
+  };
+  if (std::ranges::any_of(state_.links, has_just_reconnected)) return false;
+  return state_.view->standbys.size() > 1 && std::ranges::all_of(state_.view->standbys, [&](Member standby) {
+           const VoterLink* link = state_.find_link(standby);
+           return link != nullptr && link->get_silence(state_.get_running_time()) >= timeout &&
+                  state_.was_relay_seen(standby.relay, state_.now - timeout / 2);
+         });
 }
 
 void ActiveRole::fill_assignment(Assignment& assignment) const {
   assignment.role = Role::active;
   assignment.followers = followers_.get_followers();
-  assignment.starts_empty = starts_empty(state_.get_view().cause);
-  assignment.previous_active_heard_at = previous_active_heard_at_;
+  assignment.needs_merge = needs_merge(state_.view->cause);
+  assignment.last_heartbeat_time = previous_heartbeat_time_;
   if (switchover_ && switchover_->is_draining) {
     assignment.switchover_phase = SwitchoverPhase::draining;
     assignment.successor = switchover_->successor.relay;
     assignment.successor_mac = switchover_->successor_mac;
   }
-}
-
-TimePoint ActiveRole::get_lease_deadline() const {
-  // A successor does not wait for its grant to expire, so the lease ends before the proposal is sent.
-  const std::optional<View>& proposal = state_.tracker.get_proposal();
-  return proposal && proposal->active != state_.config.self ? TimePoint::min() : followers_.get_lease_deadline();
 }
 
 std::optional<Member> ActiveRole::get_successor() const {

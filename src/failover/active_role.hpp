@@ -6,48 +6,56 @@
 
 namespace pomona::failover {
 
-// The active relay, for one epoch: it holds the lease, and gives up the role when asked (rule 11) or unhealthy (rule
-// 9).
+// A switchover that has not proposed its view after this long is cancelled.
+inline constexpr Duration kSwitchoverTimeout = 500ms;
+
+// The active relay, for one epoch: it changes the standbys, and gives up the role when asked or unhealthy.
 class ActiveRole {
  public:
-  ActiveRole(GroupState& state, TimePoint previous_active_heard_at);
+  ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);
 
-  // Handles a heartbeat from a peer that follows this epoch.
-  void handle_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat);
   // Returns the number of standbys that the new view has evicted.
   std::size_t handle_view_change() { return followers_.handle_view_change(); }
   Result<> start_switchover(std::optional<RelayId> successor);
-  void make_decisions();
-  void fill_heartbeat(const Peer& peer, GroupClock clock, proto::Heartbeat& heartbeat) const;
+  // Without a lease it proposes nothing: the trouble may be its own, and a proposal cannot be withdrawn.
+  void make_decisions(bool has_lease);
   void fill_assignment(Assignment& assignment) const;
 
-  TimePoint get_lease_deadline() const;
   // Set during a switchover.
   std::optional<Member> get_successor() const;
+  // Returns RelayState::switchover_id for `relay`.
+  std::uint64_t get_switchover_id(Member relay) const;
 
  private:
   struct Switchover {
     Member successor;
     MacAddress successor_mac{};
-    TimePoint started_at;
+    // The successor is not asked to prepare before this time, unless this relay is leaving.
+    TimePoint start_time;
     TimePoint deadline;
-    bool is_successor_ready = false;
     bool is_draining = false;
   };
 
   // Returns the healthiest reachable standby that is not leaving; only `relay` is considered, if it is given.
-  const Peer* find_successor(std::optional<RelayId> relay) const;
-  void advance_switchover();
+  const VoterLink* find_successor(std::optional<RelayId> relay) const;
+  bool has_spare_epoch() const { return state_.view->epoch < state_.get_record()->epoch_limit; }
+  void advance_switchover(bool has_lease);
   void consider_handover();
+  // Returns whether `standby` has had an answer on a path after that path fell silent here. Otherwise the engines or
+  // the gateway may be down, and the standby merely slower to notice.
+  bool reaches_silent_path(const VoterLink& standby) const;
+  // Returns whether several standbys are listed, and all are silent here while other voters still receive from them.
+  bool is_cut_off_from_standbys() const;
 
   GroupState& state_;
   FollowerSet followers_;
-  RunningTime started_at_;
-  TimePoint previous_active_heard_at_;
+  RunningTime start_time_;
+  TimePoint previous_heartbeat_time_;
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;
   TimePoint earliest_switchover_time_ = TimePoint::min();
-  std::optional<RunningTime> less_healthy_since_;
+  // Since when a standby has been healthier.
+  std::optional<RunningTime> degradation_time_;
 };
 
 }  // namespace pomona::failover

@@ -29,11 +29,11 @@ enum class SwitchoverPhase : std::uint8_t {
   none,
   // On the successor, while still a standby: hold frames for the virtual IPs, then report is_switchover_ready.
   receiving,
-  // On the active: stop taking commands, wait until the log is committed, make the data plane pass frames on to the
+  // On the active: stop taking commands, wait until the log is committed, make the data plane forward frames to the
   // successor, then report is_switchover_ready. A return to `none` in the active role cancels the switchover.
   draining,
-  // On the previous active, after a switchover or takeover: pass frames on, for neighbors with a stale ARP cache.
-  passing_on,
+  // On the previous active, after a switchover or takeover: forward frames, for neighbors with a stale ARP cache.
+  forwarding,
 };
 
 std::string_view to_string(Role role);
@@ -55,18 +55,17 @@ struct Assignment {
   std::optional<Member> active;
   // Only in the active role. Ordered by relay.
   std::vector<Follower> followers;
-  // Only in the active role: the table is discarded when this epoch begins. Constant within an epoch.
-  bool starts_empty = false;
+  // Only in the active role: the previous view did not list this relay, so its table may be stale. Constant within an
+  // epoch.
+  bool needs_merge = false;
   GroupClock clock;
   SwitchoverPhase switchover_phase = SwitchoverPhase::none;
-  // Valid in the phases `draining` and `passing_on`.
+  // Valid in the phases `draining` and `forwarding`.
   RelayId successor{};
   MacAddress successor_mac{};
   EpochCause cause = EpochCause::unknown;
   // Only in the active role: when the previous active was last heard, or the start of the epoch if it never was.
-  TimePoint previous_active_heard_at;
-  // Only in the active role, and not after a switchover.
-  std::optional<MacAddress> previous_active_mac;
+  TimePoint last_heartbeat_time;
 
   bool operator==(const Assignment&) const = default;
 };

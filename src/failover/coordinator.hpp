@@ -5,31 +5,24 @@
 #include <string>
 #include <vector>
 
-#include "common/bytes.hpp"
 #include "common/clock_tracker.hpp"
 #include "failover/active_role.hpp"
-#include "failover/assignment.hpp"
-#include "failover/config.hpp"
-#include "failover/follower_role.hpp"
-#include "failover/heartbeat_codec.hpp"
-#include "failover/status.hpp"
-#include "failover/view_store.hpp"
+#include "failover/election.hpp"
 
 namespace pomona::failover {
 
-struct Datagram {
-  RelayId destination{};
-  std::string payload;
-};
-
+// To be carried out in the order of the fields.
 struct Effects {
-  // Workers may transmit while now < lease_deadline. It can move backward, and must be published to the workers BEFORE
-  // the other effects are carried out. TimePoint::min(): no lease. TimePoint::max(): an active without standbys.
+  // Set when it has changed. The next process of this relay needs it as Config::voter_state.
+  std::optional<std::string> voter_state;
+  // Workers may transmit while now < lease_deadline. It can move backward. TimePoint::min(): no lease.
   TimePoint lease_deadline = TimePoint::min();
+  // Replaces the previous one. A deadline that a LeaseRenewer has obtained holds only while the ballot stays the same.
+  std::optional<RenewalOrder> renewal_order;
+  std::vector<Datagram> datagrams;
   // For the control thread; set when it has changed.
   std::optional<Assignment> assignment;
-  std::vector<StoreRequest> store_requests;
-  std::vector<Datagram> datagrams;
+  std::optional<StoreRequest> store_request;
   std::vector<Notice> notices;
   // The latest time for the next call of poll_effects.
   TimePoint next_deadline;
@@ -45,20 +38,21 @@ class Coordinator {
 
   // Accepts any bytes from any source, duplicated or reordered. The error says why `datagram` is invalid.
   // A grant counts from `now`, which must therefore be read after the datagram was received.
-  Result<> handle_datagram(Bytes datagram, TimePoint now);
+  Result<> handle_datagram(Bytes datagram, Route source, TimePoint now);
   void handle_store_result(const StoreResult& result, TimePoint now);
   void handle_progress(Progress progress);
   // Reports an `epoch` from an authenticated announcement or engine message. Ignored unless it is a higher one.
   void handle_epoch_hint(Epoch epoch, TimePoint now);
-  // Initially Health::healthy.
-  void set_health(Health health);
-  // Replaces Config::peers, unless `peers` is invalid. A removed peer counts as failed.
-  Result<> set_peers(std::vector<RelayId> peers);
+  // That of the relay's threads and media link; initially Health::healthy.
+  void set_health(Health health) { reported_health_ = health; }
+  void set_media_paths(const std::array<MediaPath, kMediaPathCount>& paths) { state_.media_paths = paths; }
+  // Replaces Config::voters, unless `voters` is invalid. A removed voter counts as failed.
+  Result<> set_voters(std::vector<VoterAddress> voters);
 
   // Starts a switchover to `successor`, or to the healthiest standby. Fails unless this relay is active and such a
   // standby is listed. It has ended when Status::is_switchover_in_progress is false; the role then tells the outcome.
   Result<> start_switchover(std::optional<RelayId> successor, TimePoint now);
-  // Declares the table lost, and starts empty under a higher epoch. Fails while a member of the view is reachable.
+  // Declares that the silent voters have ended, and continues without them. Needs Status::is_waiting_for_voters.
   Result<> recover_group(TimePoint now);
   // For shutdown: an active switches over, and a standby has itself evicted. Keep polling until can_exit, with a
   // timeout.
@@ -68,50 +62,59 @@ class Coordinator {
 
   Effects poll_effects(TimePoint now);
   Status get_status() const;
+  // The newest that is known to have been chosen.
+  const std::optional<View>& get_view() const { return state_.view; }
 
  private:
-  struct PassOn {
+  // A previous active forwards the frames that still reach it to its successor.
+  struct Forwarding {
     Member successor;
     MacAddress successor_mac{};
+    // Applies only to a relay that is leaving. Any other forwards for the whole next epoch.
     TimePoint deadline;
   };
 
-  Result<> handle_heartbeat(const proto::Heartbeat& heartbeat);
-  // Returns whether `message`, a heartbeat or keepalive, is the newest from `peer`. If so, it ends a silence.
-  bool accept_message(Peer& peer, const proto::Heartbeat& message);
-  // `heartbeat` is the newest from `peer`, and of the current epoch.
-  void dispatch_heartbeat(Peer& peer, const proto::Heartbeat& heartbeat);
-  // Brings the role up to date with the tracker's view.
-  void apply_view();
-  void begin_epoch();
-  // For neighbors that miss the announcements: the new active adopts the previous one's MAC, and the previous one,
-  // which gets its MAC back as soon as it transmits, passes their frames on.
-  void redirect_stale_neighbors();
+  void handle_reply(VoterLink& link, const Heartbeat& reply, Network network);
+  void handle_relay_state(VoterLink& link, const Heartbeat& heartbeat);
+  Heartbeat answer_request(const VoterLink& link, const Heartbeat& request);
+  Heartbeat make_request(const VoterLink& link) const;
+  RelayState make_relay_state(const VoterLink& destination) const;
+  // Returns whether it made the request to this relay's own voter, which is answered at once.
+  bool poll_own_voter();
+  void send_requests();
+
+  // Adopts `view`, which has been chosen, if it is newer than the known one.
+  void learn_view(const View& view);
+  void begin_epoch(const std::optional<View>& previous_view);
+  // A replaced active forwards the frames of neighbors that have missed its successor's announcements.
+  void redirect_stale_neighbors(Member previous_active);
   void end_active_role();
-  void consider_epoch_repair();
+  void step_down(std::string_view reason);
+  void update_measurements();
   void make_decisions();
+  void report_record_change();
+  // Returns the identifier of the switchover whose successor this relay is, or 0.
+  std::uint64_t get_offered_switchover_id() const;
   Assignment make_assignment() const;
   // Returns the assignment if it has changed.
   std::optional<Assignment> update_assignment();
-  proto::Heartbeat make_heartbeat(Peer& peer) const;
-  ViewConfidence get_view_confidence() const;
+  bool may_hold_lease() const;
   TimePoint get_lease_deadline() const;
 
   GroupState state_;
   HeartbeatCodec codec_;
+  Proposer proposer_{state_};
+  Election election_{state_, proposer_};
   ClockTracker clock_tracker_;
-  std::optional<View> applied_view_;
-  // At most one is set. Neither is without a view, or on the view's active after it has seen a higher epoch.
   std::optional<ActiveRole> active_role_;
-  std::optional<FollowerRole> follower_role_;
-  std::optional<PassOn> pass_on_;
-  // The previous epoch's active, until it is heard again.
-  std::optional<Member> replaced_active_;
-  std::optional<MacAddress> previous_active_mac_;
+  // When the active role began or last had a lease.
+  RunningTime last_lease_time_;
+  std::optional<Forwarding> forwarding_;
+  Health reported_health_ = Health::healthy;
   // The last one passed to the control thread.
   Assignment assignment_;
-  Epoch last_active_epoch_{};
-  bool is_waiting_for_table_ = false;
+  std::vector<Datagram> datagrams_;
+  std::uint64_t reported_set_generation_ = 0;
   Counters counters_;
 };
 

@@ -8,29 +8,24 @@
 
 namespace pomona::failover {
 
-// The active's followers in one epoch: their grants (rule 2), their eviction (rule 3) and their admission (rule 5).
+// The active's followers in one epoch: their eviction and their admission.
 class FollowerSet {
  public:
   explicit FollowerSet(GroupState& state) : state_(state) {}
 
   // Returns the number of standbys that the new view has evicted.
   std::size_t handle_view_change();
-  void handle_grant(Peer& peer, const proto::Heartbeat::Grant& grant);
-  // Makes the changes that need no compare-and-swap.
+  // Makes the changes that need no new view.
   void update_unlisted_followers();
   // Proposes a view without the failed standbys or with the confirmed followers, if there are any.
   void propose_standbys();
 
-  TimePoint get_lease_deadline() const;
   std::vector<Follower> get_followers() const;
+  bool has_lagging_standby() const;
 
  private:
   struct FollowerState : Follower {
-    TimePoint granted_heartbeat_sent_at = TimePoint::min();
-    TimePoint lease_deadline = TimePoint::min();
-    RunningTime granted_at;
-    TimePoint required_at;
-    std::optional<RunningTime> demoted_at;
+    std::optional<RunningTime> demotion_time;
     Duration backoff{};
   };
 
@@ -40,7 +35,8 @@ class FollowerSet {
   std::optional<std::string_view> detect_failure(const FollowerState& follower);
   // Every commit, and so each new source's audio, waits for the slowest standby. That is accepted only if there is no
   // faster one.
-  bool is_slower_than_a_standby(const Peer& peer) const;
+  bool is_slower_than_a_standby(const VoterLink& link) const;
+  bool is_lagging(Member standby) const { return get_progress(standby).lag >= kNoiseLimit / 2; }
   Duration update_lag_timeout();
   bool can_require(const FollowerState& follower);
   FollowerProgress get_progress(Member member) const;

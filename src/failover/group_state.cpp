@@ -7,16 +7,26 @@ GroupState::GroupState(Config initial_config, TimePoint start_time)
       now(start_time),
       // Polls are at most one heartbeat interval apart, unless the thread stalls.
       running_clock(2 * config.timers.heartbeat_interval),
-      tracker(config.timers, start_time) {
+      voter(config.voter_state, config.self.incarnation, start_time),
+      tracker(start_time),
+      lease_duration(config.timers.lease_duration) {
   running_clock.advance_to(now);
-  update_peers();
+  update_links();
 }
 
-void GroupState::update_peers() {
-  std::erase_if(peers, [&](const auto& entry) { return std::ranges::count(config.peers, entry.first) == 0; });
-  for (const RelayId relay : config.peers) {
-    peers.emplace(relay, relay);
+void GroupState::update_links() {
+  std::vector<VoterAddress> addresses = config.voters;
+  addresses.push_back({get_own_id(), {config.control_address}});
+  std::erase_if(links,
+                [&](const auto& entry) { return std::ranges::count(addresses, entry.first, &VoterAddress::id) == 0; });
+  for (const VoterAddress& address : addresses) {
+    links.try_emplace(address.id, address, config.timers.heartbeat_interval, get_running_time()).first->second.address =
+        address;
   }
+}
+
+void GroupState::request_heartbeats() {
+  for (auto& [id, link] : links) link.request_heartbeat();
 }
 
 void GroupState::advance_time(TimePoint time) {
@@ -25,41 +35,65 @@ void GroupState::advance_time(TimePoint time) {
 }
 
 bool GroupState::check_timeout(RunningTime start, Duration timeout) {
-  const Duration remaining = start + timeout - get_running_time();
-  if (remaining <= Duration::zero()) {
-    return true;
+  return check_deadline(now + (start + timeout - get_running_time()));
+}
+
+bool GroupState::check_deadline(TimePoint deadline) {
+  if (deadline > now) next_deadline = std::min(next_deadline, deadline);
+  return deadline <= now;
+}
+
+bool GroupState::is_record_stored() const {
+  const std::optional<RecordTracker::StoredValue>& stored = tracker.get_value();
+  return get_record() && stored && stored->record && stored->record->id == get_record()->id;
+}
+
+const VoterLink* GroupState::find_link(VoterId id) const {
+  const auto entry = links.find(id);
+  return entry != links.end() ? &entry->second : nullptr;
+}
+
+const VoterLink* GroupState::find_link(VoterMember member) const {
+  const VoterLink* link = find_link(member.id);
+  return link != nullptr && link->get_vote().has_vote_of(member.incarnation) ? link : nullptr;
+}
+
+const VoterLink* GroupState::find_link(Member member) const {
+  const VoterLink* link = find_link(to_voter_id(member.relay));
+  return link != nullptr && link->is_known() && link->get_member() == member ? link : nullptr;
+}
+
+bool GroupState::is_reachable(const VoterLink* link) const {
+  return link != nullptr && link->is_known() && link->get_silence(get_running_time()) < silence_timeout;
+}
+
+bool GroupState::is_responsive(const VoterLink* link) const {
+  return is_reachable(link) && link->get_silence(get_running_time()) < config.timers.heartbeat_interval * 3 / 2;
+}
+
+Duration GroupState::get_longest_round_trip() const {
+  Duration longest{};
+  for (const auto& [id, link] : links) {
+    if (is_reachable(&link)) longest = std::max(longest, link.get_round_trip());
   }
-  next_deadline = std::min(next_deadline, now + remaining);
-  return false;
+  return longest;
 }
 
-bool GroupState::is_in_view() const {
-  return tracker.get_view() && (get_view().active == config.self || get_view().has_standby(config.self));
+bool GroupState::was_relay_seen(RelayId relay, TimePoint time) const {
+  return std::ranges::any_of(links, [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    const auto& silences = link.get_vote().relay_silences;
+    const auto silence = silences.find(relay);
+    return id != get_own_id() && id != to_voter_id(relay) && silence != silences.end() &&
+           link.get_request_time() - silence->second > time;
+  });
 }
 
-bool GroupState::verify_epoch_lost() {
-  return is_hint_unrelated && tracker.verify_store(hinted_at + config.timers.repair_delay, now);
-}
-
-const Peer* GroupState::find_peer(Member member) const {
-  const auto entry = peers.find(member.relay);
-  return entry != peers.end() && entry->second.is_known() && entry->second.get_member() == member ? &entry->second
-                                                                                                  : nullptr;
-}
-
-bool GroupState::is_reachable(Member member) const {
-  const Peer* peer = find_peer(member);
-  return peer != nullptr && get_running_time() - peer->get_answer_time() < config.timers.eviction_timeout;
-}
-
-View GroupState::make_successor_view(Member active, EpochCause cause) const {
-  View view = tracker.get_view().value_or(View{});
-  view.epoch = Epoch{to_underlying(std::max(view.epoch, hinted_epoch)) + 1};
-  view.cause = cause;
-  view.active = active;
-  std::erase_if(view.standbys,
-                [&](Member standby) { return starts_empty(cause) || standby == active || !is_reachable(standby); });
-  return view;
+View GroupState::make_successor_view(View previous, Member active, EpochCause cause) const {
+  std::erase_if(previous.standbys, [&](Member standby) {
+    return needs_merge(cause) || standby.relay == active.relay || !is_responsive(find_link(standby));
+  });
+  return {Epoch{to_underlying(previous.epoch) + 1}, previous.sequence + 1, cause, active, std::move(previous.standbys)};
 }
 
 }  // namespace pomona::failover

@@ -3,39 +3,58 @@
 #include <map>
 #include <vector>
 
-#include "failover/config.hpp"
-#include "failover/peer.hpp"
-#include "failover/running_clock.hpp"
-#include "failover/silence_history.hpp"
-#include "failover/view_tracker.hpp"
+#include "failover/lease_estimator.hpp"
+#include "failover/record_tracker.hpp"
+#include "failover/voter.hpp"
+#include "failover/voter_link.hpp"
 
 namespace pomona::failover {
+
+// This relay's exchanges with the engines, or with the gateway.
+struct MediaPath {
+  // Without the relay's own stalls.
+  Duration unanswered_duration{};
+  TimePoint reply_time = TimePoint::min();
+};
 
 // What a relay knows about its group in any role. The coordinator writes the inputs here, and the roles decide on them.
 struct GroupState {
   GroupState(Config initial_config, TimePoint start_time);
 
-  // Makes `peers` match config.peers.
-  void update_peers();
+  // Makes `links` match config.voters.
+  void update_links();
+  void request_heartbeats();
   void advance_time(TimePoint time);
   RunningTime get_running_time() const { return running_clock.get_time(); }
-  // Returns whether `timeout` has elapsed since `start`. If not, schedules a poll for when it will have.
+  // Each returns whether the time has come. If not, it schedules a poll for then.
   bool check_timeout(RunningTime start, Duration timeout);
+  bool check_deadline(TimePoint deadline);
 
-  // Requires a known view.
-  const View& get_view() const { return *tracker.get_view(); }
-  bool is_in_view() const;
-  // The network knows a higher epoch than the view.
-  bool is_superseded() const { return tracker.get_view() && hinted_epoch > get_view().epoch; }
-  // Returns true if a superseded view may continue above the hinted epoch: the hint is unrelated, and the store still
-  // shows the view after any live group with that epoch has had time to repair it.
-  bool verify_epoch_lost();
+  VoterId get_own_id() const { return to_voter_id(config.self.relay); }
+  const std::optional<Record>& get_record() const { return voter.get_record(); }
+  bool is_store_reachable() const { return tracker.is_store_reachable(get_running_time()); }
+  // False in a new process until the store has had time to answer.
+  bool has_lost_store() const { return !is_store_reachable() && get_running_time() >= RunningTime(kMaxLeaseDuration); }
+  // The store's last answer was the known record.
+  bool is_record_stored() const;
+  bool is_other_version_running() const { return now < other_version_time + kAbsenceTimeout; }
+  bool is_in_view() const { return view && (view->active == config.self || view->has_standby(config.self)); }
 
-  // Returns null unless `member` is the current incarnation of a peer.
-  const Peer* find_peer(Member member) const;
-  bool is_reachable(Member member) const;
-  // Returns a view of the next epoch, with `active` and the other standbys that are reachable.
-  View make_successor_view(Member active, EpochCause cause) const;
+  // Return null unless the configuration has that voter, and the given incarnation is the one that answers. A voter
+  // may also have inherited the vote of that incarnation.
+  const VoterLink* find_link(VoterId id) const;
+  const VoterLink* find_link(VoterMember member) const;
+  const VoterLink* find_link(Member member) const;
+  // `link` may be null. It has answered within silence_timeout.
+  bool is_reachable(const VoterLink* link) const;
+  // Stricter: not even two requests are unanswered.
+  bool is_responsive(const VoterLink* link) const;
+  // Of the reachable voters.
+  Duration get_longest_round_trip() const;
+  // Returns whether any other voter has received a request from `relay` after `time`.
+  bool was_relay_seen(RelayId relay, TimePoint time) const;
+  // Returns a view of the epoch after that of `previous`, with `active` and the other standbys that are responsive.
+  View make_successor_view(View previous, Member active, EpochCause cause) const;
 
   template <typename... Arguments>
   void add_notice(Notice::Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -45,14 +64,32 @@ struct GroupState {
   Config config;
   TimePoint now;
   RunningClock running_clock;
-  std::map<RelayId, Peer> peers;
-  ViewTracker tracker;
-  SilenceHistory silence_history;
+  // This relay's own. It also holds the newest known record.
+  Voter voter;
+  // To all voters, including `voter`.
+  std::map<VoterId, VoterLink> links;
+  RecordTracker tracker;
+  // This relay's last challenge that had the voters which it needs, and when it first had them.
+  std::pair<RecordId, TimePoint> challenge_start;
+  // The newest that is known to have been chosen.
+  std::optional<View> view;
+  // The active's change of `view`. While it is set, either of the two may be the chosen one.
+  std::optional<View> proposal;
+  LeaseEstimator lease_estimator{config.timers};
+  // The longest that this relay or a reachable one asks for, without the round trip.
+  Duration lease_duration;
+  // A voter that is silent for this long is unreachable. It follows the lease, up to kMaxLeaseExtension.
+  Duration silence_timeout = lease_duration;
+  // When a relay of another protocol version last sent a heartbeat.
+  TimePoint other_version_time = TimePoint::min();
+  // The highest epoch that engines or announcements have named.
   Epoch hinted_epoch{};
-  TimePoint hinted_at;
-  // The hinted epoch is proven not to descend from the view, so the table is current although its epoch is lower.
-  bool is_hint_unrelated = false;
+  // The latest epoch in which the control thread was told to be active.
+  Epoch last_active_epoch{};
   Health health = Health::healthy;
+  std::array<MediaPath, kMediaPathCount> media_paths;
+  // When each path began to look silent.
+  std::array<std::optional<TimePoint>, kMediaPathCount> media_silence_times;
   bool is_leaving = false;
   // Empty until the control thread has handled the newest assignment, so that no decision rests on an older one.
   Progress progress;

@@ -3,79 +3,183 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 
+#include "failover/config.hpp"
+#include "failover/proto_conversion.hpp"
+
 namespace pomona::failover {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 1;
+constexpr std::uint32_t kProtocolVersion = 2;
 constexpr std::size_t kTagSize = 8;
-constexpr GroupTime kMaxGroupTime = std::chrono::years(100);
+// Sums and differences of such times do not overflow.
+constexpr Duration kMaxTime = std::chrono::years(100);
 
-Result<> validate_heartbeat(const proto::Heartbeat& heartbeat) {
-  struct Field {
-    std::string_view name;
-    std::int64_t value;
-    std::int64_t minimum;
-    std::int64_t maximum;
-  };
-  for (const Field& field : std::initializer_list<Field>{
-           {"version", heartbeat.version(), kProtocolVersion, kProtocolVersion},
-           {"sender_relay", heartbeat.sender_relay(), 0, UINT8_MAX},
-           {"health", heartbeat.health(), proto::Heartbeat::Health_MIN, proto::Heartbeat::Health_MAX},
-           {"media_mac size", std::ssize(heartbeat.media_mac()), sizeof(MacAddress), sizeof(MacAddress)},
-           {"lease_duration_ns", heartbeat.active_state().lease_duration_ns(), 0, kMaxGrantDuration.count()},
-           {"group_time_us", heartbeat.active_state().group_time_us(), 0, kMaxGroupTime.count()},
-           {"grant.duration_ns", heartbeat.grant().duration_ns(), 0, kMaxGrantDuration.count()},
-       }) {
-    if (field.value < field.minimum || field.value > field.maximum) {
-      return make_error("heartbeat {} is {}, expected {} to {}", field.name, field.value, field.minimum, field.maximum);
-    }
-  }
-  if (heartbeat.sender_incarnation() == 0) {
-    return make_error("heartbeat sender_incarnation is 0");
-  }
-  return {};
+void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& message) {
+  message.set_incarnation(to_underlying(state.incarnation));
+  if (state.view) *message.mutable_view() = to_proto(*state.view);
+  message.set_health(to_underlying(state.health));
+  message.set_is_leaving(state.is_leaving);
+  message.set_reaches_store(state.reaches_store);
+  message.set_media_mac(state.media_mac.data(), state.media_mac.size());
+  message.set_lease_duration_ns(state.lease_duration.count());
+  message.set_group_time_us(state.group_time.count());
+  message.set_switchover_id(state.switchover_id);
+  for (const VoterId voter : state.configured_voters) message.add_configured_voters(to_underlying(voter));
+  for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
 }
+
+void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
+  proto::Heartbeat::Request& message = *heartbeat.mutable_request();
+  if (request.ballot) *message.mutable_ballot() = to_proto(*request.ballot);
+  if (request.view) *message.mutable_view() = to_proto(*request.view);
+  message.set_grant_duration_ns(request.grant_duration.count());
+  message.set_lost_incarnation(to_underlying(request.lost_incarnation));
+  message.set_new_incarnation(to_underlying(request.new_incarnation));
+}
+
+void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
+  proto::Heartbeat::Reply& message = *heartbeat.mutable_reply();
+  message.set_incarnation(to_underlying(reply.incarnation));
+  *message.mutable_promised() = to_proto(reply.promised);
+  *message.mutable_accepted() = to_proto(reply.accepted);
+  if (reply.view) *message.mutable_view() = to_proto(*reply.view);
+  message.set_grant_duration_ns(reply.grant_duration.count());
+  message.set_remaining_grant_duration_ns(reply.remaining_grant_duration.count());
+  message.set_waived_generation(reply.waived_generation);
+  message.set_inherited_incarnation(to_underlying(reply.inherited_incarnation));
+  for (const auto& [relay, duration] : reply.relay_silences) {
+    proto::Heartbeat::Reply::RelaySilence& silence = *message.add_relay_silences();
+    silence.set_relay(to_underlying(relay));
+    silence.set_duration_ns(duration.count());
+  }
+}
+
+class HeartbeatReader : public ProtoReader {
+ public:
+  Heartbeat read_heartbeat(const proto::Heartbeat& message) {
+    read_integer("version", message.version(), kProtocolVersion, kProtocolVersion);
+    Heartbeat heartbeat{.group = static_cast<GroupId>(read_integer("group", message.group(), 0, UINT16_MAX)),
+                        .sender = read_voter_id("sender", message.sender()),
+                        .destination = read_voter_id("destination", message.destination()),
+                        .requester = Incarnation{message.requester()},
+                        .timestamp = read_time("timestamp", message.timestamp()),
+                        .echo = read_time("echo", message.echo()),
+                        .record_id = {message.record_generation(), Incarnation{message.record_author()}}};
+    if (message.has_record()) heartbeat.record = read_record(message.record());
+    if (message.has_relay() || !message.has_reply()) read_relay_id("sender", message.sender());
+    if (message.has_relay()) heartbeat.relay = read_relay_state(message.relay());
+    if (message.has_reply()) {
+      heartbeat.body = read_reply(message.reply());
+    } else {
+      heartbeat.body = read_request(message.request());
+    }
+    return heartbeat;
+  }
+
+ private:
+  Duration read_duration(std::string_view name, std::int64_t value, Duration maximum = kMaxLeaseDuration) {
+    return Duration(read_integer(name, value, 0, maximum.count()));
+  }
+
+  TimePoint read_time(std::string_view name, std::int64_t value) {
+    return TimePoint(Duration(read_integer(name, value, -kMaxTime.count(), kMaxTime.count())));
+  }
+
+  RelayState read_relay_state(const proto::Heartbeat::RelayState& message) {
+    RelayState state{
+        .incarnation = Incarnation{message.incarnation()},
+        .health = static_cast<Health>(read_integer("health", message.health(), 0, to_underlying(Health::healthy))),
+        .is_leaving = message.is_leaving(),
+        .reaches_store = message.reaches_store(),
+        .lease_duration = read_duration("lease_duration_ns", message.lease_duration_ns()),
+        .group_time = GroupTime(read_integer("group_time_us", message.group_time_us(), 0, kMaxTime / 1us)),
+        .switchover_id = message.switchover_id()};
+    if (message.has_view()) state.view = read_view(message.view());
+    read_integer("media_mac size", std::ssize(message.media_mac()), sizeof(MacAddress), sizeof(MacAddress));
+    message.media_mac().copy(reinterpret_cast<char*>(state.media_mac.data()), state.media_mac.size());
+    for (const std::uint32_t id : message.configured_voters()) {
+      state.configured_voters.push_back(read_voter_id("configured_voters", id));
+    }
+    state.media_reply_ages.fill(kAbsenceTimeout);
+    for (int index = 0; index < std::min<int>(message.media_reply_ages_ns_size(), kMediaPathCount); ++index) {
+      state.media_reply_ages.at(index) =
+          read_duration("media_reply_ages_ns", message.media_reply_ages_ns(index), kMaxTime);
+    }
+    return state;
+  }
+
+  VoteRequest read_request(const proto::Heartbeat::Request& message) {
+    VoteRequest request{.grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns()),
+                        .lost_incarnation = Incarnation{message.lost_incarnation()},
+                        .new_incarnation = Incarnation{message.new_incarnation()}};
+    if (message.has_ballot()) request.ballot = read_ballot(message.ballot());
+    if (message.has_view()) request.view = read_view(message.view());
+    return request;
+  }
+
+  VoteReply read_reply(const proto::Heartbeat::Reply& message) {
+    VoteReply reply{
+        .incarnation = Incarnation{message.incarnation()},
+        .promised = read_ballot(message.promised()),
+        .accepted = read_ballot(message.accepted()),
+        .grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns()),
+        .remaining_grant_duration = read_duration("remaining_grant_duration_ns", message.remaining_grant_duration_ns()),
+        .waived_generation = message.waived_generation(),
+        .inherited_incarnation = Incarnation{message.inherited_incarnation()}};
+    if (message.has_view()) reply.view = read_view(message.view());
+    for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {
+      reply.relay_silences[read_relay_id("relay_silences", silence.relay())] =
+          read_duration("relay_silences", silence.duration_ns(), kMaxTime);
+    }
+    return reply;
+  }
+};
 
 }  // namespace
 
-proto::Heartbeat make_heartbeat_header(const Config& config) {
-  proto::Heartbeat heartbeat;
-  heartbeat.set_group(to_underlying(config.group));
-  heartbeat.set_sender_relay(to_underlying(config.self.relay));
-  heartbeat.set_sender_incarnation(to_underlying(config.self.incarnation));
-  heartbeat.set_media_mac(config.media_mac.data(), config.media_mac.size());
-  return heartbeat;
+std::string HeartbeatCodec::encode_heartbeat(const Heartbeat& heartbeat) const {
+  proto::Heartbeat message;
+  message.set_version(kProtocolVersion);
+  message.set_group(to_underlying(heartbeat.group));
+  message.set_sender(to_underlying(heartbeat.sender));
+  message.set_destination(to_underlying(heartbeat.destination));
+  message.set_requester(to_underlying(heartbeat.requester));
+  message.set_timestamp(heartbeat.timestamp.time_since_epoch().count());
+  message.set_echo(heartbeat.echo.time_since_epoch().count());
+  message.set_record_generation(heartbeat.record_id.generation);
+  message.set_record_author(to_underlying(heartbeat.record_id.author));
+  if (heartbeat.record) *message.mutable_record() = to_proto(*heartbeat.record);
+  if (heartbeat.relay) write_relay_state(*heartbeat.relay, *message.mutable_relay());
+  std::visit([&](const auto& body) { write_body(body, message); }, heartbeat.body);
+  return append_tag(message.SerializeAsString());
 }
 
-std::string HeartbeatCodec::encode_keepalive(const Config& config, RelayId destination, TimePoint now) const {
-  proto::Heartbeat keepalive = make_heartbeat_header(config);
-  keepalive.set_destination_relay(to_underlying(destination));
-  keepalive.set_keepalive_timestamp(to_timestamp(now));
-  return encode_heartbeat(std::move(keepalive));
-}
-
-std::string HeartbeatCodec::encode_heartbeat(proto::Heartbeat heartbeat) const {
-  heartbeat.set_version(kProtocolVersion);
-  std::string datagram = heartbeat.SerializeAsString();
+std::string HeartbeatCodec::append_tag(std::string body) const {
   std::array<std::uint8_t, kTagSize> tag{};
-  boost::endian::store_little_u64(tag.data(), hash_.compute_tag(to_bytes(datagram)));
-  datagram += to_string_view(tag);
-  return datagram;
+  boost::endian::store_little_u64(tag.data(), authenticator_.compute_tag(to_bytes(body)));
+  body += to_string_view(tag);
+  return body;
 }
 
-Result<proto::Heartbeat> HeartbeatCodec::decode_heartbeat(Bytes datagram) const {
+bool HeartbeatCodec::has_valid_tag(Bytes datagram) const {
+  return datagram.size() >= kTagSize &&
+         authenticator_.verify_tag(datagram.first(datagram.size() - kTagSize),
+                                   boost::endian::load_little_u64(datagram.last(kTagSize).data()));
+}
+
+Result<Heartbeat> HeartbeatCodec::decode_heartbeat(Bytes datagram) const {
   if (datagram.size() < kTagSize || datagram.size() > kMaxHeartbeatSize) {
     return make_error("heartbeat has {} bytes, expected {} to {}", datagram.size(), kTagSize, kMaxHeartbeatSize);
   }
-  const Bytes body = datagram.first(datagram.size() - kTagSize);
-  if (boost::endian::load_little_u64(datagram.last(kTagSize).data()) != hash_.compute_tag(body)) {
-    return make_error("heartbeat tag does not match the cluster secret");
+  if (!has_valid_tag(datagram)) return make_error("heartbeat tag does not match the cluster secret");
+  proto::Heartbeat message;
+  if (!message.ParseFromArray(datagram.data(), static_cast<int>(datagram.size() - kTagSize))) {
+    return make_error("heartbeat is not a protobuf message");
   }
-  proto::Heartbeat heartbeat;
-  if (!heartbeat.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-    return make_error("heartbeat of {} bytes is not a protobuf message", datagram.size());
-  }
-  return validate_heartbeat(heartbeat).map([&] { return std::move(heartbeat); });
+  HeartbeatReader reader;
+  Heartbeat heartbeat = reader.read_heartbeat(message);
+  if (const Result<> result = reader.get_result(); !result) return make_error("heartbeat {}", result.error());
+  return heartbeat;
 }
 
 }  // namespace pomona::failover

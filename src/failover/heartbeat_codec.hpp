@@ -2,34 +2,27 @@
 
 #include <string>
 
-#include "common/keyed_hash.hpp"
-#include "failover/config.hpp"
-#include "proto/heartbeat.pb.h"
+#include "common/cluster_secret.hpp"
+#include "failover/heartbeat.hpp"
 
 namespace pomona::failover {
 
-inline constexpr std::size_t kMaxHeartbeatSize = 1400;
+inline constexpr std::size_t kMaxHeartbeatSize = 1472;
 
-// Returns a heartbeat with the fields that identify its sender.
-proto::Heartbeat make_heartbeat_header(const Config& config);
-
-// Converts between heartbeats and authenticated datagrams. Replays are detected later, by Peer.
+// Converts between heartbeats and authenticated datagrams. Replays are detected later, by their echoes.
 class HeartbeatCodec {
  public:
-  explicit HeartbeatCodec(std::string_view cluster_secret) : hash_(cluster_secret, "heartbeat") {}
+  explicit HeartbeatCodec(const ClusterSecret& cluster_secret) : authenticator_(cluster_secret, "heartbeat") {}
 
-  // Sets the protocol version.
-  std::string encode_heartbeat(proto::Heartbeat heartbeat) const;
-  // Returns a datagram that tells `destination` that the process `config.self` was running at `now`.
-  std::string encode_keepalive(const Config& config, RelayId destination, TimePoint now) const;
+  std::string encode_heartbeat(const Heartbeat& heartbeat) const;
+  // Returns the serialized message `body`, followed by its tag.
+  std::string append_tag(std::string body) const;
+  bool has_valid_tag(Bytes datagram) const;
   // Checks the tag before parsing, then the version and the range of each field.
-  Result<proto::Heartbeat> decode_heartbeat(Bytes datagram) const;
+  Result<Heartbeat> decode_heartbeat(Bytes datagram) const;
 
  private:
-  KeyedHash hash_;
+  Authenticator authenticator_;
 };
-
-inline std::int64_t to_timestamp(TimePoint time) { return time.time_since_epoch().count(); }
-inline TimePoint from_timestamp(std::int64_t timestamp) { return TimePoint(std::chrono::nanoseconds(timestamp)); }
 
 }  // namespace pomona::failover

@@ -14,29 +14,25 @@ using RunningTime = std::chrono::time_point<RunningClock, Duration>;
 // thread's own stall. It is never faster than local time, so such a timeout has also elapsed in local time.
 class RunningClock {
  public:
-  struct Stall {
-    RunningTime end_time;
-    Duration duration{};
-  };
-
   // An interval between two calls of advance_to counts as `stall_threshold` at most.
   explicit RunningClock(Duration stall_threshold) : stall_threshold_(stall_threshold) {}
 
   void advance_to(TimePoint now) {
     const Duration interval = now - previous_.value_or(now);
     time_ += std::clamp(interval, Duration::zero(), stall_threshold_);
-    if (interval > stall_threshold_) last_stall_ = {time_, interval};
+    if (interval > stall_threshold_) last_stall_time_ = time_;
     previous_ = std::max(now, previous_.value_or(now));
   }
 
   RunningTime get_time() const { return time_; }
-  Stall get_last_stall() const { return last_stall_; }
+  // When the last longer interval ended.
+  RunningTime get_last_stall_time() const { return last_stall_time_; }
 
  private:
   Duration stall_threshold_;
   std::optional<TimePoint> previous_;
   RunningTime time_;
-  Stall last_stall_;
+  RunningTime last_stall_time_;
 };
 
 }  // namespace pomona::failover

@@ -1,11 +1,20 @@
 #include "failover/status.hpp"
 
-#include <array>
-
 namespace pomona::failover {
 
 std::string_view to_string(Health health) {
-  return std::array{"stalled", "no_media", "healthy"}.at(to_underlying(health));
+  return std::array{"stalled", "no_media", "partial_media", "lossy_control", "healthy"}.at(to_underlying(health));
+}
+
+std::string_view to_string(VoterStage stage) {
+  return std::array{"unreachable", "joining", "voting"}.at(to_underlying(stage));
+}
+
+std::array<std::pair<std::string_view, bool>, 4> QuorumStatus::list_survived_failures() const {
+  return {{{"active", survives_active},
+           {"active_and_etcd", survives_active_and_store},
+           {"any_host", survives_any_host},
+           {"control_network", survives_control_network}}};
 }
 
 }  // namespace pomona::failover

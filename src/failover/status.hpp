@@ -1,6 +1,7 @@
 // What the coordinator reports to operators.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -12,20 +13,53 @@ namespace pomona::failover {
 
 // Ordered: a greater value is healthier.
 enum class Health : std::uint8_t {
-  stalled,   // a worker or the control thread makes no progress
-  no_media,  // the media link is down, or no engine answers probes
+  stalled,        // a worker or the control thread makes no progress
+  no_media,       // the media link is down
+  partial_media,  // the media link is up, but the gateway or all engines are silent
+  lossy_control,  // the control network loses requests to every other voter
   healthy,
 };
 
 std::string_view to_string(Health health);
 
 struct PeerStatus {
-  // The incarnation is 0 if the peer has never been heard.
+  // The incarnation is 0 if the peer has never answered.
   Member member;
   // Heartbeats pass in both directions.
   bool is_reachable = false;
   Health health = Health::healthy;
   Duration round_trip{};
+};
+
+enum class VoterStage : std::uint8_t {
+  unreachable,
+  joining,  // it answers, but the current set does not name its incarnation
+  voting,
+};
+
+std::string_view to_string(VoterStage stage);
+
+struct VoterStatus {
+  std::string name;
+  VoterStage stage = VoterStage::unreachable;
+  bool is_control_reachable = false;
+  bool is_media_reachable = false;
+  Duration round_trip{};
+};
+
+// As this relay sees it. A failure is survived if some relay holds a lease afterwards.
+struct QuorumStatus {
+  std::vector<VoterStatus> voters;
+  bool has_quorum = false;
+  // At the same time, and without the help of etcd.
+  std::size_t tolerated_voter_failure_count = 0;
+  bool survives_active = false;
+  bool survives_active_and_store = false;
+  bool survives_any_host = false;
+  bool survives_control_network = false;
+
+  // Returns the last four fields, with the names that operators see.
+  std::array<std::pair<std::string_view, bool>, 4> list_survived_failures() const;
 };
 
 // Totals since this process started.
@@ -41,13 +75,16 @@ struct Status {
   std::optional<View> view;
   Health health = Health::healthy;
   bool has_lease = false;
+  // With its adaptation to stalls, and without the round trip.
+  Duration lease_duration{};
   bool is_store_reachable = false;
-  // Why the stored value cannot be decoded; otherwise empty.
+  // Why the stored value cannot be used; otherwise empty.
   std::string store_error;
-  // No member of the view is reachable. The group waits for one, or for Coordinator::recover_group.
-  bool is_waiting_for_table = false;
+  // Too few voters answer to elect an active. The group waits for them, or for Coordinator::recover_group.
+  bool is_waiting_for_voters = false;
   bool is_switchover_in_progress = false;
   std::vector<PeerStatus> peers;
+  QuorumStatus quorum;
   Counters counters;
 };
 

@@ -12,12 +12,13 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::size_t kMaxViewSize = 768;
 // Tools that read JSON numbers as doubles represent integers up to this value exactly.
 constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 53;
 // Indexed by EpochCause.
 constexpr auto kCauseNames =
-    std::to_array<std::string_view>({"unknown", "bootstrap", "table_lost", "operator_recovery", "active_silent",
-                                     "active_without_lease", "active_unhealthy", "switchover", "epoch_repair"});
+    std::to_array<std::string_view>({"unknown", "bootstrap", "recovery", "operator_recovery", "active_silent",
+                                     "active_without_lease", "active_unhealthy", "switchover"});
 
 // Returns null unless `object` is an object that has `key`.
 json::value get_field(const json::value& object, std::string_view key) {
@@ -36,8 +37,6 @@ Result<std::uint64_t> decode_integer(const json::value& object, std::string_view
   return number;
 }
 
-std::string encode_incarnation(Incarnation incarnation) { return fmt::format("{:016x}", to_underlying(incarnation)); }
-
 Result<Incarnation> decode_incarnation(const json::value& object, std::string_view key) {
   const json::value field = get_field(object, key);
   const std::string_view digits = field.is_string() ? std::string_view(field.get_string()) : "";
@@ -47,10 +46,6 @@ Result<Incarnation> decode_incarnation(const json::value& object, std::string_vi
     return make_error("{} is {}, expected a nonzero 64-bit hexadecimal string", key, json::serialize(field));
   }
   return Incarnation{incarnation};
-}
-
-json::object encode_member(Member member) {
-  return {{"relay", to_underlying(member.relay)}, {"incarnation", encode_incarnation(member.incarnation)}};
 }
 
 Result<Member> decode_member(const json::value& object) {
@@ -95,12 +90,8 @@ EpochCause decode_cause(const json::value& field) {
 
 std::string_view to_string(EpochCause cause) { return kCauseNames.at(to_underlying(cause)); }
 
-bool starts_empty(EpochCause cause) {
-  return cause == EpochCause::bootstrap || cause == EpochCause::table_lost || cause == EpochCause::operator_recovery;
-}
-
-bool View::is_unrelated_to(const View& other) const {
-  return origin != other.origin && origin != Incarnation{} && other.origin != Incarnation{};
+bool needs_merge(EpochCause cause) {
+  return cause == EpochCause::bootstrap || cause == EpochCause::recovery || cause == EpochCause::operator_recovery;
 }
 
 bool View::has_standby(Member member) const { return std::ranges::count(standbys, member) != 0; }
@@ -111,21 +102,7 @@ std::vector<Member> View::get_members() const {
   return members;
 }
 
-std::string encode_view(const View& view) {
-  json::array standbys;
-  for (const Member standby : view.standbys) {
-    standbys.push_back(encode_member(standby));
-  }
-  json::object object{
-      {"version", kFormatVersion},      {"epoch", to_underlying(view.epoch)},   {"sequence", view.sequence},
-      {"cause", to_string(view.cause)}, {"active", encode_member(view.active)}, {"standbys", standbys}};
-  if (view.origin != Incarnation{}) {
-    object["origin"] = encode_incarnation(view.origin);
-  }
-  return json::serialize(object);
-}
-
-Result<View> decode_view(std::string_view text) {
+Result<View> decode_version_1_view(std::string_view text) {
   if (text.size() > kMaxViewSize) {
     return make_error("view has {} bytes, the limit is {}", text.size(), kMaxViewSize);
   }
@@ -142,14 +119,9 @@ Result<View> decode_view(std::string_view text) {
       return tl::make_unexpected(field->error());
     }
   }
-  const auto origin = get_field(object, "origin").is_null() ? Incarnation{} : decode_incarnation(object, "origin");
-  if (!origin) {
-    return tl::make_unexpected(origin.error());
-  }
-  return decode_members(object, {.epoch = static_cast<Epoch>(*epoch),
-                                 .sequence = *sequence,
-                                 .cause = decode_cause(get_field(object, "cause")),
-                                 .origin = *origin});
+  return decode_members(
+      object,
+      {.epoch = static_cast<Epoch>(*epoch), .sequence = *sequence, .cause = decode_cause(get_field(object, "cause"))});
 }
 
 }  // namespace pomona::failover

@@ -1,4 +1,4 @@
-// The group's record in the view store, and its JSON encoding (docs/failover.md).
+// The value of a group's register: which relays are its active and its standbys (docs/failover.md).
 #pragma once
 
 #include <compare>
@@ -13,7 +13,6 @@
 namespace pomona::failover {
 
 inline constexpr std::size_t kMaxRelayCount = 5;
-inline constexpr std::size_t kMaxViewSize = 768;
 
 // One process run of one relay.
 struct Member {
@@ -23,43 +22,37 @@ struct Member {
   auto operator<=>(const Member&) const = default;
 };
 
-// Why an epoch began.
+// Why an epoch began. Heartbeats carry these values, so add new ones at the end.
 enum class EpochCause : std::uint8_t {
   unknown,               // written by a later release
-  bootstrap,             // the view store held no view
-  table_lost,            // every member of the previous view had restarted
-  operator_recovery,     // an operator declared the table lost
-  active_silent,         // a standby's grant expired
-  active_without_lease,  // the active was heard, but stayed without a lease
+  bootstrap,             // the group had no view
+  recovery,              // the previous view did not list the new active, or was lost
+  operator_recovery,     // an operator declared the previous voters ended
+  active_silent,         // the previous active's grants expired
+  active_without_lease,  // the active stepped down for lack of a lease, and was elected again
   active_unhealthy,      // the active handed over to a healthier standby
   switchover,            // planned
-  epoch_repair,          // the network knew a higher epoch than the view store
 };
 
 std::string_view to_string(EpochCause cause);
-// True if an epoch with this `cause` begins with an empty table.
-bool starts_empty(EpochCause cause);
+// True if the active of an epoch with this `cause` may have a stale or empty table.
+bool needs_merge(EpochCause cause);
 
 struct View {
   Epoch epoch{};
-  // Increases with every change, so that no two views are equal and a compare-and-swap can compare values.
+  // Increases with every change.
   std::uint64_t sequence = 0;
   EpochCause cause = EpochCause::unknown;
   Member active;
   std::vector<Member> standbys;
-  // The active of the first view from which this one descends, or 0 if a writer did not keep it.
-  Incarnation origin{};
 
-  // True if the two are known to have no common ancestor, so that their epochs do not say which is later.
-  bool is_unrelated_to(const View& other) const;
   bool has_standby(Member member) const;
   // The standbys and the active.
   std::vector<Member> get_members() const;
   bool operator==(const View&) const = default;
 };
 
-std::string encode_view(const View& view);
-// Ignores unknown keys. Refuses another format version and a `text` longer than kMaxViewSize.
-Result<View> decode_view(std::string_view text);
+// Decodes the JSON that releases without voters keep in etcd. Ignores unknown keys.
+Result<View> decode_version_1_view(std::string_view text);
 
 }  // namespace pomona::failover

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "port/interface.hpp"
+#include "port/tc_filter.hpp"
 
 namespace pomona::guard {
 namespace {
@@ -14,28 +15,9 @@ namespace {
 using port::check_system_call;
 using port::Descriptor;
 
-// Identifies the guard's filter on one interface.
-struct FilterLocation {
-  explicit FilterLocation(int interface_index) {
-    // libbpf requires zeroed padding too.
-    std::memset(&hook, 0, sizeof(hook));
-    std::memset(&options, 0, sizeof(options));
-    hook.sz = sizeof(hook);
-    hook.ifindex = interface_index;
-    hook.attach_point = BPF_TC_INGRESS;
-    options.sz = sizeof(options);
-    options.handle = 0x504f4d;
-    options.priority = 1;
-  }
-
-  bpf_tc_hook hook;
-  bpf_tc_opts options;
-};
-
-// Returns the program identifier of the guard's filter on the interface.
-std::optional<std::uint32_t> find_filter(int interface_index) {
-  auto [hook, options] = FilterLocation(interface_index);
-  return bpf_tc_query(&hook, &options) == 0 ? std::optional(options.prog_id) : std::nullopt;
+port::TcFilter get_filter(int interface_index) {
+  constexpr std::uint32_t kHandle = 0x504f4d;
+  return {interface_index, port::TcFilter::Direction::ingress, kHandle};
 }
 
 std::optional<Descriptor> find_map(std::uint32_t program_id, std::string_view name) {
@@ -83,7 +65,7 @@ KernelGuard::KernelGuard(GuardConfig config)
 bool KernelGuard::adopt_group_states(const std::vector<std::string>& interface_names) {
   bpf_map* group_states = skeleton_->maps.group_states_v1;
   for (const std::string& name : interface_names) {
-    const auto program_id = find_filter(port::find_interface(name).index);
+    const auto program_id = get_filter(port::find_interface(name).index).find_program_id();
     const auto map = program_id ? find_map(*program_id, bpf_map__name(group_states)) : std::nullopt;
     if (!map) continue;
     check_system_call(bpf_map__reuse_fd(group_states, map->get()), "reuse the installed filter's state");
@@ -117,18 +99,15 @@ void KernelGuard::load_program(const std::vector<std::string>& interface_names) 
 
 void KernelGuard::install_filter(const std::string& interface_name) {
   const std::string operation = fmt::format("install the filter on interface {:?}", interface_name);
-  auto [hook, options] = FilterLocation(port::find_interface(interface_name).index);
-  if (const int result = bpf_tc_hook_create(&hook); result != -EEXIST) check_system_call(result, operation);
-  options.prog_fd = bpf_program__fd(skeleton_->progs.filter_frame);
-  options.flags = BPF_TC_F_REPLACE;
-  check_system_call(bpf_tc_attach(&hook, &options), operation);
+  get_filter(port::find_interface(interface_name).index)
+      .install_program(bpf_program__fd(skeleton_->progs.filter_frame), operation);
   spdlog::info("event=guard_filter_installed interface={:?}", interface_name);
 }
 
 void KernelGuard::restore_filters() {
   for (const std::string& name : config_.interfaces) {
     const int index = if_nametoindex(name.c_str());
-    if (index != 0 && !find_filter(index)) install_filter(name);
+    if (index != 0 && !get_filter(index).find_program_id()) install_filter(name);
   }
 }
 
@@ -149,10 +128,10 @@ EpochTable KernelGuard::get_epochs() const {
 
 void remove_filters(const GuardConfig& config) {
   for (const std::string& name : config.interfaces) {
-    auto [hook, options] = FilterLocation(if_nametoindex(name.c_str()));
-    if (hook.ifindex == 0 || !find_filter(hook.ifindex)) continue;
+    const port::TcFilter filter = get_filter(if_nametoindex(name.c_str()));
+    if (filter.interface_index == 0 || !filter.find_program_id()) continue;
     const std::string operation = fmt::format("remove the filter from interface {:?}", name);
-    check_system_call(bpf_tc_detach(&hook, &options), operation);
+    filter.remove_program(operation);
     spdlog::info("event=guard_filter_removed interface={:?}", name);
   }
 }

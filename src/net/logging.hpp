@@ -16,7 +16,7 @@ Result<spdlog::level::level_enum> parse_log_level(std::string_view text);
 
 // While it exists, the default logger writes "time=... level=... MESSAGE" lines to standard error from a background
 // thread. If standard error blocks, the oldest queued lines are dropped; a thread that logs never waits for it.
-// It also makes the process ignore SIGPIPE.
+// The destructor waits for it for about 300 ms at most. It also makes the process ignore SIGPIPE.
 class LoggingScope {
  public:
   explicit LoggingScope(spdlog::level::level_enum level = spdlog::level::info);

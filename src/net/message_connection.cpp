@@ -16,7 +16,7 @@ constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
 constexpr std::size_t kInitialReadSize = 4 << 10;
 constexpr std::size_t kChunkSize = 128 << 10;
 
-constexpr Duration kConnectTimeout = 375ms;
+constexpr Duration kConnectTimeout = 250ms;
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kKeepaliveInterval = 250ms;
 constexpr Duration kSilenceTimeout = 1s;
@@ -69,10 +69,10 @@ void MessageConnection::close(std::string_view reason) {
 
 void MessageConnection::handle_tick() {
   const Duration silence = ++silent_tick_count_ * kTickInterval;
-  if (!is_connected_ && silence >= kConnectTimeout) return close("connect timeout");
+  if (!is_connected_ && silence >= kConnectTimeout) return close(kConnectTimeoutReason);
   if (!is_authenticated_ && silence >= kHandshakeTimeout) return close("handshake timeout");
   if (!is_authenticated_) return;
-  if (silence > kSilenceTimeout) return close("keepalive timeout");
+  if (silence > kSilenceTimeout) return close(kKeepaliveTimeoutReason);
   if (++idle_tick_count_ * kTickInterval >= kKeepaliveInterval && get_queued_size() == 0) {
     queue_length(kKeepaliveLength);
     write_queue();

@@ -14,6 +14,7 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
  public:
   // Timeouts count ticks, so that time during which this process was stalled does not count against the peer.
   static constexpr Duration kTickInterval = 125ms;
+  static constexpr std::string_view kConnectTimeoutReason = "connect timeout";
 
   class Observer {
    public:
@@ -44,6 +45,7 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   Endpoint get_remote() const { return remote_; }
   std::optional<DialerId> get_dialer() const { return dialer_; }
   bool is_authenticated() const { return is_authenticated_; }
+  const std::string& get_secret_value() const { return session_.get_secret_value(); }
   std::size_t get_queued_size() const { return queued_size_ + ciphertext_.size(); }
 
  private:

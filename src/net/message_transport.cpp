@@ -32,6 +32,7 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
         accept_retry_timer_(loop, [this] { accept_connection(); }),
         tick_timer_(loop, [this] {
           for (const auto& [id, connection] : ConnectionMap(connections_)) connection->handle_tick();
+          apply_secret_rotation();
         }) {
     tick_timer_.schedule_every(MessageConnection::kTickInterval);
   }
@@ -117,6 +118,18 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
     });
   }
 
+  // A dialer reconnects as soon as the signing value changes, so when a value is withdrawn, no member still uses it.
+  void apply_secret_rotation() {
+    const std::vector<std::string> values = options_.secret.get_values();
+    for (const auto& [id, connection] : ConnectionMap(connections_)) {
+      const auto dialer = connection->get_dialer();
+      const auto value = std::ranges::find(values, connection->get_secret_value());
+      if (!connection->is_authenticated() || (dialer ? value == values.begin() : value != values.end())) continue;
+      connection->close("the cluster secret was rotated");
+      if (dialer) dialers_.at(*dialer).retry_timer->schedule_at(Clock::now());
+    }
+  }
+
   void accept_connection() {
     acceptor_.async_accept([weak_self = weak_from_this()](error_code error, tcp::socket socket) {
       const auto self = weak_self.lock();
@@ -196,7 +209,8 @@ class MessageTransport::State final : public std::enable_shared_from_this<State>
     const auto entry = dialers_.find(id);
     if (entry == dialers_.end()) return;
     Dialer& dialer = entry->second;
-    dialer.retry_timer->schedule_at(Clock::now() + kRetryDelay);
+    dialer.retry_timer->schedule_at(Clock::now() +
+                                    (reason == MessageConnection::kConnectTimeoutReason ? 0s : kRetryDelay));
     if (std::exchange(dialer.last_failure, reason) == reason) return;
     spdlog::info("event=connection_failed protocol={} remote={} reason={:?}", options_.purpose,
                  to_string(dialer.remote), reason);

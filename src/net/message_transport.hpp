@@ -1,7 +1,8 @@
 // Message connections over TCP: TLS 1.3 with a pre-shared key, then a 4-byte big-endian length before each message.
 //
-// The key is HMAC-SHA256(secret, purpose) and the PSK identity is `purpose`. The length 0xFFFFFFFF, with no message,
-// is a keepalive: an idle side sends one every 250 ms, and a side that hears nothing for a second closes.
+// The key is HMAC-SHA256(secret, purpose) and the PSK identity is `purpose`, optionally followed by a colon and a hash
+// that tells which value of the secret the client uses. The length 0xFFFFFFFF, with no message, is a keepalive:
+// an idle side sends one every 250 ms, and a side that hears nothing for a second closes.
 #pragma once
 
 #include <functional>
@@ -11,17 +12,17 @@
 
 #include "common/address.hpp"
 #include "common/bytes.hpp"
+#include "common/cluster_secret.hpp"
+#include "net/connection_id.hpp"
 #include "net/event_loop.hpp"
 
 namespace pomona::net {
 
-// Never 0 and never reused within a process.
-enum class ConnectionId : std::uint64_t {};
 // Chosen by the caller of add_dialer.
 enum class DialerId : std::uint64_t {};
 
 struct TransportOptions {
-  std::string secret;
+  ClusterSecret secret;
   // Names the protocol, such as "engine". Both sides must give the same value.
   std::string purpose;
   // A connection that receives a larger message, or whose unsent bytes exceed max_queued_size, is closed.
@@ -52,7 +53,7 @@ class MessageTransport {
   Result<Endpoint> listen(Endpoint local);
 
   // Keeps one connection to `remote` open, dialing again 100 ms after each failure or when a peer connects. An attempt
-  // lasts at most 400 ms without a TCP answer, so a healed partition does not wait for TCP's back-off.
+  // without a TCP answer is replaced after 250 ms, so a healed partition does not wait for TCP's back-off.
   void add_dialer(DialerId dialer, Endpoint remote);
   void remove_dialer(DialerId dialer);
 

@@ -4,6 +4,7 @@
 #include <openssl/hmac.h>
 
 #include <algorithm>
+#include <array>
 
 namespace pomona::net {
 namespace {
@@ -25,10 +26,8 @@ tl::unexpected<std::string> take_tls_error() {
 
 }  // namespace
 
-PskContext::PskContext(std::string_view secret, std::string identity)
-    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), identity_(std::move(identity)) {
-  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(identity_).data(), identity_.size(),
-       key_.data(), nullptr);
+PskContext::PskContext(ClusterSecret secret, std::string purpose)
+    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), secret_(std::move(secret)), purpose_(std::move(purpose)) {
   check_invariant(context_ && SSL_CTX_set_min_proto_version(context_.get(), TLS1_3_VERSION) == 1 &&
                       SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1,
                   "OpenSSL supports TLS 1.3");
@@ -42,21 +41,41 @@ PskContext::PskContext(std::string_view secret, std::string identity)
   SSL_CTX_set_psk_server_callback(context_.get(), get_server_key);
 }
 
+std::string PskContext::format_identity(std::string_view secret_value) const {
+  return fmt::format("{}:{:016x}", purpose_, KeyedHash(secret_value, "psk identity").compute_tag({}));
+}
+
+unsigned PskContext::select_key(SSL* session, const std::string& secret_value, std::uint8_t* key,
+                                unsigned max_key_size) const {
+  check_invariant(max_key_size >= EVP_MAX_MD_SIZE, "OpenSSL's key buffer holds a digest");
+  *static_cast<std::string*>(SSL_get_app_data(session)) = secret_value;
+  unsigned key_size = 0;
+  HMAC(EVP_sha256(), secret_value.data(), static_cast<int>(secret_value.size()), to_bytes(purpose_).data(),
+       purpose_.size(), key, &key_size);
+  return key_size;
+}
+
 unsigned PskContext::get_client_key(SSL* session, const char* /*hint*/, char* identity, unsigned max_identity_size,
                                     std::uint8_t* key, unsigned max_key_size) {
-  OPENSSL_strlcpy(identity, get_context(session).identity_.c_str(), max_identity_size);
-  return get_server_key(session, identity, key, max_key_size);
+  const PskContext& context = get_context(session);
+  const std::string value = context.secret_.get_values().front();
+  OPENSSL_strlcpy(identity, context.format_identity(value).c_str(), max_identity_size);
+  return context.select_key(session, value, key, max_key_size);
 }
 
 unsigned PskContext::get_server_key(SSL* session, const char* identity, std::uint8_t* key, unsigned max_key_size) {
+  if (identity == nullptr) return 0;
   const PskContext& context = get_context(session);
-  if (identity == nullptr || identity != context.identity_ || max_key_size < context.key_.size()) return 0;
-  std::ranges::copy(context.key_, key);
-  return context.key_.size();
+  const std::vector<std::string> values = context.secret_.get_values();
+  const auto match = std::ranges::find_if(
+      values, [&](const std::string& value) { return context.format_identity(value) == identity; });
+  // For an identity that names no known value, the handshake fails unless the client has the signing value.
+  return context.select_key(session, match != values.end() ? *match : values.front(), key, max_key_size);
 }
 
 PskSession::PskSession(const PskContext& context, bool is_client) : session_(SSL_new(context.get_handle()), SSL_free) {
   check_invariant(session_ != nullptr, "SSL_new succeeds");
+  SSL_set_app_data(session_.get(), &secret_value_);
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (is_client) {
     // The trust store is empty, so a server that offers a certificate instead of using the key is refused.

@@ -4,16 +4,13 @@
 
 #include "api/call_validation.hpp"
 #include "common/text.hpp"
-
-#include "control/requests.hpp"
+#include "ng/bencode.hpp"
+#include "ng/name_table.hpp"
 
 namespace pomona::ng {
 namespace {
 
 namespace json = boost::json;
-
-template <typename Value>
-using NameTable = std::initializer_list<std::pair<std::string_view, Value>>;
 
 const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
                                                 {"offer", Command::Type::offer},
@@ -24,132 +21,82 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
                                                 {"start-recording", Command::Type::start_recording},
                                                 {"stop-recording", Command::Type::stop_recording}};
 
-const NameTable<std::string Command::*> kIdentifierKeys = {{"call-id", &Command::call_id},
-                                                           {"from-tag", &Command::from_tag},
-                                                           {"to-tag", &Command::to_tag},
-                                                           {"via-branch", &Command::via_branch}};
+// Keys that are not options.
+constexpr auto kDescriptiveKeys =
+    std::to_array<std::string_view>({"command", "received-from", "sip-code", "sip-message-type", "metadata", "label",
+                                     "from-label", "to-label", "set-label", "xmlrpc-callback"});
 
-const NameTable<bool Command::*> kFlags = {{"replace-origin", &Command::replaces_origin},
-                                           {"supports-load-limit", &Command::supports_load_limit},
-                                           {"fatal", &Command::is_fatal},
-                                           {"provisional", &Command::is_provisional},
-                                           {"final", &Command::is_final},
-                                           {"emergency", &Command::is_emergency},
-                                           {"shares-endpoint", &Command::shares_endpoints}};
-
-const NameTable<bool RtcpMuxOptions::*> kRtcpMuxFlags = {{"rtcp-mux-offer", &RtcpMuxOptions::offers},
-                                                         {"rtcp-mux-require", &RtcpMuxOptions::offers},
-                                                         {"rtcp-mux-accept", &RtcpMuxOptions::accepts},
-                                                         {"rtcp-mux-demux", &RtcpMuxOptions::demultiplexes},
-                                                         {"rtcp-mux-reject", &RtcpMuxOptions::rejects}};
-
-const NameTable<bool> kRecordFlags = {{"record-call", true},
-                                      {"record-call-yes", true},
-                                      {"record-call-on", true},
-                                      {"record-call-no", false},
-                                      {"record-call-off", false}};
-
-const NameTable<std::vector<std::string> CodecOptions::*> kCodecFlagPrefixes = {
-    {"codec-strip-", &CodecOptions::stripped}, {"codec-mask-", &CodecOptions::masked},
-    {"codec-consume-", &CodecOptions::masked}, {"codec-except-", &CodecOptions::excepted},
-    {"codec-offer-", &CodecOptions::offered},  {"codec-transcode-", &CodecOptions::transcoded}};
-
-// Each value is the feature that the flag requires.
-const NameTable<std::string_view> kUnsupportedFlags = {{"transport-protocol-rtp/savp", "SRTP"},
-                                                       {"transport-protocol-rtp/savpf", "SRTP"},
-                                                       {"transport-protocol-udp/tls/rtp/savp", "SRTP"},
-                                                       {"transport-protocol-udp/tls/rtp/savpf", "SRTP"},
-                                                       {"address-family-ip6", "IPv6"},
-                                                       {"ice-force", "ICE"},
-                                                       {"ice-force-relay", "ICE"},
-                                                       {"t.38-decode", "T.38"},
-                                                       {"t.38-force", "T.38"}};
-
-template <typename Value>
-std::optional<Value> find_value(const NameTable<Value>& table, std::string_view name) {
-  for (const auto& [entry_name, value] : table) {
-    if (entry_name == name) return value;
-  }
-  return std::nullopt;
+std::string* find_text_field(std::string_view key, Command& command) {
+  const NameTable<std::string*> fields = {{"sdp", &command.sdp},
+                                          {"call-id", &command.call_id},
+                                          {"from-tag", &command.keys.from_tag},
+                                          {"to-tag", &command.keys.to_tag},
+                                          {"via-branch", &command.keys.via_branch}};
+  return find_value(fields, key).value_or(nullptr);
 }
 
-// Clients write multi-word names with spaces, hyphens or underscores, and in either case.
-std::string normalize_name(std::string_view text) {
-  std::string name(text);
-  for (char& character : name) character = character == ' ' || character == '_' ? '-' : absl::ascii_tolower(character);
-  return name;
-}
+std::string make_flag_prefix(std::string_view key) { return key == "flags" ? "" : std::string(key) + '-'; }
 
-void read_flag(std::string_view flag, Command& command) {
-  if (const auto member = find_value(kFlags, flag)) command.** member = true;
-  if (const auto member = find_value(kRtcpMuxFlags, flag)) command.rtcp_mux.** member = true;
-  if (const auto records = find_value(kRecordFlags, flag)) command.records = records;
-  if (const auto feature = find_value(kUnsupportedFlags, flag)) {
-    command.refusal = fmt::format("option {:?}: {} is not supported", flag, *feature);
-  }
-  for (const auto& [prefix, member] : kCodecFlagPrefixes) {
-    if (flag.starts_with(prefix)) (command.codecs.*member).emplace_back(flag.substr(prefix.size()));
-  }
-}
-
-// ng has a nested and a flat form of most options: {"codec": {"mask": ["all"]}} is the flag "codec-mask-all".
-void read_flags(const std::string& prefix, const json::value& value, Command& command) {
-  if (const json::string* text = value.if_string()) {
-    read_flag(prefix + normalize_name(*text), command);
-  } else if (const json::array* elements = value.if_array()) {
-    for (const json::value& element : *elements) read_flags(prefix, element, command);
-  } else if (const json::object* members = value.if_object()) {
-    for (const auto& member : *members)
-      read_flags(prefix + normalize_name(member.key()) + '-', member.value(), command);
-  }
-}
-
-// Kamailio sends the numbers of a script as strings.
-Result<std::uint32_t> read_positive_integer(std::string_view key, const json::value& value, std::uint32_t maximum) {
-  const std::string text = value.is_string() ? std::string(value.get_string()) : json::serialize(value);
-  const auto number = parse_integer<std::uint32_t>(text);
-  if (number >= 1U && number <= maximum) return *number;
-  return make_error("{}: {:?} is not an integer from 1 to {}", key, text.substr(0, 40), maximum);
-}
-
-Result<> read_member(const std::string& key, const json::value& value, Command& command);
-
-// The key "rtpp-flags" holds the flags of a proxy's script, unparsed: words and KEY=VALUE pairs.
-Result<> read_script_flags(std::string_view text, Command& command) {
-  while (!text.empty()) {
-    std::string_view value = take_word(text);
-    const std::string key = normalize_name(take_field(value, '='));
-    if (value.empty()) {
-      read_flag(key, command);
-      read_flag("transport-protocol-" + (key == "srtp" ? "rtp/savp" : key), command);
-    } else if (key == "rtpp-flags") {
-      return make_error("rtpp-flags: the key rtpp-flags cannot be nested");
-    } else if (key != "via-branch") {
-      // The value of via-branch only tells the proxy which header to read.
-      if (auto result = read_member(key, json::value(value), command); !result) return result;
-    }
+// Commas separate the values, unless they can belong to a codec's format parameters.
+Result<> read_flag_values(const std::string& prefix, std::string_view values, Options& options) {
+  if (values.find('/') != std::string_view::npos) return options.add_flag(prefix + std::string(values));
+  while (!values.empty()) {
+    if (auto result = options.add_flag(prefix + std::string(take_field(values, ','))); !result) return result;
   }
   return {};
 }
 
-Result<> read_member(const std::string& key, const json::value& value, Command& command) {
-  using namespace std::string_view_literals;
-  const auto member = key == "sdp"sv ? &Command::sdp : find_value(kIdentifierKeys, key).value_or(nullptr);
-  if (member != nullptr) {
-    if (!value.is_string()) return make_error("{}: {:?} is not a string", key, json::serialize(value).substr(0, 40));
-    const std::string& text = command.*member = std::string_view(value.get_string());
-    return member == &Command::sdp || text.empty() ? Result<>() : api::validate_identifier(key, text);
+// ng has a nested and a flat form of most options: {"codec": {"mask": ["all"]}} is the flag "codec-mask-all".
+Result<> read_flags(const std::string& prefix, const json::value& value, Options& options) {
+  if (const json::string* text = value.if_string()) return read_flag_values(prefix, *text, options);
+  if (value.is_primitive()) return options.add_flag(prefix + json::serialize(value));
+  if (const json::array* elements = value.if_array()) {
+    for (const json::value& element : *elements) {
+      if (auto result = read_flags(prefix, element, options); !result) return result;
+    }
+    return {};
   }
-  if (key == "rtpp-flags"sv && value.is_string()) return read_script_flags(value.get_string(), command);
-  if (key == "cost"sv) {
-    return read_positive_integer(key, value, api::kMaxCost).map([&](std::uint32_t cost) { command.cost = cost; });
+  for (const auto& member : value.get_object()) {
+    if (auto result = read_flags(prefix + make_flag_prefix(member.key()), member.value(), options); !result)
+      return result;
   }
-  if (key == "limit"sv) {
-    return read_positive_integer(key, value, UINT32_MAX).map([&](std::uint32_t limit) {
-      command.list_limit = std::min(limit, control::kMaxPageSize);
-    });
+  return {};
+}
+
+Result<> read_member(std::string_view key, const json::value& value, Command& command) {
+  if (std::ranges::count(kDescriptiveKeys, key) > 0) return {};
+  std::string* field = find_text_field(key, command);
+  if (field == nullptr) return read_flags(make_flag_prefix(key), value, command.options);
+  if (!value.is_string()) return make_error("{}: {:?} is not a string", key, json::serialize(value).substr(0, 40));
+  *field = std::string_view(value.get_string());
+  return field == &command.sdp || field->empty() ? Result<>() : api::validate_identifier(key, *field);
+}
+
+Result<> read_script_word(std::string_view word, Command& command) {
+  std::string_view value = word;
+  const std::string key = normalize_name(take_field(value, '='));
+  if (key == "rtpp-flags") return make_error("rtpp-flags: the key rtpp-flags cannot be nested");
+  // The value of via-branch only tells the proxy which header to read.
+  const bool is_member = !value.empty() && key != "via-branch" && key.find('/') == std::string::npos;
+  return is_member ? read_member(key, json::value(value), command) : command.options.add_flag(word);
+}
+
+// The key "rtpp-flags" holds the flags of a proxy's script, unparsed: words, KEY=VALUE and KEY=[MORE FLAGS].
+Result<> read_script_flags(std::string_view text, Command& command) {
+  std::vector<std::string> prefixes = {""};
+  while (!text.empty()) {
+    const std::string_view word = text.substr(0, text.find_first_of(" \t\r\n[]"));
+    const char delimiter = word.size() < text.size() ? text[word.size()] : ' ';
+    text.remove_prefix(std::min(word.size() + 1, text.size()));
+    const std::string flag = prefixes.back() + std::string(word == "flags=" ? "" : word);
+    if (delimiter == '[') {
+      if (prefixes.size() == kMaxNestingDepth) return make_error("rtpp-flags: over {} levels", kMaxNestingDepth);
+      prefixes.push_back(flag);
+      continue;
+    }
+    if (auto result = word.empty() ? Result<>() : read_script_word(flag, command); !result) return result;
+    if (delimiter == ']' && prefixes.size() > 1) prefixes.pop_back();
   }
-  if (key != "command"sv && key != "received-from"sv) read_flags(key == "flags"sv ? "" : key + '-', value, command);
   return {};
 }
 
@@ -157,8 +104,8 @@ std::optional<std::string_view> find_missing_key(const Command& command) {
   using enum Command::Type;
   const bool has_sdp = command.type == offer || command.type == answer;
   if (command.type != ping && command.type != list && command.call_id.empty()) return "call-id";
-  if (has_sdp && command.from_tag.empty()) return "from-tag";
-  if (command.type == answer && command.to_tag.empty()) return "to-tag";
+  if (has_sdp && command.keys.from_tag.empty()) return "from-tag";
+  if (command.type == answer && command.keys.to_tag.empty()) return "to-tag";
   if (has_sdp && command.sdp.empty()) return "sdp";
   return std::nullopt;
 }
@@ -172,12 +119,15 @@ Result<Command> parse_command(const json::object& dictionary) {
   if (!type) return make_error("Unrecognized command {:?}", std::string_view(name->get_string()).substr(0, 40));
   Command command{.type = *type};
   for (const auto& member : dictionary) {
-    const Result<> result = read_member(normalize_name(member.key()), member.value(), command);
+    const std::string key = normalize_name(member.key());
+    const Result<> result = key == "rtpp-flags" && member.value().is_string()
+                                ? read_script_flags(member.value().get_string(), command)
+                                : read_member(key, member.value(), command);
     if (!result) return tl::make_unexpected(result.error());
   }
   if (const auto key = find_missing_key(command)) return make_error("{}: required string is missing", *key);
-  if (type == Command::Type::start_recording) command.records = true;
-  if (type == Command::Type::stop_recording) command.records = false;
+  if (type == Command::Type::start_recording) command.options.records = true;
+  if (type == Command::Type::stop_recording) command.options.records = false;
   return command;
 }
 

@@ -16,14 +16,11 @@ Result<boost::json::object> decode_request(const Message& message, boost::json::
 }  // namespace
 
 FrontEnd::FrontEnd(const ServiceConfig& config, api::CallBackend& backend, DatagramSender send_datagram)
-    : allowed_sources_(config.allowed_sources),
-      fingerprint_hash_(config.cluster_secret, "ng fingerprint"),
-      backend_(backend),
-      send_datagram_(std::move(send_datagram)) {}
+    : allowed_sources_(config.allowed_sources), backend_(backend), send_datagram_(std::move(send_datagram)) {}
 
 bool FrontEnd::is_allowed_source(Ipv4Address source) const { return contains_address(allowed_sources_, source); }
 
-void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, WallTime now) {
+void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime now) {
   const std::optional<Message> message = split_message(datagram.payload);
   if (!message || !is_allowed_source(datagram.remote.address)) return count_dropped_datagram();
   std::array<unsigned char, 4096> buffer;
@@ -32,20 +29,34 @@ void FrontEnd::receive_datagram(const dataplane::ControlDatagram& datagram, Wall
   // Two relays that answered each other's replies with errors would never stop.
   if (dictionary && dictionary->contains("result") && !dictionary->contains("command")) return count_dropped_datagram();
   ++request_count_;
-  ReplyAddress address{datagram.local, datagram.remote, std::string(message->cookie), message->get_encoding()};
   Result<Command> command = dictionary.and_then(parse_command);
-  if (!command) return send_reply(address, make_error_reply(command.error()));
-  if (command->type == Command::Type::ping) return send_reply(address, make_reply("pong"));
+  if (!command) return send_reply(std::move(datagram), make_error_reply(command.error()));
+  if (!command->options.ignored_flags.empty()) ++ignored_option_count_;
+  if (command->type == Command::Type::ping) return send_reply(std::move(datagram), make_reply("pong"));
+  const control::Fingerprint fingerprint = compute_fingerprint(datagram);
+  if (refused_offers_.contains(fingerprint)) {
+    return send_reply(std::move(datagram),
+                      make_refusal_reply(*command, {control::Outcome::overloaded, "this offer was refused before"}));
+  }
   if (pending_count_ >= kMaxPendingCount) {
     if (!command->is_initial_offer()) return count_dropped_datagram();
+    record_refusal(fingerprint);
     const std::string cause = fmt::format("{} ng commands are in progress", pending_count_);
-    return send_reply(address, make_refusal_reply(*command, {control::Outcome::overloaded, cause}));
+    return send_reply(std::move(datagram), make_refusal_reply(*command, {control::Outcome::overloaded, cause}));
   }
 
-  enqueue_command(std::move(address), std::move(*command), compute_fingerprint(datagram), now);
+  enqueue_command(std::move(datagram), std::move(*command), fingerprint, now);
 }
 
-void FrontEnd::enqueue_command(ReplyAddress address, Command&& command, control::Fingerprint fingerprint,
+void FrontEnd::record_refusal(control::Fingerprint fingerprint) {
+  constexpr std::size_t kMaxRefusalCount = 65536;
+  if (refused_offers_.insert(fingerprint).second) refusal_order_.push_back(fingerprint);
+  if (refusal_order_.size() <= kMaxRefusalCount) return;
+  refused_offers_.erase(refusal_order_.front());
+  refusal_order_.pop_front();
+}
+
+void FrontEnd::enqueue_command(dataplane::ControlDatagram request, Command&& command, control::Fingerprint fingerprint,
                                WallTime now) {
   CallQueues::value_type& entry = *queues_.try_emplace(command.call_id).first;
   std::list<PendingCommand>& queue = entry.second;
@@ -55,7 +66,7 @@ void FrontEnd::enqueue_command(ReplyAddress address, Command&& command, control:
   };
   if (std::ranges::any_of(queue, is_original)) return;
   if (queue.size() >= kMaxPendingCountPerCall) return count_dropped_datagram();
-  queue.emplace_back(std::move(address), std::move(command), fingerprint, now);
+  queue.emplace_back(std::move(request), std::move(command), fingerprint, now);
   ++pending_count_;
   if (queue.size() == 1) execute_step(entry, queue.front().transaction.get_first_step());
 }
@@ -71,13 +82,18 @@ control::Fingerprint FrontEnd::compute_fingerprint(const dataplane::ControlDatag
 void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step step) {
   if (auto* request = std::get_if<control::Request>(&step)) {
     return backend_.submit_request(std::move(*request), [this, &entry](const control::Response& response) {
-      execute_step(entry, entry.second.front().transaction.handle_response(response));
+      Transaction& transaction = entry.second.front().transaction;
+      if (response.outcome == control::Outcome::overloaded && transaction.is_initial_offer()) {
+        record_refusal(transaction.get_fingerprint());
+      }
+      execute_step(entry, transaction.handle_response(response));
     });
   }
   std::list<PendingCommand>& queue = entry.second;
   if (const auto* reply = std::get_if<Reply>(&step)) {
-    send_reply(queue.front().reply_address, *reply);
+    send_reply(std::move(queue.front().request), *reply);
   } else {
+    complete_request(std::move(queue.front().request), "");
     count_dropped_datagram();
   }
   queue.pop_front();
@@ -86,9 +102,16 @@ void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step ste
   execute_step(entry, queue.front().transaction.get_first_step());
 }
 
-void FrontEnd::send_reply(const ReplyAddress& address, const Reply& reply) {
+void FrontEnd::send_reply(dataplane::ControlDatagram request, const Reply& reply) {
   if (reply.get_object().contains("error-reason")) ++error_count_;
-  send_datagram_({address.local, address.remote, encode_message(address.cookie, reply, address.encoding)});
+  const Message message = *split_message(request.payload);
+  std::string encoded_reply = encode_message(message.cookie, reply, message.get_encoding());
+  complete_request(std::move(request), std::move(encoded_reply));
+}
+
+void FrontEnd::complete_request(dataplane::ControlDatagram request, std::string encoded_reply) {
+  send_datagram_(
+      {request.local, request.remote, std::move(encoded_reply), std::move(request.payload), request.request_deadline});
 }
 
 }  // namespace pomona::ng

@@ -2,7 +2,9 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <absl/container/flat_hash_set.h>
 #include <atomic>
+#include <deque>
 #include <list>
 
 #include "common/keyed_hash.hpp"
@@ -23,26 +25,20 @@ class FrontEnd {
   // `backend` must call its handlers on the thread that calls receive_datagram, and not after this object's lifetime.
   FrontEnd(const ServiceConfig& config, api::CallBackend& backend, DatagramSender send_datagram);
 
-  void receive_datagram(const dataplane::ControlDatagram& datagram, WallTime now);
+  void receive_datagram(dataplane::ControlDatagram datagram, WallTime now);
 
   // These may be called from any thread.
   bool is_allowed_source(Ipv4Address source) const;
-  Counters get_counters() const { return {request_count_, error_count_, dropped_count_}; }
+  Counters get_counters() const { return {request_count_, error_count_, dropped_count_, ignored_option_count_}; }
   void count_dropped_datagram() { ++dropped_count_; }
 
  private:
-  struct ReplyAddress {
-    Endpoint local;
-    Endpoint remote;
-    std::string cookie;
-    Encoding encoding = Encoding::bencode;
-  };
-
   struct PendingCommand {
-    PendingCommand(ReplyAddress address, Command&& command, control::Fingerprint fingerprint, WallTime now)
-        : reply_address(std::move(address)), transaction(std::move(command), fingerprint, now) {}
+    PendingCommand(dataplane::ControlDatagram datagram, Command&& command, control::Fingerprint fingerprint,
+                   WallTime now)
+        : request(std::move(datagram)), transaction(std::move(command), fingerprint, now) {}
 
-    ReplyAddress reply_address;
+    dataplane::ControlDatagram request;
     Transaction transaction;
   };
 
@@ -50,19 +46,27 @@ class FrontEnd {
   using CallQueues = absl::node_hash_map<std::string, std::list<PendingCommand>>;
 
   control::Fingerprint compute_fingerprint(const dataplane::ControlDatagram& datagram) const;
-  void enqueue_command(ReplyAddress address, Command&& command, control::Fingerprint fingerprint, WallTime now);
+  void record_refusal(control::Fingerprint fingerprint);
+  void enqueue_command(dataplane::ControlDatagram request, Command&& command, control::Fingerprint fingerprint,
+                       WallTime now);
   void execute_step(CallQueues::value_type& entry, Transaction::Step step);
-  void send_reply(const ReplyAddress& address, const Reply& reply);
+  void send_reply(dataplane::ControlDatagram request, const Reply& reply);
+  void complete_request(dataplane::ControlDatagram request, std::string encoded_reply);
 
   std::vector<Ipv4Prefix> allowed_sources_;
-  KeyedHash fingerprint_hash_;
+  // Independent of the cluster secret, so that a retransmission is recognized after a rotation.
+  KeyedHash fingerprint_hash_{"", "ng fingerprint"};
   api::CallBackend& backend_;
   DatagramSender send_datagram_;
   CallQueues queues_;
+  // An overloaded relay cannot commit a refusal, but a delayed copy of the offer must not create the call either.
+  absl::flat_hash_set<control::Fingerprint> refused_offers_;
+  std::deque<control::Fingerprint> refusal_order_;
   std::size_t pending_count_ = 0;
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<std::uint64_t> error_count_ = 0;
   std::atomic<std::uint64_t> dropped_count_ = 0;
+  std::atomic<std::uint64_t> ignored_option_count_ = 0;
 };
 
 }  // namespace pomona::ng

@@ -1,109 +1,11 @@
 #include "ng/negotiation.hpp"
 
 #include "sdp/description.hpp"
-#include "sdp/proto_conversion.hpp"
 
 namespace pomona::ng {
 namespace {
 
-using Codecs = google::protobuf::RepeatedPtrField<proto::Codec>;
-
-constexpr sdp::CodecInfo kTelephoneEvent{"telephone-event", sdp::kDefaultDtmfPayloadType, 8000};
-
-const proto::Codec* find_codec_if(const Codecs& codecs, const auto& predicate) {
-  const auto codec = std::ranges::find_if(codecs, predicate);
-  return codec == codecs.end() ? nullptr : &*codec;
-}
-
-// Returns the entry of `codecs` with the encoding of `codec`, preferably the one with its payload type.
-const proto::Codec* find_equivalent(const Codecs& codecs, const proto::Codec& codec) {
-  const proto::Codec* result = nullptr;
-  for (const proto::Codec& other : codecs) {
-    if (!sdp::has_same_encoding(other, codec)) continue;
-    if (result == nullptr || other.payload_type() == codec.payload_type()) result = &other;
-  }
-  return result;
-}
-
-// Prefers `clock_rate`; some devices offer only telephone-event/8000 beside a wideband codec.
-const proto::Codec* find_telephone_event(const Codecs& codecs, std::uint32_t clock_rate) {
-  const proto::Codec* result = find_codec_if(codecs, [clock_rate](const proto::Codec& codec) {
-    return codec.clock_rate() == clock_rate && sdp::is_telephone_event(codec);
-  });
-  return result != nullptr ? result : find_codec_if(codecs, sdp::is_telephone_event);
-}
-
-bool matches_option(const proto::Codec& codec, std::string_view option) {
-  if (!equals_ignoring_case(take_field(option, '/'), codec.name())) return false;
-  return option.empty() || parse_integer<std::uint32_t>(take_field(option, '/')) == codec.clock_rate();
-}
-
-// Returns options.size() if no option names `codec`.
-std::size_t find_option_index(const std::vector<std::string>& options, const proto::Codec& codec) {
-  return std::ranges::find_if(options, std::bind_front(matches_option, std::cref(codec))) - options.begin();
-}
-
-void remove_codecs(Codecs& codecs, const std::vector<std::string>& removals, const CodecOptions& options) {
-  const bool removes_all = std::ranges::count(removals, "all") + std::ranges::count(removals, "full") > 0;
-  const auto is_removed = [&](const proto::Codec& codec) {
-    const auto is_named_by = [&](const auto& list) { return find_option_index(list, codec) < list.size(); };
-    if (is_named_by(options.excepted) || is_named_by(options.offered) || is_named_by(options.transcoded)) return false;
-    return removes_all || is_named_by(removals);
-  };
-  sdp::erase_elements(codecs, is_removed);
-}
-
-std::optional<std::uint32_t> find_free_payload_type(std::uint32_t preferred, const Codecs& first,
-                                                    const Codecs& second) {
-  const auto is_free = [&](std::uint32_t payload_type) {
-    return std::ranges::count(first, payload_type, &proto::Codec::payload_type) == 0 &&
-           std::ranges::count(second, payload_type, &proto::Codec::payload_type) == 0;
-  };
-  if (is_free(preferred)) return preferred;
-  for (std::uint32_t payload_type = sdp::kFirstDynamicPayloadType; payload_type <= sdp::kMaxPayloadType;
-       ++payload_type) {
-    if (is_free(payload_type)) return payload_type;
-  }
-  return std::nullopt;
-}
-
-Result<> add_missing_codec(proto::Codec codec, const Codecs& received, Codecs& forwarded) {
-  if (find_equivalent(forwarded, codec) != nullptr) return {};
-  const auto payload_type = find_free_payload_type(codec.payload_type(), received, forwarded);
-  if (!payload_type) return make_error("sdp: no payload type is free for the transcoded codec {:?}", codec.name());
-  codec.set_payload_type(*payload_type);
-  forwarded.Add(std::move(codec));
-  return {};
-}
-
-Result<> add_transcoded_codec(std::string_view option, const Codecs& received, Codecs& forwarded) {
-  const auto is_named = [&](const proto::Codec& codec) { return matches_option(codec, option); };
-  if (std::ranges::any_of(forwarded, is_named)) return {};
-  const std::string_view name = option.substr(0, option.find('/'));
-  const sdp::CodecInfo* info = name == kTelephoneEvent.name ? &kTelephoneEvent : sdp::find_codec(name);
-  if (info == nullptr) return make_error("codec.transcode: {:?} is not a known codec", option.substr(0, 40));
-  return add_missing_codec(sdp::to_proto(*info), received, forwarded);
-}
-
-// Appends to `forwarded` the codecs that need transcoding. Events use the audio's clock (RFC 4733, section 2.1), so an
-// offer that has telephone-event also gets it at each of their clock rates.
-Result<> add_transcoded_codecs(const std::vector<std::string>& options, const proto::Codec* current_codec,
-                               const Codecs& received, Codecs& forwarded) {
-  const int first_added_index = forwarded.size();
-  for (const std::string& option : options) {
-    if (auto result = add_transcoded_codec(option, received, forwarded); !result) return result;
-  }
-  if (current_codec != nullptr) {
-    if (auto result = add_missing_codec(*current_codec, received, forwarded); !result) return result;
-  }
-  if (std::ranges::none_of(forwarded, sdp::is_telephone_event)) return {};
-  proto::Codec events = sdp::to_proto(kTelephoneEvent);
-  for (int index = first_added_index; index < forwarded.size(); ++index) {
-    events.set_clock_rate(forwarded[index].clock_rate());
-    if (auto result = add_missing_codec(events, received, forwarded); !result) return result;
-  }
-  return {};
-}
+using sdp::Codecs;
 
 // Converts the address 0.0.0.0, which asks the peer not to send (RFC 3264, section 8.4), to a direction.
 proto::Direction get_effective_direction(const proto::Media& media) {
@@ -112,115 +14,223 @@ proto::Direction get_effective_direction(const proto::Media& media) {
   return sends ? proto::SENDONLY : proto::INACTIVE;
 }
 
-// Returns the codecs of the answer to the offerer, under the offerer's payload types.
-Codecs select_offerer_codecs(const Codecs& offered, const Codecs& answered) {
-  Codecs result;
-  const auto add_codec = [&result](const proto::Codec& codec, const std::string& format_parameters) {
-    if (std::ranges::count(result, codec.payload_type(), &proto::Codec::payload_type) > 0) return;
-    (*result.Add() = codec).set_format_parameters(format_parameters);
-  };
-  const proto::Codec* selected = find_equivalent(offered, *find_codec_if(answered, sdp::is_voice_codec));
-  if (selected == nullptr) {
-    // The engine transcodes, which is most likely to succeed for a well-known codec.
-    selected = find_codec_if(offered, [](const proto::Codec& codec) { return sdp::find_codec(codec.name()); });
-    if (selected == nullptr) selected = find_codec_if(offered, sdp::is_voice_codec);
-    add_codec(*selected, selected->format_parameters());
-  } else {
-    for (const proto::Codec& codec : answered) {
-      // A leg has one RTP clock, so the sides must not switch to a codec with another.
-      if (codec.clock_rate() != selected->clock_rate() || sdp::is_telephone_event(codec)) continue;
-      if (const proto::Codec* match = find_equivalent(offered, codec)) add_codec(*match, codec.format_parameters());
+std::uint32_t get_ptime_ms(const proto::Media& media) {
+  return media.ptime_ms() != 0 ? media.ptime_ms() : sdp::kDefaultPtimeMs;
+}
+
+// Returns the entry of `offered` that `answered` accepts, or nullptr. Some answerers change its payload layout.
+const PayloadFormat* find_accepted_format(const PayloadFormats& offered, const PayloadFormat& answered) {
+  const PayloadFormat* format = offered.find_same_encoding(answered);
+  return format != nullptr ? format : offered.find_format(std::bind_front(is_same_codec, answered));
+}
+
+// Returns `offered` with the payload layout of `answered`, which applies in both directions.
+PayloadFormat apply_layout(PayloadFormat offered, const PayloadFormat& answered) {
+  if (!has_same_encoding(offered, answered)) offered.format_parameters = answered.format_parameters;
+  return offered;
+}
+
+// The formats of a leg, from the SBC's point of view.
+struct LegFormats {
+  // Adds a format that the offerer receives as `offered`, and sends with the parameters of `answered`.
+  void accept_offered(PayloadFormat offered, const PayloadFormat& answered) {
+    received.add_format(apply_layout(offered, answered));
+    offered.format_parameters = answered.format_parameters;
+    sent.add_format(offered);
+  }
+
+  PayloadFormats received;
+  PayloadFormats sent;
+};
+
+Codecs select_answered_codecs(const PayloadFormats& forwarded, const Codecs& answered, const CodecOptions& options) {
+  Codecs codecs = answered;
+  remove_codecs(codecs, options.stripped, options);
+  if (std::ranges::none_of(codecs, is_voice_codec)) codecs = answered;
+  reorder_codecs(codecs, options);
+  // An answer may list codecs that were not offered (RFC 3264, section 6.1). They are used only if no other is left.
+  const auto preferred = std::ranges::find_if(codecs, [&](const proto::Codec& codec) {
+    return is_voice_codec(codec) && find_accepted_format(forwarded, codec) != nullptr;
+  });
+  if (preferred != codecs.end()) std::rotate(codecs.begin(), preferred, preferred + 1);
+  return codecs;
+}
+
+LegFormats select_answerer_formats(const PayloadFormats& forwarded, const PayloadFormats& answered) {
+  LegFormats formats{.received = answered};
+  for (const PayloadFormat& format : answered) {
+    if (const PayloadFormat* offered = find_accepted_format(forwarded, format)) {
+      formats.sent.add_format(apply_layout(*offered, format));
     }
   }
-  const proto::Codec* offered_event = find_telephone_event(offered, selected->clock_rate());
-  const proto::Codec* answered_event = find_telephone_event(answered, selected->clock_rate());
-  if (offered_event != nullptr && answered_event != nullptr)
-    add_codec(*offered_event, answered_event->format_parameters());
-  return result;
-}
-
-}  // namespace
-
-Result<proto::Media> negotiate_offer(const Command& command, const proto::Codec* transcoded_codec,
-                                     proto::Offer& offer) {
-  const CodecOptions& options = command.codecs;
-  proto::Media& received = *offer.mutable_media();
-  proto::Media forwarded;
-  if (sdp::is_disabled(received)) return forwarded;
-
-  remove_codecs(*received.mutable_codecs(), options.stripped, options);
-  Codecs& codecs = *forwarded.mutable_codecs() = received.codecs();
-  remove_codecs(codecs, options.masked, options);
-  if (!options.offered.empty()) {
-    std::ranges::stable_sort(codecs, {}, std::bind_front(find_option_index, std::cref(options.offered)));
+  // Contrary to RFC 3264, section 6.1, many devices send with their own payload types.
+  const bool has_offered_codec = formats.sent.find_format(is_voice_codec) != nullptr;
+  for (const PayloadFormat& format : answered) {
+    // An engine would prepare to transcode a codec that was not offered.
+    if (has_offered_codec && is_voice_codec(format) && find_accepted_format(forwarded, format) == nullptr) continue;
+    if (std::ranges::distance(formats.sent) < sdp::kMaxCodecCount) formats.sent.add_format(format);
   }
-  const int passed_codec_count = codecs.size();
-  const Result<> result = add_transcoded_codecs(options.transcoded, transcoded_codec, received.codecs(), codecs);
-  if (!result) return tl::make_unexpected(result.error());
-  offer.set_adds_codecs(codecs.size() > passed_codec_count);
-  if (std::ranges::none_of(received.codecs(), sdp::is_voice_codec) ||
-      std::ranges::none_of(codecs, sdp::is_voice_codec)) {
-    return make_error("codec: the strip and mask options leave no voice codec");
+  return formats;
+}
+
+// Returns the offerer's codec if the engine has to transcode it, given the formats that the sides have in `common`.
+const PayloadFormat* find_transcoded_codec(const proto::Offer& offer, const PayloadFormats& offered,
+                                           const PayloadFormats& common) {
+  if (offer.has_accepted_payload_type()) {
+    const std::uint8_t payload_type = offer.accepted_payload_type();
+    return common.find_payload_type(payload_type) == nullptr ? offered.find_payload_type(payload_type) : nullptr;
   }
-
-  const RtcpMuxOptions& mux = command.rtcp_mux;
-  if (mux.rejects) received.set_rtcp_mux(false);
-  offer.set_accepts_rtcp_mux(mux.accepts || mux.demultiplexes);
-  offer.set_forwards_rtcp_mux(mux.offers || (received.rtcp_mux() && !mux.demultiplexes));
-  forwarded.set_rtcp_mux(offer.forwards_rtcp_mux());
-  forwarded.set_direction(get_effective_direction(received));
-  return forwarded;
+  if (common.find_format(is_voice_codec) != nullptr) return nullptr;
+  // Transcoding is most likely to succeed for a well-known codec.
+  const PayloadFormat* codec =
+      offered.find_format([](const PayloadFormat& format) { return sdp::find_codec(format.name); });
+  return codec != nullptr ? codec : offered.find_format(is_voice_codec);
 }
 
-Agreement negotiate_answer(const proto::Offer& offer, proto::Media answer) {
-  if (!offer.adds_codecs()) {
-    // An answer may list codecs that were not offered (RFC 3264, section 6.1). They are used only if no other is left.
-    Codecs& codecs = *answer.mutable_codecs();
-    const auto common = std::ranges::find_if(codecs, [&](const proto::Codec& codec) {
-      return sdp::is_voice_codec(codec) && find_equivalent(offer.media().codecs(), codec) != nullptr;
-    });
-    if (common != codecs.end()) std::rotate(codecs.begin(), common, common + 1);
+LegFormats select_offerer_formats(const proto::Offer& offer, const PayloadFormats& forwarded,
+                                  const PayloadFormats& answered) {
+  const PayloadFormats offered(offer.media().codecs());
+  LegFormats formats;
+  const auto accept_common_format = [&](const PayloadFormat& format) {
+    const PayloadFormat* accepted = find_accepted_format(forwarded, format);
+    if (const PayloadFormat* original = offered.find_same_encoding(accepted != nullptr ? *accepted : format)) {
+      formats.accept_offered(*original, format);
+    }
+  };
+  for (const PayloadFormat& format : answered) {
+    if (is_voice_codec(format)) accept_common_format(format);
   }
-  const bool answerer_multiplexes = offer.forwards_rtcp_mux() && answer.rtcp_mux();
-  Agreement agreement;
-  proto::Media& forwarded = agreement.forwarded_answer;
-  *forwarded.mutable_codecs() = select_offerer_codecs(offer.media().codecs(), answer.codecs());
-  forwarded.set_rtcp_mux(offer.media().rtcp_mux() && (offer.accepts_rtcp_mux() || answerer_multiplexes));
-  forwarded.set_direction(get_effective_direction(answer));
-  agreement.offerer_leg = make_leg(offer.media(), forwarded.codecs(), forwarded.rtcp_mux());
-  agreement.answerer_leg = make_leg(answer, answer.codecs(), answerer_multiplexes);
-  return agreement;
+  const PayloadFormat* transcoded = find_transcoded_codec(offer, offered, formats.received);
+  if (transcoded != nullptr) (formats = {}).accept_offered(*transcoded, *transcoded);
+
+  // The engine converts events between clock rates, so the offerer gets those that suit its codecs.
+  for (const PayloadFormat& codec : PayloadFormats(formats.received)) {
+    const PayloadFormat* offered_events = offered.find_telephone_event(codec.clock_rate);
+    const PayloadFormat* answered_events = answered.find_telephone_event(codec.clock_rate);
+    if (offered_events != nullptr && answered_events != nullptr)
+      formats.accept_offered(*offered_events, *answered_events);
+  }
+  for (const PayloadFormat& format : answered) {
+    if (transcoded == nullptr) accept_common_format(format);
+  }
+  return formats;
 }
 
-proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, proto::Media answer) {
-  if (sdp::is_disabled(answer)) return {};
-  proto::Offer offer;
-  for (proto::Codec& codec : sdp::list_codecs(offerer_leg)) *offer.mutable_media()->add_codecs() = std::move(codec);
-  offer.mutable_media()->set_rtcp_mux(offerer_leg.rtcp_mux());
-  offer.set_accepts_rtcp_mux(true);
-  return negotiate_answer(offer, std::move(answer)).forwarded_answer;
+bool is_symmetric(const LegFormats& formats) {
+  return std::ranges::equal(formats.received, formats.sent, [](const PayloadFormat& left, const PayloadFormat& right) {
+    return left.payload_type == right.payload_type && is_same_codec(left, right) &&
+           (is_telephone_event(left) || left.format_parameters == right.format_parameters);
+  });
 }
 
-proto::Leg make_leg(const proto::Media& media, const Codecs& codecs, bool rtcp_mux) {
+// Returns the leg toward the sender of `media`.
+proto::Leg make_leg(const proto::Media& media, const LegFormats& formats, bool rtcp_mux) {
   proto::Leg leg;
   if (media.endpoint().address() != 0) {
     *leg.mutable_remote() = media.endpoint();
     if (media.has_rtcp_endpoint() && !rtcp_mux) *leg.mutable_remote_rtcp() = media.rtcp_endpoint();
   }
   leg.set_rtcp_mux(rtcp_mux);
-  const proto::Codec* selected = find_codec_if(codecs, sdp::is_voice_codec);
-  *leg.mutable_codec() = *selected;
-  for (const proto::Codec& codec : codecs) {
-    if (&codec != selected && codec.clock_rate() == selected->clock_rate() && !sdp::is_telephone_event(codec)) {
-      *leg.add_other_codecs() = codec;
+  const PayloadFormat* codec = formats.received.find_format(is_voice_codec);
+  const PayloadFormat* events = formats.received.find_telephone_event(codec->clock_rate);
+  for (const PayloadFormat& format : formats.received) {
+    if (&format == events && format.clock_rate == codec->clock_rate) {
+      leg.set_dtmf_payload_type(format.payload_type);
+    } else {
+      *(&format == codec ? leg.mutable_codec() : leg.add_other_codecs()) = to_proto(format);
     }
   }
-  if (const proto::Codec* event = find_telephone_event(codecs, selected->clock_rate())) {
-    leg.set_dtmf_payload_type(event->payload_type());
-  }
-  leg.set_ptime_ms(media.ptime_ms() != 0 ? media.ptime_ms() : sdp::kDefaultPtimeMs);
-  leg.set_direction(media.has_endpoint() ? get_effective_direction(media) : proto::SENDRECV);
+  if (!is_symmetric(formats)) *leg.mutable_sent_codecs() = sdp::to_proto(formats.sent);
+  leg.set_ptime_ms(get_ptime_ms(media));
+  leg.set_direction(get_effective_direction(media));
   return leg;
+}
+
+// A ptime from the proxy's options applies in both directions. If it is 0, the SBC gets the a=ptime of `other_side`.
+void apply_ptime(proto::Leg& leg, std::uint32_t option_ptime_ms, const proto::Media& other_side) {
+  option_ptime_ms != 0 ? leg.set_ptime_ms(option_ptime_ms) : leg.set_sent_ptime_ms(get_ptime_ms(other_side));
+}
+
+}  // namespace
+
+Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options& options,
+                                        const std::optional<CurrentLegs>& legs) {
+  NegotiatedOffer result;
+  auto& [offer, forwarded] = result;
+  proto::Media& received = *offer.mutable_media() = media;
+  if (sdp::is_disabled(received)) return result;
+
+  remove_codecs(*received.mutable_codecs(), options.codecs.stripped, options.codecs);
+  Result<Codecs> codecs = select_forwarded_codecs(received.codecs(), options.codecs, legs);
+  if (!codecs) return tl::make_unexpected(codecs.error());
+  if (!std::ranges::equal(PayloadFormats(*codecs), PayloadFormats(received.codecs()))) {
+    *offer.mutable_forwarded_codecs() = *codecs;
+  }
+  *forwarded.mutable_codecs() = std::move(*codecs);
+  if (const auto payload_type = find_accepted_payload_type(received.codecs(), options.codecs)) {
+    offer.set_accepted_payload_type(*payload_type);
+  }
+
+  forwarded.set_ptime_ms(options.ptime_ms.value_or(0));
+  offer.set_answerer_ptime_ms(forwarded.ptime_ms());
+  offer.set_offerer_ptime_ms(options.reverse_ptime_ms.value_or(options.ptime_ms ? get_ptime_ms(received) : 0));
+
+  const RtcpMuxOptions& mux = options.rtcp_mux;
+  if (mux.rejects) received.set_rtcp_mux(false);
+  offer.set_accepts_rtcp_mux(mux.accepts || mux.demultiplexes);
+  offer.set_forwards_rtcp_mux(mux.offers || (received.rtcp_mux() && !mux.demultiplexes));
+  forwarded.set_rtcp_mux(offer.forwards_rtcp_mux());
+  forwarded.set_direction(get_effective_direction(received));
+  forwarded.set_is_avpf(options.is_avpf.value_or(received.is_avpf()));
+  return result;
+}
+
+const Codecs& get_forwarded_codecs(const proto::Offer& offer) {
+  return offer.forwarded_codecs().empty() ? offer.media().codecs() : offer.forwarded_codecs();
+}
+
+proto::Leg make_unanswered_leg(const proto::Offer& offer) {
+  const PayloadFormats formats(offer.media().codecs());
+  return make_leg(offer.media(), {formats, formats}, offer.media().rtcp_mux());
+}
+
+Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer, const Options& options) {
+  const PayloadFormats forwarded_formats(get_forwarded_codecs(offer));
+  const Codecs answered_codecs = select_answered_codecs(forwarded_formats, answer.codecs(), options.codecs);
+  const PayloadFormats answered_formats(answered_codecs);
+  const LegFormats offerer_formats = select_offerer_formats(offer, forwarded_formats, answered_formats);
+  const bool answerer_multiplexes = offer.forwards_rtcp_mux() && answer.rtcp_mux();
+
+  Agreement agreement;
+  proto::Media& forwarded = agreement.forwarded_answer;
+  const PayloadFormat* first_codec = offerer_formats.sent.find_format(is_voice_codec);
+  for (const PayloadFormat& format : offerer_formats.sent) {
+    if (options.keeps_single_codec && is_voice_codec(format) && &format != first_codec) continue;
+    *forwarded.add_codecs() = to_proto(format);
+  }
+  forwarded.set_rtcp_mux(offer.media().rtcp_mux() && (offer.accepts_rtcp_mux() || answerer_multiplexes));
+  forwarded.set_direction(get_effective_direction(answer));
+  forwarded.set_is_avpf(options.is_avpf.value_or(offer.media().is_avpf()));
+  forwarded.set_ptime_ms(offer.offerer_ptime_ms());
+
+  agreement.offerer_leg = make_leg(offer.media(), offerer_formats, forwarded.rtcp_mux());
+  agreement.answerer_leg =
+      make_leg(answer, select_answerer_formats(forwarded_formats, answered_formats), answerer_multiplexes);
+  apply_ptime(agreement.offerer_leg, offer.offerer_ptime_ms(), answer);
+  apply_ptime(agreement.answerer_leg, offer.answerer_ptime_ms(), offer.media());
+  return agreement;
+}
+
+proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, const proto::Media& answer,
+                                      const Options& options) {
+  if (sdp::is_disabled(answer)) return {};
+  proto::Offer offer;
+  proto::Media& offered = *offer.mutable_media();
+  *offered.mutable_codecs() = sdp::to_proto(PayloadFormats(offerer_leg, LegDirection::from_sbc));
+  offered.set_rtcp_mux(offerer_leg.rtcp_mux());
+  offered.set_is_avpf(answer.is_avpf());
+  offer.set_accepts_rtcp_mux(true);
+  return negotiate_answer(offer, answer, options).forwarded_answer;
 }
 
 }  // namespace pomona::ng

@@ -1,15 +1,25 @@
-// One offer/answer exchange (RFC 3264) with the relay in the middle: which codecs and options each side gets.
+// One offer/answer exchange (RFC 3264) with the relay in the middle. Each side receives the formats of its own SDP, and
+// sends those of the SDP that the relay gave it.
 #pragma once
 
-#include "ng/command.hpp"
+#include "ng/codec_selection.hpp"
 #include "proto/signaling.pb.h"
 
 namespace pomona::ng {
 
-// Applies the options of `command` to offer.media, completes `offer`, and returns the stream to offer to the other
-// side, without an endpoint. `transcoded_codec` is the codec that the other side already gets by transcoding, or
-// nullptr.
-Result<proto::Media> negotiate_offer(const Command& command, const proto::Codec* transcoded_codec, proto::Offer& offer);
+struct NegotiatedOffer {
+  proto::Offer offer;
+  // The stream to offer to the other side, without an endpoint.
+  proto::Media forwarded;
+};
+
+Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options& options,
+                                        const std::optional<CurrentLegs>& legs);
+
+const sdp::Codecs& get_forwarded_codecs(const proto::Offer& offer);
+
+// Returns the offerer's leg for the time until the first answer.
+proto::Leg make_unanswered_leg(const proto::Offer& offer);
 
 struct Agreement {
   proto::Leg offerer_leg;
@@ -19,13 +29,10 @@ struct Agreement {
 };
 
 // `offer` and `answer` must not be disabled.
-Agreement negotiate_answer(const proto::Offer& offer, proto::Media answer);
+Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer, const Options& options);
 
 // Returns the stream to forward for an `answer` whose offer is no longer stored. It agrees with `offerer_leg`.
-proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, proto::Media answer);
-
-// Returns the leg toward the sender of `media`, with the first voice codec of `codecs` as its codec.
-proto::Leg make_leg(const proto::Media& media, const google::protobuf::RepeatedPtrField<proto::Codec>& codecs,
-                    bool rtcp_mux);
+proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, const proto::Media& answer,
+                                      const Options& options);
 
 }  // namespace pomona::ng

@@ -42,7 +42,7 @@ Reply make_reply(std::string_view result, std::string_view key, std::string_view
 Reply make_error_reply(std::string_view reason) { return make_reply("error", "error-reason", reason); }
 
 Reply make_refusal_reply(const Command& command, const control::Response& response) {
-  if (command.supports_load_limit) return make_reply("load limit", "message", response.message);
+  if (command.options.supports_load_limit) return make_reply("load limit", "message", response.message);
   const bool lacks_ports = response.outcome == control::Outcome::no_ports;
   Reply reply = make_error_reply(lacks_ports ? "Ran out of ports" : "Parallel session limit reached");
   reply.get_object()["message"] = response.message;
@@ -50,12 +50,17 @@ Reply make_refusal_reply(const Command& command, const control::Response& respon
 }
 
 Reply make_unknown_delete_reply(const Command& command) {
-  return command.is_fatal ? make_error_reply(kUnknownCallReason)
-                          : make_reply("ok", "warning", "Call-ID not found or tags didn't match");
+  return command.options.is_fatal ? make_error_reply(kUnknownCallReason)
+                                  : make_reply("ok", "warning", "Call-ID not found or tags didn't match");
 }
 
-Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record, WallTime now) {
-  const Duration creation_time = now.time_since_epoch() - record.age;
+void add_option_warning(const Options& options, Reply& reply) {
+  if (options.ignored_flags.empty() || reply.at("result") != "ok") return;
+  reply.get_object().emplace("warning", options.format_warning());
+}
+
+Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record) {
+  const Duration creation_time = session.get_creation_time();
   Reply reply(json::make_shared_resource<json::monotonic_resource>(kStatisticsReplySize));
   reply = {{"result", "ok"},
            {"created", creation_time / 1s},
@@ -63,7 +68,7 @@ Reply make_statistics_reply(const CallSession& session, const control::CallRecor
            {"engine", record.engine_name},
            {"tags", json::object()},
            {"totals", {{"RTP", nullptr}, {"RTCP", nullptr}}}};
-  const proto::Branch* branch = session.get_connected_branch();
+  const proto::Dialog* dialog = session.get_connected_dialog();
   dataplane::LegStatistics totals;
   for (int index = 0; index < session.get_call().legs_size(); ++index) {
     if (const auto& statistics = record.legs[index].statistics) {
@@ -71,11 +76,11 @@ Reply make_statistics_reply(const CallSession& session, const control::CallRecor
       totals.received_byte_count += statistics->received_byte_count;
       totals.lost_packet_count += statistics->lost_packet_count;
     }
-    if (branch == nullptr || branch->parties(index).tag().empty()) continue;
-    json::value& party = reply.at("tags").get_object()[branch->parties(index).tag()];
-    party = {{"tag", branch->parties(index).tag()},
+    if (dialog == nullptr || dialog->parties(index).tag().empty()) continue;
+    json::value& party = reply.at("tags").get_object()[dialog->parties(index).tag()];
+    party = {{"tag", dialog->parties(index).tag()},
              {"created", creation_time / 1s},
-             {"in dialogue with", branch->parties(1 - index).tag()},
+             {"in dialogue with", dialog->parties(1 - index).tag()},
              {"medias", nullptr}};
     set_media(party.at("medias").emplace_array().emplace_back(nullptr), session.get_call().legs(index),
               record.legs[index]);

@@ -23,7 +23,10 @@ Reply make_refusal_reply(const Command& command, const control::Response& respon
 // Answers a delete that matched nothing.
 Reply make_unknown_delete_reply(const Command& command);
 
-Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record, WallTime now);
+// Names the options that are not honored, unless `reply` reports a failure.
+void add_option_warning(const Options& options, Reply& reply);
+
+Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record);
 
 // Lists as many of `calls` as fit in a datagram.
 Reply make_list_reply(const std::vector<control::CallRecord>& calls);

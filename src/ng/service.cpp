@@ -92,7 +92,7 @@ class Service::Shard : private api::CallBackend {
         handlers_.extract_value(completion->handler_id)(std::move(completion->response));
       } else {
         --queued_datagram_count_;
-        front_end_.receive_datagram(std::get<dataplane::ControlDatagram>(input), now);
+        front_end_.receive_datagram(std::move(std::get<dataplane::ControlDatagram>(input)), now);
       }
     }
   }
@@ -122,6 +122,7 @@ Counters Service::get_counters() const {
     total.request_count += counters.request_count;
     total.error_count += counters.error_count;
     total.dropped_count += counters.dropped_count;
+    total.ignored_option_count += counters.ignored_option_count;
   }
   return total;
 }

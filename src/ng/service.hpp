@@ -13,8 +13,6 @@ namespace pomona::ng {
 struct ServiceConfig {
   // Datagrams from other sources get no reply.
   std::vector<Ipv4Prefix> allowed_sources;
-  // Keys the request fingerprints; the same on every relay of the group.
-  std::string cluster_secret;
 };
 
 struct Counters {
@@ -22,6 +20,8 @@ struct Counters {
   std::uint64_t error_count = 0;
   // Datagrams without a reply: a source that is not allowed, no cookie, a full queue, or this relay is not active.
   std::uint64_t dropped_count = 0;
+  // Requests with an option that is not honored.
+  std::uint64_t ignored_option_count = 0;
 };
 
 using DatagramSender = std::function<void(dataplane::ControlDatagram)>;

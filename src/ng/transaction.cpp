@@ -1,8 +1,7 @@
 #include "ng/transaction.hpp"
 
 #include "api/call_validation.hpp"
-#include "sdp/proto_conversion.hpp"
-#include "sdp/rewriter.hpp"
+#include "ng/negotiation.hpp"
 
 namespace pomona::ng {
 namespace {
@@ -12,6 +11,7 @@ using Type = Command::Type;
 
 // A write is retried if another client changed the call after the read, which is rare.
 constexpr int kMaxAttemptCount = 3;
+constexpr std::uint32_t kDefaultListLimit = 32;
 
 Result<> validate_endpoints(const proto::Media& media) {
   for (const proto::Endpoint* endpoint : {&media.endpoint(), &media.rtcp_endpoint()}) {
@@ -24,7 +24,10 @@ Result<> validate_endpoints(const proto::Media& media) {
 }  // namespace
 
 Transaction::Step Transaction::get_first_step() const {
-  if (command_.type == Type::list) return control::ListCalls{.limit = command_.list_limit};
+  if (command_.type == Type::list) {
+    return control::ListCalls{
+        .limit = std::min(command_.options.list_limit.value_or(kDefaultListLimit), control::kMaxPageSize)};
+  }
   return control::GetCall{command_.call_id, command_.type == Type::query || command_.type == Type::delete_call,
                           is_speculating_};
 }
@@ -35,6 +38,7 @@ Transaction::Step Transaction::handle_response(const control::Response& response
   if (std::exchange(is_speculating_, false) && std::holds_alternative<Reply>(step) && !is_refusal(response.outcome)) {
     return repeat_read();
   }
+  if (auto* reply = std::get_if<Reply>(&step)) add_option_warning(command_.options, *reply);
   return step;
 }
 
@@ -46,6 +50,7 @@ Transaction::Step Transaction::repeat_read() {
 
 Transaction::Step Transaction::compute_next_step(const control::Response& response) {
   if (response.outcome == Outcome::not_active) return NoReply{};
+  if (response.outcome == Outcome::engine_refused) return handle_failed_write(response.message);
   const bool is_new_call = phase_ == Phase::creating || (phase_ == Phase::reading && command_.is_initial_offer());
   if (is_new_call && is_refusal(response.outcome)) return make_refusal_reply(command_, response);
   if (phase_ != Phase::reading) return handle_write(response);
@@ -61,27 +66,35 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     return delete_call(make_unknown_delete_reply(command_));
   }
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
-  CallSession session = record != nullptr ? CallSession(*record) : CallSession(command_.call_id);
-  if (command_.type == Type::query && !command_.is_final) return make_statistics_reply(session, *record, now_);
-  if (record != nullptr && session.get_connected_branch() == nullptr) {
+  // Only a committed read tells whether a merge may still bring the dialog back.
+  if (record == nullptr && !command_.is_initial_offer() && std::exchange(is_speculating_, false)) return repeat_read();
+  CallSession session = record != nullptr
+                            ? CallSession(*record)
+                            : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
+  if (command_.type == Type::query && !command_.options.is_final) return make_statistics_reply(session, *record);
+  if (record != nullptr && session.get_connected_dialog() == nullptr) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
   if (command_.type == Type::delete_call) return execute_delete(std::move(session), *record);
-  if (command_.type != Type::offer && command_.type != Type::answer) {
-    reply_ = command_.type == Type::query ? make_statistics_reply(session, *record, now_) : make_reply("ok");
+  if (command_.type == Type::query) {
+    if (const Result<> result = session.check_answered(command_.keys); !result) return make_error_reply(result.error());
+    reply_ = make_statistics_reply(session, *record);
+  } else if (command_.type != Type::offer && command_.type != Type::answer) {
+    reply_ = make_reply("ok");
   } else if (Result<ForwardedMedia> forwarded = apply_description(session)) {
     forwarded_ = std::move(*forwarded);
   } else {
     reply_ = make_error_reply(forwarded.error());
-    if (command_.type != Type::offer || !session.record_refused_offer(command_)) return std::move(*reply_);
+    if (command_.type != Type::offer || !session.record_refused_offer(command_.keys)) return std::move(*reply_);
+    return write_call(std::move(session), record);
   }
   session.record_response(command_);
   return write_call(std::move(session), record);
 }
 
 Transaction::Step Transaction::execute_delete(CallSession&& session, const control::CallRecord& record) {
-  Reply statistics = make_statistics_reply(session, record, now_);
-  const CallSession::DeleteEffect effect = session.apply_delete(command_);
+  Reply statistics = make_statistics_reply(session, record);
+  const CallSession::DeleteEffect effect = session.apply_delete(command_.keys, command_.options.is_final);
   if (effect == CallSession::DeleteEffect::none) return make_unknown_delete_reply(command_);
   if (effect == CallSession::DeleteEffect::deletes_call) return delete_call(std::move(statistics));
   reply_ = std::move(statistics);
@@ -89,22 +102,23 @@ Transaction::Step Transaction::execute_delete(CallSession&& session, const contr
 }
 
 Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
-  if (command_.refusal) return tl::make_unexpected(*command_.refusal);
-  Result<sdp::Description> description = sdp::parse_description(command_.sdp, session.get_answered_offer(command_));
+  if (command_.options.refusal) return tl::make_unexpected(*command_.options.refusal);
+  Result<sdp::Description> description =
+      sdp::parse_description(command_.sdp, get_forwarded_codecs(session.get_answered_offer(command_)));
   if (!description) return make_error("Failed to parse SDP: {}", description.error());
   description_ = std::move(*description);
   if (const auto result = validate_endpoints(description_.audio); !result) return make_error("sdp: {}", result.error());
-  return command_.type == Type::offer ? session.apply_offer(command_, std::move(description_.audio))
-                                      : session.apply_answer(command_, std::move(description_.audio));
+  return command_.type == Type::offer ? session.apply_offer(command_, description_)
+                                      : session.apply_answer(command_, description_);
 }
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
   const control::EndpointClaims claims = session.get_endpoint_claims();
-  Result<proto::Call> call = std::move(session).build_call(command_);
+  Result<proto::Call> call = std::move(session).build_call(command_.options);
   if (!call) return make_error_reply(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) return control::CreateCall{*call, fingerprint_};
-  return control::UpdateCall{*call, record->version, claims, fingerprint_};
+  return control::UpdateCall{*call, record->version, claims, write_fingerprint_};
 }
 
 Transaction::Step Transaction::delete_call(Reply reply) {
@@ -120,7 +134,7 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
   if (is_read_stale && ++attempt_count_ < kMaxAttemptCount) return repeat_read();
   if (phase_ == Phase::deleting && outcome == Outcome::not_found) return make_unknown_delete_reply(command_);
   if (phase_ == Phase::deleting && outcome == Outcome::duplicate) return make_reply("ok");
-  if (outcome != Outcome::ok && outcome != Outcome::duplicate) return make_error_reply(response.message);
+  if (outcome != Outcome::ok && outcome != Outcome::duplicate) return handle_failed_write(response.message);
   if (reply_) return std::move(*reply_);
   if (response.calls.empty() || response.calls.front().legs.size() != kMaxLegCount) {
     return make_error_reply(kUnknownCallReason);
@@ -128,9 +142,19 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
   return make_description_reply(response.calls.front());
 }
 
+// A re-offer is recorded as refused, or the delete for its rejection would end the call.
+Transaction::Step Transaction::handle_failed_write(const std::string& cause) {
+  if (command_.type != Type::offer || command_.is_initial_offer() || command_.options.refusal)
+    return make_error_reply(cause);
+  command_.options = {.refusal = cause};
+  // A retransmission must be executed again, and not be taken for an applied offer.
+  write_fingerprint_ = control::Fingerprint::none;
+  return repeat_read();
+}
+
 Reply Transaction::make_description_reply(const control::CallRecord& record) {
   set_endpoint(*forwarded_.media.mutable_endpoint(), record.legs[forwarded_.leg_index].local);
-  return make_reply("ok", "sdp", sdp::rewrite_description(description_, forwarded_.media, command_.replaces_origin));
+  return make_reply("ok", "sdp", sdp::rewrite_description(description_, forwarded_.media, forwarded_.origin));
 }
 
 }  // namespace pomona::ng

@@ -11,7 +11,7 @@ namespace pomona::ng {
 // that its version is unchanged. Nothing is kept between commands, so any relay that holds the table can continue.
 class Transaction {
  public:
-  // A relay that is not active must not answer; the client's retransmission reaches the new active.
+  // A relay that is not active must not answer; the new active gets the request instead.
   struct NoReply {};
   using Step = std::variant<NoReply, control::Request, Reply>;
 
@@ -20,6 +20,7 @@ class Transaction {
   // description_ refers to command_.
   Transaction(const Transaction&) = delete;
 
+  bool is_initial_offer() const { return command_.is_initial_offer(); }
   control::Fingerprint get_fingerprint() const { return fingerprint_; }
 
   Step get_first_step() const;
@@ -35,10 +36,12 @@ class Transaction {
   Step write_call(CallSession&& session, const control::CallRecord* record);
   Step delete_call(Reply reply);
   Step handle_write(const control::Response& response);
+  Step handle_failed_write(const std::string& cause);
   Reply make_description_reply(const control::CallRecord& record);
 
   Command command_;
   control::Fingerprint fingerprint_;
+  control::Fingerprint write_fingerprint_ = fingerprint_;
   WallTime now_;
   enum class Phase : std::uint8_t { reading, creating, updating, deleting } phase_ = Phase::reading;
   // The first read does not wait for a commit, because the write that follows does.

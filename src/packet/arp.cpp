@@ -8,13 +8,13 @@ constexpr std::array<std::uint8_t, 6> kAddressFormat = {0, 1, 8, 0, 6, 4};
 // The padding is this magic number ("POM1"), the group (2 bytes), the epoch (4) and the tag (8).
 constexpr std::uint32_t kEpochMagic = 0x504f4d31;
 
-std::uint64_t compute_tag(const ArpMessage& message, GroupId group, Epoch epoch, const KeyedHash& key) {
+auto make_tag_input(const ArpMessage& message, GroupId group, Epoch epoch) {
   std::array<std::uint8_t, 16> input{};
   store_mac_address(&input[0], message.sender_mac);
   store_big_endian(&input[6], message.sender_address);
   store_big_endian(&input[10], group);
   store_big_endian(&input[12], epoch);
-  return key.compute_tag(input);
+  return input;
 }
 
 std::optional<ArpEpoch> parse_padding(Bytes padding) {
@@ -39,13 +39,13 @@ Parsed<ArpPacket> parse_arp(Bytes bytes) {
                    parse_padding(bytes.subspan(kArpMessageSize))};
 }
 
-ArpPacket sign_arp(const ArpMessage& message, GroupId group, Epoch epoch, const KeyedHash& key) {
-  return {message, ArpEpoch{group, epoch, compute_tag(message, group, epoch, key)}};
+ArpPacket sign_arp(const ArpMessage& message, GroupId group, Epoch epoch, const Authenticator& key) {
+  return {message, ArpEpoch{group, epoch, key.compute_tag(make_tag_input(message, group, epoch))}};
 }
 
-bool has_authentic_epoch(const ArpPacket& packet, const KeyedHash& key) {
+bool has_authentic_epoch(const ArpPacket& packet, const Authenticator& key) {
   return packet.epoch &&
-         packet.epoch->tag == compute_tag(packet.message, packet.epoch->group, packet.epoch->epoch, key);
+         key.verify_tag(make_tag_input(packet.message, packet.epoch->group, packet.epoch->epoch), packet.epoch->tag);
 }
 
 void write_arp_frame(std::uint8_t* output, const EthernetHeader& ethernet, const ArpPacket& packet) {

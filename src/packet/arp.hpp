@@ -3,14 +3,14 @@
 
 #include <optional>
 
-#include "common/keyed_hash.hpp"
+#include "common/cluster_secret.hpp"
 #include "packet/ethernet.hpp"
 
 namespace pomona::packet {
 
 enum class ArpOperation : std::uint16_t { request = 1, reply = 2 };
 
-// The `purpose` of the KeyedHash that authenticates ARP epochs.
+// The `purpose` of the Authenticator that authenticates ARP epochs.
 inline constexpr std::string_view kArpKeyPurpose = "arp";
 inline constexpr std::size_t kArpMessageSize = 28;
 // Extends an untagged frame to Ethernet's minimum of 60 bytes.
@@ -51,8 +51,8 @@ struct ArpPacket {
 // `bytes` is the Ethernet payload.
 Parsed<ArpPacket> parse_arp(Bytes bytes);
 
-ArpPacket sign_arp(const ArpMessage& message, GroupId group, Epoch epoch, const KeyedHash& key);
-bool has_authentic_epoch(const ArpPacket& packet, const KeyedHash& key);
+ArpPacket sign_arp(const ArpMessage& message, GroupId group, Epoch epoch, const Authenticator& key);
+bool has_authentic_epoch(const ArpPacket& packet, const Authenticator& key);
 
 inline std::size_t get_arp_frame_size(const EthernetHeader& ethernet) {
   return ethernet.get_size() + kArpMessageSize + kArpPaddingSize;

@@ -12,11 +12,11 @@ constexpr std::size_t kEngineIncarnationOffset = 40;
 constexpr std::size_t kConsumedCountOffset = 48;
 constexpr std::size_t kTagOffset = 56;
 
-std::uint64_t compute_tag(const std::uint8_t* message, Ipv4Address source, const KeyedHash& key) {
+auto make_tag_input(const std::uint8_t* message, Ipv4Address source) {
   std::array<std::uint8_t, kTagOffset + sizeof(source)> input{};
   std::memcpy(input.data(), message, kTagOffset);
   store_big_endian(&input[kTagOffset], source);
-  return key.compute_tag(input);
+  return input;
 }
 
 void write_common_fields(std::uint8_t* output, const TunnelHeader& header, const ProbeEcho& echo) {
@@ -29,13 +29,14 @@ void write_common_fields(std::uint8_t* output, const TunnelHeader& header, const
 
 // Verifies `bytes` and returns a Probe or ProbeReply with the fields that both have.
 template <typename Message>
-Parsed<Message> parse_common_fields(Bytes bytes, TunnelType expected_type, Ipv4Address source, const KeyedHash& key) {
+Parsed<Message> parse_common_fields(Bytes bytes, TunnelType expected_type, Ipv4Address source,
+                                    const Authenticator& key) {
   const auto tunnel = parse_tunnel(bytes);
   if (!tunnel) return tl::unexpected(tunnel.error());
   if (tunnel->header.type != expected_type || bytes.size() != kProbeSize) {
     return tl::unexpected(ParseError::invalid_probe);
   }
-  if (load_big_endian<std::uint64_t>(&bytes[kTagOffset]) != compute_tag(bytes.data(), source, key)) {
+  if (!key.verify_tag(make_tag_input(bytes.data(), source), load_big_endian<std::uint64_t>(&bytes[kTagOffset]))) {
     return tl::unexpected(ParseError::invalid_tag);
   }
   return Message{tunnel->header.group,
@@ -47,28 +48,28 @@ Parsed<Message> parse_common_fields(Bytes bytes, TunnelType expected_type, Ipv4A
 
 }  // namespace
 
-void write_probe(std::uint8_t* output, const Probe& probe, Ipv4Address source, const KeyedHash& key) {
+void write_probe(std::uint8_t* output, const Probe& probe, Ipv4Address source, const Authenticator& key) {
   write_common_fields(output, {.type = TunnelType::probe, .group = probe.group, .epoch = probe.epoch}, probe.echo);
   output[kIsActiveOffset] = probe.is_active ? 1 : 0;
-  store_big_endian(output + kTagOffset, compute_tag(output, source, key));
+  store_big_endian(output + kTagOffset, key.compute_tag(make_tag_input(output, source)));
 }
 
-void write_probe_reply(std::uint8_t* output, const ProbeReply& reply, Ipv4Address source, const KeyedHash& key) {
+void write_probe_reply(std::uint8_t* output, const ProbeReply& reply, Ipv4Address source, const Authenticator& key) {
   write_common_fields(output, {.type = TunnelType::probe_reply, .group = reply.group, .epoch = reply.epoch},
                       reply.echo);
   store_big_endian(output + kEngineIncarnationOffset, reply.engine_incarnation);
   store_big_endian(output + kConsumedCountOffset, reply.consumed_packet_count);
   store_big_endian(output + kMediaOutageOffset, reply.media_outage_s);
-  store_big_endian(output + kTagOffset, compute_tag(output, source, key));
+  store_big_endian(output + kTagOffset, key.compute_tag(make_tag_input(output, source)));
 }
 
-Parsed<Probe> parse_probe(Bytes udp_payload, Ipv4Address source, const KeyedHash& key) {
+Parsed<Probe> parse_probe(Bytes udp_payload, Ipv4Address source, const Authenticator& key) {
   auto probe = parse_common_fields<Probe>(udp_payload, TunnelType::probe, source, key);
   if (probe) probe->is_active = udp_payload[kIsActiveOffset] != 0;
   return probe;
 }
 
-Parsed<ProbeReply> parse_probe_reply(Bytes udp_payload, Ipv4Address source, const KeyedHash& key) {
+Parsed<ProbeReply> parse_probe_reply(Bytes udp_payload, Ipv4Address source, const Authenticator& key) {
   auto reply = parse_common_fields<ProbeReply>(udp_payload, TunnelType::probe_reply, source, key);
   if (reply) {
     reply->engine_incarnation = load_big_endian<Incarnation>(&udp_payload[kEngineIncarnationOffset]);

@@ -4,12 +4,12 @@
 // address; the tag covers it, so that a recorded packet is invalid from any other address.
 #pragma once
 
-#include "common/keyed_hash.hpp"
+#include "common/cluster_secret.hpp"
 #include "packet/tunnel.hpp"
 
 namespace pomona::packet {
 
-// The `purpose` of the KeyedHash for probes and replies.
+// The `purpose` of the Authenticator for probes and replies.
 inline constexpr std::string_view kProbeKeyPurpose = "probe";
 // Equal, so that a reply cannot amplify traffic.
 inline constexpr std::size_t kProbeSize = 64;
@@ -46,11 +46,11 @@ struct ProbeReply {
   bool operator==(const ProbeReply&) const = default;
 };
 
-void write_probe(std::uint8_t* output, const Probe& probe, Ipv4Address source, const KeyedHash& key);
-void write_probe_reply(std::uint8_t* output, const ProbeReply& reply, Ipv4Address source, const KeyedHash& key);
+void write_probe(std::uint8_t* output, const Probe& probe, Ipv4Address source, const Authenticator& key);
+void write_probe_reply(std::uint8_t* output, const ProbeReply& reply, Ipv4Address source, const Authenticator& key);
 
 // Both verify the tag.
-Parsed<Probe> parse_probe(Bytes udp_payload, Ipv4Address source, const KeyedHash& key);
-Parsed<ProbeReply> parse_probe_reply(Bytes udp_payload, Ipv4Address source, const KeyedHash& key);
+Parsed<Probe> parse_probe(Bytes udp_payload, Ipv4Address source, const Authenticator& key);
+Parsed<ProbeReply> parse_probe_reply(Bytes udp_payload, Ipv4Address source, const Authenticator& key);
 
 }  // namespace pomona::packet

@@ -25,6 +25,15 @@ struct RtpPacket {
   Bytes payload;
 };
 
+// Reads kRtpHeaderSize bytes, and validates nothing.
+[[gnu::always_inline]] inline RtpHeader read_rtp_header(const std::uint8_t* bytes) {
+  return {.marker = (bytes[1] & 0x80) != 0,
+          .payload_type = static_cast<std::uint8_t>(bytes[1] & 0x7f),
+          .sequence_number = load_big_endian<std::uint16_t>(&bytes[2]),
+          .timestamp = load_big_endian<std::uint32_t>(&bytes[4]),
+          .ssrc = load_big_endian<Ssrc>(&bytes[8])};
+}
+
 [[gnu::always_inline]] inline Parsed<RtpPacket> parse_rtp(Bytes bytes) {
   if (bytes.size() < kRtpHeaderSize) return tl::unexpected(ParseError::truncated_rtp);
   std::size_t header_size = kRtpHeaderSize;
@@ -44,11 +53,7 @@ struct RtpPacket {
       }
     }
   }
-  return RtpPacket{{.marker = (bytes[1] & 0x80) != 0,
-                    .payload_type = static_cast<std::uint8_t>(bytes[1] & 0x7f),
-                    .sequence_number = load_big_endian<std::uint16_t>(&bytes[2]),
-                    .timestamp = load_big_endian<std::uint32_t>(&bytes[4]),
-                    .ssrc = load_big_endian<Ssrc>(&bytes[8])},
+  return RtpPacket{read_rtp_header(bytes.data()),
                    bytes.subspan(header_size, bytes.size() - header_size - padding_size)};
 }
 

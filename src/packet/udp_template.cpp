@@ -2,9 +2,10 @@
 
 namespace pomona::packet {
 
-UdpFrameMatcher::UdpFrameMatcher(const MacAddress& destination, std::uint16_t vlan_id)
+UdpFrameMatcher::UdpFrameMatcher(const MacAddress& destination, const MacAddress& other_destination,
+                                 std::uint16_t vlan_id)
     : ipv4_offset_(EthernetHeader{.vlan_id = vlan_id}.get_size()),
-      destination_(boost::endian::load_big_u48(destination.data()) << 16, 0xffff'ffff'ffff'0000),
+      destinations_{make_mac_field(destination), make_mac_field(other_destination)},
       link_layer_(0x8100'0000'0800'45 | std::uint64_t{vlan_id} << 24, vlan_id != 0 ? 0xffff'0fff'ffff'ff : 0xffff'ff),
       protocol_(std::uint64_t{to_underlying(IpProtocol::udp)} << 32, 0x3fff'00'ff'0000'0000) {}
 

@@ -5,18 +5,19 @@
 
 namespace pomona::packet {
 
-// Recognizes the usual form of a valid frame for one MAC and VLAN: unfragmented UDP that fills an IPv4 packet without
-// options.
+// Recognizes the usual form of a valid frame for two MACs and one VLAN: unfragmented UDP that fills an IPv4 packet
+// without options.
 class UdpFrameMatcher {
  public:
-  UdpFrameMatcher(const MacAddress& destination, std::uint16_t vlan_id);
+  UdpFrameMatcher(const MacAddress& destination, const MacAddress& other_destination, std::uint16_t vlan_id);
 
   // Returns true only if parse_udp_frame() accepts `frame`. False says nothing about its validity.
   [[gnu::always_inline]] bool matches_frame(Bytes frame) const {
     if (frame.size() < ipv4_offset_ + kIpv4HeaderSize + kUdpHeaderSize) return false;
     const std::uint8_t* const ipv4 = frame.data() + ipv4_offset_;
     const std::size_t udp_size = load_udp_size(ipv4);
-    if (!destination_.matches_bytes(frame.data()) || !link_layer_.matches_bytes(ipv4 - kLinkLayerFieldLead) ||
+    if (!(destinations_[0].matches_bytes(frame.data()) || destinations_[1].matches_bytes(frame.data())) ||
+        !link_layer_.matches_bytes(ipv4 - kLinkLayerFieldLead) ||
         !protocol_.matches_bytes(ipv4 + kProtocolFieldOffset) || udp_size < kUdpHeaderSize ||
         load_big_endian<std::uint16_t>(ipv4 + 2) != kIpv4HeaderSize + udp_size ||
         ipv4_offset_ + kIpv4HeaderSize + udp_size > frame.size() || !has_valid_checksum(ipv4)) [[unlikely]] {
@@ -56,10 +57,13 @@ class UdpFrameMatcher {
   static std::size_t load_udp_size(const std::uint8_t* ipv4) {
     return load_big_endian<std::uint16_t>(ipv4 + kIpv4HeaderSize + 4);
   }
+  static MaskedField make_mac_field(const MacAddress& address) {
+    return {boost::endian::load_big_u48(address.data()) << 16, 0xffff'ffff'ffff'0000};
+  }
   static bool has_valid_udp_checksum(const std::uint8_t* ipv4);
 
   std::size_t ipv4_offset_;
-  MaskedField destination_;
+  std::array<MaskedField, 2> destinations_;
   // The VLAN tag, the EtherType, and the IPv4 version and header length.
   MaskedField link_layer_;
   // The fragment fields and the protocol.

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kSilenceMemory = 20s;
 // An engine that fails again within this time of its previous failure is flapping.
 constexpr Duration kFlapInterval = 10s;
-// Replies jitter across round boundaries, so an engine counts as heard for this many rounds after its progress.
-constexpr std::uint32_t kHeardRoundCount = 2;
+// Replies jitter across round boundaries, so an engine counts as responsive for this many rounds after its progress.
+constexpr std::uint32_t kResponsiveRoundCount = 2;
 // A new active's first rounds are long, because it reconciles every engine's sessions. So the silence of an engine that
 // has never answered it counts by the clock, but over at least this many rounds in which most engines made progress.
 constexpr int kMinRoundCount = 3;
@@ -74,7 +74,7 @@ std::vector<HealthChange> HealthMonitor::finish_round(std::span<const rules::Eng
   for (const rules::Engine& engine : engines) {
     if (!engine.is_present()) continue;
     EngineHealth& health = get_health(engine, now);
-    const bool is_up = judge_engine(health, engine.record.is_up(), now);
+    const bool is_up = update_engine_state(health, engine.record.is_up(), now);
     if (is_up == engine.record.is_up()) continue;
     const std::string_view failure_cause =
         health.control_silence >= config_.max_timeout ? "control_timeout" : "media_timeout";
@@ -116,23 +116,24 @@ HealthMonitor::Round HealthMonitor::assess_round(std::span<const rules::Engine> 
                                                  TimePoint now) {
   Round round{.time = now, .interval = probe_interval};
   std::size_t up_count = 0;
-  std::size_t heard_count = 0;
+  std::size_t responsive_count = 0;
   std::size_t suspect_count = 0;
   for (const rules::Engine& engine : engines) {
     if (!engine.is_present()) continue;
     const EngineHealth& health = get_health(engine, now);
-    const bool was_just_heard = health.consumed_packet_count && health.silent_round_count + 1 < kHeardRoundCount;
+    const bool has_recent_progress =
+        health.consumed_packet_count && health.silent_round_count + 1 < kResponsiveRoundCount;
     up_count += engine.record.is_up() ? 1 : 0;
-    heard_count += health.has_progressed || was_just_heard ? 1 : 0;
+    responsive_count += health.has_progressed || has_recent_progress ? 1 : 0;
     suspect_count += engine.record.is_up() && is_suspect(health) ? 1 : 0;
     round.has_shared_delay |= engine.record.is_up() && health.has_media_delay;
   }
   round.has_shared_delay |= suspect_count >= kMinSharedSuspectCount && 4 * suspect_count >= up_count;
-  if (heard_count > 0) round.quorum = 2 * heard_count >= up_count ? Quorum::majority : Quorum::minority;
+  if (responsive_count > 0) round.quorum = 2 * responsive_count >= up_count ? Quorum::majority : Quorum::minority;
   return round;
 }
 
-Duration HealthMonitor::weigh_round(const Round& round, const AdaptiveTimeout& timeout) const {
+Duration HealthMonitor::compute_silence_increment(const Round& round, const AdaptiveTimeout& timeout) const {
   if (round.quorum == Quorum::none) return {};
   if (round.quorum == Quorum::majority) return round.interval;
   // When most engines are silent together, the network is the likelier cause: allow them max_timeout.
@@ -161,17 +162,17 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
         std::clamp(elapsed_time, round.interval, std::max(round.interval, config_.min_timeout / kMinRoundCount));
   }
   // A lost connection is evidence that does not depend on this relay's media link.
-  health.media_silence += health.is_connected ? weigh_round(round, media_timeout_) : round.interval;
+  health.media_silence += health.is_connected ? compute_silence_increment(round, media_timeout_) : round.interval;
   // crash_silence stops at the timeout, so that one long stall does not raise that to max_timeout.
   if (health.has_timed_out) return;
   if (!health.is_connected) {
     health.crash_silence += round.interval;
   } else if (!round.has_shared_delay && round.time >= health.repin_end_time) {
-    health.crash_silence += weigh_round(round, crash_timeout_);
+    health.crash_silence += compute_silence_increment(round, crash_timeout_);
   }
 }
 
-bool HealthMonitor::judge_engine(EngineHealth& health, bool is_up, TimePoint now) const {
+bool HealthMonitor::update_engine_state(EngineHealth& health, bool is_up, TimePoint now) const {
   health.has_timed_out |= health.crash_silence >= crash_timeout_.get_value() ||
                           health.media_silence >= media_timeout_.get_value() ||
                           health.control_silence >= config_.max_timeout;

@@ -130,10 +130,10 @@ class HealthMonitor {
   }
   Round assess_round(std::span<const rules::Engine> engines, Duration probe_interval, TimePoint now);
   // Returns the silence that `round` counts toward `timeout`.
-  Duration weigh_round(const Round& round, const AdaptiveTimeout& timeout) const;
+  Duration compute_silence_increment(const Round& round, const AdaptiveTimeout& timeout) const;
   void update_silence(EngineHealth& health, bool is_up, Round round);
   // Returns whether the engine should be up.
-  bool judge_engine(EngineHealth& health, bool is_up, TimePoint now) const;
+  bool update_engine_state(EngineHealth& health, bool is_up, TimePoint now) const;
 
   HealthConfig config_;
   std::vector<EngineHealth> engines_;

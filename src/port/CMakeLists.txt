@@ -1,4 +1,3 @@
 include(bpf.cmake)
-pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp)
-pomona_add_library(pomona_port pomona_packet pomona_config PkgConfig::xdp)
-pomona_embed_bpf(pomona_port xdp_steering)
+pomona_add_library(pomona_port pomona_packet pomona_config PkgConfig::systemd)
+pomona_embed_bpf(pomona_port xdp_programs)

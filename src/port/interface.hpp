@@ -1,6 +1,9 @@
+// Network interfaces of the calling thread's network namespace. All functions throw std::system_error.
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "common/address.hpp"
 #include "port/descriptor.hpp"
@@ -11,14 +14,29 @@ struct Interface {
   std::string name;
   int index = 0;
   MacAddress mac_address{};
-  std::uint32_t queue_count = 1;
+  int mtu = 0;
+  // Empty if the device does not report one.
+  std::string driver;
+  bool is_ethernet = false;
   bool strips_vlan_tags = false;
+  // For a bond: one of the kernel's BOND_MODE_ values, and the members.
+  std::optional<int> bond_mode;
+  std::vector<Interface> bond_members;
 };
 
-// Looks in the calling thread's network namespace. Throws std::system_error.
 Interface find_interface(const std::string& name);
+std::optional<Interface> find_bond_of(const Interface& member);
 
-// The interface stays promiscuous until the result is closed. Throws std::system_error.
-Descriptor enable_promiscuous_mode(const Interface& interface);
+// The interface admits frames for `address` until the result is closed. Without a MAC filter it becomes promiscuous.
+Descriptor add_mac_address(const Interface& interface, const MacAddress& address);
+
+// A TAP device that is up, and exists until all of its queues are closed.
+struct TapDevice {
+  int index = 0;
+  // Nonblocking. The device receives each frame that is written to one.
+  std::vector<Descriptor> queues;
+};
+
+TapDevice create_tap_device(std::size_t queue_count);
 
 }  // namespace pomona::port

@@ -7,8 +7,8 @@
 namespace pomona::port {
 
 // What the implementations of Port share. `QueueType` is a Queue with a thread-safe get_counters().
-template <typename QueueType>
-class MultiQueuePort : public Port {
+template <typename QueueType, typename Base = Port>
+class MultiQueuePort : public Base {
  public:
   explicit MultiQueuePort(const MacAddress& mac_address) : mac_address_(mac_address) {}
 

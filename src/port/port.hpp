@@ -1,6 +1,7 @@
 // A multi-queue attachment to an Ethernet segment.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "common/address.hpp"
@@ -16,6 +17,13 @@ inline constexpr std::size_t kMaxFrameSize = 1518;
 inline void check_frame_size(std::size_t size) {
   check_invariant(size > 0 && size <= kMaxFrameSize, "a frame has 1 to kMaxFrameSize bytes");
 }
+
+// What must still hold when a frame reaches the device.
+struct TransmitCondition {
+  // If set, the port's lease must be valid for this epoch.
+  std::optional<Epoch> lease_epoch;
+  TimePoint expiry_time = TimePoint::max();
+};
 
 // One receive and transmit queue. One thread uses it; only wake() may be called from others.
 //
@@ -34,6 +42,9 @@ class Queue {
 
   // Transmits the batch and empties it.
   virtual void transmit_frames() = 0;
+  // The same, for a caller that has checked `condition` but may be paused before the call ends. An XDP port checks it
+  // again in the kernel. A segment port sends the lease's deadline along, for the segment to check.
+  virtual void transmit_frames_if(const TransmitCondition& /*condition*/) { transmit_frames(); }
 
   // Empties the batch without transmitting.
   virtual void discard_frames() = 0;
@@ -55,7 +66,7 @@ inline std::uint8_t* allocate_frame_or_transmit(Queue& queue, std::size_t size) 
   return queue.allocate_frame(size);
 }
 
-// Losses inside the port since it was opened: frames for AF_XDP, datagrams of many frames for the segment port.
+// Losses inside the port since it was opened: frames for XDP, datagrams of many frames for the segment port.
 struct PortCounters {
   std::uint64_t receive_drop_count = 0;
   std::uint64_t transmit_drop_count = 0;
@@ -67,6 +78,8 @@ struct PortCounters {
   }
 };
 
+class KernelForwarder;
+
 class Port {
  public:
   virtual ~Port() = default;
@@ -76,9 +89,10 @@ class Port {
   virtual Queue& get_queue(std::size_t index) = 0;
   // May be called from any thread.
   virtual PortCounters get_counters() const { return {}; }
-  // Returns the longest time for which the device has now refused the waiting frames of one queue. May be called from
-  // any thread.
-  virtual Duration get_transmit_stall_duration() const { return {}; }
+  // Replaces the lease for Queue::transmit_frames_if. May be called from any thread.
+  virtual void set_lease(Epoch /*epoch*/, TimePoint /*deadline*/) {}
+  // Returns nullptr unless the port forwards in the kernel.
+  virtual KernelForwarder* get_kernel_forwarder() { return nullptr; }
   // Returns whether the interface has changed so that the port must be opened again, or the reason why that would
   // fail. It can block, so workers must not call it.
   virtual Result<bool> check_interface_change() const { return false; }

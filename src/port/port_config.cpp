@@ -34,6 +34,9 @@ PortConfig read_port_config(const config::Table& table) {
       table.get_integer<std::size_t>("receive_buffer_mib", port.receive_buffer_size >> 20, {1, 512}) << 20;
   if (port.type == PortType::xdp) {
     port.interface_name = table.get_string("interface", config::kRequired);
+    port.xdp_mode = table.get_choice<XdpMode>(
+        "xdp_mode", port.xdp_mode,
+        {{"auto", XdpMode::automatic}, {"native", XdpMode::native}, {"generic", XdpMode::generic}});
     return port;
   }
   port.segment = table.get_parsed("segment", config::kRequired, parse_endpoint);

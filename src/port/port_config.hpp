@@ -6,12 +6,15 @@
 #include <string>
 #include <vector>
 
+#include "common/virtual_endpoint_space.hpp"
 #include "config/reader.hpp"
 #include "port/port.hpp"
 
 namespace pomona::port {
 
 enum class PortType : std::uint8_t { segment, xdp };
+// Where the kernel runs XDP programs: in the driver, or after the driver has built a socket buffer.
+BOOST_DEFINE_FIXED_ENUM_CLASS(XdpMode, std::uint8_t, automatic, native, generic)
 // How frames move between a segment port and its segment.
 BOOST_DEFINE_FIXED_ENUM_CLASS(SegmentTransport, std::uint8_t, udp, shared_memory)
 
@@ -24,12 +27,22 @@ inline constexpr std::size_t kDefaultDatagramSize = 59'900;
 // 20 ms of 214-byte frames at 7 M frames/s.
 inline constexpr std::size_t kDefaultReceiveBufferSize = 32 << 20;
 
+// The group whose RTP an xdp port forwards in the kernel.
+struct ForwardedGroup {
+  GroupId group{};
+  VirtualEndpointSpace endpoint_space;
+  std::optional<MacAddress> virtual_mac;
+  std::uint16_t vlan_id = 0;
+  // For tests. See ForwardingConfig.
+  bool uses_virtual_time = false;
+};
+
 struct PortConfig {
   PortType type = PortType::segment;
   // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port on UDP.
   std::size_t receive_buffer_size = kDefaultReceiveBufferSize;
 
-  // The owner sets these five; read_port_config does not.
+  // The owner sets these six; read_port_config does not.
   // Identifies the port in the segment's log, such as "relay-0".
   std::string name;
   // 1 to kSteeringBucketCount.
@@ -38,8 +51,9 @@ struct PortConfig {
   std::vector<AddressRange> local_addresses;
   // Makes an xdp port refuse an interface that strips VLAN tags.
   bool needs_vlan_tags = false;
-  // Keeps the interface of an xdp port promiscuous, so that the NIC admits frames for other MAC addresses.
-  bool is_promiscuous = false;
+  // Further destinations that the NIC of an xdp port must admit.
+  std::vector<MacAddress> secondary_mac_addresses;
+  std::optional<ForwardedGroup> forwarded_group;
 
   // For PortType::segment.
   Endpoint segment;
@@ -49,8 +63,9 @@ struct PortConfig {
   // selects it whenever that holds. See journal/shared-memory.md.
   SegmentTransport transport = SegmentTransport::udp;
 
-  // For PortType::xdp. The interface needs at least `queue_count` queues, and supplies the MAC address.
+  // For PortType::xdp. The interface supplies the MAC address.
   std::string interface_name;
+  XdpMode xdp_mode = XdpMode::automatic;
 };
 
 // Reads a [port] table.

@@ -29,11 +29,15 @@ struct DatagramHeader {
   // The port's queue, in both directions.
   QueueIdentity queue;
   std::uint8_t queue_count = 1;
-  // For the log only. Its first 32 bytes are sent.
+  // For the log only. Its first 24 bytes are sent.
   std::string_view port_name;
 };
 
 std::optional<DatagramHeader> parse_datagram_header(Bytes datagram);
+
+// Returns when the lease for the frames of `datagram` ends on the sender's clock, or TimePoint::max() if they need
+// none. Requires kDatagramHeaderSize bytes.
+TimePoint read_lease_deadline(Bytes datagram);
 
 // Removes the first frame from `body`, the part of a datagram after its header, and returns it. Returns an empty span
 // and leaves `body` unchanged if it does not start with a whole frame.
@@ -63,6 +67,8 @@ class DatagramWriter {
     packet::store_big_endian<std::uint16_t>(prefix, size);
     return prefix + kFramePrefixSize;
   }
+
+  void set_lease_deadline(TimePoint deadline);
 
   bool has_frames() const { return size_ > kDatagramHeaderSize; }
   void clear_frames() { size_ = kDatagramHeaderSize; }

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "port/epoch_deadline.hpp"
 #include "port/multi_queue_port.hpp"
 #include "port/shared_link.hpp"
 
@@ -27,8 +28,9 @@ std::vector<std::uint8_t> build_keepalive(const DatagramHeader& header, const Sh
 
 class SegmentQueue final : public Queue {
  public:
-  SegmentQueue(const PortConfig& config, const DatagramHeader& header)
+  SegmentQueue(const PortConfig& config, const DatagramHeader& header, const EpochDeadline& lease)
       : identity_(header.queue),
+        lease_(lease),
         socket_(config.receive_buffer_size),
         link_(create_link(config)),
         writer_(header, link_ ? std::min(config.max_datagram_size, kMaxRingDatagramSize) : config.max_datagram_size),
@@ -51,8 +53,13 @@ class SegmentQueue final : public Queue {
     return writer_.allocate_frame(size);
   }
 
-  void transmit_frames() override {
+  void transmit_frames() override { transmit_frames_if({}); }
+
+  void transmit_frames_if(const TransmitCondition& condition) override {
     if (!writer_.has_frames()) return;
+    writer_.set_lease_deadline(condition.lease_epoch
+                                   ? lease_.find_deadline(*condition.lease_epoch).value_or(TimePoint::min())
+                                   : TimePoint::max());
     if (link_) {
       link_->get_writer().write_datagram(cursor_, writer_.get_datagram(), Clock::now());
       if (link_->get_writer().take_wake_request()) socket_.send_datagram(keepalive_);
@@ -97,6 +104,7 @@ class SegmentQueue final : public Queue {
   }
 
   const QueueIdentity identity_;
+  const EpochDeadline& lease_;
   DatagramSocket socket_;
   // If set, it carries the frames, and `socket_` only keepalives and wake-ups.
   std::unique_ptr<SharedLink> link_;
@@ -151,7 +159,7 @@ class SegmentPort final : public MultiQueuePort<SegmentQueue> {
   explicit SegmentPort(const PortConfig& config) : MultiQueuePort(config.mac_address) {
     const auto queue_count = static_cast<std::uint8_t>(config.queue_count);
     for (std::uint8_t index = 0; index < queue_count; ++index) {
-      queues.emplace_back(config, DatagramHeader{{config.mac_address, index}, queue_count, config.name});
+      queues.emplace_back(config, DatagramHeader{{config.mac_address, index}, queue_count, config.name}, lease_);
     }
     for (SegmentQueue& queue : queues) keepalive_sender_->add_queue(queue);
   }
@@ -160,7 +168,10 @@ class SegmentPort final : public MultiQueuePort<SegmentQueue> {
     for (SegmentQueue& queue : queues) keepalive_sender_->remove_queue(queue);
   }
 
+  void set_lease(Epoch epoch, TimePoint deadline) override { lease_.set_deadline(epoch, deadline); }
+
  private:
+  EpochDeadline lease_;
   std::shared_ptr<KeepaliveSender> keepalive_sender_ = KeepaliveSender::get_instance();
 };
 

@@ -1,4 +1,4 @@
-// The rule that assigns a received frame to a queue. xdp_steering.bpf.c applies the same rule in the kernel.
+// The rule that assigns a received frame to a queue. xdp_programs.bpf.cc applies the same rule in the kernel.
 #pragma once
 
 #include "common/virtual_endpoint_space.hpp"

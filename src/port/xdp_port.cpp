@@ -1,217 +1,259 @@
 #include "port/xdp_port.hpp"
 
+#include <bpf/bpf.h>
+#include <linux/if_bonding.h>
 #include <spdlog/spdlog.h>
-#include <xdp_steering.skel.h>
 
-#include <boost/container/static_vector.hpp>
-#include <deque>
-#include <thread>
+#include <algorithm>
+#include <fstream>
 
 #include "common/virtual_endpoint_space.hpp"
-#include "port/descriptor.hpp"
+#include "port/bpf_objects.hpp"
+#include "port/descriptor_store.hpp"
+#include "port/interface.hpp"
 #include "port/multi_queue_port.hpp"
-#include "port/xdp_socket.hpp"
+#include "port/xdp_layout.hpp"
+#include "port/xdp_queue.hpp"
+
+// The skeleton names this type without its namespace.
+using pomona::port::ForwardingConfig;  // NOLINT(misc-unused-using-decls)
+#include <xdp_programs.skel.h>
 
 namespace pomona::port {
 namespace {
 
-// Chunks that a zero-copy driver keeps in the NIC's own receive ring.
-constexpr std::uint32_t kDriverChunkCount = 2048;
-constexpr std::size_t kMinReceiveRingSize = 512;
-// The kernel releases a device queue some time after the process that used it has exited.
-constexpr Duration kBusyTimeout = 2s;
+static_assert(kBucketCount == kSteeringBucketCount && get_tunnel_port_of(65) == get_tunnel_port(LegSlot{65}));
+static_assert(kKernelEngineCount == kMaxEngineCount && kMaxLegCount == 2);
+
+template <typename... Arguments>
+[[noreturn]] void refuse_interface(const Interface& interface, fmt::format_string<Arguments...> reason,
+                                   Arguments&&... arguments) {
+  throw std::runtime_error(
+      fmt::format("interface {:?} {}", interface.name, fmt::format(reason, std::forward<Arguments>(arguments)...)));
+}
+
+// BPF programs read the host's clock, so they could not compare it with a deadline of this process.
+void check_clock_offset() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock_name;
+  std::int64_t seconds = 0;
+  std::int64_t nanoseconds = 0;
+  if (offsets >> clock_name >> seconds >> nanoseconds && (seconds != 0 || nanoseconds != 0)) {
+    throw std::runtime_error(fmt::format(
+        "the time namespace shifts CLOCK_MONOTONIC by {} s, so the kernel cannot check the lease", seconds));
+  }
+}
+
+void check_vlan_tags(const Interface& interface) {
+  if (interface.bond_mode) {
+    std::ranges::for_each(interface.bond_members, check_vlan_tags);
+  } else if (interface.strips_vlan_tags) {
+    refuse_interface(interface, "strips VLAN tags; run: ethtool --offload {} rxvlan off", interface.name);
+  } else if (interface.driver.starts_with("802.1Q")) {
+    refuse_interface(interface, "is a VLAN device, so media.vlan would add a second tag; name its parent instead");
+  }
+}
 
 Interface find_usable_interface(const PortConfig& config) {
   Interface interface = find_interface(config.interface_name);
-  if (interface.queue_count < config.queue_count) {
-    throw std::runtime_error(
-        fmt::format("expected at least {} queues on interface {:?}, got {}; see ethtool --set-channels",
-                    config.queue_count, interface.name, interface.queue_count));
+  if (!interface.is_ethernet) refuse_interface(interface, "is not an Ethernet device");
+  if (const std::optional<Interface> bond = find_bond_of(interface)) {
+    refuse_interface(interface, "is a member of a bond, and so receives only part of the frames; name {:?} instead",
+                     bond->name);
   }
-  if (config.needs_vlan_tags && interface.strips_vlan_tags) {
-    throw std::runtime_error(
-        fmt::format("interface {0:?} strips VLAN tags; run: ethtool --offload {0} rxvlan off", interface.name));
+  if (const auto mode = interface.bond_mode;
+      mode && mode != BOND_MODE_ACTIVEBACKUP && mode != BOND_MODE_XOR && mode != BOND_MODE_8023AD) {
+    refuse_interface(interface,
+                     "is a bond in mode {}, which reorders or duplicates frames, or rewrites their MAC addresses; "
+                     "expected active-backup, balance-xor or 802.3ad",
+                     *mode);
   }
+  if (config.needs_vlan_tags) check_vlan_tags(interface);
   return interface;
 }
 
-// The loaded xdp_steering.bpf.c. It is detached when this object is destroyed or the process ends.
-class SteeringProgram {
- public:
-  SteeringProgram(const PortConfig& config, const Interface& interface) {
-    check_system_call(skeleton_ ? 0 : -1, "open the XDP program");
-    auto& constants = *skeleton_->rodata;
-    if (config.local_addresses.size() > std::size(constants.first_addresses)) {
-      throw std::runtime_error(fmt::format("expected at most {} ranges in local_addresses, got {}",
-                                           std::size(constants.first_addresses), config.local_addresses.size()));
-    }
-    constants.bucket_count = kSteeringBucketCount;
-    constants.queue_count = config.queue_count;
-    for (std::size_t index = 0; index < config.local_addresses.size(); ++index) {
-      constants.first_addresses[index] = to_underlying(config.local_addresses[index].first_address);
-      constants.address_counts[index] = config.local_addresses[index].address_count;
-    }
-    bpf_map__set_max_entries(skeleton_->maps.sockets, interface.queue_count * config.queue_count);
-    check_system_call(xdp_steering_bpf__load(skeleton_.get()),
-                      "load the XDP program (needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN)");
-  }
+bool has_driver(const Interface& interface, std::initializer_list<std::string_view> drivers) {
+  return std::ranges::count(drivers, interface.driver) > 0 ||
+         std::ranges::any_of(interface.bond_members,
+                             [&](const Interface& member) { return has_driver(member, drivers); });
+}
 
-  void set_socket(std::uint32_t device_queue, std::uint32_t port_queue, int descriptor) {
-    const std::uint32_t key = device_queue * skeleton_->rodata->queue_count + port_queue;
-    check_system_call(
-        bpf_map__update_elem(skeleton_->maps.sockets, &key, sizeof(key), &descriptor, sizeof(descriptor), 0),
-        "register an AF_XDP socket");
-  }
-
-  void attach_to(const Interface& interface) {
-    const std::string operation = fmt::format("attach the XDP program to interface {:?}", interface.name);
-    skeleton_->links.steer_frame = bpf_program__attach_xdp(skeleton_->progs.steer_frame, interface.index);
-    check_system_call(skeleton_->links.steer_frame != nullptr ? 0 : -1, operation);
-  }
-
-  int get_arp_descriptor() const { return bpf_map__fd(skeleton_->maps.arp_frames); }
-
- private:
-  std::unique_ptr<xdp_steering_bpf, void (*)(xdp_steering_bpf*)> skeleton_{xdp_steering_bpf__open(),
-                                                                           xdp_steering_bpf__destroy};
+struct Attachment {
+  Descriptor link;
+  XdpMode mode;
 };
 
-// Reads the program's copies of ARP frames.
-class ArpReceiver {
- public:
-  explicit ArpReceiver(int descriptor)
-      : ring_(ring_buffer__new(descriptor, store_frame, this, nullptr), ring_buffer__free) {
-    check_system_call(ring_ ? 0 : -1, "map the ARP ring buffer");
+Attachment attach_to_interface(const bpf_program* program, const Interface& interface, const PortConfig& config) {
+  const auto check_link = [&](Descriptor link, XdpMode mode) {
+    if (link.get() >= 0) return Attachment{std::move(link), mode};
+    if (link.get() == -EBUSY || link.get() == -EEXIST) refuse_interface(interface, "has another XDP program");
+    refuse_interface(interface, "(driver {:?}, MTU {}) refuses an XDP program in {} mode: {}", interface.driver,
+                     interface.mtu, boost::describe::enum_to_string(mode, ""), std::strerror(-link.get()));
+  };
+  // In native mode, veth drops all that XDP transmits unless its peer has GRO or an XDP program.
+  const bool prefers_native =
+      config.xdp_mode == XdpMode::automatic ? !has_driver(interface, {"veth"}) : config.xdp_mode == XdpMode::native;
+  // Drivers such as i40e reset the port when it gains or loses its program, but not when the program is replaced.
+  const std::string link_name = fmt::format("xdp-{}-{}", interface.index, prefers_native ? "native" : "generic");
+  if (std::optional<Descriptor> link = take_stored_descriptor(link_name)) {
+    check_system_call(bpf_link_update(link->get(), bpf_program__fd(program), nullptr), "replace the XDP program");
+    return {std::move(*link), XdpMode::native};
   }
-
-  void receive_frames(std::vector<MutableBytes>& frames) {
-    frames_.clear();
-    ring_buffer__consume(ring_.get());
-    for (Frame& frame : frames_) frames.emplace_back(frame.data(), frame.size());
-  }
-
- private:
-  using Frame = boost::container::static_vector<std::uint8_t, 64>;
-
-  // A negative result ends ring_buffer__consume after this frame.
-  static int store_frame(void* context, void* data, std::size_t size) {
-    auto& frames = static_cast<ArpReceiver*>(context)->frames_;
-    const auto* bytes = static_cast<const std::uint8_t*>(data);
-    frames.emplace_back(bytes, bytes + size);
-    return frames.size() < kXdpBatchSize ? 0 : -1;
-  }
-
-  std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> ring_;
-  boost::container::static_vector<Frame, kXdpBatchSize> frames_;
-};
-
-// Has a socket on every device queue, and transmits on the device queue of its own index.
-class XdpQueue final : public Queue {
- public:
-  XdpQueue(std::uint32_t index, const Interface& interface, const std::vector<std::shared_ptr<Umem>>& umems,
-           std::uint32_t receive_ring_size, SteeringProgram& program) {
-    for (std::uint32_t device_queue = 0; device_queue < umems.size(); ++device_queue) {
-      const XdpSocket& socket = sockets_.emplace_back(interface, device_queue, umems[device_queue], receive_ring_size);
-      program.set_socket(device_queue, index, socket.get_descriptor());
-      add_to_epoll(epoll_, socket.get_descriptor());
-    }
-    transmitter_.emplace(sockets_[index]);
-    if (index == 0) {
-      arp_receiver_.emplace(program.get_arp_descriptor());
-      add_to_epoll(epoll_, program.get_arp_descriptor());
+  if (prefers_native) {
+    try {
+      Attachment attachment =
+          check_link(attach_xdp_program(program, interface.index, XdpMode::native), XdpMode::native);
+      store_descriptor(link_name, attachment.link);
+      return attachment;
+    } catch (const std::runtime_error& error) {
+      if (config.xdp_mode == XdpMode::native) throw;
+      spdlog::warn("event=native_xdp_unavailable reason={:?}", error.what());
     }
   }
-
-  std::span<const MutableBytes> receive_frames() override {
-    transmitter_->service_ring();
-    frames_.clear();
-    for (XdpSocket& socket : sockets_) socket.receive_frames(frames_);
-    if (arp_receiver_) arp_receiver_->receive_frames(frames_);
-    return frames_;
+  if (interface.bond_mode && config.needs_vlan_tags) {
+    refuse_interface(interface,
+                     "is a bond in generic XDP mode, which sees no VLAN tags; name its VLAN device instead, and remove "
+                     "media.vlan");
   }
+  return check_link(attach_xdp_program(program, interface.index, XdpMode::generic), XdpMode::generic);
+}
 
-  std::uint8_t* allocate_frame(std::size_t size) override { return transmitter_->allocate_frame(size); }
-  void transmit_frames() override { transmitter_->transmit_frames(); }
-  void discard_frames() override { transmitter_->discard_frames(); }
-  void wait_for_frames(Duration timeout) override {
-    if (transmitter_->service_ring()) timeout = std::min(timeout, kTransmitRetryInterval);
-    waiter_.wait_until_readable(epoll_.get(), timeout);
-  }
-  void wake() override { waiter_.wake(); }
-  int get_descriptor() const override { return epoll_.get(); }
+// The hook's mode decides whether frames reach the driver as XDP frames or as socket buffers. Neither passes a qdisc.
+XdpMode select_hook_mode(const Interface& interface, XdpMode interface_mode) {
+  // These drivers run XDP programs, but take no XDP frames from another device.
+  return has_driver(interface, {"ixgbevf", "nfp", "nfp_netvf", "nicvf"}) ? XdpMode::generic : interface_mode;
+}
 
-  bool is_zero_copy() const { return sockets_.front().is_zero_copy(); }
-  Duration get_stall_duration() const { return transmitter_->get_stall_duration(); }
+ForwardingConfig make_forwarding_config(const ForwardedGroup& group, const MacAddress& own_mac) {
+  const VirtualEndpointSpace& space = group.endpoint_space;
+  return {.own_mac = to_kernel_mac(own_mac),
+          .service_mac = to_kernel_mac(group.virtual_mac.value_or(own_mac)),
+          .first_address = to_underlying(space.first_address),
+          .address_count = space.address_count,
+          .first_port = space.first_port,
+          .port_count = space.port_count,
+          .group = to_underlying(group.group),
+          .vlan_id = group.vlan_id,
+          .uses_virtual_time = group.uses_virtual_time};
+}
 
-  PortCounters get_counters() const {
-    PortCounters counters{.transmit_drop_count = transmitter_->get_drop_count()};
-    for (const XdpSocket& socket : sockets_) counters.receive_drop_count += socket.get_receive_drop_count();
-    return counters;
-  }
-
- private:
-  std::deque<XdpSocket> sockets_;
-  std::optional<XdpTransmitter> transmitter_;
-  std::optional<ArpReceiver> arp_receiver_;
-  Descriptor epoll_ = create_epoll();
-  Waiter waiter_;
-  std::vector<MutableBytes> frames_;
-};
-
-class XdpPort final : public MultiQueuePort<XdpQueue> {
+class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
  public:
   XdpPort(const PortConfig& config, const Interface& interface)
-      : MultiQueuePort(interface.mac_address), config_(config), interface_(interface), program_(config, interface) {
-    const std::uint32_t ring_size = std::bit_floor(
-        std::max(config.receive_buffer_size / kXdpChunkSize / interface.queue_count, kMinReceiveRingSize));
-    // Enough chunks that a stalled queue with a full ring does not starve the others.
-    std::vector<std::shared_ptr<Umem>> umems(interface.queue_count);
-    for (auto& umem : umems) umem = std::make_shared<Umem>(config.queue_count * ring_size + kDriverChunkCount);
-    for (std::uint32_t index = 0; index < config.queue_count; ++index) {
-      queues.emplace_back(index, interface, umems, ring_size, program_);
+      : MultiQueuePort(interface.mac_address), config_(config), interface_(interface) {
+    TapDevice tap = create_tap_device(config.queue_count);
+    for (Descriptor& tap_queue : tap.queues) {
+      queues.emplace_back(create_ring_map(config.receive_buffer_size), std::move(tap_queue));
     }
-    program_.attach_to(interface);
-    if (config.is_promiscuous) promiscuous_mode_.emplace(enable_promiscuous_mode(interface));
-    spdlog::info("event=xdp_port_opened interface={:?} device_queues={} queues={} zero_copy={}", interface.name,
-                 interface.queue_count, config.queue_count, queues.front().is_zero_copy());
+    load_programs();
+    if (config.forwarded_group) {
+      legs_.emplace(programs_->maps.legs);
+      workers_.emplace(programs_->maps.workers);
+      for (std::size_t index = 0; index < queues.size(); ++index) queues[index].set_tables(*legs_, get_worker(index));
+    }
+    Attachment attachment = attach_to_interface(programs_->progs.receive_frame, interface, config);
+    resources_.push_back(std::move(attachment.link));
+    const XdpMode hook_mode = select_hook_mode(interface, attachment.mode);
+    // In generic mode, the copies of a frame would share one buffer.
+    if (hook_mode == XdpMode::native) enable_batches();
+    resources_.push_back(attach_xdp_program(programs_->progs.transmit_frame, tap.index, hook_mode));
+    check_system_call(resources_.back().get(), "attach the transmit hook");
+    for (const MacAddress& address : config.secondary_mac_addresses) {
+      resources_.push_back(add_mac_address(interface, address));
+    }
+    spdlog::info("event=xdp_port_opened interface={:?} driver={:?} mtu={} mode={} queues={}", interface.name,
+                 interface.driver, interface.mtu, boost::describe::enum_to_string(attachment.mode, ""),
+                 config.queue_count);
   }
 
-  Duration get_transmit_stall_duration() const override {
-    Duration duration{};
-    for (const XdpQueue& queue : queues) duration = std::max(duration, queue.get_stall_duration());
-    return duration;
+  void set_lease(Epoch epoch, TimePoint deadline) override {
+    std::atomic_ref(programs_->bss->lease) = pack_lease(to_underlying(epoch), to_kernel_time(deadline));
+  }
+
+  PortCounters get_counters() const override {
+    const KernelCounters counters = get_kernel_counters();
+    return MultiQueuePort::get_counters() += {counters.receive_drop_count, counters.fenced_frame_count};
   }
 
   Result<bool> check_interface_change() const override {
     try {
       const Interface current = find_usable_interface(config_);
-      return current.index != interface_.index || current.queue_count != interface_.queue_count ||
-             current.mac_address != interface_.mac_address;
+      return current.index != interface_.index || current.mac_address != interface_.mac_address;
     } catch (const std::runtime_error& error) {
       return make_error("{}", error.what());
     }
   }
 
+  KernelForwarder* get_kernel_forwarder() override { return legs_ ? this : nullptr; }
+
  private:
+  std::span<KernelLeg> get_legs() override { return *legs_; }
+  KernelWorker& get_worker(std::size_t queue_index) override { return (*workers_)[queue_index]; }
+  std::uint64_t get_received_count(std::size_t queue_index) const override {
+    return queues[queue_index].get_received_count();
+  }
+  void release_frames(std::size_t queue_index, std::uint64_t frame_count) override {
+    queues[queue_index].release_frames(frame_count);
+  }
+
+  KernelCounters get_kernel_counters() const override {
+    std::vector<KernelCounters> cpu_counts(libbpf_num_possible_cpus());
+    const std::uint32_t key = 0;
+    check_system_call(bpf_map_lookup_elem(bpf_map__fd(programs_->maps.counters), &key, cpu_counts.data()),
+                      "read the kernel's packet counts");
+    KernelCounters totals{};
+    for (const KernelCounters& counts : cpu_counts) {
+      totals.to_engine_packet_count += counts.to_engine_packet_count;
+      totals.to_remote_packet_count += counts.to_remote_packet_count;
+      totals.to_successor_frame_count += counts.to_successor_frame_count;
+      totals.receive_drop_count += counts.receive_drop_count;
+      totals.fenced_frame_count += counts.fenced_frame_count;
+    }
+    return totals;
+  }
+
+  void enable_batches() {
+    fill_device_map(programs_->maps.copies, programs_->progs.fill_frame, interface_.index);
+    batches_.emplace(programs_->maps.batches);
+    for (std::size_t index = 0; index < queues.size(); ++index) queues[index].set_batch((*batches_)[index], index);
+  }
+
+  void load_programs() {
+    check_system_call(programs_ ? 0 : -1, "open the XDP programs");
+    auto& constants = *programs_->rodata;
+    check_invariant(config_.local_addresses.size() <= std::size(constants.first_addresses),
+                    "PortConfig.local_addresses fits in first_addresses");
+    const std::optional<ForwardedGroup>& group = config_.forwarded_group;
+    if (group) constants.forwarding = make_forwarding_config(*group, interface_.mac_address);
+    bpf_map__set_max_entries(programs_->maps.legs, group ? group->endpoint_space.get_slot_count() : 1);
+    bpf_map__set_max_entries(programs_->maps.workers, group ? queues.size() : 1);
+    bpf_map__set_max_entries(programs_->maps.batches, queues.size());
+    bpf_map__set_max_entries(programs_->maps.copies, TransmitBatch::kCapacity + 1);
+    constants.queue_count = config_.queue_count;
+    constants.interface_index = interface_.index;
+    for (std::size_t index = 0; index < config_.local_addresses.size(); ++index) {
+      constants.first_addresses[index] = to_underlying(config_.local_addresses[index].first_address);
+      constants.address_counts[index] = config_.local_addresses[index].address_count;
+    }
+    load_with_rings(programs_->skeleton, programs_->maps.rings, *this);
+  }
+
   const PortConfig config_;
   const Interface interface_;
-  SteeringProgram program_;
-  std::optional<Descriptor> promiscuous_mode_;
+  std::unique_ptr<xdp_programs_bpf, void (*)(xdp_programs_bpf*)> programs_{xdp_programs_bpf__open(),
+                                                                           xdp_programs_bpf__destroy};
+  std::optional<MappedArray<KernelLeg>> legs_;
+  std::optional<MappedArray<KernelWorker>> workers_;
+  std::optional<MappedArray<TransmitBatch>> batches_;
+  // The programs' links and the interface's filter settings, which the kernel reverts when the process ends.
+  std::vector<Descriptor> resources_;
 };
 
 }  // namespace
 
 std::unique_ptr<Port> open_xdp_port(const PortConfig& config) {
-  const Interface interface = find_usable_interface(config);
-  const TimePoint deadline = Clock::now() + kBusyTimeout;
-  while (true) {
-    try {
-      return std::make_unique<XdpPort>(config, interface);
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::device_or_resource_busy || Clock::now() > deadline) throw;
-    }
-    std::this_thread::sleep_for(20ms);
-  }
+  check_clock_offset();
+  return std::make_unique<XdpPort>(config, find_usable_interface(config));
 }
 
 }  // namespace pomona::port

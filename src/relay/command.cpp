@@ -16,9 +16,10 @@ constexpr Duration kLeaveTimeout = 5s;
 constexpr std::chrono::seconds kWatchdogInterval = 1s;
 
 void reload_config(Relay& relay, const std::string& config_path) {
-  const Result<> result =
-      load_relay_config(config_path).and_then([&](const RelayConfig& config) { return relay.reload_config(config); });
-  result ? spdlog::info("event=reloaded") : spdlog::error("event=reload_failed reason={:?}", result.error());
+  const Result<RelayConfig> config = load_relay_config(config_path);
+  const Result<> result = config.and_then([&](const RelayConfig& value) { return relay.reload_config(value); });
+  if (!result) return spdlog::error("event=reload_failed reason={:?}", result.error());
+  spdlog::info("event=reloaded {}", format_secret_ids(config->control.secret));
 }
 
 void run_relay(const std::string& config_path) {
@@ -36,7 +37,7 @@ void run_relay(const std::string& config_path) {
     if (signal_number == 0 && relay.check_restart_due() &&
         relay.leave_group(ExitCondition::unlisted, kWatchdogInterval)) {
       throw std::runtime_error(
-          fmt::format("port.interface: {:?} has a new index, queue count or MAC address; the relay must be restarted",
+          fmt::format("port.interface: {:?} has a new index or MAC address; the relay must be restarted",
                       config.port.interface_name));
     }
   }

@@ -7,14 +7,16 @@ namespace {
 
 using control::Outcome;
 using control::Response;
-using failover::Health;
 
 constexpr Duration kStatusInterval = 10ms;
-// Keepalives start when the heartbeat thread is this late, and repeat at the same interval.
-constexpr Duration kKeepaliveInterval = 1ms;
 
-failover::Config add_media_mac(failover::Config config, MacAddress media_mac) {
+constexpr std::chrono::sys_days kGroupTimeOrigin = 2020y / 1 / 1;
+
+failover::Config complete_config(failover::Config config, MacAddress media_mac, const witness::StateFile& state_file) {
   config.media_mac = media_mac;
+  config.voter_state = state_file.load_state();
+  config.initial_group_time =
+      std::max(std::chrono::floor<GroupTime>(std::chrono::system_clock::now() - kGroupTimeOrigin), GroupTime::zero());
   return config;
 }
 
@@ -22,20 +24,35 @@ failover::Config add_media_mac(failover::Config config, MacAddress media_mac) {
 
 HeartbeatLoop::HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, dataplane::Dataplane& dataplane,
                              ControlThread control_thread)
-    : dataplane_(dataplane),
-      control_thread_(std::move(control_thread)),
-      config_(add_media_mac(config.failover, media_mac)),
-      coordinator_(config_, Clock::now()),
-      sockets_(loop_, config.heartbeat_listen, [this](Bytes datagram) { handle_datagram(datagram); }),
-      view_store_(
-          loop_, config.etcd,
-          [this](const failover::StoreResult& result) { coordinator_.handle_store_result(result, Clock::now()); }),
-      health_monitor_(config.stall_timeout) {
-  sockets_.set_peers(config.peers);
+    : control_thread_(std::move(control_thread)),
+      self_(config.failover.self),
+      state_file_(config.runtime_directory, config.failover.group, failover::to_voter_id(self_.relay)),
+      core_(complete_config(config.failover, media_mac, state_file_), config.stall_timeout, dataplane, Clock::now,
+            *this),
+      listener_(loop_, config.heartbeat_listen, "listen.heartbeat", make_datagram_handler()),
+      request_sockets_(loop_, config.heartbeat_listen.address, make_datagram_handler()),
+      renewal_sockets_(renewal_loop_, config.heartbeat_listen.address,
+                       [this](witness::VoteSocket&, Bytes reply, Endpoint) { core_.handle_renewal_datagram(reply); }),
+      record_store_(loop_, config.etcd, [this](const failover::StoreResult& result) {
+        coordinator_.handle_store_result(result, Clock::now());
+      }) {
+  request_sockets_.set_voters(config.failover.voters);
+  renewal_sockets_.set_voters(config.failover.voters);
+  dataplane.get_vote_channel().set_wake_function([this] { loop_.post_task([] {}); });
+}
+
+witness::VoteSocket::Handler HeartbeatLoop::make_datagram_handler() {
+  return [this](witness::VoteSocket&, Bytes datagram, Endpoint source) {
+    core_.handle_datagram(datagram, {failover::Network::control, source});
+  };
 }
 
 void HeartbeatLoop::run(const std::stop_token& stop_token) {
   run_poll_loop(loop_, stop_token, [this] { return run_iteration(); });
+}
+
+void HeartbeatLoop::run_renewals(const std::stop_token& stop_token) {
+  run_poll_loop(renewal_loop_, stop_token, [this] { return core_.run_renewal_iteration(); });
 }
 
 void HeartbeatLoop::post_progress(failover::Progress progress) {
@@ -47,21 +64,16 @@ void HeartbeatLoop::post_progress(failover::Progress progress) {
   loop_.post_task([] {});
 }
 
-void HeartbeatLoop::send_due_keepalives() {
-  const TimePoint now = Clock::now();
-  TimePoint due_time = keepalive_time_.load(std::memory_order_relaxed);
-  if (now < due_time || !keepalive_time_.compare_exchange_strong(due_time, now + kKeepaliveInterval)) return;
-  sockets_.send_to_all_peers([&](RelayId peer) { return keepalive_codec_.encode_keepalive(config_, peer, now); });
-}
-
 void HeartbeatLoop::post_epoch_hint(Epoch epoch) {
   loop_.post_task([this, epoch] { coordinator_.handle_epoch_hint(epoch, Clock::now()); });
 }
 
 void HeartbeatLoop::post_config(const RelayConfig& config) {
-  loop_.post_task([this, peers = config.peers, peer_ids = config.failover.peers] {
-    sockets_.set_peers(peers);
-    check_invariant(coordinator_.set_peers(peer_ids).has_value(), "the peers have been validated");
+  const std::vector<failover::VoterAddress>& voters = config.failover.voters;
+  renewal_loop_.post_task([this, voters] { renewal_sockets_.set_voters(voters); });
+  loop_.post_task([this, voters] {
+    request_sockets_.set_voters(voters);
+    check_invariant(coordinator_.set_voters(voters).has_value(), "the voters have been validated");
   });
 }
 
@@ -107,50 +119,36 @@ void HeartbeatLoop::leave_group(ExitCondition condition, std::function<void()> h
 bool HeartbeatLoop::can_exit() const {
   if (!coordinator_.can_exit()) return false;
   if (exit_condition_ == ExitCondition::no_dependent_peer) return true;
-  const std::optional<failover::View> view = coordinator_.get_status().view;
-  return !view || (view->active != config_.self && !view->has_standby(config_.self));
+  const std::optional<failover::View>& view = coordinator_.get_view();
+  return !view || (view->active != self_ && !view->has_standby(self_));
 }
 
 TimePoint HeartbeatLoop::run_iteration() {
   const TimePoint now = Clock::now();
   progress_time_.store(now, std::memory_order_relaxed);
   if (auto progress = log_progress_.try_load()) coordinator_.handle_progress(std::move(*progress));
-  update_health(now);
-
-  failover::Effects effects = coordinator_.poll_effects(now);
-  if (effects.assignment) epoch_ = effects.assignment->epoch;
-  dataplane_.set_lease(epoch_, effects.lease_deadline);
-  for (const failover::Datagram& datagram : effects.datagrams) {
-    sockets_.send_datagram(datagram.destination, datagram.payload);
-  }
-  keepalive_time_.store(effects.next_deadline + kKeepaliveInterval, std::memory_order_relaxed);
-  if (effects.assignment) {
-    control_thread_.post_assignment(std::move(*effects.assignment));
-    next_status_time_ = now;
-  }
-  for (failover::StoreRequest& request : effects.store_requests) view_store_.send_request(std::move(request));
-  for (const failover::Notice& notice : effects.notices) log_notice(notice);
-
+  const TimePoint next_time = core_.run_iteration();
   if (now >= next_status_time_) publish_status(now);
   if (leave_handler_ && can_exit()) std::exchange(leave_handler_, nullptr)();
-  return effects.next_deadline;
+  return next_time;
 }
 
-void HeartbeatLoop::handle_datagram(Bytes datagram) {
-  const Result<> result = coordinator_.handle_datagram(datagram, Clock::now());
-  if (!result && invalid_heartbeat_log_throttle_.try_acquire()) {
-    spdlog::warn("event=invalid_heartbeat reason={:?}", result.error());
+void HeartbeatLoop::send_control_datagram(const failover::Datagram& datagram) {
+  if (datagram.is_reply) return listener_.send_datagram(datagram.destination.endpoint, datagram.payload);
+  request_sockets_.send_request(datagram);
+}
+
+void HeartbeatLoop::post_assignment(failover::Assignment assignment) {
+  control_thread_.post_assignment(std::move(assignment));
+  next_status_time_ = TimePoint::min();
+}
+
+void HeartbeatLoop::report_notice(const failover::Notice& notice) { log_notice(notice); }
+
+void HeartbeatLoop::report_invalid_datagram(Endpoint source, const std::string& reason) {
+  if (invalid_heartbeat_log_throttle_.try_acquire()) {
+    spdlog::warn("event=invalid_heartbeat reason={:?} source={}", reason, to_string(source));
   }
-}
-
-void HeartbeatLoop::update_health(TimePoint now) {
-  const auto [health, is_control_stalled, is_worker_stalled] =
-      health_monitor_.check_health(control_thread_.get_progress_time(), dataplane_, now);
-  if (std::exchange(health_, health) == health) return;
-  coordinator_.set_health(health);
-  spdlog::log(health == Health::healthy ? spdlog::level::info : spdlog::level::warn,
-              "event=health_changed health={} control_stalled={} worker_stalled={}", to_string(health),
-              is_control_stalled, is_worker_stalled);
 }
 
 void HeartbeatLoop::publish_status(TimePoint now) {

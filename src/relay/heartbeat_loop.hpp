@@ -1,24 +1,24 @@
-// The heartbeat thread: runs failover::Coordinator between the peers, etcd and the relay's other threads.
+// The heartbeat thread: runs HeartbeatCore between the voters, etcd and the relay's other threads.
 #pragma once
 
 #include "api/backend.hpp"
-#include "dataplane/dataplane.hpp"
-#include "failover/coordinator.hpp"
-#include "relay/coordinator_inputs.hpp"
+#include "relay/heartbeat_core.hpp"
 #include "relay/heartbeat_sockets.hpp"
+#include "relay/relay_config.hpp"
 #include "relay/shared_value.hpp"
+#include "witness/state_file.hpp"
 
 namespace pomona::relay {
 
 // When a relay that is leaving its group may exit.
 enum class ExitCondition : std::uint8_t {
-  // No peer depends on it, or none can replace it. In the second case the call table is lost.
+  // No peer depends on it, or none can replace it. In the second case only the engines keep the calls.
   no_dependent_peer,
   // Also, the view lists only other relays. So the last holder of the table stays, even if all relays leave at once.
   unlisted,
 };
 
-class HeartbeatLoop {
+class HeartbeatLoop final : private HeartbeatCore::Host {
  public:
   // Called on the heartbeat thread. Neither may block.
   struct ControlThread {
@@ -29,18 +29,16 @@ class HeartbeatLoop {
   HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, dataplane::Dataplane& dataplane,
                 ControlThread control_thread);
 
-  // The body of the thread.
+  // The bodies of the heartbeat thread and the renewal thread.
   void run(const std::stop_token& stop_token);
+  void run_renewals(const std::stop_token& stop_token);
 
   // For the control thread.
   void post_progress(failover::Progress progress);
 
   // The rest is for any thread.
-  // If this thread is late, tells the peers that the process runs. A scheduling stall usually stops one CPU and a crash
-  // stops all, so each thread that calls it makes a false takeover less likely. Never blocks.
-  void send_due_keepalives();
   void post_epoch_hint(Epoch epoch);
-  // Applies the peers of `config`.
+  // Applies the voters of `config`.
   void post_config(const RelayConfig& config);
   void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler);
   void recover_group(api::ResponseHandler handler);
@@ -52,25 +50,33 @@ class HeartbeatLoop {
  private:
   // Returns the time of the next iteration, unless an input arrives first.
   TimePoint run_iteration();
-  void handle_datagram(Bytes datagram);
-  void update_health(TimePoint now);
+  witness::VoteSocket::Handler make_datagram_handler();
   void publish_status(TimePoint now);
   bool can_exit() const;
   // Returns the refusal, or nothing if the switchover has started.
   std::optional<control::Response> start_switchover(std::optional<RelayId> successor);
 
-  dataplane::Dataplane& dataplane_;
-  const ControlThread control_thread_;
-  const failover::Config config_;
-  const failover::HeartbeatCodec keepalive_codec_{config_.cluster_secret};
-  net::EventLoop loop_;
-  failover::Coordinator coordinator_;
-  HeartbeatSockets sockets_;
-  etcd::Client view_store_;
-  HealthMonitor health_monitor_;
+  TimePoint get_control_progress_time() override { return control_thread_.get_progress_time(); }
+  void store_voter_state(const std::string& state) override { state_file_.store_state(state); }
+  void send_control_datagram(const failover::Datagram& datagram) override;
+  void post_assignment(failover::Assignment assignment) override;
+  void send_store_request(failover::StoreRequest request) override { record_store_.send_request(std::move(request)); }
+  void report_notice(const failover::Notice& notice) override;
+  void report_invalid_datagram(Endpoint source, const std::string& reason) override;
+  void send_renewal_datagram(const failover::Datagram& datagram) override { renewal_sockets_.send_request(datagram); }
 
-  Epoch epoch_{};
-  failover::Health health_ = failover::Health::healthy;
+  const ControlThread control_thread_;
+  const failover::Member self_;
+  witness::StateFile state_file_;
+  net::EventLoop loop_;
+  net::EventLoop renewal_loop_;
+  HeartbeatCore core_;
+  failover::Coordinator& coordinator_ = core_.get_coordinator();
+  witness::VoteSocket listener_;
+  RequestSockets request_sockets_;
+  RequestSockets renewal_sockets_;
+  etcd::Client record_store_;
+
   api::ResponseHandler switchover_handler_;
   ExitCondition exit_condition_{};
   std::function<void()> leave_handler_;
@@ -78,7 +84,6 @@ class HeartbeatLoop {
   TimePoint next_status_time_;
 
   std::atomic<TimePoint> progress_time_;
-  std::atomic<TimePoint> keepalive_time_ = TimePoint::max();
   SharedValue<failover::Status> status_;
   SharedValue<failover::Progress> log_progress_;
   // Used by the control thread only: the last progress that it posted, without the lags.

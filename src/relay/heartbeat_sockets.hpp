@@ -1,28 +1,28 @@
 #pragma once
 
-#include "common/bytes.hpp"
-#include "net/event_loop.hpp"
-#include "relay/relay_config.hpp"
+#include <map>
+
+#include "failover/config.hpp"
+#include "witness/vote_socket.hpp"
 
 namespace pomona::relay {
 
-// One UDP socket receives heartbeats, and one per peer sends them. While ARP fails for a dead peer, the kernel queues
-// its datagrams against the sending socket's buffer, so two dead peers would fill a shared socket.
-class HeartbeatSockets {
+// One UDP socket per voter, which sends requests and receives their replies. While ARP fails for a dead host, the
+// kernel queues its datagrams against the sending socket's buffer, so two dead hosts would fill a shared socket.
+class RequestSockets {
  public:
-  // Throws std::runtime_error if it cannot bind to `local`.
-  HeartbeatSockets(net::EventLoop& loop, Endpoint local, std::function<void(Bytes)> handle_datagram);
-  ~HeartbeatSockets();
+  RequestSockets(net::EventLoop& loop, Ipv4Address local_address, witness::VoteSocket::Handler handle_reply)
+      : loop_(loop), local_address_(local_address), handle_reply_(std::move(handle_reply)) {}
 
-  void set_peers(const std::vector<PeerConfig>& peers);
-  // For any thread. Never blocks. Drops `payload` if `peer` is unknown or unreachable.
-  void send_datagram(RelayId peer, std::string_view payload);
-  // Like send_datagram, to every peer.
-  void send_to_all_peers(const std::function<std::string(RelayId)>& make_payload);
+  void set_voters(const std::vector<failover::VoterAddress>& voters);
+  // Never blocks. Drops `request` if its destination is unknown or unreachable.
+  void send_request(const failover::Datagram& request);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  net::EventLoop& loop_;
+  Ipv4Address local_address_;
+  witness::VoteSocket::Handler handle_reply_;
+  std::map<Endpoint, witness::VoteSocket> sockets_;
 };
 
 }  // namespace pomona::relay

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "dataplane/config.hpp"
 #include "failover/status.hpp"
 #include "net/logging.hpp"
 #include "port/port.hpp"
@@ -28,6 +29,14 @@ class InterfaceMonitor {
     return is_restart_due_;
   }
 
+  void log_second_mac_state(dataplane::SecondMacState state) {
+    if (std::exchange(second_mac_state_, state) == state) return;
+    if (state == dataplane::SecondMacState::accepted) return spdlog::info("event=second_mac_accepted");
+    spdlog::error("event=second_mac_refused reason={:?}",
+                  "no host answers frames from a second MAC; allow them on the switch port, or set media.virtual_mac = "
+                  "false on every relay");
+  }
+
  private:
   // A relay that is leaving would hand over to a less healthy standby too.
   static bool has_successor(const failover::Status& status) {
@@ -40,6 +49,7 @@ class InterfaceMonitor {
   static constexpr Duration kRejoinTimeout = 10s;
 
   TimePoint rejoin_deadline_ = TimePoint::min();
+  dataplane::SecondMacState second_mac_state_ = dataplane::SecondMacState::untested;
   std::string error_;
   bool has_changed_ = false;
   bool is_restart_due_ = false;

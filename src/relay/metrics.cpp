@@ -16,9 +16,9 @@ using prometheus::ClientMetric;
 using prometheus::MetricType;
 using Labels = std::vector<ClientMetric::Label>;
 
-constexpr std::array kOutcomeNames{"ok",          "duplicate",        "not_found",   "invalid",    "conflict",
-                                   "deleted",     "version_mismatch", "wrong_group", "not_active", "no_standby",
-                                   "no_capacity", "no_ports",         "overloaded"};
+constexpr std::array kOutcomeNames{"ok",          "duplicate",        "not_found",      "invalid",    "conflict",
+                                   "deleted",     "version_mismatch", "wrong_group",    "not_active", "no_standby",
+                                   "no_capacity", "no_ports",         "engine_refused", "overloaded"};
 static_assert(kOutcomeNames.size() == RequestCounters{}.outcome_counts.size());
 
 class MetricList {
@@ -54,7 +54,8 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
     list.add_gauge("pomona_role", "1 for the role of this relay", status.role == role,
                    {{"role", std::string(to_string(role))}});
   }
-  for (const Health health : {Health::stalled, Health::no_media, Health::healthy}) {
+  for (const Health health :
+       {Health::stalled, Health::no_media, Health::partial_media, Health::lossy_control, Health::healthy}) {
     list.add_gauge("pomona_health", "1 for the health of this relay", status.health == health,
                    {{"health", std::string(to_string(health))}});
   }
@@ -62,7 +63,10 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
   list.add_gauge("pomona_epoch", "Epoch of the view", to_underlying(view.epoch));
   list.add_gauge("pomona_standbys", "Standbys that the view lists", view.standbys.size());
   list.add_gauge("pomona_lease_held", "1 on an active that holds its lease", status.has_lease);
-  list.add_gauge("pomona_table_lost", "1 if no reachable relay holds the rule table", status.is_waiting_for_table);
+  list.add_gauge("pomona_lease_duration_seconds", "Lease, as adapted to recent stalls",
+                 to_seconds(status.lease_duration));
+  list.add_gauge("pomona_table_lost", "1 if the group waits for voters or for an operator",
+                 status.is_waiting_for_voters);
   list.add_gauge("pomona_etcd_up", "1 if etcd answers with a valid view",
                  status.is_store_reachable && status.store_error.empty());
   for (const failover::PeerStatus& peer : status.peers) {
@@ -76,6 +80,28 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
   list.add_counter("pomona_etcd_regressions_total", "Times that etcd held an older view",
                    counters.store_regression_count);
   list.add_counter("pomona_invalid_heartbeats_total", "Heartbeats refused", counters.invalid_heartbeat_count);
+}
+
+void add_quorum_metrics(MetricList& list, const failover::QuorumStatus& status) {
+  using failover::VoterStage;
+  for (const failover::VoterStatus& voter : status.voters) {
+    for (const VoterStage stage : {VoterStage::unreachable, VoterStage::joining, VoterStage::voting}) {
+      list.add_gauge("pomona_voter_state", "1 for the state of the voter", voter.stage == stage,
+                     {{"voter", voter.name}, {"state", std::string(to_string(stage))}});
+    }
+    for (const auto& [network, is_reachable] :
+         {std::pair("control", voter.is_control_reachable), std::pair("media", voter.is_media_reachable)}) {
+      list.add_gauge("pomona_voter_reachable", "1 if the voter answers on the network", is_reachable,
+                     {{"voter", voter.name}, {"network", network}});
+    }
+  }
+  list.add_gauge("pomona_quorum", "1 if a majority of the voters answers", status.has_quorum);
+  list.add_gauge("pomona_tolerated_voter_failures", "Answering voters beyond a majority",
+                 status.tolerated_voter_failure_count);
+  for (const auto& [failure, is_survived] : status.list_survived_failures()) {
+    list.add_gauge("pomona_survives_failure", "1 if the group would have an active after the failure", is_survived,
+                   {{"failure", std::string(failure)}});
+  }
 }
 
 void add_call_metrics(MetricList& list, const control::Status& status) {
@@ -123,6 +149,8 @@ void add_request_metrics(MetricList& list, const RequestCounters& counters, cons
   list.add_counter("pomona_ng_requests_total", "Requests in the ng protocol", ng.request_count);
   list.add_counter("pomona_ng_errors_total", "Error replies in the ng protocol", ng.error_count);
   list.add_counter("pomona_ng_dropped_total", "Unanswered ng datagrams", ng.dropped_count);
+  list.add_counter("pomona_ng_ignored_options_total", "ng requests with an option that is not honored",
+                   ng.ignored_option_count);
 }
 
 void add_media_metrics(MetricList& list, const dataplane::Counters& counters, const port::PortCounters& port) {
@@ -133,6 +161,8 @@ void add_media_metrics(MetricList& list, const dataplane::Counters& counters, co
   add_forwarded("engine", counters.to_engine_packet_count);
   add_forwarded("sbc", counters.to_remote_packet_count);
   add_forwarded("successor", counters.to_successor_frame_count);
+  list.add_counter("pomona_kernel_forwarded_packets_total", "Packets forwarded without a worker",
+                   counters.kernel_packet_count);
 
   const auto add_dropped = [&](std::string_view reason, std::uint64_t count) {
     list.add_counter("pomona_dropped_packets_total", "Packets dropped", count, {{"reason", std::string(reason)}});
@@ -161,6 +191,7 @@ void add_process_metrics(MetricList& list) {
 std::string format_metrics(const MetricSources& sources) {
   MetricList list(sources.group);
   add_failover_metrics(list, sources.failover);
+  add_quorum_metrics(list, sources.failover.quorum);
   add_call_metrics(list, sources.control);
   for (const control::EngineStatus& engine : sources.control.engines) add_engine_metrics(list, engine);
   add_request_metrics(list, sources.requests, sources.ng);

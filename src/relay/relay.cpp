@@ -1,28 +1,12 @@
 #include "relay/relay.hpp"
 
-#include <sys/resource.h>
-
 #include <future>
 
+#include "common/thread_priority.hpp"
 #include "relay/metrics.hpp"
 
 namespace pomona::relay {
 namespace {
-
-enum class Priority : std::uint8_t {
-  // For threads that can use a whole core, and so must not be able to starve the rest of the host.
-  high,
-  real_time,
-};
-
-bool set_thread_priority(Priority priority) {
-  if (priority == Priority::high) {
-    // A process that was started with a higher priority keeps it.
-    return setpriority(PRIO_PROCESS, gettid(), std::min(-10, getpriority(PRIO_PROCESS, gettid()))) == 0;
-  }
-  const sched_param parameters{.sched_priority = 10};
-  return sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
-}
 
 std::jthread start_thread(std::string name, Priority priority, std::function<void(const std::stop_token&)> body) {
   return std::jthread([name = std::move(name), priority, body = std::move(body)](const std::stop_token& stop_token) {
@@ -43,7 +27,7 @@ void pin_worker(std::jthread& thread, std::uint16_t cpu) {
 api::Role get_api_role(const failover::Status& status) {
   if (status.role == failover::Role::active) return api::Role::active;
   if (status.role == failover::Role::standby) return api::Role::standby;
-  return status.is_waiting_for_table ? api::Role::table_lost : api::Role::joining;
+  return status.is_waiting_for_voters ? api::Role::table_lost : api::Role::joining;
 }
 
 }  // namespace
@@ -51,8 +35,8 @@ api::Role get_api_role(const failover::Status& status) {
 Relay::Relay(RelayConfig config)
     : config_(std::move(config)),
       port_(get_value_or_throw(port::open_port(config_.port))),
-      dataplane_(config_.dataplane, *port_, Clock::now, [this] { control_.wake(); }),
-      control_(config_, dataplane_, api_server_,
+      dataplane_(config_.dataplane, *port_, Clock::now, [this] { control_.wake_thread(); }),
+      control_(config_, dataplane_,
                {.report_progress = std::bind_front(&HeartbeatLoop::post_progress, &heartbeat_),
                 .report_higher_epoch = std::bind_front(&HeartbeatLoop::post_epoch_hint, &heartbeat_),
                 .report_event = std::bind_front(&api::Server::publish_event, &api_server_),
@@ -60,8 +44,8 @@ Relay::Relay(RelayConfig config)
       heartbeat_(config_, port_->get_mac_address(), dataplane_,
                  {.post_assignment = std::bind_front(&ControlLoop::post_assignment, &control_),
                   .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
-      ng_service_({.allowed_sources = config_.dataplane.control_sources, .cluster_secret = config_.control.secret},
-                  *this, std::bind_front(&ControlLoop::post_datagram, &control_)),
+      ng_service_({.allowed_sources = config_.dataplane.control_sources}, *this,
+                  std::bind_front(&ControlLoop::post_datagram, &control_)),
       api_server_(config_.api, *this) {
   start_threads();
   spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,
@@ -70,16 +54,15 @@ Relay::Relay(RelayConfig config)
 }
 
 void Relay::start_threads() {
-  const auto send_keepalives = [this] { heartbeat_.send_due_keepalives(); };
   for (std::size_t index = 0; index < dataplane_.get_worker_count(); ++index) {
-    threads_.push_back(
-        start_thread(fmt::format("worker-{}", index), Priority::high,
-                     std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index, send_keepalives)));
+    threads_.push_back(start_thread(fmt::format("worker-{}", index), Priority::high,
+                                    std::bind_front(&dataplane::Dataplane::run_worker, &dataplane_, index)));
     if (!config_.worker_cpus.empty()) pin_worker(threads_.back(), config_.worker_cpus[index]);
   }
-  threads_.push_back(
-      start_thread("control", Priority::high, std::bind_front(&ControlLoop::run, &control_, send_keepalives)));
+  threads_.push_back(start_thread("control", Priority::high, std::bind_front(&ControlLoop::run, &control_)));
   threads_.push_back(start_thread("heartbeat", Priority::real_time, std::bind_front(&HeartbeatLoop::run, &heartbeat_)));
+  threads_.push_back(
+      start_thread("renewal", Priority::real_time, std::bind_front(&HeartbeatLoop::run_renewals, &heartbeat_)));
 }
 
 Result<> Relay::reload_config(const RelayConfig& config) {
@@ -90,6 +73,7 @@ Result<> Relay::reload_config(const RelayConfig& config) {
     return make_error("{}", error.what());
   }
   spdlog::set_level(config.log_level);
+  config_.control.secret.rotate_to(config.control.secret);
   control_.post_config(config);
   heartbeat_.post_config(config);
   return {};
@@ -103,6 +87,7 @@ bool Relay::leave_group(ExitCondition condition, Duration timeout) {
 }
 
 bool Relay::check_restart_due() {
+  interface_monitor_.log_second_mac_state(dataplane_.get_second_mac_state());
   return interface_monitor_.check_restart_due(*port_, heartbeat_.get_status(), Clock::now());
 }
 
@@ -123,7 +108,8 @@ api::RelayStatus Relay::get_status() {
                           .epoch = view.epoch,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
                           .is_arbiter_reachable = failover.is_store_reachable,
-                          .control = control_.get_status().controller};
+                          .control = control_.get_status().controller,
+                          .quorum = failover.quorum};
   for (const failover::Member& standby : view.standbys) status.standbys.push_back(format_relay_name(standby.relay));
   if (failover.role == failover::Role::joining) status.joining.push_back(status.name);
   for (const failover::PeerStatus& peer : failover.peers) {

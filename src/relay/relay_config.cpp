@@ -4,6 +4,9 @@
 
 #include "common/cpus.hpp"
 #include "common/random.hpp"
+#include "net/host_addresses.hpp"
+#include "relay/voter_config.hpp"
+#include "witness/state_file.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -60,6 +63,7 @@ void read_identity(const Table& root, RelayConfig& config) {
 
 void read_listeners(const Table& table, RelayConfig& config) {
   config.heartbeat_listen = table.get_parsed("heartbeat", kRequired, parse_endpoint);
+  config.failover.control_address = config.heartbeat_listen.address;
   config.replication_listen = table.get_parsed("replication", kRequired, parse_endpoint);
   config.engine_listen = table.get_parsed("engines", kRequired, parse_endpoint);
 }
@@ -102,7 +106,7 @@ void read_media(const Table& table, RelayConfig& config) {
   dataplane::DataplaneConfig& media = config.dataplane;
   const auto [address, length] = table.get_parsed("address", kRequired, parse_interface_address);
   check_not_virtual(table, "address", address, config);
-  media.media_address = address;
+  config.control.media_address = media.media_address = address;
   media.on_link_prefix = clear_host_bits({address, length});
   if (table.contains("gateway")) {
     media.gateway = table.get_parsed("gateway", kRequired, parse_ipv4_address);
@@ -113,13 +117,19 @@ void read_media(const Table& table, RelayConfig& config) {
     }
   }
   media.vlan_id = table.get_integer<std::uint16_t>("vlan", 0, {0, 4094});
-  media.is_behind_guard = table.get_boolean("guard", false);
-  media.adopts_previous_mac = table.get_boolean("adopt_mac", media.is_behind_guard);
+  // Accepted for older files. No behavior depends on a guard.
+  table.get_boolean("guard", false);
+  // `adopt_mac` is the earlier name of the permission to use a second MAC.
+  media.uses_virtual_mac = table.get_boolean("virtual_mac", table.get_boolean("adopt_mac", media.uses_virtual_mac));
   media.batch_interval = table.get_duration("batch_interval_us", media.batch_interval, {0us, 5ms});
   media.emits_udp_checksums = config.port.type != port::PortType::segment;
   config.port.name = format_relay_name(config.failover.self.relay);
   config.port.needs_vlan_tags = media.vlan_id != 0;
-  config.port.is_promiscuous = media.adopts_previous_mac;
+  if (media.uses_virtual_mac) config.port.secondary_mac_addresses = {media.get_virtual_mac(), media.get_test_mac()};
+  if (table.get_boolean("kernel_forwarding", true)) {
+    const auto virtual_mac = media.uses_virtual_mac ? std::optional(media.get_virtual_mac()) : std::nullopt;
+    config.port.forwarded_group = {config.failover.group, media.endpoint_space, virtual_mac, media.vlan_id};
+  }
   config.port.queue_count = table.get_integer<std::size_t>("workers", 1, {1, kSteeringBucketCount});
   config.worker_cpus = table.get_integers<std::uint16_t>("worker_cpus", {0, CPU_SETSIZE - 1});
   if (!config.worker_cpus.empty() && config.worker_cpus.size() != config.port.queue_count) {
@@ -173,9 +183,9 @@ void read_peer(const Table& table, RelayConfig& config) {
   if (std::ranges::count(config.api.relays, id, &api::RelayDescription::id) != 0) {
     table.report_error("id", fmt::format("{} is the id of this relay or of another peer", to_underlying(id)));
   }
-  config.peers.push_back({id, table.get_parsed("heartbeat", kRequired, parse_endpoint),
-                          table.get_parsed("replication", kRequired, parse_endpoint)});
-  config.failover.peers.push_back(id);
+  const Endpoint heartbeat = table.get_parsed("heartbeat", kRequired, parse_endpoint);
+  config.control.peers.insert(id);
+  config.peers.push_back({id, table.get_parsed("replication", kRequired, parse_endpoint)});
   config.api.relays.push_back({id, format_relay_name(id), table.get_parsed("api_url", kRequired, parse_api_url)});
 
   const Ipv4Address address = table.get_parsed("media_address", kRequired, parse_ipv4_address);
@@ -185,6 +195,7 @@ void read_peer(const Table& table, RelayConfig& config) {
     table.report_error("media_address", fmt::format("{} belongs to another relay", to_string(address)));
   }
   addresses.push_back(address);
+  config.failover.voters.push_back({failover::to_voter_id(id), heartbeat, Endpoint{address, dataplane::kVotePort}});
 }
 
 void read_peers(const Table& root, RelayConfig& config) {
@@ -235,13 +246,9 @@ void read_duration(const Table& table, std::string_view key, Value& value, confi
 }
 
 void read_timers(const Table& table, RelayConfig& config) {
-  failover::Timers timers;
+  failover::Timers& timers = config.failover.timers;
   read_duration(table, "heartbeat_interval_ms", timers.heartbeat_interval, {1ms, 100ms});
-  const bool is_behind_guard = config.dataplane.is_behind_guard;
-  if (is_behind_guard) timers.lease_duration = failover::kGuardedLeaseDuration;
   read_duration(table, "lease_ms", timers.lease_duration, {4 * timers.heartbeat_interval, 1s});
-  const auto make_timers = is_behind_guard ? failover::make_guarded_timers : failover::make_timers;
-  config.failover.timers = make_timers(timers.heartbeat_interval, timers.lease_duration);
   read_duration(table, "stall_timeout_ms", config.stall_timeout, {50ms, 10s});
   read_duration(table, "media_link_timeout_ms", config.dataplane.media_link_timeout, {100ms, 10s});
 
@@ -274,11 +281,15 @@ RelayConfig read_relay_config(const Table& root) {
   const Table port = root.get_table("port");
   if (!port.contains("type")) port.report_error("type", "missing; expected xdp or segment");
   config.port = port::read_port_config(port);
+  // A segment's addresses belong to no kernel interface.
+  if (config.port.type != port::PortType::segment) config.control.host_addresses = net::list_host_addresses();
   config.dataplane.endpoint_space = read_virtual_endpoints(root.get_table("virtual_endpoints"));
   config.control.virtual_endpoints = config.dataplane.endpoint_space;
   read_media(root.get_table("media"), config);
   read_api(root.get_table("api"), config);
   read_peers(root, config);
+  read_witnesses(root, config.failover.voters);
+  config.runtime_directory = witness::read_runtime_directory(root);
   read_groups(root, config);
   read_ng(root.get_table("ng"), config.dataplane);
   // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
@@ -286,10 +297,11 @@ RelayConfig read_relay_config(const Table& root) {
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
+  // An ng request can wait for the drain interval on the previous active, and again once forwarded to the successor.
+  config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
-  config.fixed_values["secret_file"] = config.control.secret;
-  for (const char* key : {"group", "id", "control_busy_poll_us", "listen", "etcd", "port", "virtual_endpoints", "media",
-                          "ng", "timers", "calls"}) {
+  for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "etcd", "port",
+                          "virtual_endpoints", "media", "ng", "timers", "calls"}) {
     config.fixed_values[key] = root.format_value(key);
   }
   return config;
@@ -313,7 +325,7 @@ Result<> check_reloadable(const RelayConfig& current, const RelayConfig& next) {
   for (const auto& [key, value] : current.fixed_values) {
     if (next.fixed_values.at(key) != value) changed_keys.push_back(key);
   }
-  if (changed_keys.empty()) return {};
+  if (changed_keys.empty()) return current.control.secret.check_rotation(next.control.secret);
   return make_error("a change of {} needs a restart", fmt::join(changed_keys, ", "));
 }
 

@@ -16,7 +16,6 @@ namespace pomona::relay {
 
 struct PeerConfig {
   RelayId id{};
-  Endpoint heartbeat;
   Endpoint replication;
 
   bool operator==(const PeerConfig&) const = default;
@@ -25,6 +24,8 @@ struct PeerConfig {
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
+  // Holds this relay's vote across restarts. May be empty.
+  std::filesystem::path runtime_directory;
   Endpoint heartbeat_listen;
   Endpoint replication_listen;
   Endpoint engine_listen;

@@ -4,6 +4,12 @@
 
 namespace pomona::relay {
 
+RequestQueue::RequestQueue(const RequestLimits& limits, std::function<void()> wake_consumer)
+    : limits_(limits), submitted_requests_(SIZE_MAX, [this, wake_consumer = std::move(wake_consumer)] {
+        due_time_ = TimePoint::min();
+        wake_consumer();
+      }) {}
+
 void RequestQueue::submit_request(control::Request request, api::ResponseHandler handler, TimePoint now) {
   if (is_overloaded_for(request, now)) {
     ++overflow_count_;
@@ -13,13 +19,10 @@ void RequestQueue::submit_request(control::Request request, api::ResponseHandler
   const auto* teardown = std::get_if<control::DeleteCall>(&request);
   const bool is_urgent = teardown == nullptr || !teardown->waits_for_drain;
 
-  std::unique_lock lock(mutex_);
   ++queued_count_;
-  submitted_requests_.push_back({{std::move(handler), now, is_setup}, std::move(request)});
-  const bool needs_wake = is_urgent && due_time_.load() != TimePoint::min();
-  due_time_ = is_urgent ? TimePoint::min() : std::min(due_time_.load(), now + kTeardownDelay);
-  lock.unlock();
-  if (needs_wake) wake_consumer_();
+  submitted_requests_.push_item({{std::move(handler), now, is_setup}, std::move(request)}, is_urgent);
+  TimePoint no_due_time = TimePoint::max();
+  if (!is_urgent) due_time_.compare_exchange_strong(no_due_time, now + kTeardownDelay);
 }
 
 bool RequestQueue::is_overloaded_for(const control::Request& request, TimePoint now) const {
@@ -32,9 +35,8 @@ bool RequestQueue::is_overloaded_for(const control::Request& request, TimePoint 
 bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& batch) {
   batch.clear();
   if (backlog_.empty() && now >= due_time_.load()) {
-    const std::lock_guard lock(mutex_);
-    std::swap(backlog_, submitted_requests_);
     due_time_ = TimePoint::max();
+    submitted_requests_.take_items(backlog_);
   }
   if (backlog_.empty()) return false;
   for (; batch.size() < max_count && backlog_index_ < backlog_.size(); ++backlog_index_) {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 
 #include "api/backend.hpp"
+#include "common/batch_queue.hpp"
 #include "common/slab.hpp"
 #include "control/effects.hpp"
 
@@ -37,8 +37,7 @@ class RequestQueue {
   using Batch = std::vector<std::pair<control::RequestId, control::Request>>;
 
   // `wake_consumer` is called for the first request that cannot wait. The consumer must also poll periodically.
-  RequestQueue(const RequestLimits& limits, std::function<void()> wake_consumer)
-      : limits_(limits), wake_consumer_(std::move(wake_consumer)) {}
+  RequestQueue(const RequestLimits& limits, std::function<void()> wake_consumer);
 
   // For any thread. Beyond the limits, answers Outcome::overloaded without involving the control thread.
   void submit_request(control::Request request, api::ResponseHandler handler, TimePoint now);
@@ -75,11 +74,9 @@ class RequestQueue {
   bool is_overloaded_for(const control::Request& request, TimePoint now) const;
 
   const RequestLimits limits_;
-  const std::function<void()> wake_consumer_;
 
-  std::mutex mutex_;
-  std::vector<Submission> submitted_requests_;
-  // When the consumer should take submitted_requests_. Written under mutex_.
+  BatchQueue<Submission> submitted_requests_;
+  // When the consumer should take submitted_requests_. Lowered after a push, and reset before a take.
   std::atomic<TimePoint> due_time_ = TimePoint::max();
   // Of submitted_requests_ and backlog_ together.
   std::atomic<std::size_t> queued_count_ = 0;

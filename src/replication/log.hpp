@@ -33,7 +33,7 @@ class Log {
     // Holds `payload`.
     std::shared_ptr<const std::string> block;
     // When the entry reached this relay.
-    failover::RunningTime appended_at;
+    failover::RunningTime append_time;
     // The size of the log up to and including this entry.
     std::uint64_t end_offset = 0;
   };

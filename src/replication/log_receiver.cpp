@@ -38,7 +38,8 @@ Result<> LogReceiver::handle_body(Message& message) {
     return handle_append(*message.mutable_append());
   }
   if (message.has_snapshot_begin() && message.snapshot_begin().index() <= kMaxSnapshotIndex) {
-    state_.reset_to(decode_entry_id(message.snapshot_begin()));
+    state_.state_machine.reset_state();
+    state_.restart_log(decode_entry_id(message.snapshot_begin()));
     state_.is_restoring = true;
     return {};
   }

@@ -21,7 +21,7 @@ LogSender::LogSender(ReplicaState& state, failover::Member member, std::uint64_t
 void LogSender::set_required(bool is_required) {
   if (is_required && !is_required_) {
     barrier_index_ = state_.log.get_last_index();
-    required_at_ = state_.clock.get_time();
+    requirement_time_ = state_.clock.get_time();
   }
   is_required_ = is_required;
 }
@@ -29,6 +29,7 @@ void LogSender::set_required(bool is_required) {
 void LogSender::start_session() { session_ = Session{.id = ++session_counter_}; }
 
 Result<> LogSender::handle_message(const Message& message) {
+  engine_coverage_ = message.engine_coverage();
   const bool is_probing = session_.phase == Phase::probing;
   if (message.has_probe_request() && is_probing) {
     session_.is_probe_due = true;
@@ -139,11 +140,11 @@ LogIndex LogSender::get_retention_index() const {
   return session_.phase == Phase::probing ? state_.log.get_last_index() : std::max(match_index_, session_.start_index);
 }
 
-failover::FollowerProgress LogSender::get_progress() const {
+failover::FollowerProgress LogSender::get_progress(Message::EngineCoverage min_coverage) const {
   const bool is_streaming =
       session_.phase == Phase::streaming && session_.confirmed_sequence >= session_.snapshot_end_sequence;
   return {.member = member_,
-          .is_streaming = is_streaming,
+          .is_streaming = is_streaming && (is_required_ || engine_coverage_ <= min_coverage),
           .is_confirmed = is_required_ && is_streaming && std::min(match_index_, state_.commit_index) >= barrier_index_,
           .lag = compute_lag() / kLagResolution * kLagResolution};
 }
@@ -153,9 +154,9 @@ Duration LogSender::compute_lag() const {
   if (oldest_index > state_.log.get_last_index()) {
     return {};
   }
-  const failover::RunningTime appended_at = state_.log.get_entry(oldest_index).appended_at;
+  const failover::RunningTime append_time = state_.log.get_entry(oldest_index).append_time;
   // A new active does not know yet which of its old entries a standby holds.
-  return state_.clock.get_time() - (is_required_ ? std::max(appended_at, required_at_) : appended_at);
+  return state_.clock.get_time() - (is_required_ ? std::max(append_time, requirement_time_) : append_time);
 }
 
 }  // namespace pomona::replication

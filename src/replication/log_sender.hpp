@@ -29,7 +29,8 @@ class LogSender {
   LogIndex get_match_index() const { return match_index_; }
   // The follower is known to need the entries after this index.
   LogIndex get_retention_index() const;
-  failover::FollowerProgress get_progress() const;
+  // Until it is required, a follower with less than `min_coverage` does not count as streaming.
+  failover::FollowerProgress get_progress(Message::EngineCoverage min_coverage) const;
 
  private:
   enum class Phase : std::uint8_t { probing, snapshot, streaming };
@@ -66,8 +67,9 @@ class LogSender {
   std::uint64_t& session_counter_;
   Session session_;
   LogIndex match_index_ = 0;
+  Message::EngineCoverage engine_coverage_ = Message::FEW;
   bool is_required_ = false;
-  failover::RunningTime required_at_;
+  failover::RunningTime requirement_time_;
   // Entries up to this index may have been committed without the follower, or applied by it before their commit.
   LogIndex barrier_index_ = 0;
 };

@@ -5,7 +5,7 @@
 namespace pomona::replication {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 1;
+constexpr std::uint32_t kProtocolVersion = 2;
 
 using failover::FollowerStage;
 using failover::SwitchoverPhase;
@@ -39,8 +39,9 @@ void Replica::handle_assignment(const failover::Assignment& assignment, TimePoin
 }
 
 void Replica::begin_active_epoch() {
-  if (assignment_.starts_empty) {
-    state_.reset_to({});
+  if (assignment_.needs_merge) {
+    // No other log has this base, so every follower gets a snapshot.
+    state_.restart_log({{assignment_.epoch, state_.config.self.incarnation}, 1});
   }
   check_invariant(!state_.is_restoring, "a new active has no incomplete snapshot");
   // A relay is listed only after its snapshot has been committed, even if it has not been told so.
@@ -111,6 +112,10 @@ Result<> Replica::handle_message(std::string_view message, TimePoint now) {
   return {};
 }
 
+void Replica::set_engine_coverage(Message::EngineCoverage coverage) {
+  if (std::exchange(engine_coverage_, coverage) != coverage && receiver_) receiver_->repeat_reply();
+}
+
 bool Replica::can_append() const { return is_active() && !is_switchover_confirmed_; }
 
 LogIndex Replica::append_entry(std::string payload, TimePoint now) {
@@ -142,6 +147,7 @@ std::vector<OutgoingMessage> Replica::take_messages(bool defers_commit_notice) {
     }
   }
   if (auto reply = receiver_ ? receiver_->take_reply() : std::nullopt) {
+    reply->set_engine_coverage(engine_coverage_);
     messages.push_back(encode_message(*reply, *assignment_.active));
   }
   return messages;
@@ -156,6 +162,8 @@ void Replica::apply_committed_entries() {
   state_.apply_entries(state_.commit_index);
   state_.log.discard_prefix(state_.commit_index, state_.config.retention_size);
 }
+
+void Replica::apply_all_entries() { state_.apply_entries(state_.log.get_last_index()); }
 
 OutgoingMessage Replica::encode_message(Message& message, failover::Member destination) const {
   message.set_version(kProtocolVersion);
@@ -172,7 +180,8 @@ failover::Progress Replica::get_progress(TimePoint now) {
       .assignment_version = assignment_.version,
       .is_switchover_ready = is_switchover_confirmed_ && (!is_active() || get_commit_index() == get_last_index())};
   for (const auto& [member, sender] : senders_) {
-    progress.followers.push_back(sender.get_progress());
+    // A standby that lacks a few engines is better than none.
+    progress.followers.push_back(sender.get_progress(has_standby() ? Message::ALL : Message::MOST));
   }
   return progress;
 }

@@ -28,14 +28,18 @@ class Replica {
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
-  // When an epoch begins in the active role, applies the rest of the log (or resets the state, if the epoch starts
-  // empty) and appends an internal entry. When the active role ends, the outcome of uncommitted entries is unknown:
+  // When an epoch begins in the active role, applies the rest of the log and appends an internal entry. With
+  // `needs_merge`, the caller has replaced the state, and the log starts anew from it.
+  // When the active role ends, the outcome of uncommitted entries is unknown:
   // they stay applied, and either turn out to be in the new active's log or are undone by a snapshot.
   void handle_assignment(const failover::Assignment& assignment, TimePoint now);
   // The outgoing connection to `peer` was established or replaced. Messages may be dropped while there is none.
   void handle_connected(RelayId peer);
   // Handles a message from any incoming connection. Stale messages are ignored; the error describes a malformed one.
   Result<> handle_message(std::string_view message, TimePoint now);
+
+  // A follower that could not serve the calls is not offered for the view.
+  void set_engine_coverage(Message::EngineCoverage coverage);
 
   // True in the active role, except after confirm_switchover.
   bool can_append() const;
@@ -52,6 +56,8 @@ class Replica {
   bool has_sendable_chunk() const;
   // A follower applies entries here instead of on receipt, so that its confirmation need not wait for them.
   void apply_committed_entries();
+  // Also applies the entries whose commit is unknown. For a merge, which ends the history of this log.
+  void apply_all_entries();
   bool has_unapplied_entries() const { return state_.applied_index < state_.commit_index; }
   failover::Progress get_progress(TimePoint now);
 
@@ -79,6 +85,7 @@ class Replica {
   std::optional<LogReceiver> receiver_;
   std::uint64_t session_counter_ = 0;
   LogIndex epoch_start_index_ = 0;
+  Message::EngineCoverage engine_coverage_ = Message::ALL;
   bool is_switchover_confirmed_ = false;
 };
 

@@ -18,9 +18,8 @@ struct ReplicaState {
     }
   }
 
-  // Discards the state and the log, which then continues after `base`.
-  void reset_to(EntryId base) {
-    state_machine.reset_state();
+  // Discards the log, which then continues after `base`.
+  void restart_log(EntryId base) {
     log = Log(base);
     applied_index = base.index;
     commit_index = 0;

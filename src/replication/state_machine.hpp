@@ -38,8 +38,7 @@ class StateMachine {
   virtual void apply_entry(std::string_view payload) = 0;
   // Called on the active, from Replica::take_messages only. The state must then reflect exactly the appended entries.
   virtual std::unique_ptr<SnapshotSource> create_snapshot() = 0;
-  // Discards all state: before the first chunk of a snapshot (also in the middle of another snapshot), or when an epoch
-  // starts empty. In the second case neither chunks nor finish_restore follow.
+  // Discards all state before the first chunk of a snapshot, also in the middle of another snapshot.
   virtual void reset_state() = 0;
   // After an error the replica requests a new snapshot.
   virtual Result<> restore_chunk(std::string_view chunk) = 0;

@@ -1,6 +1,7 @@
 #include "rules/call_description.hpp"
 
 #include "common/endpoint_proto.hpp"
+#include "common/payload_formats.hpp"
 #include "common/stack_message.hpp"
 
 namespace pomona::rules {
@@ -14,13 +15,26 @@ Endpoint decode_rtcp_endpoint(const proto::Leg& leg) {
   return endpoint;
 }
 
+// Events come first, in case the table overflows: the relay corrects a wrong audio clock by itself.
+PayloadTypeTable decode_payload_types(const proto::Leg& leg, LegDirection direction) {
+  PayloadTypeTable table(leg.codec().clock_rate());
+  const PayloadFormats formats(leg, direction);
+  for (const bool is_event : {true, false}) {
+    for (const PayloadFormat& format : formats) {
+      if (is_telephone_event(format) == is_event)
+        table.add_payload_type(format.payload_type, {format.clock_rate, is_event});
+    }
+  }
+  return table;
+}
+
 LegDescription decode_leg(const proto::Leg& leg) {
   return {.remote = to_endpoint(leg.remote()),
           .remote_rtcp = decode_rtcp_endpoint(leg),
-          .clock_rate = leg.codec().clock_rate(),
+          .payload_types = decode_payload_types(leg, LegDirection::to_sbc),
+          .remote_payload_types = decode_payload_types(leg, LegDirection::from_sbc),
           .direction = leg.direction(),
           .ptime_ms = static_cast<std::uint16_t>(leg.ptime_ms()),
-          .dtmf_payload_type = static_cast<std::uint8_t>(leg.dtmf_payload_type()),
           .shares_endpoint = leg.shares_endpoint(),
           .rtcp_mux = leg.rtcp_mux()};
 }

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/address.hpp"
+#include "common/payload_type_table.hpp"
 #include "proto/call.pb.h"
 
 namespace pomona::rules {
@@ -38,10 +39,11 @@ struct LegDescription {
   Endpoint remote;
   // With the default applied.
   Endpoint remote_rtcp;
-  std::uint32_t clock_rate = 0;
+  // Of the RTP toward the SBC, and of that from it.
+  PayloadTypeTable payload_types;
+  PayloadTypeTable remote_payload_types;
   proto::Direction direction = proto::SENDRECV;
   std::uint16_t ptime_ms = 0;
-  std::uint8_t dtmf_payload_type = 0;
   bool shares_endpoint = false;
   bool rtcp_mux = false;
 };

@@ -11,6 +11,7 @@ void decode_leg(const proto::LegState& state, const LegDescription& description,
   leg.ssrc = Ssrc{state.ssrc()};
   leg.is_detached = state.is_detached();
   leg.is_rtcp_detached = state.is_rtcp_detached();
+  leg.is_unconfirmed = state.is_unconfirmed();
 }
 
 }  // namespace
@@ -44,8 +45,10 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
   rule.version = command.version();
   rule.creation_time = GroupTime(command.creation_time_us());
   rule.service_start_time = GroupTime(command.service_start_time_us());
-  rule.request_order = call.request_order;
+  rule.has_request_order = call.request_order.has_value();
+  rule.request_order = call.request_order.value_or(0);
   rule.call = call.serialized;
+  rule.recordings.assign(command.recordings().begin(), command.recordings().end());
   rule.legs.resize(command.legs_size());
   for (int index = 0; index < command.legs_size(); ++index) {
     decode_leg(command.legs(index), call.legs[index], rule.legs[index]);
@@ -54,17 +57,23 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
 
 void encode_rule(const Rule& rule, proto::PutRule& command) {
   command.mutable_call()->assign(rule.call.get_bytes());
+  command.set_engine(to_underlying(rule.pin.engine));
+  command.set_pin_token(to_underlying(rule.pin.token));
+  command.mutable_recordings()->Assign(rule.recordings.begin(), rule.recordings.end());
+  encode_signaling_state(rule, command);
+}
+
+void encode_signaling_state(const Rule& rule, proto::PutRule& command) {
   command.set_version(rule.version);
   command.set_creation_time_us(rule.creation_time.count());
   command.set_service_start_time_us(rule.service_start_time.count());
-  command.set_engine(to_underlying(rule.pin.engine));
-  command.set_pin_token(to_underlying(rule.pin.token));
   for (const Leg& leg : rule.legs) {
     proto::LegState& state = *command.add_legs();
     state.set_slot(to_underlying(leg.slot));
     state.set_ssrc(to_underlying(leg.ssrc));
     state.set_is_detached(leg.is_detached);
     state.set_is_rtcp_detached(leg.is_rtcp_detached);
+    state.set_is_unconfirmed(leg.is_unconfirmed);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <forward_list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,6 +18,20 @@
 #include "rules/call_description.hpp"
 
 namespace pomona::rules {
+
+// The position of a command in the group's history: its epoch in the upper 24 bits, and its index in that epoch.
+using Revision = std::uint64_t;
+
+constexpr Revision get_first_revision(Epoch epoch) { return Revision{to_underlying(epoch)} << 40; }
+constexpr Epoch get_epoch(Revision revision) { return static_cast<Epoch>(revision >> 40); }
+
+// The slot and SSRC of a call's first leg. Unlike its identifier or its slot, it names no later call.
+enum class CallKey : std::uint64_t {};
+
+constexpr CallKey make_call_key(LegSlot slot, Ssrc ssrc) {
+  return CallKey{std::uint64_t{to_underlying(slot)} << 32 | to_underlying(ssrc)};
+}
+constexpr LegSlot get_first_slot(CallKey key) { return static_cast<LegSlot>(to_underlying(key) >> 32); }
 
 struct Pin {
   EngineIndex engine{};
@@ -34,6 +49,8 @@ struct Leg : LegDescription {
   // Another call has taken the RTP endpoint, which ends all media; or only the RTCP endpoint.
   bool is_detached = false;
   bool is_rtcp_detached = false;
+  // Its state was recovered and may be stale, so it sends nothing until a packet arrives from its endpoint.
+  bool is_unconfirmed = false;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;
@@ -48,21 +65,35 @@ struct Rule {
   std::uint32_t cost = 0;
   bool is_emergency = false;
   bool is_ringing = false;
+  bool has_request_order = false;
   // Position in the CallSet of its engine, or in that of the unpinned calls.
   std::uint32_t call_set_index = 0;
   std::uint32_t version = 0;
+  // Of the last change to its description or endpoints, and to its pin, mappings or recordings.
+  // They are separate so that re-pinning a stale rule does not make its description look new.
+  Revision signaling_revision = 0;
+  Revision media_revision = 0;
   GroupTime creation_time{};
   GroupTime service_start_time{};
-  std::optional<std::uint64_t> request_order;
+  std::uint64_t request_order = 0;
   absl::InlinedVector<Leg, 1> legs;
   SerializedCall call;
+  std::forward_list<proto::RecordingPart> recordings;
 
+  std::optional<std::uint64_t> get_request_order() const {
+    return has_request_order ? std::optional(request_order) : std::nullopt;
+  }
   std::string_view get_id() const { return call.get_id(); }
+  CallKey get_key() const { return make_call_key(legs[0].slot, legs[0].ssrc); }
+  Revision get_revision() const { return std::max(signaling_revision, media_revision); }
   // The slot that names the rule in commands.
   LegSlot get_first_slot() const { return legs[0].slot; }
   const Leg& get_leg(LegSlot slot) const { return legs[slot == legs[0].slot ? 0 : 1]; }
   Leg& get_leg(LegSlot slot) { return legs[slot == legs[0].slot ? 0 : 1]; }
 };
+
+// With its reference counts, a rule then fits the allocator's size class of 512 bytes. The next one is 640.
+static_assert(sizeof(Rule) <= 496);
 
 // Calls with the same engine, and the sum of their costs.
 struct CallSet {
@@ -90,9 +121,13 @@ inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
   return endpoint.address == remote.address && endpoint.port == remote.port + 1;
 }
 
-// Sets every field of `rule` except call_set_index and the mappings. `call` is `command.call()`, parsed.
+// Sets every field of `rule` except call_set_index, the revisions and the mappings.
+// `call` is `command.call()`, parsed.
 void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule);
+// Sets what decode_rule reads.
 void encode_rule(const Rule& rule, proto::PutRule& command);
+// Like encode_rule, without the call, the pin and the recordings.
+void encode_signaling_state(const Rule& rule, proto::PutRule& command);
 void encode_mapping(LegSlot slot, const EncodedMapping& mapping, proto::SetMapping& command);
 
 }  // namespace pomona::rules

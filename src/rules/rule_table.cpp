@@ -30,14 +30,44 @@ RuleTable::RuleTable(const TableConfig& config)
 
 RuleTable::~RuleTable() { check_invariant(snapshots_.empty(), "a rule table outlives its snapshots"); }
 
+const Rule* RuleTable::find_rule(CallKey key) const {
+  const LegSlot slot = get_first_slot(key);
+  const Rule* rule = to_underlying(slot) < rules_by_slot_.size() ? find_rule(slot) : nullptr;
+  return rule != nullptr && rule->get_key() == key ? rule : nullptr;
+}
+
+std::uint32_t RuleTable::find_free_engine_index() const {
+  const Engine* entry = find_engine(0);
+  return entry != nullptr ? entry->record.index() : engines_.size();
+}
+
+bool RuleTable::has_live_engine() const {
+  return std::ranges::any_of(engines_, [](const Engine& engine) { return engine.record.is_up(); });
+}
+
+bool RuleTable::has_unmerged_engine() const {
+  return std::ranges::any_of(engines_, [](const Engine& engine) { return engine.record.is_unmerged(); });
+}
+
+const Engine* RuleTable::find_engine(std::uint64_t incarnation) const {
+  const auto engine =
+      std::ranges::find(engines_, incarnation, [](const Engine& entry) { return entry.record.incarnation(); });
+  return engine == engines_.end() ? nullptr : &*engine;
+}
+
 void RuleTable::apply_command(const proto::Command& command, GroupTime now, TableObserver& observer) {
   // A command adds at most one tombstone, so this keeps up.
   tombstones_.erase_expired_keys(std::min(now, tombstone_expiry_limit_), /*max_count=*/2);
+  // put_rule counts itself, and an empty command only fills an entry.
+  if (!command.has_put_rule() && command.body_case() != proto::Command::BODY_NOT_SET) ++revision_;
   switch (command.body_case()) {
     case proto::Command::kPutRule:
       return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), observer);
     case proto::Command::kEraseRule:
+      record_call_end(modify_rule(LegSlot{command.erase_rule()}).get_key(), now);
       return erase_rule(LegSlot{command.erase_rule()}, now, observer);
+    case proto::Command::kWithdrawRule:
+      return erase_rule(LegSlot{command.withdraw_rule()}, now, observer);
     case proto::Command::kSetPins:
       return set_pins(command.set_pins(), observer);
     case proto::Command::kSetMapping:
@@ -46,6 +76,25 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return detach_leg(LegSlot{command.detach_leg()}, &Leg::is_detached, observer);
     case proto::Command::kDetachRtcp:
       return detach_leg(LegSlot{command.detach_rtcp()}, &Leg::is_rtcp_detached, observer);
+    case proto::Command::kAddRecording: {
+      Rule& rule = modify_rule(LegSlot{command.add_recording().slot()});
+      rule.media_revision = revision_;
+      rule.recordings.insert_after(std::next(rule.recordings.before_begin(), std::ranges::distance(rule.recordings)),
+                                   command.add_recording().part());
+      return;
+    }
+    case proto::Command::kConfirmLeg:
+      return set_unconfirmed(LegSlot{command.confirm_leg()}, false, observer);
+    case proto::Command::kMarkUnconfirmed:
+      return set_unconfirmed(LegSlot{command.mark_unconfirmed()}, true, observer);
+    case proto::Command::kSetRevision:
+      revision_ = command.set_revision();
+      return;
+    case proto::Command::kSetMergeState:
+      merge_state_ = command.set_merge_state();
+      return;
+    case proto::Command::kRebuildFreeSlots:
+      return rebuild_free_slots();
     case proto::Command::kAddTombstone:
       return add_tombstone(command.add_tombstone(), now);
     case proto::Command::kPutEngine:
@@ -58,6 +107,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     }
     case proto::Command::kRestoreFirstUnusedSlot:
       slots_.first_unused_slot = command.restore_first_unused_slot();
+      slots_.released_slots = {};
       return;
     case proto::Command::kRestoreFreeSlots:
       return slots_.released_slots.restore_values(command.restore_free_slots());
@@ -118,7 +168,8 @@ void RuleTable::prefetch_erasure(const Rule& rule) const {
 void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer) {
   const LegSlot first_slot{command.legs(0).slot()};
   std::array<LegEndpoints, kMaxLegCount> previous_endpoints;
-  if (find_rule(first_slot) == nullptr) {
+  const bool is_new = find_rule(first_slot) == nullptr;
+  if (is_new) {
     for (Snapshot* snapshot : snapshots_) snapshot->save_slot(first_slot);
     const auto new_rule = std::make_shared<Rule>();
     for (const proto::LegState& leg : command.legs()) {
@@ -138,9 +189,18 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
   Rule& rule = *rules_by_slot_[to_underlying(first_slot)];
   const Pin previous_pin = rule.pin;
   decode_rule(command, call, rule);
+  ++revision_;
+  rule.signaling_revision = command.signaling_revision() != 0 ? command.signaling_revision() : revision_;
+  if (is_new || rule.pin != previous_pin) {
+    rule.media_revision = command.media_revision() != 0 ? command.media_revision() : revision_;
+  }
   add_to_indexes(rule);
   observer.handle_rule_change(rule, previous_pin);
-  for (std::size_t index = 0; index < rule.legs.size(); ++index) {
+  for (int index = 0; index < command.legs_size(); ++index) {
+    if (const std::string& mapping = command.legs(index).mapping(); !mapping.empty()) {
+      rule.legs[index].mapping.assign(mapping.begin(), mapping.end());
+      observer.handle_mapping_change(rule.legs[index]);
+    }
     for (const Endpoint endpoint : list_released_endpoints(previous_endpoints[index], rule.legs[index])) {
       observer.handle_endpoint_release(endpoint);
     }
@@ -169,6 +229,7 @@ void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer)
     const Pin previous_pin = rule.pin;
     get_call_set(previous_pin).remove_rule(rule);
     rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
+    rule.media_revision = revision_;
     get_call_set(rule.pin).add_rule(rule);
     observer.handle_rule_change(rule, previous_pin);
   }
@@ -176,7 +237,9 @@ void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer)
 
 void RuleTable::set_mapping(const proto::SetMapping& command, TableObserver& observer) {
   const LegSlot slot{command.slot()};
-  Leg& leg = modify_rule(slot).get_leg(slot);
+  Rule& rule = modify_rule(slot);
+  rule.media_revision = revision_;
+  Leg& leg = rule.get_leg(slot);
   leg.mapping.assign(command.mapping().begin(), command.mapping().end());
   observer.handle_mapping_change(leg);
 }
@@ -186,11 +249,41 @@ void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observe
   Leg& leg = rule.get_leg(slot);
   const LegEndpoints previous_endpoints = leg.list_held_endpoints();
   leg.*flag = true;
+  rule.signaling_revision = revision_;
   observer.handle_rule_change(rule, rule.pin);
   for (const Endpoint endpoint : list_released_endpoints(previous_endpoints, leg)) {
     endpoint_holders_.remove_holder(endpoint, slot);
     observer.handle_endpoint_release(endpoint);
   }
+}
+
+void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer) {
+  Rule& rule = modify_rule(slot);
+  rule.get_leg(slot).is_unconfirmed = is_unconfirmed;
+  observer.handle_rule_change(rule, rule.pin);
+}
+
+void RuleTable::rebuild_free_slots() {
+  const TimedQueue<LegSlot> previous = std::exchange(slots_.released_slots, {});
+  std::vector<bool> is_queued(slots_.slot_count);
+  const auto queue_if_free = [&](LegSlot slot, GroupTime deadline) {
+    if (find_rule(slot) != nullptr || is_queued[to_underlying(slot)]) return;
+    is_queued[to_underlying(slot)] = true;
+    slots_.released_slots.push_value(slot, deadline);
+  };
+  for (std::size_t index = 0; index < previous.get_size(); ++index) {
+    queue_if_free(previous.get_value(index), previous.get_deadline(index));
+  }
+  std::uint32_t end = slots_.slot_count;
+  while (end > slots_.first_unused_slot && rules_by_slot_[end - 1] == nullptr && !is_queued[end - 1]) --end;
+  for (; slots_.first_unused_slot < end; ++slots_.first_unused_slot)
+    queue_if_free(LegSlot{slots_.first_unused_slot}, {});
+}
+
+void RuleTable::record_call_end(CallKey key, GroupTime now) {
+  constexpr std::size_t kMaxEndedCallCount = 65536;
+  if (ended_calls_.get_size() == kMaxEndedCallCount) ended_calls_.pop_value();
+  ended_calls_.push_value(to_underlying(key), now + config_.tombstone_lifetime);
 }
 
 void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {
@@ -203,10 +296,7 @@ void RuleTable::put_engine(const proto::EngineRecord& record, TableObserver& obs
     const std::uint32_t index = engines_.size();
     engines_.emplace_back().record.set_index(index);
   }
-  Engine& engine = engines_[record.index()];
-  const bool changes_address = engine.record.media_address() != record.media_address();
-  engine.record = record;
-  if (changes_address) observer.handle_engine_address_change(engine.get_index(), Ipv4Address{record.media_address()});
+  observer.handle_engine_change(record, std::exchange(engines_[record.index()].record, record));
 }
 
 Rule& RuleTable::modify_rule(LegSlot slot) {

@@ -36,8 +36,8 @@ class TableObserver {
   virtual void handle_mapping_change(const Leg& leg) = 0;
   // A leg no longer sends to `remote`.
   virtual void handle_endpoint_release(Endpoint remote) = 0;
-  // `media_address` is 0 if the engine was erased.
-  virtual void handle_engine_address_change(EngineIndex engine, Ipv4Address media_address) = 0;
+  // The record of a free index has no other field.
+  virtual void handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) = 0;
 };
 
 // The group's replicated state. It changes only by commands, which the active has checked against the same state, so
@@ -58,6 +58,8 @@ class RuleTable {
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
   const Rule* find_rule(std::string_view id) const { return rules_by_id_.find_rule(id); }
+  // `key` may have any value.
+  const Rule* find_rule(CallKey key) const;
   // Returns the legs that send RTP or RTCP to `remote`, in the order of their last PutRule: more than one only if all
   // of them share it.
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const {
@@ -66,6 +68,8 @@ class RuleTable {
   bool has_tombstone(std::uint64_t key, GroupTime now) const {
     return tombstones_.contains(key, std::min(now, tombstone_expiry_limit_));
   }
+  // For a merge. This is not replicated.
+  void clear_tombstones() { tombstones_ = {}; }
   // Tombstones with a later deadline than `limit` do not expire. This is not replicated.
   void set_tombstone_expiry_limit(GroupTime limit) { tombstone_expiry_limit_ = limit; }
 
@@ -82,6 +86,14 @@ class RuleTable {
   void prefetch_erasure(const Rule& rule) const;
 
   std::size_t get_call_count() const { return call_count_; }
+  // Returns the revision of the last command.
+  Revision get_revision() const { return revision_; }
+  const proto::MergeState& get_merge_state() const { return merge_state_; }
+  // Returns whether calls that the last merge missed are still adopted.
+  bool is_adopting(GroupTime now) const { return now < GroupTime(merge_state_.adoption_deadline_us()); }
+  const TimedQueue<std::uint64_t>& get_tombstones() const { return tombstones_.get_queue(); }
+  // Returns the keys of the calls that this replica erased last. They tell a merge which older copies are obsolete.
+  const TimedQueue<std::uint64_t>& get_ended_calls() const { return ended_calls_; }
   // Changes whenever an engine's record changes or calls are re-pinned. It is local to this replica.
   std::uint64_t get_placement_version() const { return placement_version_; }
   const SlotAllocator& get_slots() const { return slots_; }
@@ -89,6 +101,13 @@ class RuleTable {
   // Indexed by EngineIndex. Includes entries that are not present.
   std::span<const Engine> get_engines() const { return engines_; }
   const Engine& get_engine(EngineIndex index) const { return engines_[to_underlying(index)]; }
+  // It may be kMaxEngineCount, which no engine can have.
+  std::uint32_t find_free_engine_index() const;
+  bool has_live_engine() const;
+  // Returns whether a silent engine may have calls that the table lacks.
+  bool has_unmerged_engine() const;
+  // With `incarnation` 0, returns an entry that is not present.
+  const Engine* find_engine(std::uint64_t incarnation) const;
 
  private:
   friend class Snapshot;
@@ -100,6 +119,9 @@ class RuleTable {
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
+  void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer);
+  void rebuild_free_slots();
+  void record_call_end(CallKey key, GroupTime now);
   void add_tombstone(std::uint64_t key, GroupTime now);
   void put_engine(const proto::EngineRecord& record, TableObserver& observer);
 
@@ -110,6 +132,8 @@ class RuleTable {
   CallSet& get_call_set(Pin pin);
 
   TableConfig config_;
+  Revision revision_ = 0;
+  proto::MergeState merge_state_;
   // Both legs of a call point to the same rule.
   std::vector<std::shared_ptr<Rule>> rules_by_slot_;
   IdIndex rules_by_id_;
@@ -117,6 +141,7 @@ class RuleTable {
   std::size_t call_count_ = 0;
   SlotAllocator slots_;
   TombstoneSet tombstones_;
+  TimedQueue<std::uint64_t> ended_calls_;
   GroupTime tombstone_expiry_limit_ = GroupTime::max();
   std::vector<Engine> engines_;
   CallSet unpinned_calls_;

@@ -19,7 +19,11 @@ Snapshot::Snapshot(RuleTable& table)
   proto::CommandBatch batch;
   batch.add_commands()->set_restore_first_unused_slot(table.slots_.first_unused_slot);
   for (const Engine& engine : table.engines_) *batch.add_commands()->mutable_put_engine() = engine.record;
+  *batch.add_commands()->mutable_set_merge_state() = table.merge_state_;
   header_chunk_ = batch.SerializeAsString();
+  batch.Clear();
+  batch.add_commands()->set_set_revision(table.revision_);
+  trailer_chunk_ = batch.SerializeAsString();
   table_.snapshots_.push_back(this);
 }
 
@@ -41,7 +45,7 @@ std::optional<std::string> Snapshot::read_chunk() {
     }
     save_slot(LegSlot{next_slot_++});
   }
-  if (rule_chunks_.empty()) return std::nullopt;
+  if (rule_chunks_.empty()) return std::exchange(trailer_chunk_, std::nullopt);
   std::string chunk = std::move(rule_chunks_.front());
   rule_chunks_.pop_front();
   return chunk;
@@ -55,9 +59,12 @@ void Snapshot::save_slot(LegSlot slot) {
   if (rule == nullptr || rule->get_first_slot() != slot) return;
 
   proto::CommandBatch batch;
-  encode_rule(*rule, *batch.add_commands()->mutable_put_rule());
-  for (const Leg& leg : rule->legs) {
-    if (!leg.mapping.empty()) encode_mapping(leg.slot, leg.mapping, *batch.add_commands()->mutable_set_mapping());
+  proto::PutRule& command = *batch.add_commands()->mutable_put_rule();
+  encode_rule(*rule, command);
+  command.set_signaling_revision(rule->signaling_revision);
+  command.set_media_revision(rule->media_revision);
+  for (int index = 0; const Leg& leg : rule->legs) {
+    command.mutable_legs(index++)->set_mapping(leg.mapping.data(), leg.mapping.size());
   }
   if (rule_chunks_.empty() || rule_chunks_.back().size() >= kChunkSize) rule_chunks_.emplace_back();
   // Concatenated protobuf messages parse as one message with the repeated fields joined.

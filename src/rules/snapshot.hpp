@@ -28,6 +28,8 @@ class Snapshot {
   RuleTable& table_;
   // Engines and the allocator's position, which precede everything else.
   std::optional<std::string> header_chunk_;
+  // The revision, which the commands of the other chunks would change.
+  std::optional<std::string> trailer_chunk_;
   TimedQueue<LegSlot> released_slots_;
   TimedQueue<std::uint64_t> tombstones_;
   std::vector<bool> is_slot_saved_;

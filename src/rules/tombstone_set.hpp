@@ -18,6 +18,7 @@ class TombstoneSet {
   void insert_key(std::uint64_t key, GroupTime deadline) {
     queue_.push_value(key, deadline);
     const QueueDeadline rounded_deadline = queue_.get_deadline(queue_.get_size() - 1);
+    last_deadline_ = rounded_deadline;
     if (auto* entry = deadlines_.find_entry(pack_key(key))) {
       entry->value = rounded_deadline;
     } else {
@@ -26,6 +27,11 @@ class TombstoneSet {
   }
 
   void erase_expired_keys(GroupTime now, int max_count) {
+    // A key with a long lifetime must not keep the ones behind it from being erased.
+    if (queue_.get_size() > 1 && queue_.get_deadline(0) > last_deadline_ + 1s && !queue_.is_due(0, now)) {
+      queue_.push_value(queue_.get_value(0), queue_.get_deadline(0));
+      queue_.pop_value();
+    }
     for (; max_count > 0 && queue_.is_due(0, now); --max_count, queue_.pop_value()) {
       if (queue_.get_size() > kPrefetchDistance) prefetch_key(queue_.get_value(kPrefetchDistance));
       const auto* entry = deadlines_.find_entry(pack_key(queue_.get_value(0)));
@@ -36,7 +42,9 @@ class TombstoneSet {
   void restore_keys(const proto::TimedValues& input) {
     for (int index = 0; index < input.values_size(); ++index) {
       prefetch_key(input.values(std::min(index + kPrefetchDistance, input.values_size() - 1)));
-      insert_key(input.values(index), QueueDeadline(input.deadlines_s(index)));
+      // A merge gets the same key from several engines, and in the order of their deadlines.
+      const QueueDeadline deadline(input.deadlines_s(index));
+      if (!contains(input.values(index), deadline - 1us)) insert_key(input.values(index), deadline);
     }
   }
 
@@ -52,6 +60,8 @@ class TombstoneSet {
 
   HashIndex<PackedKey, QueueDeadline, 1024> deadlines_;
   TimedQueue<std::uint64_t> queue_;
+  // Of the key that was inserted last.
+  QueueDeadline last_deadline_{};
 };
 
 }  // namespace pomona::rules

@@ -25,6 +25,8 @@ struct CodecInfo {
 inline constexpr std::uint8_t kFirstDynamicPayloadType = 96;
 inline constexpr std::uint8_t kMaxPayloadType = 127;
 inline constexpr std::uint8_t kDefaultDtmfPayloadType = 101;
+inline constexpr std::uint32_t kMinClockRate = 1000;
+inline constexpr std::uint32_t kMaxClockRate = 192000;
 inline constexpr std::uint32_t kDefaultPtimeMs = 20;
 inline constexpr std::uint32_t kMinPtimeMs = 5;
 inline constexpr std::uint32_t kMaxPtimeMs = 120;

@@ -100,6 +100,7 @@ Result<> read_media_line(const Line& line, proto::Media& media) {
   if (!equals_ignoring_case(fields.type, "audio")) return reject_line(line, "audio; other media are not supported");
   if (fields.protocol.find("SAVP") != std::string::npos) return reject_line(line, "plain RTP; SRTP is not supported");
   if (fields.protocol != "RTP/AVP" && fields.protocol != "RTP/AVPF") return reject_line(line, "RTP/AVP or RTP/AVPF");
+  media.set_is_avpf(fields.protocol == "RTP/AVPF");
   media.mutable_endpoint()->set_port(*fields.port);
   while (!fields.formats.empty()) {
     const auto payload_type = parse_integer<std::uint8_t>(take_word(fields.formats));
@@ -122,7 +123,8 @@ Result<> read_rtpmap(const Line& line, proto::Media& media) {
   const std::uint32_t default_rate = info != nullptr ? info->clock_rate : 8000;
   const std::uint32_t clock_rate =
       rate_text.empty() ? default_rate : parse_integer<std::uint32_t>(rate_text).value_or(0);
-  if (name.empty() || !std::ranges::all_of(name, absl::ascii_isgraph) || clock_rate < 1000 || clock_rate > 192000) {
+  if (name.empty() || !std::ranges::all_of(name, absl::ascii_isgraph) || clock_rate < kMinClockRate ||
+      clock_rate > kMaxClockRate) {
     return reject_line(line, "PAYLOAD_TYPE NAME/CLOCK_RATE with a clock rate of 1000 to 192000");
   }
   codec->set_name(name.data(), name.size());
@@ -184,15 +186,15 @@ const Line* find_connection_line(Lines session, Lines section) {
 }
 
 // Handles the dynamic payload types that have no a=rtpmap: those that `offer` does not define either are removed.
-void resolve_unmapped_codecs(const proto::Media& offer, proto::Media& media) {
-  for (const proto::Codec& offered : offer.codecs()) {
+void resolve_unmapped_codecs(const Codecs& offer, proto::Media& media) {
+  for (const proto::Codec& offered : offer) {
     proto::Codec* codec = find_format(media, offered.payload_type());
     if (codec != nullptr && codec->name().empty()) codec->MergeFrom(std::exchange(*codec, offered));
   }
   erase_elements(*media.mutable_codecs(), [](const proto::Codec& codec) { return codec.name().empty(); });
 }
 
-Result<> read_media(Lines session, Lines section, const proto::Media& offer, proto::Media& media) {
+Result<> read_media(Lines session, Lines section, const Codecs& offer, proto::Media& media) {
   if (auto result = read_media_line(section.front(), media); !result) return result;
   const Line* connection = find_connection_line(session, section);
   if (connection == nullptr) return reject_line(section.front(), "accompanied by a c= line");
@@ -212,7 +214,7 @@ Result<> read_media(Lines session, Lines section, const proto::Media& offer, pro
 
 }  // namespace
 
-Result<Description> parse_description(std::string_view text, const proto::Media& offer) {
+Result<Description> parse_description(std::string_view text, const Codecs& offered) {
   if (text.size() > kMaxDescriptionSize) {
     return make_error("its size of {} bytes is above the limit of {}", text.size(), kMaxDescriptionSize);
   }
@@ -223,7 +225,7 @@ Result<Description> parse_description(std::string_view text, const proto::Media&
   for (std::uint32_t index = 1; index <= section_count; ++index) {
     const Lines section = get_section(description.lines, index);
     if (MediaLine(section.front().value).port == 0) continue;
-    const Result<> result = read_media(get_section(description.lines, 0), section, offer, description.audio);
+    const Result<> result = read_media(get_section(description.lines, 0), section, offered, description.audio);
     if (result) {
       description.audio_section_index = index;
       return description;
@@ -241,11 +243,13 @@ std::optional<proto::Direction> parse_direction(std::string_view attribute) {
   return static_cast<proto::Direction>(name - kDirectionNames.begin());
 }
 
-bool is_telephone_event(const proto::Codec& codec) { return equals_ignoring_case(codec.name(), "telephone-event"); }
-
-bool is_voice_codec(const proto::Codec& codec) {
-  return !is_telephone_event(codec) && !equals_ignoring_case(codec.name(), "CN") &&
-         !equals_ignoring_case(codec.name(), "red");
+// Reads from the end, because some devices put spaces in the user name.
+Origin parse_origin(std::string_view value) {
+  const std::size_t address_offset = std::min(value.rfind(" IN "), value.size());
+  const std::string_view start = trim_whitespace(value.substr(0, address_offset));
+  const std::size_t version_offset = start.rfind(' ') + 1;
+  return {trim_whitespace(start.substr(0, version_offset)), start.substr(version_offset),
+          trim_whitespace(value.substr(address_offset))};
 }
 
 }  // namespace pomona::sdp

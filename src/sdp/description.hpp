@@ -7,6 +7,7 @@
 
 #include "common/result.hpp"
 #include "proto/signaling.pb.h"
+#include "sdp/proto_conversion.hpp"
 
 namespace pomona::sdp {
 
@@ -31,17 +32,23 @@ struct Description {
   proto::Media audio;
 };
 
-// Fails if `text` is malformed, or if it has enabled streams and Pomona can carry none of them. In an answer
-// to `offer`, a dynamic payload type without a=rtpmap keeps the offer's definition.
-Result<Description> parse_description(std::string_view text,
-                                      const proto::Media& offer = proto::Media::default_instance());
+// Fails if `text` is malformed, or if it has enabled streams and Pomona can carry none of them. In an answer,
+// a dynamic payload type without a=rtpmap keeps its definition in `offered`.
+Result<Description> parse_description(std::string_view text, const Codecs& offered = {});
 
 // Returns the direction that `attribute` names, if any.
 std::optional<proto::Direction> parse_direction(std::string_view attribute);
 
-bool is_telephone_event(const proto::Codec& codec);
-// False for the formats that only accompany a codec, such as telephone-event and comfort noise.
-bool is_voice_codec(const proto::Codec& codec);
+// The fields of an o= line.
+struct Origin {
+  // The user name and session identifier.
+  std::string_view session;
+  std::string_view version;
+  // Starts with the network type.
+  std::string_view address;
+};
+
+Origin parse_origin(std::string_view value);
 
 inline bool is_disabled(const proto::Media& media) { return media.endpoint().port() == 0; }
 

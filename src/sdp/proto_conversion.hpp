@@ -1,10 +1,12 @@
 #pragma once
 
 #include "common/endpoint_proto.hpp"
-#include "proto/call.pb.h"
+#include "common/payload_formats.hpp"
 #include "sdp/codecs.hpp"
 
 namespace pomona::sdp {
+
+using Codecs = google::protobuf::RepeatedPtrField<proto::Codec>;
 
 inline proto::Codec to_proto(const sdp::CodecInfo& info) {
   proto::Codec codec;
@@ -15,20 +17,9 @@ inline proto::Codec to_proto(const sdp::CodecInfo& info) {
   return codec;
 }
 
-inline bool has_same_encoding(const proto::Codec& left, const proto::Codec& right) {
-  return left.clock_rate() == right.clock_rate() && equals_ignoring_case(left.name(), right.name());
-}
-
-// Returns every negotiated format of `leg`, telephone-event included.
-inline std::vector<proto::Codec> list_codecs(const proto::Leg& leg) {
-  std::vector<proto::Codec> codecs = {leg.codec()};
-  codecs.insert(codecs.end(), leg.other_codecs().begin(), leg.other_codecs().end());
-  if (leg.dtmf_payload_type() != 0) {
-    proto::Codec& events = codecs.emplace_back();
-    events.set_name("telephone-event");
-    events.set_payload_type(leg.dtmf_payload_type());
-    events.set_clock_rate(leg.codec().clock_rate());
-  }
+inline Codecs to_proto(const PayloadFormats& formats) {
+  Codecs codecs;
+  for (const PayloadFormat& format : formats) codecs.Add(pomona::to_proto(format));
   return codecs;
 }
 

@@ -39,8 +39,8 @@ bool is_removed_attribute(std::string_view name) {
 
 class Writer {
  public:
-  Writer(const proto::Media& audio, bool replaces_origin)
-      : audio_(audio), address_(to_string(to_endpoint(audio.endpoint()).address)), replaces_origin_(replaces_origin) {}
+  Writer(const proto::Media& audio, const OriginChanges& origin)
+      : audio_(audio), address_(to_string(to_endpoint(audio.endpoint()).address)), origin_(origin) {}
 
   std::string get_text() const { return fmt::to_string(buffer_); }
 
@@ -48,20 +48,20 @@ class Writer {
   void rewrite_line(const Line& line) {
     switch (line.type) {
       case 'm':
-        return write_media_line(line.value);
+        return write_media_line();
       case 'c':
         return write_line("c=IN IP4 ", address_);
+      case 'o':
+        return write_origin_line(line.value);
       case 'k':
         return;
       case 'a':
-        if (!is_removed_attribute(line.attribute)) {
+        if (!is_removed_attribute(line.attribute) &&
+            (audio_.ptime_ms() == 0 || !equals_ignoring_case(line.attribute, "ptime"))) {
           write_line("a=", line.attribute, line.value.empty() ? "" : ":", line.value);
         }
         return;
       default:
-        if (line.type == 'o' && replaces_origin_) {
-          return write_line("o=", line.value.substr(0, line.value.rfind(" IN ")), " IN IP4 ", address_);
-        }
         write_line(std::string_view(&line.type, 1), "=", line.type == 's' && line.value.empty() ? "-" : line.value);
     }
   }
@@ -84,6 +84,7 @@ class Writer {
       if (!codec.format_parameters().empty())
         write_line("a=fmtp:", codec.payload_type(), " ", codec.format_parameters());
     }
+    if (audio_.ptime_ms() != 0) write_line("a=ptime:", audio_.ptime_ms());
     write_line("a=", kDirectionNames.at(audio_.direction()));
     if (audio_.rtcp_mux()) write_line("a=rtcp-mux");
   }
@@ -94,24 +95,31 @@ class Writer {
   }
   void write_line(const auto&... values) { append_values(values..., "\r\n"); }
 
-  void write_media_line(std::string_view text) {
-    take_word(text);
-    take_word(text);
-    append_values("m=audio ", audio_.endpoint().port(), " ", absl::AsciiStrToUpper(std::string(take_word(text))));
+  void write_origin_line(std::string_view text) {
+    if (!origin_.replaces_address && !origin_.version) return write_line("o=", text);
+    const Origin origin = parse_origin(text);
+    append_values("o=", origin.session, " ");
+    origin_.version ? append_values(*origin_.version) : append_values(origin.version);
+    origin_.replaces_address ? write_line(" IN IP4 ", address_) : write_line(" ", origin.address);
+  }
+
+  void write_media_line() {
+    append_values("m=audio ", audio_.endpoint().port(), audio_.is_avpf() ? " RTP/AVPF" : " RTP/AVP");
     for (const proto::Codec& codec : audio_.codecs()) append_values(" ", codec.payload_type());
     write_line();
   }
 
   const proto::Media& audio_;
   std::string address_;
-  bool replaces_origin_;
+  OriginChanges origin_;
   fmt::memory_buffer buffer_;
 };
 
 }  // namespace
 
-std::string rewrite_description(const Description& description, const proto::Media& audio, bool replaces_origin) {
-  Writer writer(audio, replaces_origin);
+std::string rewrite_description(const Description& description, const proto::Media& audio,
+                                const OriginChanges& origin) {
+  Writer writer(audio, origin);
   const std::vector<Line>& lines = description.lines;
   for (auto line = lines.begin(); line != lines.end(); ++line) {
     if (line->section_index != 0 && line->section_index != description.audio_section_index) {

@@ -4,24 +4,58 @@
 #include "agent/ng_client.hpp"
 #include "lab/process/child_process.hpp"
 #include "tests/engine/mock_relay.hpp"
+#include "tests/support/bridge_namespace.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pomona::test {
 
-inline const std::filesystem::path kRtpenginePath = "/usr/bin/rtpengine";
+// POMONA_RTPENGINE selects another version.
+inline const std::filesystem::path kRtpenginePath = [] {
+  const char* path = secure_getenv("POMONA_RTPENGINE");
+  return path != nullptr ? path : "/usr/bin/rtpengine";
+}();
 inline constexpr std::uint16_t kFirstRtpenginePort = 4000;
 inline constexpr std::uint16_t kLastRtpenginePort = 14000;
 
+inline std::unique_ptr<BridgeNamespace> enter_namespace(bool is_needed) {
+  auto network = is_needed ? std::make_unique<BridgeNamespace>() : nullptr;
+  if (!network || !network->is_available()) return nullptr;
+  network->run_command("ip link set lo up");
+  return network;
+}
+
 // A mock relay, an agent and a real rtpengine, on loopback.
 struct AgentRig {
+  // Kernel forwarding needs a network namespace for its filters, and so root.
+  explicit AgentRig(bool prefers_kernel_forwarding = true) : network(enter_namespace(prefers_kernel_forwarding)) {}
+
+  bool uses_kernel_forwarding() const { return network != nullptr; }
+
   // Returns whether the agent has registered and is healthy.
   bool start_agent(const std::vector<std::string>& rtpengine_options = {}) {
+    // A new process has the previous agent's sockets until it has executed rtpengine.
+    stop_agent();
     start_rtpengine(rtpengine_options);
-    agent.emplace(
-        loop,
-        agent::Config{
-            .engine = engine_config, .secret = kEngineSecret, .adapter = adapter_config, .rtpengine = {ng_endpoint}});
-    return wait_until_healthy() && run_until(loop, [&] { return relay.offer.quota() != 0; });
+    return restart_agent();
+  }
+
+  void stop_agent() {
+    agent_thread = {};
+    agent.reset();
+  }
+
+  bool restart_agent() {
+    stop_agent();
+    agent.emplace(agent_loop.emplace(),
+                  agent::Config{.engine = engine_config,
+                                .secret = kEngineSecret,
+                                .adapter = adapter_config,
+                                .rtpengine = {.ng_endpoint = ng_endpoint, .recording_directory = directory.get_path()},
+                                .uses_kernel_forwarding = uses_kernel_forwarding()});
+    agent_thread = agent_loop->start_thread("agent");
+    relay.offer.Clear();
+    if (agent->has_kernel_forwarding() != uses_kernel_forwarding()) return false;
+    return run_until(loop, [&] { return relay.offer.quota() != 0; }) && wait_until_healthy();
   }
 
   void start_rtpengine(std::vector<std::string> arguments = {}) {
@@ -62,6 +96,7 @@ struct AgentRig {
         loop, [] { return false; }, duration);
   }
 
+  std::unique_ptr<BridgeNamespace> network;
   TemporaryDirectory directory;
   Endpoint ng_endpoint = allocate_loopback_endpoint();
   std::optional<lab::ChildProcess> rtpengine;
@@ -69,7 +104,9 @@ struct AgentRig {
   MockRelay relay{loop};
   engine::Config engine_config = relay.make_engine_config();
   agent::AdapterConfig adapter_config{.local_address = ng_endpoint.address, .prompt_directory = directory.get_path()};
+  std::optional<net::EventLoop> agent_loop;
   std::optional<agent::Agent> agent;
+  std::jthread agent_thread;
 };
 
 }  // namespace pomona::test

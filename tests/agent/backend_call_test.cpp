@@ -8,7 +8,7 @@ namespace {
 using Status = agent::BackendCall::Status;
 
 // rtpengine has few ports and restarts, so new calls get the ports of calls that the agent still has.
-class PortReuseTest : public testing::Test, protected AgentRig {
+class PortReuseTest : public testing::Test, protected AgentRig, protected agent::BackendCall::Observer {
  protected:
   static constexpr std::uint8_t kLostCallByte = 0xaa;
   static constexpr std::uint8_t kNewCallByte = 0xbb;
@@ -31,9 +31,14 @@ class PortReuseTest : public testing::Test, protected AgentRig {
 
   void create_calls(std::deque<agent::BackendCall>& calls) {
     while (calls.size() < kCallCount) {
-      calls.emplace_back(driver, agent::make_pcmu_request("call"),
-                         [this](std::size_t, Bytes packet) { ++received_counts[packet.back()]; });
+      calls.emplace_back(driver, std::make_shared<agent::CallRequest>(agent::make_pcmu_request("call")),
+                         static_cast<Observer*>(this));
     }
+  }
+
+  void handle_status_change() override {}
+  void handle_engine_packet(std::size_t /*party_index*/, MutableBytes packet) override {
+    ++received_counts[packet.back()];
   }
 
   static bool are_ready(const std::deque<agent::BackendCall>& calls) {
@@ -65,8 +70,11 @@ class PortReuseTest : public testing::Test, protected AgentRig {
     EXPECT_EQ(received_counts[kLostCallByte], 0U);
   }
 
-  agent::BackendDriver driver{std::bind_front(agent::make_rtpengine_backend, agent::RtpengineConfig{ng_endpoint}),
-                              ng_endpoint.address};
+  agent::BackendDriver driver{
+      std::bind_front(agent::make_rtpengine_backend,
+                      agent::RtpengineConfig{.ng_endpoint = ng_endpoint, .recording_directory = directory.get_path()},
+                      engine_config.media_address),
+      ng_endpoint.address};
   std::deque<agent::BackendCall> lost_calls;
   std::deque<agent::BackendCall> new_calls;
   // By the last byte of the packet.
@@ -95,6 +103,20 @@ TEST_F(PortReuseTest, LostCallSendsAndEndsDuringTheSetupOfANewCall) {
   for (const TimePoint end_time = Clock::now() + 100ms; Clock::now() < end_time;) send_lost_packets();
   lost_calls.clear();
   ASSERT_TRUE(dispatch_until([&] { return are_ready(new_calls); }));
+  expect_only_new_packets();
+}
+
+TEST_F(PortReuseTest, EngineDoesNotLatchOntoAnotherSocketThatSendsFirst) {
+  create_calls(new_calls);
+  ASSERT_TRUE(dispatch_until([&] { return are_ready(new_calls); }));
+  for (const agent::BackendCall& call : new_calls) {
+    for (const agent::PartyBinding& party : call.get_binding().parties) {
+      port::DatagramSocket socket(0);
+      socket.connect_to(party.endpoint);
+      socket.send_datagram(make_rtp({.ssrc = Ssrc{1}}, Buffer(160, kLostCallByte)));
+    }
+  }
+  run_for(50ms);
   expect_only_new_packets();
 }
 

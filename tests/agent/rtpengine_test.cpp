@@ -1,114 +1,7 @@
-#include <gmock/gmock.h>
-
-#include "tests/agent/agent_rig.hpp"
-#include "tests/lab_engine/audio_signals.hpp"
+#include "tests/agent/rtpengine_fixture.hpp"
 
 namespace pomona::test {
 namespace {
-
-using Stream = std::vector<MockRelay::ReceivedRtp>;
-
-class RtpengineTest : public testing::Test, protected AgentRig {
- protected:
-  void SetUp() override {
-    if (!exists(kRtpenginePath)) GTEST_SKIP() << kRtpenginePath << " is not installed";
-    ASSERT_TRUE(start_agent({"--timeout=3"}));
-  }
-
-  void send_payload(std::uint64_t pin_token, std::uint8_t leg_index, std::uint8_t payload_type, Bytes payload) {
-    packet::RtpHeader& header = headers[{pin_token, leg_index}];
-    header.ssrc = static_cast<Ssrc>(2 * pin_token + leg_index);
-    header.payload_type = payload_type;
-    ++header.sequence_number;
-    header.timestamp += 160;
-    relay.send_rtp(pin_token, leg_index, header, payload);
-  }
-
-  // Sends 1000 Hz on `source_leg` until 15 packets have arrived on `destination_leg`, and returns them.
-  Stream exchange_tone(std::uint64_t pin_token, const std::string& codec_name, int source_leg, int destination_leg) {
-    const auto codec = audio::make_audio_codec(codec_name);
-    net::Timer timer(loop, [&] {
-      send_payload(pin_token, source_leg, sdp::find_codec(codec_name)->payload_type,
-                   codec->encode_samples(generate_sine(1000, 160)));
-    });
-    timer.schedule_every(20ms);
-    return receive_stream(pin_token, destination_leg);
-  }
-
-  Stream receive_stream(std::uint64_t pin_token, int leg_index = 0) {
-    Stream& stream = relay.get_stream(pin_token, leg_index);
-    stream.clear();
-    EXPECT_TRUE(run_until(
-        loop, [&] { return stream.size() >= 15; }, 5s));
-    return stream;
-  }
-
-  double measure_prompt(std::uint64_t pin_token) {
-    return measure_frequency(decode_packets("PCMU", receive_stream(pin_token)));
-  }
-
-  static void expect_tone(const Stream& stream, const std::string& codec_name) {
-    ASSERT_FALSE(stream.empty());
-    EXPECT_EQ(stream.back().header.payload_type, sdp::find_codec(codec_name)->payload_type);
-    EXPECT_NEAR(measure_frequency(decode_packets(codec_name, stream)), 1000, 100);
-  }
-
-  std::map<std::pair<std::uint64_t, int>, packet::RtpHeader> headers;
-};
-
-TEST_F(RtpengineTest, Echoes) {
-  relay.send_message(make_session(1));
-  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
-}
-
-TEST_F(RtpengineTest, BridgesAndTranscodesInBothDirections) {
-  std::uint64_t pin_token = 0;
-  for (const char* codec_name : {"PCMU", "PCMA", "G722"}) {
-    SCOPED_TRACE(codec_name);
-    relay.send_message(make_session(++pin_token, make_call({make_leg("PCMU"), make_leg(codec_name)})));
-    expect_tone(exchange_tone(pin_token, "PCMU", 0, 1), codec_name);
-    expect_tone(exchange_tone(pin_token, codec_name, 1, 0), "PCMU");
-  }
-}
-
-TEST_F(RtpengineTest, TranscodesIfOnlyOneLegAcceptsTheOthersCodec) {
-  for (const int leg_index : {0, 1}) {
-    SCOPED_TRACE(leg_index);
-    proto::Call call = make_call({make_leg("PCMA"), make_leg("PCMA")});
-    *call.mutable_legs(leg_index) = make_leg("PCMU");
-    *call.mutable_legs(leg_index)->add_other_codecs() = make_leg("PCMA").codec();
-    relay.send_message(make_session(1 + leg_index, call));
-    expect_tone(exchange_tone(1 + leg_index, "PCMU", leg_index, 1 - leg_index), "PCMA");
-  }
-}
-
-TEST_F(RtpengineTest, UsesThePayloadTypesOfEachLeg) {
-  relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("opus")})));
-  EXPECT_EQ(exchange_tone(1, "PCMU", 0, 1).at(0).header.payload_type, 111);
-
-  relay.send_message(make_session(2, make_call({make_leg("PCMU", 20, 101), make_leg("PCMU", 20, 97)})));
-  ASSERT_TRUE(run_until(loop, [&] {
-    send_payload(2, 0, 101, Buffer{5, 10, 0, 160});
-    send_payload(2, 1, 97, Buffer{6, 10, 0, 160});
-    return !relay.get_stream(2, 0).empty() && !relay.get_stream(2, 1).empty();
-  }));
-  EXPECT_EQ(relay.get_stream(2, 0)[0].header.payload_type, 101);
-  EXPECT_EQ(relay.get_stream(2, 1)[0].header.payload_type, 97);
-}
-
-TEST_F(RtpengineTest, ChangesThePtime) {
-  relay.send_message(make_session(1, make_call({make_leg("PCMU", 10), make_leg("PCMA", 30)})));
-  EXPECT_THAT(exchange_tone(1, "PCMU", 0, 1).at(5).payload, testing::SizeIs(240));
-  EXPECT_THAT(exchange_tone(1, "PCMA", 1, 0).at(5).payload, testing::SizeIs(80));
-}
-
-TEST_F(RtpengineTest, FollowsACodecChange) {
-  for (const char* codec_name : {"PCMU", "PCMA"}) {
-    relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg(codec_name)})));
-    exchange_tone(1, "PCMU", 0, 1);
-    expect_tone(exchange_tone(1, "PCMU", 0, 1), codec_name);
-  }
-}
 
 TEST_F(RtpengineTest, PlaysPromptsFromTheElapsedTime) {
   write_prompt(directory.get_path() / "main menu,1.wav", 44100, 2);
@@ -133,22 +26,6 @@ TEST_F(RtpengineTest, RepeatsAResumedPromptFromItsStart) {
   EXPECT_NEAR(measure_prompt(1), 1500, 50);
   run_for(1500ms);
   EXPECT_NEAR(measure_prompt(1), 500, 50);
-}
-
-TEST_F(RtpengineTest, RecordsUnderASafeName) {
-  proto::Call call = make_call();
-  call.set_id("../voicemail");
-  call.mutable_service()->set_record(true);
-  relay.send_message(make_session(1, call));
-  const Buffer payload = exchange_tone(1, "PCMU", 0, 0).at(0).payload;
-  relay.send_message(make_deletion(1));
-  EXPECT_TRUE(run_until(loop, [&] {
-    return std::ranges::any_of(
-        std::filesystem::directory_iterator(directory.get_path() / "pcaps"), [&](const auto& file) {
-          return file.path().filename().string().find("voicemail") != std::string::npos &&
-                 config::load_file(file).value().find(to_string_view(payload)) != std::string::npos;
-        });
-  }));
 }
 
 TEST_F(RtpengineTest, KeepsABurstOfCallsApart) {
@@ -189,44 +66,66 @@ TEST_F(RtpengineTest, RestoresACallThatTheEngineLostWhileMediaArrives) {
 
 class PreparedCallsTest : public RtpengineTest {
  protected:
-  PreparedCallsTest() {
-    engine_config.capacity = 4;
-    adapter_config.prepared_call_count = 100;
-  }
+  // The agent leaves 16 of the free capacity unprepared.
+  PreparedCallsTest() { engine_config.capacity = 20; }
 };
 
-TEST_F(PreparedCallsTest, ServeOnlyMatchingSessionsAndStayWithinTheCapacity) {
+TEST_F(PreparedCallsTest, ServeOnlyRepinnedSessionsWithoutTranscodingAndStayWithinTheCapacity) {
+  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 4));
   relay.send_message(make_session(1));
   ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
-  relay.send_message(make_session(2));
-  expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+  relay.send_message(make_session(2, make_call({make_leg("G722")}), 5s));
+  expect_tone(exchange_tone(2, "G722", 0, 0), "G722");
   EXPECT_TRUE(relay.get_stream(1).empty());
   EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
-  relay.send_message(make_session(3, make_call({make_leg("PCMU"), make_leg("PCMA")})));
+  relay.send_message(make_session(3, make_call({make_leg("PCMU"), make_leg("PCMA")}), 5s));
   expect_tone(exchange_tone(3, "PCMU", 0, 1), "PCMA");
   EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 2));
 }
 
 TEST_F(PreparedCallsTest, AreReplacedAfterTheyTimeOutInTheEngine) {
-  relay.send_message(make_session(1));
-  run_for(6s);
+  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 0));
+  relay.send_message(make_session(1, make_call(), 5s));
+  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
   EXPECT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
-  relay.send_message(make_session(2));
-  expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+}
+
+TEST_F(PreparedCallsTest, AndSilentSessionsOutliveTheEngineTimeoutWithoutAPacketToTheRelay) {
+  ASSERT_TRUE(start_agent({"--timeout=10"}));
+  relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("PCMU")}), 5s));
+  relay.send_message(make_session(2, make_call({make_leg("PCMU"), make_leg("PCMA")})));
+  run_for(11500ms);
+  EXPECT_THAT(relay.received_rtcp, testing::IsEmpty());
+  relay.send_message(make_session(3, make_call(), 5s));
+  // A lost call would drop this packet.
+  for (const int pin_token : {1, 2, 3}) send_payload(pin_token, 0, 0, Buffer(160));
+  const auto has_packets = [&] {
+    return !relay.get_stream(1, 1).empty() && !relay.get_stream(2, 1).empty() && !relay.get_stream(3).empty();
+  };
+  EXPECT_TRUE(run_until(loop, has_packets, 5s));
 }
 
 TEST_F(PreparedCallsTest, AreDiscardedWhenTheEngineRestarts) {
-  relay.send_message(make_session(1));
-  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 3));
+  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 4));
   relay.inventory.reset();
   rtpengine.reset();
   start_rtpengine();
   ASSERT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
-  // The session starts before the agent is healthy, and so before it queries the prepared calls.
-  relay.send_message(make_session(2));
+  relay.send_message(make_session(2, make_call(), 5s));
   send_payload(2, 0, 0, Buffer(160));
   EXPECT_TRUE(run_until(
       loop, [&] { return !relay.get_stream(2).empty(); }, 5s));
+}
+
+TEST_F(PreparedCallsTest, OfAPreviousAgentDoNotTakeTheCapacityOfTheNext) {
+  ASSERT_TRUE(start_agent({fmt::format("--max-sessions={}", engine_config.capacity + 1)}));
+  relay.send_message(make_session(1));
+  exchange_tone(1, "PCMU", 0, 0);
+  // The deletions of the agent that ends never reach rtpengine, except those in flight.
+  rtpengine->send_signal(SIGSTOP);
+  stop_agent();
+  rtpengine->send_signal(SIGCONT);
+  EXPECT_TRUE(restart_agent());
 }
 
 TEST_F(RtpengineTest, ReportsNoProgressWhileTheEngineHangs) {
@@ -240,11 +139,33 @@ TEST_F(RtpengineTest, ReportsNoProgressWhileTheEngineHangs) {
   EXPECT_EQ(relay.registration.incarnation(), incarnation);
 }
 
+class SaturationTest : public RtpengineTest {
+ protected:
+  SaturationTest() : RtpengineTest(false) {}
+};
+
+TEST_F(SaturationTest, LowersTheQuotaAndKeepsReportingProgress) {
+  constexpr std::uint32_t kCallCount = 100;
+  for (std::uint32_t pin_token = 1; pin_token <= kCallCount; ++pin_token) relay.send_message(make_session(pin_token));
+  exchange_tone(kCallCount, "PCMU", 0, 0);
+  relay.handle_rtp = [](const auto&, const auto&) {};
+  // This sends each packet with one system call, and the agent needs four.
+  std::jthread sender([this](const std::stop_token& stop_token) {
+    for (std::uint64_t count = 0; !stop_token.stop_requested(); ++count) {
+      relay.send_rtp(1 + count % kCallCount, 0, {.ssrc = Ssrc{1}}, Buffer(160));
+    }
+  });
+  EXPECT_TRUE(run_until(loop, [&] { return relay.offer.quota() < kCallCount; }));
+  EXPECT_TRUE(wait_until_healthy());
+  sender = {};
+  EXPECT_TRUE(run_until(loop, [&] { return relay.offer.quota() == engine_config.capacity; }));
+}
+
 TEST_F(RtpengineTest, StaysDownIfTheEngineCannotHoldTheCapacity) {
+  relay.inventory.reset();
   rtpengine.reset();
   ASSERT_TRUE(wait_until_unhealthy());
   const TimePoint last_progress_time = relay.last_progress_time;
-  relay.inventory.reset();
   start_rtpengine({fmt::format("--max-sessions={}", engine_config.capacity - 1)});
   ASSERT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
   run_for(2s);
@@ -252,13 +173,27 @@ TEST_F(RtpengineTest, StaysDownIfTheEngineCannotHoldTheCapacity) {
 }
 
 TEST_F(RtpengineTest, ReportsAnUnsupportedCodecOnEachRetryAndKeepsItsQuota) {
-  relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("AMR-WB")})));
-  ASSERT_TRUE(run_until(loop, [&] { return relay.session_failures.size() == 3; }));
-  EXPECT_THAT(relay.session_failures.back().reason(), testing::HasSubstr("cannot transcode"));
+  proto::Leg unsupported_leg = make_leg("AMR-WB");
+  unsupported_leg.mutable_codec()->set_name("VMR-WB");
+  relay.send_message(make_session(1, make_call({make_leg("PCMU"), unsupported_leg})));
+  relay.send_message(make_session(2, make_call({unsupported_leg, make_leg("PCMU")})));
+  for (const std::uint64_t pin_token : {1, 2}) {
+    ASSERT_TRUE(run_until(loop, [&] {
+      return std::ranges::count(relay.session_failures, pin_token, &proto::SessionFailure::pin_token) >= 3;
+    }));
+  }
+  for (const auto& failure : relay.session_failures)
+    EXPECT_THAT(failure.reason(), testing::HasSubstr("cannot transcode"));
   EXPECT_EQ(relay.offer.sequence_number(), 1U);
 }
 
-TEST_F(RtpengineTest, LowersItsQuotaWhileTheEngineHasNoPorts) {
+class UnpreparedTest : public RtpengineTest {
+ protected:
+  // Prepared calls would hold ports for the sessions.
+  UnpreparedTest() { adapter_config.max_prepared_call_count = 0; }
+};
+
+TEST_F(UnpreparedTest, LowersItsQuotaWhileTheEngineHasNoPorts) {
   relay.send_message(make_session(1));
   exchange_tone(1, "PCMU", 0, 0);
   std::deque<port::DatagramSocket> sockets;
@@ -278,14 +213,14 @@ TEST_F(RtpengineTest, LowersItsQuotaWhileTheEngineHasNoPorts) {
   expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
 }
 
-TEST_F(RtpengineTest, RegistersANewIncarnationAfterTheEngineRestarts) {
+TEST_F(RtpengineTest, RegistersANewIncarnationAsSoonAsTheEngineHasEnded) {
   const std::uint64_t incarnation = relay.registration.incarnation();
   relay.send_message(make_session(1));
   relay.inventory.reset();
   rtpengine.reset();
+  ASSERT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
   ASSERT_TRUE(wait_until_unhealthy());
   start_rtpengine();
-  ASSERT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
   EXPECT_NE(relay.registration.incarnation(), incarnation);
   EXPECT_THAT(relay.inventory->pin_tokens(), testing::IsEmpty());
   ASSERT_TRUE(wait_until_healthy());

@@ -48,6 +48,21 @@ TEST(CallJson, ReadsEveryField) {
             R"(cost: 3 is_emergency: true request_order: 18446744073709551615)");
 }
 
+TEST(CallJson, ReadsAndClearsTheFormatsOfEachDirection) {
+  const proto::Call call = parse_call("a", make_body(R"("codec": "AMR-WB", "format_parameters": "octet-align=1",
+      "other_codecs": [{"name": "pcma"}, {"name": "telephone-event", "payload_type": 100, "clock_rate": 8000}],
+      "sent_codecs": [{"name": "EVS", "payload_type": 101, "clock_rate": 16000, "channel_count": 1,
+                       "format_parameters": "br=13.2"}])"))
+                               .value();
+  EXPECT_THAT(call.legs(0).ShortDebugString(),
+              HasSubstr(R"(format_parameters: "octet-align=1" } other_codecs { name: "PCMA" payload_type: 8 )"
+                        R"(clock_rate: 8000 } other_codecs { name: "telephone-event" payload_type: 100 )"
+                        R"(clock_rate: 8000 } dtmf_payload_type: 101 ptime_ms: 20 sent_codecs { name: "EVS" )"
+                        R"(payload_type: 101 clock_rate: 16000 channel_count: 1 format_parameters: "br=13.2" })"));
+  const proto::Leg leg = patch_call(call, R"({"legs": [{"other_codecs": [], "sent_codecs": []}]})").value().legs(0);
+  EXPECT_TRUE(leg.other_codecs().empty() && leg.sent_codecs().empty());
+}
+
 TEST(CallJson, ErrorsNameFieldAndValue) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"", "body: invalid JSON"},
@@ -71,6 +86,10 @@ TEST(CallJson, ErrorsNameFieldAndValue) {
       {make_body(R"("payload_type": 128)"), "legs[0].payload_type: 128"},
       {make_body(R"("payload_type": 72)"), "legs[0]: payload type 72"},
       {make_body(R"("payload_type": 101)"), "legs[0].dtmf_payload_type: 101 is also"},
+      {make_body(R"("format_parameters": "a\r\nb")"), "is not printable ASCII"},
+      {make_body(R"("other_codecs": [{"name": "PCMU"}])"), "legs[0].other_codecs: payload type 0 is used twice"},
+      {make_body(R"("sent_codecs": [{"name": "EVS"}])"), "legs[0].sent_codecs[0].payload_type: required"},
+      {make_body(R"("sent_codecs": [{"name": "opus/48000"}])"), "is not an encoding name"},
       {make_body(R"("rtcp_mux": "yes")"), R"(legs[0].rtcp_mux: "yes" is not true or false)"},
       {make_body("", R"("cost": 0)"), "cost: 0 is not"},
       {make_body("", R"("cost": -1)"), "cost: -1 is not"},

@@ -129,6 +129,22 @@ TEST_F(Connection, AnonymousClientsCannotExhaustConnections) {
   EXPECT_EQ(clients.front().read_text(), "");
 }
 
+TEST_F(Connection, AnswersOneRequestPerConnectionBeyondTheLimit) {
+  config.max_connection_count = 8;
+  server->update_config(config);
+  std::list<PipeliningClient> clients;
+  for (int index = 0; index < 40; ++index) {
+    clients.emplace_back(server->get_port()).write_text(format_request("GET /v1/status"));
+    const auto response = clients.back().read_response();
+    EXPECT_EQ(response.result_int(), 200);
+    EXPECT_EQ(response.keep_alive(), index < 8);
+  }
+  clients.emplace_back(server->get_port()).write_text("GET /healthz HTTP/1.0\r\n\r\n");
+  EXPECT_EQ(clients.back().read_response().result_int(), 200);
+  clients.front().write_text(format_request("GET /v1/status"));
+  EXPECT_EQ(clients.front().read_response().result_int(), 200);
+}
+
 TEST_F(Connection, StreamsEventsAsSingleLines) {
   PipeliningClient client(server->get_port());
   client.write_text(format_request("GET /v1/events"));

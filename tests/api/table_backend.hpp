@@ -42,6 +42,11 @@ class TableBackend : public api::Backend, private control::Effects {
     handler(std::move(response));
   }
 
+  void report_idle_leg(const dataplane::LegIdle& report) {
+    const std::lock_guard lock(mutex_);
+    calls_.handle_idle_leg(report, report.check_time);
+  }
+
   api::RelayStatus get_status() override {
     const std::lock_guard lock(mutex_);
     return status_;
@@ -131,9 +136,9 @@ class TableBackend : public api::Backend, private control::Effects {
     proto::EngineMessage message;
     *message.mutable_registration() = make_registration(0, kEngineCapacity);
     links_.handle_disconnection({});
-    get_value_or_throw(links_.handle_message({}, message.SerializeAsString()));
+    get_value_or_throw(links_.handle_message({}, message));
     message.mutable_demand_receipt();
-    get_value_or_throw(links_.handle_message({}, message.SerializeAsString()));
+    get_value_or_throw(links_.handle_message({}, message));
   }
 
   control::Response execute_request(const control::Request& request) {
@@ -150,6 +155,7 @@ class TableBackend : public api::Backend, private control::Effects {
   void send_to_engine(control::ConnectionId, std::string) override {}
   void send_to_dataplane(dataplane::Command) override {}
   void send_response(control::RequestId, control::Response) override {}
+  bool has_lease(Epoch /*epoch*/) override { return true; }
   void report_progress(failover::Progress) override {}
   void report_event(control::Event) override {}
 

@@ -14,7 +14,7 @@ SCHEMAS = SPECIFICATION["components"]["schemas"]
 RESOLVER = jsonschema.RefResolver.from_schema(SPECIFICATION)
 OPERATIONS = {f"{method.upper()} {path}": operation for path, item in SPECIFICATION["paths"].items()
               for method, operation in item.items() if method != "parameters"}
-LEG = {"remote": "198.18.0.10:4000", "codec": "PCMU"}
+LEG = {"remote": "198.18.0.10:4000", "codec": "PCMU", "other_codecs": [{"name": "PCMA", "payload_type": 120}]}
 CALL = {"legs": [LEG], "service": {"type": "echo"}}
 
 # Operation, path parameter, query, body and expected status, in the order sent.

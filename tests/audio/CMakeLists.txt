@@ -1,1 +1,2 @@
 pomona_add_test(audio_test pomona_audio pomona_sdp)
+pomona_add_fuzzer(wav_header_fuzzer pomona_audio)

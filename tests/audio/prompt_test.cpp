@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <boost/endian/conversion.hpp>
 #include <future>
 
 #include "audio/prompt_player.hpp"
@@ -9,6 +10,21 @@
 
 namespace pomona::test {
 namespace {
+
+std::string format_size(std::uint32_t size) {
+  std::array<std::uint8_t, 4> bytes{};
+  boost::endian::store_little_u32(bytes.data(), size);
+  return std::string(to_string_view(bytes));
+}
+
+// Returns a file with 1 s of 500 Hz in PCMU, whatever the sizes say.
+std::string format_wav(std::uint32_t riff_size, std::uint32_t data_size) {
+  using namespace std::string_literals;
+  const std::string format = "fmt \x10\0\0\0\x07\0\x01\0\x40\x1f\0\0\x40\x1f\0\0\x01\0\x08\0"s;
+  const auto payload = audio::make_audio_codec("PCMU")->encode_samples(generate_sine(500, audio::kSampleRate));
+  return "RIFF" + format_size(riff_size) + "WAVE" + format + "data" + format_size(data_size) +
+         std::string(to_string_view(payload));
+}
 
 class PromptTest : public testing::Test {
  protected:
@@ -47,14 +63,71 @@ class PromptTest : public testing::Test {
 
 TEST_F(PromptTest, PlaysAFileThatIsInstalledAfterAFailure) {
   std::array players{start_player("menu.wav"), start_player("menu.wav")};
-  for (auto& player : players) EXPECT_TRUE(player.take_due_error(now));
+  for (auto& player : players) EXPECT_FALSE(player.poll_status(now).value());
   write_tone("menu.wav", 500, 1s);
-  EXPECT_TRUE(start_player("menu.wav").take_due_error(now)) << "the file is tried at most once per second";
+  EXPECT_FALSE(start_player("menu.wav").poll_status(now).value()) << "the file is tried at most once per second";
   now += 1s;
-  for (auto& player : players) player.take_due_error(now);
+  for (auto& player : players) player.poll_status(now);
   wait_for_disk();
   for (auto& player : players) EXPECT_NEAR(measure_frame(player), 500, 20);
-  for (auto& player : players) EXPECT_FALSE(player.take_due_error(now + 1s));
+  for (auto& player : players) EXPECT_TRUE(player.poll_status(now + 1s).value());
+}
+
+TEST_F(PromptTest, PlaysSixMinutesOfStereoAt48KilohertzFromTheStartWithoutWaitingForTheEnd) {
+  {
+    SndfileHandle file((directory.get_path() / "music.wav").c_str(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 2,
+                       48000);
+    // At twice the rate, consecutive samples serve as the two channels.
+    const std::array parts{generate_sine(500, 96000, 96000), generate_sine(1000, 96000, 96000)};
+    for (int second = 0; second < 360; ++second) file.write(parts[second == 359 ? 1 : 0].data(), 96000);
+  }
+  audio::PromptPlayer player = start_player("music.wav");
+  const audio::SharedFile file = library->get_prompt("music.wav", now)->file.value();
+  EXPECT_EQ(file->get_sample_count(), 360U * audio::kSampleRate);
+  EXPECT_TRUE(player.poll_status(now).value());
+  EXPECT_NEAR(measure_frame(player), 500, 20);
+  EXPECT_LT(file->get_decoded_samples().size(), file->get_sample_count());
+
+  now += 359500ms;
+  net::EventLoop loop;
+  double frequency = 0;
+  run_until(
+      loop, [&] { return (frequency += measure_frame(player)) != 0; }, 60s);
+  EXPECT_NEAR(frequency, 1000, 20);
+}
+
+TEST_F(PromptTest, ReadsAllAudioOfAFileWhoseWriterNeverUpdatedTheHeader) {
+  for (const auto& [riff_size, data_size] : std::vector<std::pair<std::uint32_t, std::uint32_t>>{
+           {0, 0}, {8, 0}, {36, 0}, {8036, 0}, {0, 8000}, {196, 160}, {0x7fffffff, 0x7fffffff}, {~0U, ~0U}}) {
+    SCOPED_TRACE(fmt::format("RIFF size {}, data size {}", riff_size, data_size));
+    const audio::Samples samples = read_audio_file(directory.write_file("a.wav", format_wav(riff_size, data_size)));
+    EXPECT_THAT(samples, testing::SizeIs(audio::kSampleRate));
+    EXPECT_NEAR(measure_frequency(samples), 500, 2);
+  }
+}
+
+TEST_F(PromptTest, DoesNotPlayMetadataAfterTheAudio) {
+  for (const std::string& trailer : {"LIST" + format_size(4) + "INFO", "TAG" + std::string(125, ' ')}) {
+    EXPECT_THAT(read_audio_file(directory.write_file("a.wav", format_wav(8036, 8000) + trailer)),
+                testing::SizeIs(audio::kSampleRate));
+  }
+}
+
+TEST_F(PromptTest, NamesTheReasonForAnUnusableFile) {
+  directory.write_file("empty.wav", format_wav(36, 0).substr(0, 44));
+  directory.write_file("text.wav", "This is not audio.");
+  resize_file(directory.write_file("long.wav", format_wav(0, 0)), audio::count_samples(71min));
+  for (const auto& [name, reason] : {std::pair{"empty.wav", "contains no audio"},
+                                     {"text.wav", "Format not recognised"},
+                                     {"long.wav", "longer than 70 minutes"},
+                                     {"absent.wav", "no such file"},
+                                     {"..", "no such file"},
+                                     {"/outside.wav", "contains '/'"},
+                                     {"../outside.wav", "contains '/'"}}) {
+    const Result<> status = start_player(name).poll_status(now).value();
+    ASSERT_FALSE(status) << name;
+    EXPECT_THAT(status.error(), testing::AllOf(testing::HasSubstr(name), testing::HasSubstr(reason)));
+  }
 }
 
 TEST_F(PromptTest, GivesAReplacedFileOnlyToNewCalls) {
@@ -76,7 +149,7 @@ TEST_F(PromptTest, PreloadedFileDoesNotWaitForTheDiskThread) {
   library.emplace(directory.get_path(), disk_thread);
   std::promise<void> release;
   ASSERT_TRUE(disk_thread.post_task([future = release.get_future().share()] { future.wait(); }));
-  EXPECT_TRUE(library->get_prompt("music.wav", now)->is_loaded);
+  EXPECT_TRUE(library->get_prompt("music.wav", now)->is_ready);
   release.set_value();
   audio::PromptPlayer player = start_player("music.wav", 5s);
   EXPECT_NEAR(measure_frame(player), 500, 20);
@@ -87,8 +160,8 @@ TEST_F(PromptTest, PreloadsAFileThatIsInstalledLater) {
   const auto is_preloaded = [&] {
     std::shared_ptr<const audio::Prompt> prompt = library->get_prompt("music.wav", now);
     wait_for_disk();
-    const std::weak_ptr samples = std::exchange(prompt, nullptr)->samples;
-    return !samples.expired();
+    const std::weak_ptr file = std::exchange(prompt, nullptr)->file.value();
+    return !file.expired();
   };
   net::EventLoop loop;
   EXPECT_TRUE(run_until(loop, is_preloaded, 5s));
@@ -99,11 +172,11 @@ TEST_F(PromptTest, PreloadsTheLargestFilesUpToTheSizeLimit) {
   directory.write_file("notes.txt", std::string(100000, 'x'));
   create_directory(directory.get_path() / "subdirectory");
   audio::PromptCache cache(directory.get_path());
-  const auto files = cache.get_largest_files(4 * audio::kSampleRate * sizeof(std::int16_t), {});
-  EXPECT_THAT(files, testing::ElementsAre(cache.get_samples("3.wav").value(), cache.get_samples("2.wav").value()));
-  EXPECT_EQ(cache.get_samples("1.wav").value().use_count(), 1);
+  const auto files = cache.load_largest_files(4 * audio::kSampleRate * sizeof(std::int16_t), {});
+  EXPECT_THAT(files, testing::ElementsAre(cache.open_file("3.wav").value(), cache.open_file("2.wav").value()));
+  EXPECT_EQ(cache.open_file("1.wav").value().use_count(), 1);
   remove(directory.get_path() / "3.wav");
-  EXPECT_FALSE(cache.get_samples("3.wav"));
+  EXPECT_FALSE(cache.open_file("3.wav"));
 }
 
 }  // namespace

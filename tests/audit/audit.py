@@ -15,7 +15,7 @@ from random import Random
 
 from calls import Client
 from checker import check_directory
-from cluster import Cluster, record_scheduling_delays, start_cluster
+from cluster import Cluster, ClusterOptions, record_scheduling_delays, start_cluster
 from incidents import IncidentRunner
 from lifetimes import MAX_LIFETIME_CALL_COUNT, LifetimeRunner
 from media import write_prompt
@@ -25,22 +25,32 @@ from record import FRAME_FILE, Recorder, Timers
 MEAN_HOLD_TIMES_S = (0.7, 5, 60)
 # Short enough to expire between takeovers. It exceeds the delay of a duplicate, so a query still finds a revived call.
 IDLE_TIMEOUT_S = 4
+# By network. A client namespace needs the lab's Linux bridge, which carries about 50,000 packets/s.
+BACKGROUND_CALL_COUNTS = {"segment": 120000, "xdp": 4000}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("output_directory", type=Path, help="receives the record and the logs of all nodes")
     parser.add_argument("--calls", type=int, default=150, help="concurrent calls of the audit's client")
-    parser.add_argument("--background-calls", type=int, default=120000, help="concurrent calls of the lab's SBCs")
+    parser.add_argument("--background-calls", type=int, default=argparse.SUPPRESS,
+                        help=f"calls of the lab's SBCs (default: {BACKGROUND_CALL_COUNTS}; 0 with rtpengine)")
+    parser.add_argument("--network", choices=list(BACKGROUND_CALL_COUNTS), default="segment", help="the media network")
+    parser.add_argument("--engine-type", choices=["reference", "rtpengine"], default="reference",
+                        help="rtpengine runs behind the agent, and needs --network xdp")
     parser.add_argument("--seed", type=int, default=1, help="of the calls and of the order and timing of incidents")
     parser.add_argument("--duration-s", type=float, default=0, help="repeat the round of incidents for this long")
     parser.add_argument("--tombstone-lifetime-s", type=int, default=Timers.tombstone_lifetime_s,
                         help="of the relays; a run that is shorter has no late duplicates")
     mode = parser.add_mutually_exclusive_group()
-    mode.add_argument("--incidents", nargs="+", metavar="NAME", help="run only these; see incidents.py")
+    mode.add_argument("--incidents", nargs="+", metavar="NAME", help="run only these; see *incidents.py")
     mode.add_argument("--pauses", action="store_true", help="instead, pause and restart random sets of nodes")
     parser.add_argument("--record-only", action="store_true", help="leave the verdict to checker.py")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if "background_calls" not in arguments:
+        is_rtpengine = arguments.engine_type == "rtpengine"
+        arguments.background_calls = 0 if is_rtpengine else BACKGROUND_CALL_COUNTS[arguments.network]
+    return arguments
 
 
 @contextmanager
@@ -99,8 +109,9 @@ def main() -> int:
     # A long pause would outlast a short idle timeout, and delay a late duplicate beyond its tombstone.
     timers = Timers() if arguments.pauses else Timers(IDLE_TIMEOUT_S, arguments.tombstone_lifetime_s)
     lifetime_call_count = 0 if arguments.pauses else MAX_LIFETIME_CALL_COUNT
-    with (start_cluster(directory, arguments.background_calls, arguments.calls, lifetime_call_count, arguments.seed,
-                        timers) as cluster,
+    options = ClusterOptions(arguments.background_calls, arguments.calls, lifetime_call_count, arguments.seed,
+                             arguments.network, arguments.engine_type)
+    with (start_cluster(directory, options, timers) as cluster,
           capture_frames(cluster, directory / FRAME_FILE), closing(Recorder(directory)) as recorder):
         write_prompt(Path(cluster.read_description()["prompt_directory"]))
         recorder.add_event(timers)

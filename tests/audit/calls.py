@@ -18,6 +18,10 @@ MAX_DUPLICATE_DELAY_S = 3
 MAX_DUPLICATE_AGE_FRACTION = 20 / 32
 LOST_TEARDOWN_FRACTION = 0.1
 SEPARATE_RTCP_FRACTION = 0.15
+MAX_DIGIT_SEQUENCE_LENGTH = 4
+# A call that ended this long before an incident is still queried after it.
+ENDED_CALL_QUERY_AGE_S = 1
+QUERY_BATCH_SIZE = 8
 
 
 class Client:
@@ -30,6 +34,16 @@ class Client:
         # Call numbers, cookies and request_order.
         self.numbers = itertools.count(1)
         self.is_stopping = False
+        # The calls that must stay absent, each with the time at which it ended.
+        self.ended_dialogs: list[tuple[float, Dialog]] = []
+
+    async def query_ended_calls(self, incident_start_time: float) -> None:
+        """Queries the calls that ended around an incident, since a stale copy of the table could revive them."""
+        self.ended_dialogs = [(end_time, dialog) for end_time, dialog in self.ended_dialogs
+                              if end_time >= incident_start_time - ENDED_CALL_QUERY_AGE_S]
+        for start in range(0, len(self.ended_dialogs), QUERY_BATCH_SIZE):
+            batch = self.ended_dialogs[start:start + QUERY_BATCH_SIZE]
+            await asyncio.gather(*(dialog.query_call() for _, dialog in batch))
 
     def make_dialog(self, random: Random, protocol: str, service: str, cost: int = 1,
                     is_emergency: bool = False) -> "Dialog":
@@ -93,7 +107,7 @@ class Dialog(ABC):
             elif action == "move":
                 await self.move_call()
             elif action == "digit":
-                self._random.choice(self._senders).start_digit()
+                self._random.choice(self._senders).send_digits(self._random.randint(1, MAX_DIGIT_SEQUENCE_LENGTH))
             elif action == "source":
                 self._random.choice(self._senders).restart_source()
 
@@ -135,6 +149,7 @@ class Dialog(ABC):
         for ports in self._ports:
             self._release_ports(ports)
         if verifies_absence:
+            self._client.ended_dialogs.append((time.time(), self))
             self._client.tasks.create_task(self._query_after_duplicates())
 
     async def _query_after_duplicates(self) -> None:
@@ -198,6 +213,8 @@ class Dialog(ABC):
         exchange.start_time = time.time()
         transport: HttpClient | NgClient = self._client.http if self._call.protocol == "http" else self._client.ng
         await transport.complete_exchange(exchange)
+        if exchange.outcome == "refused" and exchange.operation != "create":
+            exchange.outcome = "unanswered"
         exchange.end_time = time.time()
         self._client.recorder.add_event(exchange)
         return exchange

@@ -7,7 +7,9 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from control_checks import check_capacity, check_epochs, check_protocols, check_quarantine, check_responses
+from control_checks import (check_capacity, check_epochs, check_protocols, check_quarantine, check_responses,
+                            check_senders)
+from digit_checks import check_digits
 from history import History
 from lifetime_checks import check_reaping, check_tombstones
 from media_checks import LegChecker
@@ -17,7 +19,8 @@ from verdict import Verdict, Violation
 
 # A record in which one of these has nothing to judge proves nothing.
 REQUIRED_CHECKS = ("P1 call exists", "P2 payload is the peer's", "P3 gap", "P3 prompt keeps its offset",
-                   "P4 RTCP identity", "P4 digit is heard once", "P5 no older epoch", "P6 acknowledged load")
+                   "P4 RTCP identity", "P4 digit is heard once", "P4 digit is complete", "P5 no older epoch",
+                   "P6 acknowledged load")
 
 
 def judge_record(record: Record) -> Verdict:
@@ -29,12 +32,14 @@ def judge_record(record: Record) -> Verdict:
     for datagram in history.unattributed_datagrams:
         verdict.judge_item("P2 endpoint belongs to the call", history.is_from_unnamed_leg(datagram), datagram.time,
                            "packet on port {} from {}, which no response named", datagram.port, datagram.peer)
+    check_digits(history, verdict)
     check_responses(history, verdict)
     check_reaping(history, verdict)
     check_tombstones(history, verdict)
     check_quarantine(history, verdict)
     check_protocols(history, verdict)
     check_epochs(history, verdict)
+    check_senders(history, verdict)
     check_capacity(history, verdict)
     for check in REQUIRED_CHECKS:
         verdict.judge_item("record is complete", verdict.item_counts[check] > 0, 0, "no item for {!r}", check)

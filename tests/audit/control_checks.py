@@ -12,6 +12,9 @@ from verdict import Verdict
 
 # 198.18.1.0/24 holds the lab's virtual IPs of group 0.
 VIRTUAL_PREFIX = bytes([198, 18, 1])
+VIRTUAL_MAC = b"\x02\x56" + VIRTUAL_PREFIX + b"\x01"
+ENGINE_PREFIX = bytes([198, 18, 128])
+MAX_MAC_CLAIM_DELAY_S = 0.1
 QUARANTINE_S = 4
 
 
@@ -74,18 +77,29 @@ def parse_epoch(frame: bytes) -> int | None:
 
 def check_epochs(history: History, verdict: Verdict) -> None:
     highest_epoch = 0
-    senders: dict[int, bytes] = {}
     for time, frame in history.record.frames:
         if (epoch := parse_epoch(frame)) is None:
             continue
         verdict.judge_item("P5 no older epoch", epoch >= highest_epoch, time, "epoch {} after {}", epoch, highest_epoch)
-        # A cache learns ARP's sender field. The Ethernet source may be the previous active's MAC, which is adopted.
-        sender = frame[22:28] if frame[12:14] == b"\x08\x06" else frame[6:12]
-        verdict.judge_item("P5 one sender per epoch", senders.setdefault(epoch, sender) == sender, time,
-                           "epoch {} has a second source MAC address", epoch)
         if epoch > highest_epoch:
             verdict.judge_item("P5 forged epoch is ignored", epoch < FORGED_EPOCH, time, "epoch {}", epoch)
             highest_epoch = epoch
+
+
+def check_senders(history: History, verdict: Verdict) -> None:
+    senders: dict[int, bytes] = {}
+    start_times: dict[int, float] = {}
+    for time, frame in history.record.frames:
+        # A switch that has restarted also floods the engines' probes, which always have the relay's own MAC.
+        if (epoch := parse_epoch(frame)) is None or (is_virtual_ipv4(frame) and frame[30:33] == ENGINE_PREFIX):
+            continue
+        # The successor in a switchover sends from its own MAC before it claims the virtual MAC.
+        source, epoch_age_s = frame[6:12], time - start_times.setdefault(epoch, time)
+        is_expected = source == VIRTUAL_MAC or (
+            senders.setdefault(epoch, source) == source and epoch_age_s <= MAX_MAC_CLAIM_DELAY_S)
+        if frame[12:14] == b"\x08\x06":
+            is_expected &= frame[22:28] == VIRTUAL_MAC
+        verdict.judge_item("P5 one sender per epoch", is_expected, time, "epoch {} has a second MAC address", epoch)
 
 
 def check_capacity(history: History, verdict: Verdict) -> None:

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from record import Call, Datagram, Endpoint, Exchange, Record, parse_endpoint
+from record import Call, Datagram, Endpoint, Exchange, Fault, Record, parse_endpoint
 
 # An ng delete is acknowledged before its packets have drained, and so is a query that finds the call deleted. Only the
 # next setup on the endpoint waits for that.
@@ -41,6 +41,8 @@ class CallHistory:
     legs: list[Leg]
     # In order, without duplicates.
     exchanges: list[Exchange] = field(default_factory=list)
+    # The end of the last exchange, except for queries that did not find the call.
+    last_use_time: float = 0
 
     def get_source_leg(self, leg: Leg) -> Leg:
         """Returns the leg whose audio `leg` hears in an echo or a bridge."""
@@ -54,6 +56,14 @@ class CallHistory:
             if exchange.operation == "update" and exchange.outcome == "ok":
                 break
         return False
+
+    def may_be_affected(self, fault: Fault, end_time: float) -> bool:
+        """Returns False if `fault` is limited to engines that did not serve the call before `end_time`."""
+        reports = [exchange for exchange in self.exchanges if exchange.engine and exchange.start_time <= end_time]
+        first_index = max(0, sum(report.end_time < fault.start_time for report in reports) - 1)
+        # An ng call's engine is unknown until its first query.
+        engines = {report.engine for report in reports[first_index:]}
+        return not (fault.engines and engines and engines.isdisjoint(fault.engines))
 
     def list_audio_intervals(self) -> list[tuple[float, float]]:
         changes = [exchange for exchange in self.exchanges if exchange.operation != "get"]
@@ -105,6 +115,8 @@ class History:
     def _add_exchange(self, exchange: Exchange) -> None:
         call = self.calls[exchange.call_number]
         call.exchanges.append(exchange)
+        if (exchange.operation, exchange.outcome) != ("get", "not_found"):
+            call.last_use_time = exchange.end_time
         for leg, endpoint in zip(call.legs, exchange.local_endpoints):
             if endpoint and not leg.is_named:
                 leg.is_named = True
@@ -159,7 +171,7 @@ class History:
         for call, leg in reversed(self._legs_by_endpoint.get((address, port - port % 2), [])):
             if call.exchanges[0].start_time <= datagram.time:
                 # An unnamed leg can have the virtual endpoint of a call that has ended.
-                is_reused = call.exchanges[-1].end_time < datagram.time and self.is_from_unnamed_leg(datagram) and all(
+                is_reused = call.last_use_time < datagram.time and self.is_from_unnamed_leg(datagram) and all(
                     binding.call_number != call.call.number for binding in self.list_bindings(datagram.port))
                 return None if is_reused else leg
         return None

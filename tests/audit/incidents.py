@@ -14,19 +14,17 @@ from typing import Any
 import bad_input
 from calls import Client
 from cluster import ETCDCTL, Cluster, run_command
+from compound_incidents import CompoundIncidentGenerator
+from incident_steps import ENGINE_TIMEOUT_S, REJOIN_TIMEOUT_S, RELAY_TIMEOUT_S, Incident, Step, make_relay_fault
 from pauses import PauseRunner
 from record import Assertion, Fault, Status
 from signaling import format_http_request
 
-RELAY_TIMEOUT_S = 0.5
-ENGINE_TIMEOUT_S = 0.3
-# A relay is a confirmed standby, and an engine is live, this long after its fault has ended.
-REJOIN_TIMEOUT_S = 5
 
-# Arguments of `pomona-lab fault`, several of them to apply at once, a delay in seconds, or a function.
-Step = str | tuple[str, ...] | float | Callable[[], Awaitable[object]]
-# The steps, and for how many seconds the fault stays in effect after the last.
-Incident = tuple[Fault, list[Step], float]
+def describe_step(step: Step) -> str:
+    if isinstance(step, partial):
+        return f"{step.func.__name__}{[value for value in step.args if isinstance(value, (str, int, float, list))]}"
+    return step.__name__ if callable(step) else str(step)
 
 
 class IncidentRunner:
@@ -43,9 +41,6 @@ class IncidentRunner:
         kill_active, kill_standby, kill_engine, kill_other_engine = (
             f"restart {target} --duration-s 1" for target in ("active", "standby", engine, other_engine))
         offset_s = random.uniform(0, 0.06)
-
-        def make_relay_fault(name: str, extension_s: float = 0, allowed_refusals: str = "none") -> Fault:
-            return Fault(name, RELAY_TIMEOUT_S + extension_s, allowed_refusals=allowed_refusals)
 
         def make_engine_fault(name: str) -> Fault:
             return Fault(name, ENGINE_TIMEOUT_S, names[:1])
@@ -70,7 +65,7 @@ class IncidentRunner:
             (make_relay_fault("two_relays", 0, "all"), [("restart spare --duration-s 1", kill_active)], 1),
             # The lab learns of the new active within two of its 50 ms polls.
             (make_relay_fault("two_relays_in_turn", 0, "all"), [kill_active, 0.3 + offset_s, kill_active], 1),
-            (make_relay_fault("relay_kill_in_catch_up"), ["restart spare", 0.05 + 3 * offset_s, kill_active], 1),
+            (make_relay_fault("relay_kill_in_catch_up"), [self._restart_spare, 0.05 + 3 * offset_s, kill_active], 1),
             (make_relay_fault("missed_announcements"),
              [self._resolve_next_addresses, "drop_announcements segment --duration-s 1.5",
               "pause active --duration-s 1"], 1.5),
@@ -100,6 +95,7 @@ class IncidentRunner:
             (Fault("wrong_source"), [self._bind_arguments(bad_input.send_from_wrong_source)], 0),
             (Fault("bad_http"), [self._bind_arguments(bad_input.send_bad_http)], 0),
             (Fault("bulk_reads"), [self._bind_arguments(bad_input.send_bulk_reads)], 0),
+            *CompoundIncidentGenerator(self._cluster, self._client.http, random).draw_incidents(),
         ]
         random.shuffle(incidents)
         return incidents
@@ -112,7 +108,7 @@ class IncidentRunner:
 
     async def run_incident(self, incident: Incident) -> None:
         fault, steps, duration_s = incident
-        print(f"{time.strftime('%T')} {fault.name}", flush=True)
+        print(f"{time.strftime('%T')} {fault.name}: {', '.join(map(describe_step, steps))}", flush=True)
         fault.start_time = time.time()
         for step in steps:
             if isinstance(step, float):
@@ -129,6 +125,7 @@ class IncidentRunner:
         await asyncio.sleep(fault.applied_time + fault.recovery_timeout_s - time.time())
         fault.end_time = time.time()
         self._client.recorder.add_event(fault)
+        await self._client.query_ended_calls(fault.start_time)
 
     async def back_up_etcd(self) -> None:
         url = self._cluster.read_description()["arbiters"][0]["client_url"]
@@ -158,9 +155,10 @@ class IncidentRunner:
         def is_recovered(status: Any) -> bool:
             live_count = sum(engine["up"] and not engine["draining"] for engine in status["engines"])
             return (live_count == self._cluster.engine_count and len(status["standbys"]) == 2
-                    and bool(status["arbiter_reachable"]))
+                    and bool(status["arbiter_reachable"])
+                    and all(voter["state"] == "voting" for voter in status["voters"]))
 
-        await self._wait_for_status(is_recovered, "the group has two standbys, etcd and all engines")
+        await self._wait_for_status(is_recovered, "the group has two standbys, etcd, all voters and all engines")
 
     async def _wait_until_drained(self, name: str) -> None:
         await self._wait_for_status(
@@ -173,6 +171,11 @@ class IncidentRunner:
         for address, port in dict(bad_input.list_media_destinations(self._client)).items():
             udp_socket.sendto(b"", (str(IPv4Address(address) + 1), port))
         await asyncio.sleep(0.05)
+
+    async def _restart_spare(self) -> None:
+        """Returns once the new process exists. The lab first waits for the old one to release its XDP port."""
+        http = self._client.http
+        await self._cluster.restart_nodes([f"relay:{(http.servers.index(http.active_server) - 1) % len(http.servers)}"])
 
     async def _restart_relays(self) -> None:
         for relay in self._cluster.read_description()["relays"]:

@@ -11,13 +11,14 @@ from pathlib import Path
 from random import Random
 
 from cluster import Cluster
-from record import (DTMF_PAYLOAD_TYPE, PACKET_SAMPLE_COUNT, PAYLOAD_TAG, PROMPT_FIRST_CODE, PROMPT_STEP_COUNT,
-                    PROMPT_STEP_S, PTIME_S, RTP_HEADER, SAMPLE_RATE, Endpoint, Recorder)
+from record import (DIGIT_PACKET_COUNT, DTMF_PAYLOAD_TYPE, PACKET_SAMPLE_COUNT, PAYLOAD_TAG, PROMPT_FIRST_CODE,
+                    PROMPT_STEP_COUNT, PROMPT_STEP_S, PTIME_S, RTP_HEADER, SAMPLE_RATE, Endpoint, Recorder)
 
 SO_TIMESTAMPNS = 35
 PROMPT_NAME = "audit.wav"
-DIGIT_PACKET_COUNT = 8
 DIGIT_END_PACKET_COUNT = 3
+# The range of audio packets between two digits of a sequence.
+DIGIT_SPACING_PACKET_COUNTS = (1, 5)
 TICKS_PER_REPORT = 100
 # After a longer stall of the client, its packets would carry old timestamps, which the relay passes on.
 MAX_LATE_TICK_COUNT = 5
@@ -48,6 +49,8 @@ class Sender:
         self._digit_count = 0
         self._digit_packet_index = DIGIT_PACKET_COUNT
         self._digit_timestamp = 0
+        self._pending_digit_count = 0
+        self._next_digit_packet_number = 0
         self.restart_source()
 
     def restart_source(self) -> None:
@@ -57,14 +60,21 @@ class Sender:
             self._sequence_number = -self._random.randrange(500)
             self._tick_offset = -self._random.randrange(500) - get_tick()
 
-    def start_digit(self) -> None:
-        if self._digit_packet_index == DIGIT_PACKET_COUNT:
-            self._digit_packet_index = 0
-            self._digit_count += 1
+    def send_digits(self, digit_count: int) -> None:
+        self._pending_digit_count = digit_count
+
+    def _start_digit(self) -> None:
+        self._pending_digit_count -= 1
+        self._digit_packet_index = 0
+        self._digit_count += 1
+        self._next_digit_packet_number = (self._packet_count + DIGIT_PACKET_COUNT
+                                          + self._random.randint(*DIGIT_SPACING_PACKET_COUNTS))
 
     def make_rtp(self, tick: int) -> bytes:
         if self._digit_packet_index > 0 and tick - self._previous_tick > MAX_DIGIT_PAUSE_TICK_COUNT:
             self._digit_packet_index = DIGIT_PACKET_COUNT
+        if self._pending_digit_count > 0 and self._packet_count >= self._next_digit_packet_number:
+            self._start_digit()
         self._previous_tick = tick
         self._packet_count += 1
         self._sequence_number += 1

@@ -49,7 +49,6 @@ class LegChecker:
         self._check_identity()
         self._check_counters()
         self._check_audio_order()
-        self._check_digits()
 
     def _judge_item(self, check: str, holds: bool, time: float, template: str, *arguments: object) -> None:
         self._verdict.judge_item(check, holds, time, self._prefix + template, *arguments)
@@ -102,20 +101,14 @@ class LegChecker:
                 self._is_gap_allowed(fault, start, end) for fault in self._faults)
             self._judge_item("P3 gap", is_allowed, end, "gap of {:.0f} ms", (end - start) * 1000)
             if end - start > PTIME_S:
+                self._verdict.gap_end_times.append(end)
                 name = next((fault.name for fault in self._faults if fault.start_time <= end <= fault.end_time), "none")
                 self._verdict.worst_gaps_s[name] = max(self._verdict.worst_gaps_s.get(name, 0), end - start)
 
     def _is_gap_allowed(self, fault: Fault, start: float, end: float) -> bool:
-        if fault.is_outage:
-            return start >= fault.start_time - MAX_UNAFFECTED_GAP_S and fault.is_outage_at(end)
-        if (start < fault.start_time - MAX_UNAFFECTED_GAP_S
-                or end > min(start, fault.applied_time) + fault.recovery_timeout_s):
-            return False
-        reports = [exchange for exchange in self._call.exchanges if exchange.engine and exchange.start_time <= end]
-        first_index = max(0, sum(report.end_time < fault.start_time for report in reports) - 1)
-        # An ng call's engine is unknown until its first query.
-        engines = {report.engine for report in reports[first_index:]}
-        return not (fault.engines and engines and engines.isdisjoint(fault.engines))
+        timer_start_time = fault.applied_time if fault.is_outage else min(start, fault.applied_time)
+        return (start >= fault.start_time - MAX_UNAFFECTED_GAP_S and end <= timer_start_time + fault.recovery_timeout_s
+                and self._call.may_be_affected(fault, end))
 
     def _check_loss(self) -> None:
         received_payloads = set(map(get_rtp_payload, self._leg.received_rtp))
@@ -166,14 +159,6 @@ class LegChecker:
         for (previous, _), (current, arrival_time) in pairwise(times):
             self._judge_item("P4 audio is in order", previous < current, arrival_time,
                              "audio sent at {:.3f} follows audio sent at {:.3f}", current, previous)
-
-    def _check_digits(self) -> None:
-        timestamps: dict[tuple[int, int], bytes] = {}
-        for datagram in filter(is_digit, self._leg.received_rtp):
-            event, flags = get_rtp_payload(datagram)[:2]
-            timestamp = datagram.payload[4:8]
-            is_unique = timestamps.setdefault((event, flags & 0x3f), timestamp) == timestamp
-            self._judge_item("P4 digit is heard once", is_unique, datagram.time, "event {} has two timestamps", event)
 
 
 def compute_steps(previous: Datagram, current: Datagram) -> tuple[int, int]:

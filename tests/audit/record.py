@@ -12,6 +12,7 @@ PTIME_S = 0.02
 SAMPLE_RATE = 8000
 PACKET_SAMPLE_COUNT = 160
 DTMF_PAYLOAD_TYPE = 101
+DIGIT_PACKET_COUNT = 8
 RTP_HEADER = struct.Struct("!BBHII")
 # Call number, leg index and packet number. An audio payload is ten copies of it.
 PAYLOAD_TAG = struct.Struct("!IIQ")
@@ -63,10 +64,14 @@ class Exchange:
     end_time: float = 0
     # Time, server and raw response or error of each attempt.
     attempts: list[tuple[float, str, str]] = field(default_factory=list)
-    outcome: str = "unanswered"  # or ok, refused, not_found, error
+    has_unanswered_http_attempt: bool = False
+    # Or ok, refused, not_found, error. A refusal of anything but a setup states no result, and counts as unanswered.
+    outcome: str = "unanswered"
     engine: str | None = None
     local_endpoints: list[str | None] = field(default_factory=list)
     ssrcs: list[int | None] = field(default_factory=list)
+    # Of an ng dialog, as a query states it.
+    creation_time: int | None = None
     # 0 for a detached leg.
     remote_ports: list[int] = field(default_factory=list)
     # Only for a duplicate near the end of the tombstone lifetime: no attempt starts later, so it may stay unanswered.
@@ -76,7 +81,9 @@ class Exchange:
         return self.retry_deadline is not None
 
     def has_unknown_effect(self) -> bool:
-        return self.outcome == "unanswered" and self.operation != "get"
+        # An HTTP refusal is not remembered, so an earlier attempt that a paused relay still holds can be admitted.
+        return self.operation != "get" and (
+            self.outcome == "unanswered" or (self.outcome == "refused" and self.has_unanswered_http_attempt))
 
 
 @dataclass

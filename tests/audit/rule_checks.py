@@ -32,6 +32,7 @@ class RuleChecker:
         self._call, self._verdict = call, verdict
         self._states = {RuleState()}
         self._identities: dict[tuple[str, int], object] = {}
+        self._creation_time: int | None = None
         self._has_released_ports = False
 
     def check_rule(self) -> None:
@@ -88,6 +89,10 @@ class RuleChecker:
         if exchange.remote_ports and any(state.exists for state in self._states):
             self._narrow_states("P1 rule is as acknowledged", exchange,
                                 {state for state in self._states if self._matches_ports(state, exchange)})
+        if exchange.creation_time is not None:
+            self._creation_time = self._creation_time or exchange.creation_time
+            self._judge_response("P1 ng dialog is the same", exchange.creation_time == self._creation_time,
+                                 exchange)
         for name in ("local_endpoints", "ssrcs"):
             for index, value in enumerate(getattr(exchange, name)):
                 if value is not None:

@@ -14,6 +14,8 @@ REQUEST_TIMEOUT_S = 10
 HTTP_ATTEMPT_TIMEOUT_S = 0.7
 NG_ATTEMPT_TIMEOUT_S = 0.15
 REFUSAL_CODES = ("no_standby", "no_capacity", "no_ports", "overloaded")
+# For anything but a setup, ng states a refusal only in the text of an error.
+NG_REFUSAL_PATTERN = re.compile("has not reported its calls|no confirmed standby|no engine could store")
 NG_TAGS = ("caller", "callee")
 
 
@@ -54,6 +56,7 @@ class HttpClient:
         while may_send_attempt(exchange):
             status, body, response = await self.send_request(server, exchange.request)
             exchange.attempts.append((time.time(), str(server), response))
+            exchange.has_unanswered_http_attempt |= status == 0
             if location := re.search(r"(?i)location: (http://[^/]+)", response):
                 server = parse_endpoint(location[1])
             elif status == 0 or (status == 503 and body["code"] not in REFUSAL_CODES):
@@ -101,6 +104,8 @@ def parse_ng_reply(command: str, reply: Any, exchange: Exchange) -> None:
     exchange.outcome = {"ok": "ok", "load limit": "refused"}.get(reply["result"], "error")
     if "warning" in reply or reply.get("error-reason", "").lower() == "unknown call-id":
         exchange.outcome = "not_found"
+    if NG_REFUSAL_PATTERN.search(reply.get("error-reason", "")):
+        exchange.outcome = "refused"
     if "sdp" in reply:
         endpoint = ":".join(re.findall(pattern, reply["sdp"])[0] for pattern in (r"c=IN IP4 (\S+)", r"m=audio (\d+)"))
         # The rewritten offer goes to the callee, and the rewritten answer to the caller.
@@ -108,5 +113,6 @@ def parse_ng_reply(command: str, reply: Any, exchange: Exchange) -> None:
     if command == "query" and exchange.outcome == "ok":
         streams = [reply["tags"][tag]["medias"][0]["streams"][0] for tag in NG_TAGS if tag in reply["tags"]]
         exchange.engine = reply["engine"] or None
+        exchange.creation_time = reply["created"]
         exchange.local_endpoints = [f"{stream['local address']}:{stream['local port']}" for stream in streams]
         exchange.remote_ports = [stream["endpoint"]["port"] for stream in streams]

@@ -14,6 +14,7 @@ import pytest
 
 from checker import judge_record, print_violations
 from control_checks import is_virtual_ipv4, parse_epoch
+from digit_checks import group_digits
 from history import CallHistory, History
 from media_checks import get_rtp_payload, is_digit
 from record import (FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Exchange, Fault, Frame, Pause, Record, Status,
@@ -102,6 +103,21 @@ class RecordEditor:
         packets = [packet for call in self.calls for packet in call.legs[0].received_rtp if is_digit(packet)]
         self.add_to_field(4, 4, 1, packets[1])
 
+    def merge_digits(self) -> None:
+        digits = max((group_digits(call.legs[0].received_rtp) for call in self.calls), key=len)
+        (first, *_), (second, *_), *_ = digits.values()
+        self.replace_datagram(
+            second, second._replace(payload=second.payload[:4] + first.payload[4:8] + second.payload[8:]))
+
+    def drop_digit_ends(self) -> None:
+        ends = {packet for call in self.calls for packet in call.legs[0].received_rtp
+                if is_digit(packet) and get_rtp_payload(packet)[1] & 0x80}
+        self.record.datagrams = [datagram for datagram in self.record.datagrams if datagram not in ends]
+
+    def recreate_dialog(self) -> None:
+        queries = max(([query for query in call.exchanges if query.creation_time] for call in self.calls), key=len)
+        queries[-1].creation_time = 1
+
     def shift_prompt(self) -> None:
         call = next(call for call in self.calls if call.call.service == "prompt")
         self.add_to_field(12, 1, 50, call.legs[0].received_rtp[0])
@@ -146,6 +162,7 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P1 ended call stays absent", lambda editor: setattr(editor.call.exchanges[0], "outcome", "refused")),
     ("P1 rule is as acknowledged", lambda editor: setattr(editor.query, "remote_ports", [0, 0])),
     ("P1 rule is as acknowledged", lambda editor: editor.query.local_endpoints.reverse()),
+    ("P1 ng dialog is the same", RecordEditor.recreate_dialog),
     ("P1 call exists", RecordEditor.reap_held_call),
     ("P1 call is not reaped early", RecordEditor.send_before_reaping),
     ("P1 call is not reaped early", RecordEditor.take_over_before_reaping),
@@ -175,6 +192,8 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P4 timestamp follows time", lambda editor: editor.add_to_field(4, 4, 4800)),
     ("P4 audio is in order", RecordEditor.replay_audio),
     ("P4 digit is heard once", RecordEditor.repeat_digit),
+    ("P4 digits are separate and in order", RecordEditor.merge_digits),
+    ("P4 digit is complete", RecordEditor.drop_digit_ends),
     ("P5 no older epoch", lambda editor: editor.append_frame(-1)),
     ("P5 one sender per epoch", lambda editor: editor.append_frame(0, bytes(6))),
     ("P5 one sender per epoch", RecordEditor.append_conflicting_announcement),
@@ -219,7 +238,7 @@ def test_every_promise_holds_under_random_pauses(tmp_path: Path) -> None:
     verdict = judge_record(record)
     print_violations(record, verdict.violations)
     assert len(verdict.violations) == 0
-    assert len({pause.node for pause in record.list_events(Pause)}) == 7
+    assert len({pause.node for pause in record.list_events(Pause) if not pause.node.startswith("witness")}) == 7
 
 
 @pytest.mark.parametrize("check, add_defect", DEFECTS, ids=[check for check, _ in DEFECTS])

@@ -17,6 +17,8 @@ class Verdict:
     # How many items each check has judged.
     item_counts: Counter[str] = field(default_factory=Counter)
     worst_gaps_s: dict[str, float] = field(default_factory=dict)
+    # Of every gap above one ptime, on any stream.
+    gap_end_times: list[float] = field(default_factory=list)
 
     def judge_item(self, check: str, holds: bool, time: float, template: str, *arguments: object) -> None:
         self.item_counts[check] += 1

@@ -42,6 +42,7 @@ struct FakeGroup {
 
   std::atomic<RelayId> active_relay{};
   std::atomic<RelayId> silent_relay{RelayId{255}};
+  std::atomic<int> redirect_count = 0;
   std::atomic<bool> is_full = false;
   std::atomic<bool> has_tombstones = true;
   std::mutex mutex;
@@ -58,10 +59,14 @@ class FakeRelay : public api::Backend {
   void submit_request(control::Request request, api::ResponseHandler handler) override {
     if (group_.silent_relay == id_) return unanswered_handlers_.push_back(std::move(handler));
     const RelayId active_relay = group_.active_relay;
+    if (active_relay != id_) ++group_.redirect_count;
     handler(active_relay == id_ ? group_.execute_request(request)
                                 : control::Response{.outcome = Outcome::not_active, .active_relay = active_relay});
   }
-  api::RelayStatus get_status() override { return {}; }
+  api::RelayStatus get_status() override {
+    using Role = decltype(api::RelayStatus::role);
+    return {.role = group_.active_relay == id_ ? Role::active : Role::standby};
+  }
   std::string collect_metrics() override { return {}; }
   void request_switchover(std::optional<RelayId>, api::ResponseHandler) override {}
   void recover_group(api::ResponseHandler) override {}
@@ -139,6 +144,17 @@ TEST_F(Signaling, FollowsRedirectsAndRetriesAfterASilentFailure) {
   EXPECT_EQ(calls[0].engine_index, 12);
   EXPECT_GT(group.setup_count, calls.size());
   EXPECT_EQ(std::ssize(group.ssrcs), std::ranges::count(calls, kNever, &CallRecord::end_time));
+}
+
+// After a timeout, the client would try relay 1 and be redirected.
+TEST_F(Signaling, FindsTheSuccessorOfASilentRelayByItsRole) {
+  run_calls([&] {
+    group.silent_relay = RelayId{0};
+    group.active_relay = RelayId{2};
+  });
+  EXPECT_GT(calls.size(), kCallCount);
+  EXPECT_EQ(count_calls(SetupOutcome::acknowledged), calls.size());
+  EXPECT_EQ(group.redirect_count, 0);
 }
 
 TEST_F(Signaling, FindsEveryForgottenCall) {

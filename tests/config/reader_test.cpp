@@ -105,7 +105,7 @@ TEST(ConfigReader, ReadsSecretRelativeToFile) {
   directory.write_file("secret", "short\n");
   EXPECT_THAT(read_file(path, read_cluster_secret).error(), HasSubstr("at least 16 characters, got 5"));
   directory.write_file("secret", "\xEF\xBB\xBFsixteen-or-more-characters\r\n");
-  EXPECT_EQ(read_file(path, read_cluster_secret).value(), "sixteen-or-more-characters");
+  EXPECT_THAT(read_file(path, read_cluster_secret)->get_values(), testing::ElementsAre("sixteen-or-more-characters"));
 }
 
 TEST(ConfigReader, RefusesDirectoryAndOversizedFile) {

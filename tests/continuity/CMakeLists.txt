@@ -1,3 +1,4 @@
 pomona_add_test(continuity_test pomona_continuity rapidcheck)
 pomona_add_fuzzer(mapping_fuzzer pomona_continuity)
 pomona_add_fuzzer(rtcp_translator_fuzzer pomona_continuity)
+pomona_add_fuzzer(position_message_fuzzer pomona_continuity)

@@ -145,7 +145,7 @@ TEST(Digit, AnOvertakenFirstPacketDoesNotRepeatIt) {
   harness.advance_time(40ms);
   harness.send_packet(second_source.make_event(5, start_time, 1));
   harness.advance_time(200ms);
-  EXPECT_EQ(harness.send_packet(first_source.make_event(5, start_time, 0)), Verdict::repeated_digit);
+  EXPECT_EQ(harness.send_packet(first_source.make_event(5, start_time, 0)), Verdict::late_or_duplicate);
   harness.send_packet(first_source.make_event(6, harness.context.now, 0));
   EXPECT_EQ(harness.count_digits(), 2);
 }

@@ -24,13 +24,13 @@ class RepinTest : public testing::Test, protected StreamHarness {
 
 TEST_F(RepinTest, OnlyTheFirstPacketPrecedesTheAnchor) {
   const TestPacket first_packet = second_source.make_audio(context.now);
-  EXPECT_FALSE(stream.is_late_or_duplicate(first_packet.header, context.epoch));
+  EXPECT_FALSE(stream.is_late_or_duplicate(first_packet.header, context));
   ASSERT_EQ(send_packet(first_packet), Verdict::forward);
-  EXPECT_TRUE(stream.is_late_or_duplicate(first_packet.header, context.epoch));
+  EXPECT_TRUE(stream.is_late_or_duplicate(first_packet.header, context));
   EXPECT_EQ(send_packet(first_packet), Verdict::hold);
   advance_time(20ms);
   const TestPacket second_packet = second_source.make_audio(context.now);
-  EXPECT_FALSE(stream.is_late_or_duplicate(second_packet.header, context.epoch));
+  EXPECT_FALSE(stream.is_late_or_duplicate(second_packet.header, context));
   EXPECT_EQ(send_packet(second_packet), Verdict::hold);
 
   commit_proposal();
@@ -66,20 +66,20 @@ TEST_F(RepinTest, AFurtherRepinContinuesAfterTheFirstPacket) {
   EXPECT_EQ(get_sequence_step(11), 1);
 }
 
-TEST_F(RepinTest, UncommittedPacketsStayInsideTheBand) {
+TEST_F(RepinTest, UncommittedPacketsStayInsideTheWindow) {
   // Each adds a ptime to the timestamp, although no time passes.
   for (int count = 0; count < 20; ++count) {
     send_packet(second_source.make_audio(context.now));
     repin_call();
   }
-  EXPECT_EQ(output.size(), 10U + kTimestampBand / 20ms);
+  EXPECT_EQ(output.size(), 10U + kTimestampWindow / 20ms);
   take_over();
   commits_at_once = true;
   send_audio(second_source, 2);
 }
 
 TEST_F(RepinTest, ANewClockRateWaitsForTheAnchor) {
-  parameters.clock_rate = 16'000;
+  parameters.payload_types = make_payload_types(16'000);
   stream.set_parameters(parameters);
   EXPECT_EQ(send_packet(second_source.make_audio(context.now)), Verdict::hold);
 }
@@ -117,10 +117,10 @@ TEST_F(RepinTest, AnAnchorWithoutAPinIsNotTakenForARepin) {
   EXPECT_EQ(harness.send_packet(first_source.make_audio(harness.context.now)), Verdict::hold);
 }
 
-TEST_F(RepinTest, AProvisionalBandWaitsForTheAnchor) {
+TEST_F(RepinTest, AProvisionalWindowWaitsForTheAnchor) {
   take_over();
   send_packet(second_source.make_audio(context.now));
-  // The band stays provisional, and its one timestamp is still unused.
+  // The window stays provisional, and its one timestamp is still unused.
   expire_held_packets();
   commit_proposal();
   repin_call();

@@ -162,6 +162,7 @@ TEST_F(SplitDigitTest, CommittedTimestampIsReplacedIfAudioOvertakesItBeforeItsFi
   send_audio(audio_source, 15);
   const std::size_t packet_count = output.size();
   send_events(first_source, start_time, 4, 11);
+  advance_time(kWaitTimeout);
   EXPECT_GT(get_timestamp_step(packet_count), 0);
   EXPECT_EQ(count_digits(), 1);
 }

@@ -70,23 +70,23 @@ TEST_P(StallTest, LateLastPacketDoesNotShortenTheStepToTheNextSource) {
   EXPECT_EQ(output.back().header.timestamp - reference.header.timestamp, to_ticks(context.now - reference.time, 8000));
 }
 
-TEST_P(StallTest, LateLastPacketLeavesRoomForAStartAboveTheBand) {
+TEST_P(StallTest, LateLastPacketLeavesRoomForAStartAboveTheWindow) {
   send_delayed_audio(source, 1, stall_duration);
   take_over();
   change_engine();
 }
 
 TEST_P(StallTest, OnlyTheLast300MillisecondsOfABacklogAreSent) {
-  send_delayed_audio(source, stall_duration / 20ms, 0ms);
-  // After a step of more than 1,000, one more packet confirms the source.
-  EXPECT_EQ(std::ssize(output), 50 + std::min(stall_duration, stall_duration > 20s ? 300ms : 320ms) / 20ms);
+  send_delayed_audio(source, stall_duration / 20ms, 5ms);
+  advance_time(kWaitTimeout);
+  EXPECT_EQ(std::ssize(output), 50 + std::min(stall_duration, 300ms) / 20ms);
 }
 
-TEST_P(StallTest, SourceWhoseClockStoodStillLosesAtMostTwoPackets) {
+TEST_P(StallTest, SourceWhoseClockStoodStillLosesNoPacket) {
   advance_time(stall_duration);
   source.timestamp_origin -= to_ticks(stall_duration, 8000);
   send_audio(source, 10);
-  EXPECT_GE(output.size(), 58U);
+  EXPECT_EQ(output.size(), 60U);
 }
 
 TEST_P(StallTest, TalkspurtAfterAStoppedClockLosesNoPacket) {
@@ -95,6 +95,7 @@ TEST_P(StallTest, TalkspurtAfterAStoppedClockLosesNoPacket) {
   TestPacket packet = source.make_audio(context.now);
   packet.header.marker = true;
   send_packet(packet);
+  advance_time(kWaitTimeout);
   EXPECT_EQ(output.size(), 51U);
 }
 

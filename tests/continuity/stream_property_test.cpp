@@ -24,11 +24,17 @@ enum class Action : std::uint8_t {
   send_late_packet,
   send_backlog,
   shift_clock,
+  scale_clock,
+  reorder_audio,
+  send_early_burst,
+  switch_reports,
   count
 };
 
 class RandomCall : public StreamHarness {
  public:
+  RandomCall() { context.reports_positions = true; }
+
   void apply_action(Action action, std::uint32_t value) {
     switch (action) {
       case Action::send_audio:
@@ -46,9 +52,9 @@ class RandomCall : public StreamHarness {
         send_packet(make_source(source.ssrc, value).make_audio(context.now));
         return;
       case Action::send_digit:
-        return send_digit(source, value);
+        return send_random_digit(source, value);
       case Action::send_digit_on_second_ssrc:
-        return send_digit(event_source_, value);
+        return send_random_digit(event_source_, value);
       case Action::repin_call:
         repin_call();
         [[fallthrough]];
@@ -67,6 +73,24 @@ class RandomCall : public StreamHarness {
         advance_time(600ms);
         source.timestamp_origin += value % 9600 - 4800;
         return send_audio(source, value % 4);
+      case Action::scale_clock:
+        // From a stopped clock to one at three times its rate.
+        for (std::uint32_t count = value % 300; count > 0; --count) {
+          source.timestamp_origin += value / 300 % 13 * 40 - 160;
+          send_audio(source, 1);
+        }
+        return;
+      case Action::reorder_audio:
+        return send_reordered_audio(1ms * (value % 70));
+      case Action::send_early_burst:
+        for (std::uint32_t index = 1; index <= value % 40; ++index)
+          send_packet(source.make_audio(context.now + index * 20ms));
+        source.timestamp_origin += value % 40 * 160;
+        return;
+      case Action::switch_reports:
+        context.reports_positions = value % 4 != 0;
+        delivers_reports = value % 3 != 0;
+        return;
       case Action::take_over:
         return fail_relay(value % 2 == 0);
       case Action::return_to_active:
@@ -88,12 +112,19 @@ class RandomCall : public StreamHarness {
     return {ssrc, static_cast<std::uint16_t>(value), value * 2654435761U};
   }
 
+  void send_reordered_audio(StreamTime delay) {
+    const TestPacket late_packet = source.make_audio(context.now + 20ms);
+    send_audio(source, 1, 40ms);
+    advance_time(delay);
+    send_packet(late_packet);
+  }
+
   void fail_relay(bool has_pending_proposal) {
     context.now += 30ms;
     take_over(has_pending_proposal);
   }
 
-  void send_digit(Source& sender, std::uint32_t value) {
+  void send_random_digit(Source& sender, std::uint32_t value) {
     const StreamTime start_time = context.now + 20ms;
     for (std::uint32_t index = 0; index <= value % 12; ++index) {
       advance_time(20ms);
@@ -106,8 +137,12 @@ class RandomCall : public StreamHarness {
 };
 
 TEST(StreamProperty, StepsDoNotGrowWithTakeoversThatSendNoAudio) {
-  for (const Action action : {Action::send_digit_on_second_ssrc, Action::delay_commits}) {
+  for (const auto& [action, delivers_reports] : {std::pair(Action::send_digit_on_second_ssrc, false),
+                                                 {Action::delay_commits, false},
+                                                 {Action::send_digit_on_second_ssrc, true},
+                                                 {Action::delay_commits, true}}) {
     RandomCall call;
+    call.context.reports_positions = delivers_reports;
     call.send_audio(call.source, 10);
     for (std::uint32_t index = 0; index < 20; ++index) {
       call.apply_action(Action::take_over, 0);
@@ -131,6 +166,8 @@ TEST(StreamProperty, OutputMovesForwardAndResumesUnderAnySchedule) {
       call.apply_action(static_cast<Action>(action), value);
     }
     call.send_audio(call.source, 15);
+    // After an early burst, the last packet may wait this long at the limit of its reported position.
+    call.advance_time(kWaitTimeout);
     const std::size_t packet_count = call.output.size();
     call.send_audio(call.source, 10);
     RC_ASSERT(call.output.size() == packet_count + 10);

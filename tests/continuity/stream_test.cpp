@@ -37,7 +37,7 @@ TEST(SourceChange, StepsByOnePacketAndTheElapsedTime) {
     for (const std::uint16_t ptime_ms : {10, 20, 30, 60, 120}) {
       for (const std::uint32_t timestamp_origin : {1U << 30, 0U, 1U << 31, UINT32_MAX}) {
         StreamHarness harness;
-        harness.parameters.clock_rate = clock_rate;
+        harness.parameters.payload_types = make_payload_types(clock_rate);
         harness.parameters.ptime_ms = ptime_ms;
         harness.repin_call();
         Source first{Ssrc{1}, 65530, 77777, clock_rate};
@@ -65,7 +65,7 @@ TEST_F(StreamTest, ContinuesAfterCountersRestartUnderOneSsrc) {
     first.timestamp_origin -= 8000;
     send_audio(first, 51);
   }
-  EXPECT_EQ(output.size(), 200U);
+  EXPECT_EQ(output.size(), 203U);
   EXPECT_EQ(get_sequence_step(50), 1);
 }
 
@@ -73,9 +73,11 @@ TEST_F(StreamTest, KeepsTheAnchorThroughWraparoundAndStrayPackets) {
   Source source{Ssrc{1}, 65500, UINT32_MAX - 85000};
   Source stray{Ssrc{1}, 30000, 12345};
   for (int round = 0; round < 5; ++round) {
-    send_audio(source, 20);
-    EXPECT_EQ(send_packet(stray.make_audio(context.now)), Verdict::unconfirmed_source);
+    send_audio(source, 10);
+    EXPECT_EQ(send_packet(stray.make_audio(context.now)), Verdict::wait);
+    send_audio(source, 10);
   }
+  advance_time(1s);
   EXPECT_EQ(output.size(), 100U);
   EXPECT_LT(output.back().header.timestamp, output.front().header.timestamp);
   EXPECT_EQ(commit_count, 1);
@@ -95,7 +97,8 @@ TEST_F(StreamTest, DropsLateAndDuplicatePackets) {
   const std::array late_packets{first.make_audio(context.now + 20ms), first.make_audio(context.now + 40ms)};
   advance_time(60ms);
   const TestPacket packet = first.make_audio(context.now);
-  EXPECT_EQ(send_packet(packet), Verdict::forward);
+  EXPECT_EQ(send_packet(packet), Verdict::wait);
+  advance_time(kWaitTimeout);
   for (const TestPacket& late_packet : late_packets) EXPECT_EQ(send_packet(late_packet), Verdict::late_or_duplicate);
   EXPECT_EQ(send_packet(packet), Verdict::late_or_duplicate);
   EXPECT_EQ(get_sequence_step(5), 3);
@@ -107,18 +110,19 @@ TEST_F(StreamTest, DistinguishesALatePacketOfThePreviousSourceFromItsReturn) {
   EXPECT_EQ(send_packet(first.make_audio(context.now)), Verdict::late_or_duplicate);
   send_audio(second, 50);
   send_audio(first, 5);
-  EXPECT_EQ(output.size(), 60U);
+  EXPECT_EQ(output.size(), 61U);
   EXPECT_EQ(commit_count, 3);
 }
 
 TEST_F(StreamTest, CountsElapsedTimeAtThePreviousClockRateInACodecChange) {
   send_audio(first, 5);
-  parameters.clock_rate = first.clock_rate = 48000;
+  first.clock_rate = 48000;
+  parameters.payload_types = make_payload_types(first.clock_rate);
   stream.set_parameters(parameters);
   send_audio(first, 500);
   EXPECT_EQ(get_timestamp_step(5), 160);
   EXPECT_EQ(get_timestamp_step(6), 960);
-  EXPECT_EQ(commit_count, 2);
+  EXPECT_EQ(commit_count, 3);
   output.erase(output.begin(), output.begin() + 5);
 }
 
@@ -132,7 +136,7 @@ TEST_F(StreamTest, ContinuesTheAnchorAfterATakeoverWithoutACommit) {
   EXPECT_EQ(commit_count, 1);
 }
 
-TEST_F(StreamTest, StartsAboveTheBandWhenRelayAndSourceChangeTogether) {
+TEST_F(StreamTest, StartsAboveTheWindowWhenRelayAndSourceChangeTogether) {
   send_audio(first, 1000);
   take_over();
   repin_call();
@@ -141,7 +145,7 @@ TEST_F(StreamTest, StartsAboveTheBandWhenRelayAndSourceChangeTogether) {
   EXPECT_LT(get_sequence_step(1000), 600);
 }
 
-TEST_F(StreamTest, TracksASourceThatResumesAboveTheBandOnARelayThatIsActiveAgain) {
+TEST_F(StreamTest, TracksASourceThatResumesAboveTheWindowOnARelayThatIsActiveAgain) {
   send_audio(first, 600, 100ms);
   context = {context.now, Epoch{3}, context.now};
   first.sequence_number += 650;
@@ -166,7 +170,9 @@ TEST_F(StreamTest, RejectsAPacketFromBeforeTheAnchorAfterATakeover) {
   const TestPacket late_packet = second.make_audio(context.now);
   send_audio(second, 1);
   take_over();
-  EXPECT_EQ(send_packet(late_packet), Verdict::unconfirmed_source);
+  send_packet(late_packet);
+  send_audio(second, 10);
+  EXPECT_EQ(output.size(), 21U);
 }
 
 TEST_F(StreamTest, BoundsTheStepAfterLongSilenceAndManyTakeovers) {
@@ -180,11 +186,38 @@ TEST_F(StreamTest, BoundsTheStepAfterLongSilenceAndManyTakeovers) {
   repin_call();
   send_audio(second, 100);
   EXPECT_LT(get_sequence_step(100), 600);
-  // The anchor with a provisional band, and then the full band.
+  // The anchor with a provisional window, and then the full window.
   EXPECT_EQ(commit_count, 4);
 }
 
-TEST_F(StreamTest, HoldsPacketsAtTheEdgeOfTheBand) {
+TEST_F(StreamTest, BoundsTheStepAfterAHoldWithFrequentTakeovers) {
+  send_audio(first, 100);
+  parameters.is_on_hold = true;
+  for (int round = 0; round < 40; ++round) {
+    take_over();
+    advance_time(2s);
+  }
+  EXPECT_EQ(commit_count, 2);
+  parameters.is_on_hold = false;
+  repin_call();
+  send_audio(second, 100);
+  EXPECT_LT(get_sequence_step(100), 600);
+}
+
+TEST_F(StreamTest, ResumesAfterAHoldWithoutLoss) {
+  send_audio(first, 100);
+  parameters.is_on_hold = true;
+  stream.set_parameters(parameters);
+  advance_time(2s);
+  EXPECT_EQ(commit_count, 2);
+  parameters.is_on_hold = false;
+  stream.set_parameters(parameters);
+  send_audio(first, 1000);
+  EXPECT_EQ(output.size(), 1100U);
+  EXPECT_EQ(get_sequence_step(100), 1);
+}
+
+TEST_F(StreamTest, HoldsPacketsAtTheEdgeOfTheWindow) {
   send_audio(first, 1);
   advance_time(1min);
   commits_at_once = false;

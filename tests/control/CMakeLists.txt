@@ -1,2 +1,3 @@
 pomona_add_test(control_test pomona_simulation)
+target_sources(control_test PRIVATE scripted_group.cpp)
 pomona_add_fuzzer(engine_message_fuzzer pomona_control)

@@ -114,6 +114,7 @@ class DrainTest : public CapacityTest {
 
 TEST_F(DrainTest, LastsAcrossARejoinAndATakeoverUntilItIsResumed) {
   // After 5 s without sessions or an active relay, the engine leaves the group and registers as a new incarnation.
+  environment.drops_link_datagrams = true;
   faults.isolate_host(engine_host, Plane::control, 8s);
   faults.restart_host(cluster.get_active_host(), 200ms);
   EXPECT_EQ(count_sessions_after_faults(), 0U);

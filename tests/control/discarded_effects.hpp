@@ -10,6 +10,7 @@ class DiscardedEffects : public Effects {
   void send_to_engine(ConnectionId /*connection*/, std::string /*message*/) override {}
   void send_to_dataplane(dataplane::Command /*command*/) override {}
   void send_response(RequestId /*request*/, Response /*response*/) override {}
+  bool has_lease(Epoch /*epoch*/) override { return true; }
   void report_progress(failover::Progress /*progress*/) override {}
   void report_event(Event /*event*/) override {}
 };

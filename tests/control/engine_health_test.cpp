@@ -100,6 +100,7 @@ TEST_F(EngineHealthTest, SuspectEngineGetsNoNewCall) {
 
 TEST_F(EngineHealthTest, EngineThatOwesAControlAnswerGetsNoNewCall) {
   load_other_engines();
+  environment.drops_link_datagrams = true;
   faults.isolate_host(engine_host, Plane::control, 1s);
   scheduler.advance_time(70ms);
   EXPECT_THAT(start_calls(3), testing::Each(testing::Ne("engine-0")));
@@ -137,7 +138,7 @@ TEST_F(ServiceTimeTest, IsKeptWhenARepinWaitsForItsCommit) {
   start_call(call);
   cluster.kill_process(environment.topology.get_engine_host(get_engine_index(call)));
   faults.pause_host(cluster.list_standby_hosts().front(), 2s);
-  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 2s);
+  pause_witnesses(2s);
   scheduler.advance_time(2500ms);
   EXPECT_NEAR(measure_start_delay_ms(), 0, 10);
 }
@@ -155,7 +156,7 @@ TEST_F(ServiceTimeTest, IsKeptWhenASessionWaitsForAPausedEngine) {
 
 TEST_F(ServiceTimeTest, OfANewCallExcludesTheWaitForItsCommit) {
   faults.pause_host(cluster.list_standby_hosts().front(), 300ms);
-  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 300ms);
+  pause_witnesses(300ms);
   start_call(call);
   scheduler.advance_time(10ms);
   EXPECT_GT(measure_start_delay_ms(), 290);

@@ -1,7 +1,7 @@
-// Feeds newline-separated messages from engines to the active's side of the engine protocol.
+// Feeds an active the messages of engines and the table copies of relays, during its merge and after it.
 #include <absl/strings/str_split.h>
 
-#include "control/engine_links.hpp"
+#include "control/controller.hpp"
 #include "tests/control/discarded_effects.hpp"
 #include "tests/support/engine_registration.hpp"
 
@@ -9,24 +9,32 @@ namespace pomona::control {
 namespace {
 
 void handle_messages(const std::string& input) {
-  const Config config{.virtual_endpoints = {.address_count = 1, .port_count = 128}};
+  const failover::Member self{RelayId{0}, Incarnation{1}};
   DiscardedEffects effects;
-  ResponseQueue responses(config, effects);
-  ReplicatedTable state(config, responses);
-  EngineOutbox outbox(effects);
-  EngineLinks links(config, state, outbox, effects);
-  links.activate_links(Epoch{1});
+  Controller controller({.replication = {.self = self}, .virtual_endpoints = {.address_count = 1, .port_count = 128}},
+                        effects);
+  TimePoint now{1s};
+  controller.set_peers({RelayId{1}});
+  controller.handle_assignment({.role = failover::Role::active, .epoch = Epoch{1}, .active = self, .needs_merge = true},
+                               now);
 
   // Connection 0 starts registered; connection 1 takes over after each error.
   proto::EngineMessage message;
   *message.mutable_registration() = test::make_registration(0, 100);
   ConnectionId connection{0};
-  check_invariant(links.handle_message(connection, message.SerializeAsString()).has_value(), "the engine registers");
-  for (const auto payload : absl::StrSplit(input, '\n')) {
-    if (!links.handle_message(connection, {payload.data(), payload.size()})) connection = ConnectionId{1};
-    links.encode_session_changes();
+  check_invariant(controller.handle_engine_message(connection, message.SerializeAsString(), now).has_value(),
+                  "the engine registers");
+  for (const auto part : absl::StrSplit(input, absl::ByString("\xff\xfe"))) {
+    const std::string_view payload(part.data(), part.size());
+    if (payload.starts_with(kCopyMessagePrefix)) {
+      std::ignore = controller.handle_peer_message(payload, now);
+    } else if (!controller.handle_engine_message(connection, payload, now)) {
+      controller.handle_engine_disconnection(std::exchange(connection, ConnectionId{1}));
+    }
+    // An empty message lets the merge time out.
+    for (int count = payload.empty() ? 64 : 1; count > 0; --count) controller.poll(now += 10ms);
   }
-  for (const rules::Engine& engine : state.get_table().get_engines()) {
+  for (const rules::Engine& engine : controller.get_table().get_engines()) {
     check_invariant(engine.record.quota() <= engine.record.capacity(), "no quota exceeds its engine's capacity");
   }
 }

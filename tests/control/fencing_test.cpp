@@ -49,8 +49,8 @@ TEST_F(FencingTest, ZombieNeverAnswersFromItsStaleTable) {
 
 TEST_F(FencingTest, SetupIsNotAcknowledgedBeforeTheStandbysHaveIt) {
   const HostIndex active = cluster.get_active_host();
-  for (const HostIndex standby : cluster.list_standby_hosts()) faults.cut_link({Plane::control, active, standby}, 1s);
-  faults.cut_link({Plane::control, active, environment.topology.get_store_host()}, 1s);
+  environment.drops_link_datagrams = true;
+  faults.cut_link({Plane::control, active, Network::kAnyHost}, 1s);
   const proto::Call call = border.describe_call(1);
   ASSERT_EQ(start_call(call).outcome, Outcome::ok);
   cluster.kill_process(active);

@@ -116,6 +116,7 @@ class UndeliveredSessionTest : public ClusterTest {
   }
 
   void cut_engine_connections() {
+    environment.drops_link_datagrams = true;
     for (std::size_t index = 0; index < kEngineCount; ++index) {
       faults.cut_link({Plane::control, previous_active, environment.topology.get_engine_host(index)}, 10s);
     }
@@ -159,7 +160,7 @@ TEST(EngineLinks, RepinDefersActivationForALimitedTime) {
   control::EngineLinks links(config, state, outbox, effects);
   proto::EngineMessage message;
   *message.mutable_registration() = test::make_registration(0, 100);
-  ASSERT_TRUE(links.handle_message({}, message.SerializeAsString()));
+  ASSERT_TRUE(links.handle_message({}, message));
   links.activate_links(Epoch{1});
 
   Duration delay{};

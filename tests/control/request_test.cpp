@@ -145,6 +145,7 @@ TEST_F(RequestTest, UpdateReachesTheEngineEvenIfTheActiveDiesBeforeSendingIt) {
   proto::Call call = border.describe_call(1);
   start_call(call);
   const EngineProcess& engine = cluster.get_engine(get_engine_index(call));
+  environment.drops_link_datagrams = true;
   faults.cut_link({Plane::control, cluster.get_active_host(), engine.host}, 100ms);
   call.mutable_service()->set_record(true);
   EXPECT_EQ(execute_request(UpdateCall{call, 2}).outcome, Outcome::version_mismatch);
@@ -186,6 +187,19 @@ TEST_F(RequestTest, OnlySilentCallsThatAreNotOnHoldAreReapedAndATakeoverRestarts
   scheduler.advance_time(15s);
   EXPECT_EQ(get_status().call_count, 2U);
   EXPECT_EQ(execute_request(GetCall{silent.id()}).outcome, Outcome::not_found);
+}
+
+TEST_F(RequestTest, SetupIsRefusedAtOnceWhenTheGroupHasLackedAStandbyForTheAdmissionTimeout) {
+  for (const HostIndex host : cluster.list_standby_hosts()) faults.pause_host(host, 5s);
+  scheduler.advance_time(300ms);
+  for (const Duration maximum_wait : {300ms, 20ms, 20ms}) {
+    std::optional<Outcome> outcome;
+    cluster.get_relay(cluster.get_active_host())
+        .submit_request(CreateCall{border.describe_call(1)},
+                        [&](const Response& response) { outcome = response.outcome; });
+    scheduler.advance_time(maximum_wait);
+    ASSERT_EQ(outcome, Outcome::no_standby);
+  }
 }
 
 TEST_F(RequestTest, IdleTimeoutCountsFromADelayedAcknowledgment) {

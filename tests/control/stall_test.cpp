@@ -12,7 +12,7 @@ class SlowTakeoverTest : public ClusterTest {
 TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
   for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
   scheduler.advance_time(100ms);
-  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 70s);
+  pause_witnesses(70s);
   faults.restart_host(cluster.get_active_host(), 70s);
   scheduler.advance_time(70s);
   EXPECT_GT(environment.checker.get_longest_silence(), 69s);

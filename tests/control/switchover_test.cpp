@@ -55,18 +55,22 @@ TEST_P(PausedSuccessorTest, EarliestRetrySendsNoOvertakenFrame) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, PausedSuccessorTest, testing::Values(150, 220, 280, 400));
 
-// The parameter is the store's one-way delay in milliseconds, which shifts the handover relative to the timeout.
+// The parameter is the witnesses' one-way delay in milliseconds, which shifts the handover relative to the timeout.
 class SwitchoverTimeoutTest : public CanceledSwitchoverTest {};
 
 TEST_P(SwitchoverTimeoutTest, SuccessorThatMissesTheCancellationSendsNoOvertakenFrame) {
   start_stalled_switchover(600ms);
-  // The stalled active hands over once the store answers again.
+  // The stalled active hands over once a majority of the voters answers again.
   scheduler.schedule_task(10ms, [this] {
-    const HostIndex store = environment.topology.get_store_host();
-    faults.isolate_host(store, Plane::control, 450ms);
-    environment.network.impairments[store].delay = GetParam() * 1ms;
+    pause_witnesses(450ms);
+    for (const HostIndex standby : cluster.list_standby_hosts()) {
+      if (standby != successor) faults.pause_host(standby, 600ms);
+    }
+    for (const std::size_t index : {0, 1}) {
+      environment.network.impairments[environment.topology.get_witness_host(index)].delay = GetParam() * 1ms;
+    }
   });
-  scheduler.schedule_task(failover::Timers{}.switchover_timeout - 1ms, [this] { faults.pause_host(successor, 90ms); });
+  scheduler.schedule_task(failover::kSwitchoverTimeout - 1ms, [this] { faults.pause_host(successor, 90ms); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, SwitchoverTimeoutTest, testing::Values(0, 3, 6, 9));

@@ -47,6 +47,23 @@ TEST_F(Ctl, ShowsStatusAndEscapesControlCharacters) {
   EXPECT_EQ(boost::json::parse(run_command("status --json")), fetch_json("GET /v1/status"));
 }
 
+TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
+  api::RelayStatus status = backend.get_status();
+  status.quorum = {.voters = {{"relay-0", failover::VoterStage::voting}, {"witness-1", failover::VoterStage::joining}},
+                   .has_quorum = true,
+                   .survives_active = true,
+                   .survives_any_host = true};
+  backend.set_status(status);
+  EXPECT_THAT(run_command("status"), AllOf(ContainsRegex("Survives loss of +active, any_host\n"),
+                                           ContainsRegex("Stops on loss of +active_and_etcd, control_network\n"),
+                                           ContainsRegex("witness-1 +joining")));
+  EXPECT_THAT(run_command("wait --timeout-s 1"), HasSubstr("1 voters have yet to get a vote"));
+  status.quorum.voters.back().stage = failover::VoterStage::voting;
+  backend.set_status(status);
+  EXPECT_EQ(run_command("wait --voters 2"), "The group is ready.\n");
+  EXPECT_THAT(run_command("wait --voters 3 --timeout-s 1"), HasSubstr("2 voters are voting, expected 3"));
+}
+
 TEST_F(Ctl, ShowsAndDeletesCall) {
   create_call("a/b?c@host");
   EXPECT_EQ(run_command("calls list"),
@@ -82,8 +99,8 @@ TEST_F(Ctl, SwitchesOverAndFindsGroup) {
 TEST_F(Ctl, RecoveryRequiresConfirmationAndLostTable) {
   EXPECT_THAT(run_command("recover --yes"), HasSubstr("answered 409"));
   backend.set_status({.role = api::Role::table_lost});
-  EXPECT_THAT(run_command("recover"), HasSubstr("error: recovery discards every call"));
-  EXPECT_THAT(run_command("recover --yes"), HasSubstr("empty table"));
+  EXPECT_THAT(run_command("recover"), HasSubstr("error: recovery can make two relays active"));
+  EXPECT_THAT(run_command("recover --yes"), HasSubstr("without its silent voters"));
 }
 
 TEST_F(Ctl, WaitNamesWhatIsMissing) {

@@ -1,5 +1,7 @@
-// Announcements, neighbor resolution and the link check.
+// Announcements without a virtual MAC, neighbor resolution and the link check.
 #include <gtest/gtest.h>
+
+#include <set>
 
 #include "tests/dataplane/relay_harness.hpp"
 
@@ -8,8 +10,19 @@ namespace {
 
 using packet::ArpOperation;
 
+constexpr Host kProxy = make_host(30);
+
 class ArpTest : public testing::Test, protected RelayHarness {
  protected:
+  ArpTest() : RelayHarness(make_config_without_virtual_mac()) {}
+
+  static DataplaneConfig make_config_without_virtual_mac() {
+    DataplaneConfig result = make_config();
+    result.uses_virtual_mac = false;
+    result.control_sources = {{kProxy.address, 32}};
+    return result;
+  }
+
   std::size_t count_claims(const MacAddress& destination, Duration duration) {
     sent = {};
     advance_time(duration);
@@ -68,20 +81,37 @@ TEST_F(ArpTest, AnnouncesOnEachQueueBeforeItsFirstMedia) {
 // MetalLB issue 2910.
 TEST_F(ArpTest, KeepsAnnouncingWhileIdle) {
   activate_relay();
-  advance_time(10s);
-  for (int second = 0; second < 3; ++second) EXPECT_EQ(count_claims(packet::kBroadcastMac, 1s), round_size);
+  advance_time(20s);
+  sent = {};
+  advance_time(round_size * 1s);
+  std::set<std::pair<Ipv4Address, ArpOperation>> announcements;
+  for (const SentArp& claim : sent.claims) {
+    announcements.emplace(claim.packet.message.sender_address, claim.packet.message.operation);
+  }
+  EXPECT_EQ(sent.claims.size(), round_size);
+  EXPECT_EQ(announcements.size(), round_size);
+}
+
+TEST_F(ArpTest, AnnouncesTheFirstAddressToEnginesAndProxiesByUnicast) {
+  receive_frame(make_arp_reply(kProxy));
+  activate_relay();
+  for (const Host& host : {kEngine, kProxy}) EXPECT_GE(count_claims(host.mac, 100ms), 2U);
 }
 
 // keepalived issue 166.
 TEST_F(ArpTest, AnswersARivalAtOnceButAtALimitedRate) {
   activate_relay();
-  advance_time(10'500ms);
+  advance_time(20s);
+  while (count_claims(packet::kBroadcastMac, 5ms) == 0) {
+  }
+  advance_time(500ms);
   sent = {};
   for (int index = 0; index < 100; ++index) {
-    receive_frame(make_arp_frame({{ArpOperation::request, kPeer.mac, kFirstVirtualAddress, {}, kBorder.address}}));
+    receive_frame(make_arp_frame({{ArpOperation::request, kPeer.mac, kFirstVirtualAddress + 5, {}, kBorder.address}}));
   }
   advance_time(1ms);
-  EXPECT_EQ(sent.claims.size(), round_size);
+  ASSERT_EQ(sent.claims.size(), 1U);
+  EXPECT_EQ(sent.claims[0].packet.message.sender_address, kFirstVirtualAddress + 5);
 }
 
 TEST_F(ArpTest, AnnouncesByUnicastUntilANeighborSendsDirectly) {
@@ -150,6 +180,21 @@ TEST_F(ArpTest, ReportsALinkThatOnlyReceivesAsDown) {
   hosts = {};
   for (int step = 0; step < 20; ++step, advance_time(10ms)) receive_request(kRelay.address);
   EXPECT_FALSE(dataplane.is_media_link_up());
+}
+
+TEST_F(ArpTest, ReportsTheLinkDownWhileTheTransmitQueueOfAnyWorkerIsBlocked) {
+  for (const std::size_t worker_index : {0, 1}) {
+    blocked_worker_index = worker_index;
+    // The time for which the workers do not run is not counted.
+    now += 300ms;
+    advance_time(50ms);
+    EXPECT_TRUE(dataplane.is_media_link_up());
+    advance_time(100ms);
+    EXPECT_FALSE(dataplane.is_media_link_up());
+    blocked_worker_index.reset();
+    advance_time(30ms);
+    EXPECT_TRUE(dataplane.is_media_link_up());
+  }
 }
 
 TEST_F(ArpTest, DoesNotCountItsOwnStallAgainstTheLink) {

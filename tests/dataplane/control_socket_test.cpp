@@ -91,6 +91,48 @@ TEST_F(ControlSocketTest, FragmentsOnlyRepliesAboveTheMtu) {
   EXPECT_EQ(to_string_view(packet::parse_udp({{kLocal.address, kRemote.address}, datagram}).value().payload), text);
 }
 
+TEST_F(ControlSocketTest, ForwardsRequestsThatItCanNoLongerAnswerToTheSuccessor) {
+  submit_command(SetRole{.is_active = false, .epoch = kEpoch, .successor = kPeer.mac});
+  const std::vector<std::string> requests = {"answered", make_text(4001)};
+  submit_command(ControlDatagram{kLocal, kRemote, "reply", requests[0]});
+  submit_command(SetRole{.is_active = false, .epoch = Epoch{to_underlying(kEpoch) + 2}});
+  submit_command(ControlDatagram{kLocal, kRemote, "", requests[1]});
+  EXPECT_TRUE(sent.to_remote.empty());
+
+  RelayHarness successor(make_control_config());
+  for (const Frame& frame : sent.to_peer) successor.receive_from_peer(frame);
+  successor.activate_relay();
+  std::vector<std::string> payloads;
+  for (const ControlDatagram& datagram : successor.get_events<ControlDatagram>()) {
+    EXPECT_EQ(datagram.remote, kRemote);
+    payloads.push_back(datagram.payload);
+  }
+  EXPECT_TRUE(std::ranges::is_permutation(payloads, requests));
+}
+
+TEST_F(ControlSocketTest, DoesNotForwardARequestThatWaitedThroughAStall) {
+  receive_frame(make_udp_frame(kBorder, kRemote.port, kLocal, to_bytes("offer")));
+  ControlDatagram reply = get_events<ControlDatagram>().at(0);
+  std::swap(reply.payload, reply.request);
+  advance_time(2s);
+  submit_command(SetRole{.is_active = false, .epoch = kEpoch, .successor = kPeer.mac});
+  submit_command(reply);
+  EXPECT_TRUE(sent.to_peer.empty());
+}
+
+TEST_F(ControlSocketTest, SuccessorCompletesARequestWhoseFragmentsSpanTheSwitchover) {
+  const std::string text = make_text(4500);
+  const std::vector<Frame> fragments = make_fragments(text, 1);
+  for (const int index : {0, 1, 4}) receive_frame(fragments[index]);
+  submit_command(SetRole{.is_active = false, .epoch = kEpoch, .successor = kPeer.mac});
+  for (const int index : {2, 3}) receive_frame(fragments[index]);
+
+  RelayHarness successor(make_control_config());
+  successor.activate_relay();
+  for (const Frame& frame : sent.to_peer) successor.receive_from_peer(frame);
+  EXPECT_EQ(successor.get_events<ControlDatagram>().at(0).payload, text);
+}
+
 TEST_F(ControlSocketTest, AFloodLeavesSpaceForBarriers) {
   for (int index = 0; index < 10'000; ++index) inject_frame(make_udp_frame(kBorder, 1, kLocal, to_bytes("ping")));
   while (port.has_pending_frames()) dataplane.poll_worker(1);

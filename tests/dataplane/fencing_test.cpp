@@ -160,7 +160,7 @@ TEST_F(FencingTest, FollowsAnEngineToAnotherMacOnlyAfterItsProbeRepliesStop) {
   EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, moved_engine.mac);
 }
 
-TEST_F(FencingTest, ProbeRepliesDoNotReplaceTheLeaseWithoutAGuard) {
+TEST_F(FencingTest, ProbeRepliesDoNotReplaceTheLease) {
   activate_relay();
   receive_frame(probe_engine(kEpoch));
   dataplane.set_lease(kEpoch, now);
@@ -227,27 +227,6 @@ TEST_F(FencingTest, PassesOnlyNewRemoteFramesOnAfterATakeover) {
   EXPECT_EQ(sent.to_peer, std::vector<Frame>{expected});
 }
 
-TEST(MacAdoption, ClaimsThePreviousMacBrieflyAndAcceptsOnlyRemoteFramesForIt) {
-  for (const bool is_enabled : {false, true}) {
-    DataplaneConfig config = make_config();
-    config.adopts_previous_mac = is_enabled;
-    RelayHarness relay(config, 1);
-    const SetLeg leg = make_leg(1);
-    relay.submit_command(leg);
-    relay.dataplane.set_lease(kEpoch, TimePoint::max());
-    relay.submit_command(SetRole{.is_active = true, .epoch = kEpoch, .previous_active_mac = kPeer.mac});
-    for (Frame frame : {make_remote_frame(leg, make_rtp(1)), make_engine_frame(leg, make_rtp(1))}) {
-      std::ranges::copy(kPeer.mac, frame.begin());
-      relay.receive_frame(frame);
-    }
-    relay.advance_time(2s);
-    EXPECT_EQ(relay.sent.mac_claims.size(), is_enabled ? 3U : 0U);
-    EXPECT_EQ(relay.sent.to_engine.size(), is_enabled ? 1U : 0U);
-    EXPECT_TRUE(relay.sent.to_remote.empty());
-    EXPECT_GT(std::ranges::count(relay.sent.claims, kBorder.mac, &SentArp::destination), 0);
-  }
-}
-
 TEST_F(FencingTest, DoesNotPassOnLateOrDuplicateEnginePackets) {
   activate_relay();
   receive_media(5);
@@ -284,17 +263,19 @@ TEST_F(FencingTest, KeepsDroppingQueuedMediaAfterASecondShorterStall) {
 TEST_F(FencingTest, DoesNotDateATakeoverByAClockReadingFromBeforeAStall) {
   submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
   dataplane.set_lease(kEpoch, TimePoint::max());
+  const TimePoint stall_start_time = std::exchange(now, now + 90ms);
   dataplane.submit_command(SetRole{true, kEpoch});
   inject_frame(make_engine_frame(leg, make_rtp(1)));
-  clock_step = 90ms;
+  // The worker applies the command in a poll that began before it was submitted.
+  const TimePoint stall_end_time = std::exchange(now, stall_start_time);
   dataplane.poll_worker(1);
-  clock_step = {};
+  now = stall_end_time;
   run_until_idle();
   EXPECT_GT(sent.to_remote.at(0).get_rtp_header().timestamp,
-            continuity::to_ticks(90ms + continuity::kTimestampBand, 8000));
+            continuity::to_ticks(90ms + continuity::kTimestampWindow, 8000));
 }
 
-TEST_F(FencingTest, WorkerThatIsStalledDuringTheTakeoverDoesNotWidenTheBand) {
+TEST_F(FencingTest, WorkerThatIsStalledDuringTheTakeoverDoesNotWidenTheWindow) {
   submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
   probe_engine(kEpoch);
   dataplane.set_lease(kEpoch, TimePoint::max());
@@ -318,56 +299,6 @@ TEST_F(FencingTest, ProposesAgainAfterACanceledSwitchover) {
   activate_relay();
   receive_media(2);
   EXPECT_EQ(sent.to_remote.size(), 1U);
-}
-
-class GuardedTest : public FencingTest {
- protected:
-  GuardedTest() : FencingTest(make_guarded_config()) { submit_command(SetRole{true, kEpoch}); }
-
-  static DataplaneConfig make_guarded_config() {
-    DataplaneConfig guarded_config = make_config();
-    guarded_config.is_behind_guard = true;
-    return guarded_config;
-  }
-};
-
-TEST_F(GuardedTest, ForwardsWithoutALeaseWhileEnginesNameItsEpoch) {
-  receive_frame(probe_engine(kEpoch));
-  receive_media(1);
-  EXPECT_EQ(count_sent_media(), 2U);
-  receive_frame(probe_engine(kNextEpoch));
-  receive_media(2);
-  EXPECT_EQ(count_sent_media(), 2U);
-}
-
-// The previous active forwards 50 packets/s until the guard learns the new epoch, 20 s after the activation.
-TEST_F(GuardedTest, StartsASourceAboveAllThatPassedTheGuardAfterItsActivation) {
-  submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
-  now += 20s;
-  receive_frame(probe_engine(kEpoch));
-  receive_media(1);
-  EXPECT_GT(sent.to_remote.at(0).get_rtp_header().sequence_number, 20 * 50);
-  EXPECT_GT(sent.to_remote.at(0).get_rtp_header().timestamp,
-            continuity::to_ticks(20s + continuity::kTimestampBand, 8000));
-}
-
-TEST_F(GuardedTest, WorkerThatIsStalledDuringTheTakeoverDoesNotWidenTheBand) {
-  submit_command(SetMapping{leg.slot, continuity::encode_mapping(kSteadyMapping)});
-  inject_frame(probe_engine(kEpoch));
-  dataplane.poll_worker(0);
-  now += 80s;
-  run_until_idle();
-  receive_frame(probe_engine(kEpoch));
-  receive_media(1);
-  EXPECT_LT(sent.to_remote.at(0).get_rtp_header().sequence_number, 1000);
-}
-
-TEST_F(GuardedTest, DoesNotTrustAReplyThatWasQueuedDuringAPause) {
-  const Frame reply = probe_engine(kEpoch);
-  now += 3s;
-  receive_frame(reply);
-  receive_media(1);
-  EXPECT_EQ(count_sent_media() + sent.claims.size(), 0U);
 }
 
 }  // namespace

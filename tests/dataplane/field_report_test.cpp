@@ -31,7 +31,7 @@ TEST_F(FieldReportTest, DeletedCallThatKeepsSendingDoesNotJoinTheNextCallOnItsPo
   for (const SentDatagram& datagram : sent.to_remote) EXPECT_EQ(datagram.header.destination, leg.remote);
 }
 
-// kube-vip issue 80.
+// kube-vip issue 80. With the virtual MAC, a neighbor needs no announcement at all.
 TEST(FieldReport, SelectiveNeighborsHaveAudioWithinTheDeadline) {
   using Filter = bool (*)(const packet::ArpMessage&, Duration time_since_takeover);
   const std::array<Filter, 3> filters{
@@ -42,7 +42,9 @@ TEST(FieldReport, SelectiveNeighborsHaveAudioWithinTheDeadline) {
       },
       [](const auto&, auto time_since_takeover) { return time_since_takeover > 400ms; }};
   for (const Filter accepts_message : filters) {
-    RelayHarness relay;
+    DataplaneConfig config = make_config();
+    config.uses_virtual_mac = false;
+    RelayHarness relay(config);
     const SetLeg leg = make_leg(30001);
     relay.submit_command(leg);
     const TimePoint takeover_time = relay.now;
@@ -83,12 +85,14 @@ TEST_F(AgeingSwitchTest, FirstPacketArrivesAfterAnIdlePeriod) {
   }
   const SetLeg leg = make_leg(1);
   submit_command(leg);
+  Frame frame = make_remote_frame(leg, make_rtp(0));
+  packet::store_mac_address(frame.data(), config.get_virtual_mac());
   forwarder.advance_time(now);
-  forwarder.forward_frame(border_port, make_remote_frame(leg, make_rtp(0)));
+  forwarder.forward_frame(border_port, frame);
   EXPECT_EQ(sent.to_engine.size(), 1U);
   // Without further announcements, the switch does forget the relay.
   forwarder.advance_time(now + 10s);
-  forwarder.forward_frame(border_port, make_remote_frame(leg, make_rtp(1)));
+  forwarder.forward_frame(border_port, frame);
   EXPECT_EQ(sent.to_engine.size(), 1U);
 }
 

@@ -34,7 +34,8 @@ TEST_F(ForwardingTest, SendsEnginePacketsAsPlainRtpWithTheLegsSsrcAndAChecksum) 
   receive_frame(make_engine_frame(leg, make_rtp(7)));
   inject_frame(make_engine_frame(leg, make_rtp(8)));
   dataplane.poll_worker(1);
-  const packet::UdpFrameHeader header{{kBorder.mac, kRelay.mac}, get_local_endpoint(leg.slot), leg.remote, 5, 46};
+  const packet::UdpFrameHeader header{
+      {kBorder.mac, config.get_virtual_mac()}, get_local_endpoint(leg.slot), leg.remote, 5, 46};
   EXPECT_EQ(port.take_transmitted_frames(), std::vector<Frame>{packet::build_udp_frame(header, make_rtp(8, leg.ssrc))});
 }
 

@@ -61,7 +61,9 @@ void apply_step(RelayHarness& relay, SetLeg& leg, std::uint8_t action, std::uint
 void run_steps(Bytes input) {
   RelayHarness relay(make_small_config(), 1);
   SetLeg leg = make_leg(1);
-  leg.dtmf_payload_type = 101;
+  leg.payload_types.add_payload_type(101, {8000, true});
+  leg.payload_types.add_payload_type(111, {48000});
+  leg.remote_payload_types = leg.payload_types;
   relay.submit_command(leg);
   // Nothing that the steps send belongs to this leg.
   SetLeg other_leg = make_leg(2);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "dataplane/dataplane.hpp"
+#include "dataplane/link_monitor.hpp"
+#include "dataplane/position_exchange.hpp"
 #include "packet/probe.hpp"
 #include "tests/dataplane/test_network.hpp"
 #include "tests/support/memory_port.hpp"
@@ -11,6 +13,7 @@ namespace pomona::dataplane {
 struct SentDatagram {
   packet::UdpFrameHeader header;
   Frame payload;
+  Frame frame;
 
   packet::RtpHeader get_rtp_header() const { return packet::parse_rtp(payload).value().header; }
 };
@@ -19,6 +22,7 @@ struct SentArp {
   MacAddress destination{};
   packet::ArpPacket packet;
   TimePoint time;
+  MacAddress source{};
 };
 
 // What a relay has transmitted, by kind.
@@ -32,14 +36,13 @@ struct SentFrames {
   // ARP whose sender is a virtual IP.
   std::vector<SentArp> claims;
   std::vector<SentArp> own_arp;
-  // ARP whose Ethernet source is the peer's MAC.
-  std::vector<packet::ArpPacket> mac_claims;
 };
 
 class RelayHarness {
  public:
-  explicit RelayHarness(const DataplaneConfig& initial_config = make_config(), std::size_t worker_count = 2)
-      : config(initial_config), port(kRelay.mac, worker_count) {
+  explicit RelayHarness(const DataplaneConfig& initial_config = make_config(), std::size_t worker_count = 2,
+                        port::KernelForwarder* kernel_forwarder = nullptr)
+      : config(initial_config), port(kRelay.mac, worker_count, 256, kernel_forwarder) {
     submit_command(SetEngine{EngineIndex{0}, kEngine.address});
   }
 
@@ -53,11 +56,12 @@ class RelayHarness {
     submit_command(SetRole{true, epoch});
   }
 
-  // Adds the configured VLAN tag.
-  void inject_frame(Frame frame) {
+  Frame add_vlan_tag(Frame frame) const {
     if (config.vlan_id != 0) frame.insert(frame.begin() + 12, {0x81, 0, 0, static_cast<std::uint8_t>(config.vlan_id)});
-    port.inject_frame(frame);
+    return frame;
   }
+
+  void inject_frame(Frame frame) { port.inject_frame(add_vlan_tag(std::move(frame))); }
 
   void receive_frame(const Frame& frame) {
     inject_frame(frame);
@@ -111,6 +115,9 @@ class RelayHarness {
                       [this] { is_control_awake_ = true; }};
   // The hosts that answer ARP requests.
   std::vector<Host> hosts{kPeer, kBorder, kEngine};
+  bool accepts_second_mac = true;
+  // The echo requests of this worker are lost.
+  std::optional<std::size_t> blocked_worker_index;
   bool commits_at_once = true;
   std::vector<Event> events;
   SentFrames sent;
@@ -122,7 +129,9 @@ class RelayHarness {
     handle_events();
     for (const Event& event : std::span(events).subspan(previous_count)) {
       const auto* proposal = std::get_if<MappingProposal>(&event);
-      check_invariant(proposal != nullptr ? !proposal->is_urgent : std::holds_alternative<ProbeReply>(event),
+      check_invariant(proposal != nullptr
+                          ? !proposal->is_urgent
+                          : std::holds_alternative<ProbeReply>(event) || std::holds_alternative<SourceConfirmed>(event),
                       "a deferred event is not urgent");
     }
     return events.size() > previous_count;
@@ -140,21 +149,44 @@ class RelayHarness {
   // Throws or aborts unless `frame` is well formed.
   void record_frame(const Frame& frame) {
     const auto ethernet = packet::parse_ethernet(frame).value();
-    if (ethernet.header.source == kPeer.mac)
-      return sent.mac_claims.push_back(packet::parse_arp(ethernet.payload).value());
-    check_invariant(ethernet.header.source == kRelay.mac && ethernet.header.vlan_id == config.vlan_id,
-                    "a transmitted frame has the relay's MAC and VLAN");
+    check_invariant(ethernet.header.vlan_id == config.vlan_id, "a transmitted frame has the relay's VLAN");
+    if (answer_link_check(frame)) return;
+    check_invariant(ethernet.header.source == kRelay.mac ||
+                        (config.uses_virtual_mac && ethernet.header.source == config.get_virtual_mac()),
+                    "a transmitted frame has one of the relay's MACs");
     if (ethernet.ether_type == packet::EtherType::arp) {
-      return record_arp({ethernet.header.destination, packet::parse_arp(ethernet.payload).value(), now});
+      return record_arp(
+          {ethernet.header.destination, packet::parse_arp(ethernet.payload).value(), now, ethernet.header.source});
     }
+    if (const auto udp = packet::parse_udp_frame(frame);
+        udp && is_position_port(udp->header.source.port) && udp->header.source.address == kRelay.address)
+      return;
     if (ethernet.header.destination == kPeer.mac) return sent.to_peer.push_back(frame);
     if (packet::parse_ipv4(ethernet.payload).value().header.is_fragment()) return sent.fragments.push_back(frame);
     const auto [header, payload] = packet::parse_udp_frame(frame).value();
-    const SentDatagram datagram{header, {payload.begin(), payload.end()}};
+    const SentDatagram datagram{header, {payload.begin(), payload.end()}, frame};
     if (header.destination.address != kEngine.address) return sent.to_remote.push_back(datagram);
     const packet::TunnelHeader tunnel = packet::parse_tunnel(payload).value().header;
     const bool is_probe = tunnel.type == packet::TunnelType::probe || tunnel.pin_token == PinToken::none;
     (is_probe ? sent.probes : sent.to_engine).push_back(datagram);
+  }
+
+  // Returns whether `frame` is an echo request or has the test MAC.
+  bool answer_link_check(const Frame& frame) {
+    const packet::EthernetHeader ethernet = packet::parse_ethernet(frame)->header;
+    const bool has_test_mac = ethernet.source == config.get_test_mac();
+    const auto udp = packet::parse_udp_frame(frame);
+    const bool is_echo_request =
+        udp && udp->header.source == Endpoint{kRelay.address, kEchoPort} && udp->payload[0] == 1;
+    if (!has_test_mac && !is_echo_request) return false;
+    const auto host = std::ranges::find(hosts, ethernet.destination, &Host::mac);
+    if (host == hosts.end() || (has_test_mac && !accepts_second_mac)) return true;
+    if (is_echo_request && udp->payload[1] == blocked_worker_index) return true;
+    Frame reply = is_echo_request ? make_udp_frame(*host, kEchoPort, udp->header.source, Frame{2, udp->payload[1]})
+                                  : make_arp_reply(*host);
+    packet::store_mac_address(reply.data(), ethernet.source);
+    inject_frame(reply);
+    return true;
   }
 
   void record_arp(const SentArp& arp) {

@@ -13,10 +13,7 @@ class ThreadingTest : public testing::Test {
  protected:
   ThreadingTest() {
     for (std::size_t index = 0; index < dataplane.get_worker_count(); ++index) {
-      threads_.emplace_back([this, index](const std::stop_token& token) {
-        dataplane.run_worker(
-            index, [] {}, token);
-      });
+      threads_.emplace_back([this, index](const std::stop_token& token) { dataplane.run_worker(index, token); });
     }
   }
 

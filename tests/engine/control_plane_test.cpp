@@ -69,6 +69,7 @@ class ControlPlaneTest : public testing::Test {
   proto::Inventory request_inventory(RelayAddress relay, std::uint32_t epoch) {
     connections.at(relay).inventory.reset();
     send_message(relay, make_activate(epoch));
+    send_message(relay, make_inventory_request(epoch));
     return connections.at(relay).inventory.value();
   }
 
@@ -84,15 +85,15 @@ TEST_F(ControlPlaneTest, RegistersWithEveryRelayAndOffersASoleGroupEverything) {
   EXPECT_FALSE(connections.at(kStandby).inventory);
 }
 
-TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithVersionsAndTheOffer) {
+TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithRevisionsAndTheOffer) {
   proto::RelayMessage update = make_session(5);
-  update.mutable_session_batch()->mutable_sessions(0)->set_version(4);
+  update.mutable_session_batch()->mutable_sessions(0)->set_signaling_revision(4);
   for (const auto& message : {make_session(5), make_session(6), make_session(7), make_deletion(6), update}) {
     send_message(kActive, message);
   }
   const proto::Inventory inventory = request_inventory(kStandby, 2);
   EXPECT_THAT(inventory.pin_tokens(), ElementsAre(5, 7));
-  EXPECT_THAT(inventory.versions(), ElementsAre(4, 0));
+  EXPECT_THAT(inventory.revision_sums(), ElementsAre(4, 0));
   EXPECT_EQ(get_offer(kStandby).quota(), 1000U);
 }
 
@@ -106,10 +107,10 @@ TEST_F(ControlPlaneTest, JoinsNoOtherGroupWhileDrained) {
     message.mutable_demand()->set_is_draining(is_draining);
     send_message(kActive, message);
     while (plane.get_group_count() == kTwoGroups.size()) advance_time(engine::ControlPlane::kTickInterval);
-    const RelayAddress visited = connections.rbegin()->first;
+    const RelayAddress queried = connections.rbegin()->first;
     message.mutable_demand()->set_is_draining(false);
-    send_message(visited, make_activate());
-    send_message(visited, message);
+    send_message(queried, make_activate());
+    send_message(queried, message);
     return plane.get_group_count() - kTwoGroups.size();
   };
   EXPECT_EQ(count_joined_groups(true), 0U);

@@ -43,8 +43,11 @@ class MockRelay {
   }
 
   void send_rtp(std::uint64_t pin_token, std::uint8_t leg_index, const packet::RtpHeader& header, Bytes payload) {
-    send_datagram(make_tunnel_packet({.leg_index = leg_index, .epoch = Epoch{1}, .pin_token = PinToken{pin_token}},
-                                     make_rtp(header, payload)));
+    send_packet({.leg_index = leg_index, .epoch = epoch, .pin_token = PinToken{pin_token}}, make_rtp(header, payload));
+  }
+
+  void send_packet(const packet::TunnelHeader& header, Bytes payload) {
+    send_datagram(make_tunnel_packet(header, payload));
   }
 
   void close_connection() { connections_.close_connection(connection_); }
@@ -53,6 +56,15 @@ class MockRelay {
     return streams_[{PinToken{pin_token}, leg_index}];
   }
 
+  // Of probes and media.
+  Epoch epoch{1};
+  std::function<void(const packet::TunnelHeader&, const packet::RtpPacket&)> handle_rtp =
+      [this](const packet::TunnelHeader& header, const packet::RtpPacket& rtp) {
+        streams_[{header.pin_token, header.leg_index}].push_back(
+            {rtp.header, {rtp.payload.begin(), rtp.payload.end()}, Clock::now()});
+      };
+  std::vector<std::pair<packet::TunnelHeader, Buffer>> received_rtcp;
+  std::vector<std::string> recording_paths;
   proto::Register registration;
   std::optional<proto::Inventory> inventory;
   proto::QuotaOffer offer;
@@ -66,7 +78,7 @@ class MockRelay {
   void probe_engine() {
     while (sockets_.receive_datagrams()) continue;
     send_rtp(to_underlying(PinToken::none), 0, {}, {});
-    send_datagram(make_probe({GroupId{0}, Epoch{1}, {.sequence_number = ++probe_count_}, true}, endpoint_.address));
+    send_datagram(make_probe({GroupId{0}, epoch, {.sequence_number = ++probe_count_}, true}, endpoint_.address));
   }
 
   void handle_message(net::ConnectionId connection, Bytes bytes) {
@@ -76,8 +88,11 @@ class MockRelay {
       connection_ = connection;
       registration = message.registration();
       send_message(make_activate());
+      send_message(make_inventory_request());
     }
     if (message.has_session_failure()) session_failures.push_back(message.session_failure());
+    if (const auto& paths = message.recording_report().paths(); !paths.empty())
+      recording_paths = {paths.begin(), paths.end()};
     if (message.has_inventory()) inventory = message.inventory();
     if (message.has_quota_offer()) send_message(make_commit(offer = message.quota_offer()));
   }
@@ -87,18 +102,18 @@ class MockRelay {
     if (header.type == packet::TunnelType::probe_reply) {
       const auto count =
           packet::parse_probe_reply(datagram.bytes, engine_address_, probe_key_).value().consumed_packet_count;
-      if (std::exchange(consumed_packet_count_, count) != count) last_progress_time = Clock::now();
+      if (std::exchange(consumed_packet_count_, count) < count) last_progress_time = Clock::now();
     } else if (header.type == packet::TunnelType::rtp) {
-      const packet::RtpPacket rtp = packet::parse_rtp(payload).value();
-      streams_[{header.pin_token, header.leg_index}].push_back(
-          {rtp.header, {rtp.payload.begin(), rtp.payload.end()}, Clock::now()});
+      handle_rtp(header, packet::parse_rtp(payload).value());
+    } else {
+      received_rtcp.emplace_back(header, Buffer(payload.begin(), payload.end()));
     }
   }
 
   Endpoint endpoint_ = allocate_loopback_endpoint();
   // The same host part in 127.128.0.0/10.
   Ipv4Address engine_address_ = endpoint_.address + (1 << 22);
-  KeyedHash probe_key_{kEngineSecret, packet::kProbeKeyPurpose};
+  Authenticator probe_key_{kEngineSecret, packet::kProbeKeyPurpose};
   engine::SocketSet sockets_;
   engine::SocketSet::Socket socket_;
   net::MessageTransport connections_;

@@ -52,6 +52,12 @@ inline proto::RelayMessage make_activate(std::uint32_t epoch = 1) {
   return message;
 }
 
+inline proto::RelayMessage make_inventory_request(std::uint32_t epoch = 1) {
+  proto::RelayMessage message = make_relay_message(epoch);
+  message.mutable_inventory_request();
+  return message;
+}
+
 // Leg N has the slot 2 * pin_token + N.
 inline proto::RelayMessage make_session(std::uint64_t pin_token, const proto::Call& call = make_call(),
                                         Duration elapsed = {}, std::uint32_t epoch = 1) {
@@ -59,6 +65,7 @@ inline proto::RelayMessage make_session(std::uint64_t pin_token, const proto::Ca
   proto::Session& session = *message.mutable_session_batch()->add_sessions();
   session.set_pin_token(pin_token);
   session.set_call(call.SerializeAsString());
+  session.set_version(std::hash<std::string>()(session.call()));
   session.set_elapsed_us(elapsed / 1us);
   for (int index = 0; index < call.legs_size(); ++index) session.add_leg_slots(2 * pin_token + index);
   return message;
@@ -66,7 +73,7 @@ inline proto::RelayMessage make_session(std::uint64_t pin_token, const proto::Ca
 
 inline proto::RelayMessage make_deletion(std::uint64_t pin_token) {
   proto::RelayMessage message = make_relay_message(1);
-  message.mutable_session_batch()->add_deleted_pin_tokens(pin_token);
+  message.mutable_session_batch()->add_ended_pin_tokens(pin_token);
   return message;
 }
 
@@ -79,7 +86,7 @@ inline proto::RelayMessage make_commit(const proto::QuotaOffer& offer, std::uint
 
 inline Buffer make_probe(const packet::Probe& probe, Ipv4Address source, std::string_view secret = kEngineSecret) {
   Buffer bytes(packet::kProbeSize);
-  packet::write_probe(bytes.data(), probe, source, KeyedHash(secret, packet::kProbeKeyPurpose));
+  packet::write_probe(bytes.data(), probe, source, Authenticator(secret, packet::kProbeKeyPurpose));
   return bytes;
 }
 

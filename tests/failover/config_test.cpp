@@ -6,13 +6,13 @@ namespace pomona::failover {
 namespace {
 
 TEST(Config, ErrorNamesTheFieldAndValue) {
-  Config config{.self = {RelayId{0}, Incarnation{1}}, .peers = {RelayId{1}}};
+  Config config{.self = {RelayId{0}, Incarnation{1}}, .voters = {{VoterId{1}}, {make_witness_id(1)}}};
   EXPECT_TRUE(validate_config(config));
-  config.timers.lease_duration = 20ms;
+  config.timers.lease_duration = 10ms;
   EXPECT_EQ(validate_config(config).error(),
-            "eviction_timeout is 24 ms, expected more than 0 and less than lease_duration (20 ms)");
-  config.peers.push_back(RelayId{0});
-  EXPECT_EQ(validate_config(config).error(), "peers: relay 0 is in the group twice");
+            "heartbeat_interval is 3 ms, expected more than 0 and at most 1/4 of lease_duration (10 ms)");
+  config.voters.push_back({VoterId{0}});
+  EXPECT_EQ(validate_config(config).error(), "relay-0 is in the group twice");
 }
 
 }  // namespace

@@ -1,83 +1,139 @@
-// The failure detector with the short lease that applies behind a guard.
-#include <gtest/gtest.h>
+// Stalls and one-way faults, which a short lease must tell from crashes.
+#include <set>
 
-#include "tests/failover/simulated_group.hpp"
+#include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
 namespace {
 
-class DetectorTest : public testing::Test, public SimulatedGroup {
+class DetectorTest : public GroupTest {
  protected:
-  DetectorTest() : SimulatedGroup(1, make_guarded_timers()) {
-    advance_time(500ms);
-    initial_view = get_stored_view();
-  }
-
-  void TearDown() override { EXPECT_EQ(violation, "") << trace; }
-
   Duration measure_takeover() {
-    kill_relay(get_active_index());
-    return wait_until([&] { return is_settled(); });
+    kill_node(get_active_index());
+    return wait_until_settled();
   }
-
-  std::string make_keepalive(int source, int destination) {
-    return HeartbeatCodec("secret").encode_keepalive({.self = get_relay(source).member},
-                                                     static_cast<RelayId>(destination), get_local_time(source));
-  }
-
-  void deliver_datagram(int destination, const std::string& datagram) {
-    EXPECT_TRUE(get_relay(destination).coordinator.handle_datagram(to_bytes(datagram), get_local_time(destination)));
-  }
-
-  void stall_heartbeat_thread(int index, Duration duration) {
-    get_relay(index).heartbeat_thread.paused_until = get_time() + duration;
-    for (; duration > 0ms; duration -= 1ms) {
-      advance_time(1ms);
-      for (const int offset : {1, 2}) {
-        const int peer = (index + offset) % kRelayCount;
-        deliver_datagram(peer, make_keepalive(index, peer));
-      }
-    }
-  }
-
-  View initial_view;
 };
 
 TEST_F(DetectorTest, TakeoverTakesLessThanOnePacketTime) { EXPECT_LT(measure_takeover(), 16ms); }
 
-TEST_F(DetectorTest, KeepalivesPreventTakeoverAndEvictionWithoutRaisingTheTimeout) {
+TEST_F(DetectorTest, LateHeartbeatThreadCostsNoLeaseOrEvictionAndRaisesNoTimeout) {
   for (const int index : {0, 1}) {
-    stall_heartbeat_thread(index, 70ms);
-    advance_time(100ms);
+    get_relay(index).heartbeat_thread.paused_until = get_time() + 70ms;
+    EXPECT_EQ(measure_outage(170ms), 0ms);
   }
-  EXPECT_EQ(get_stored_view(), initial_view);
+  EXPECT_EQ(chosen_view, initial_view);
   EXPECT_LT(measure_takeover(), 16ms);
 }
 
-TEST_F(DetectorTest, KeepalivesDoNotHideAHungHeartbeatThread) {
-  stall_heartbeat_thread(1, 90ms);
-  EXPECT_EQ(get_stored_view().standbys, std::vector{get_relay(2).member});
+TEST_F(DetectorTest, RenewalThreadDoesNotHideAHungHeartbeatThread) {
+  get_relay(1).heartbeat_thread.paused_until = get_time() + 91ms;
+  advance_time(90ms);
+  EXPECT_EQ(chosen_view.standbys, std::vector{get_relay(2).member});
   advance_time(100ms);
   EXPECT_EQ(get_active_index(), 0);
-  stall_heartbeat_thread(0, 160ms);
-  EXPECT_NE(get_active_index(), 0);
+  get_relay(0).heartbeat_thread.paused_until = TimePoint::max();
+  EXPECT_LT(wait_until_takeover(), 160ms);
 }
 
-TEST_F(DetectorTest, ReplayedKeepaliveDoesNotDelayATakeover) {
-  const std::array keepalives{make_keepalive(0, 1), make_keepalive(0, 2)};
-  kill_relay(0);
+TEST_F(DetectorTest, ReplayedRequestsDoNotDelayATakeover) {
+  kill_node(0);
   for (int count = 0; count < 16; ++count) {
-    for (const int index : {1, 2}) deliver_datagram(index, keepalives.at(index - 1));
+    for (int index = 1; index < get_node_count(); ++index)
+      replay_datagram(0, index, std::string(links[0][index].last_datagram));
     advance_time(1ms);
   }
   EXPECT_TRUE(is_settled());
 }
 
+TEST_F(DetectorTest, ReplayedHeartbeatsOfAnEarlierIncarnationDoNotReplaceTheCurrentOne) {
+  // Requests and replies.
+  std::set<std::string> old_datagrams;
+  for (int count = 0; count < 300; ++count) {
+    old_datagrams.insert(links[1][0].last_datagram);
+    advance_time(100us);
+  }
+  reboot_node(1);
+  advance_time(500ms);
+  const View view = chosen_view;
+  for (const std::string& datagram : old_datagrams) {
+    replay_datagram(1, 0, datagram);
+    advance_time(200us);
+    EXPECT_EQ(get_coordinator(0).get_status().peers.at(0).member, get_relay(1).member);
+  }
+  EXPECT_EQ(measure_outage(100ms), 0ms);
+  EXPECT_EQ(chosen_view, view);
+}
+
+TEST_F(DetectorTest, ActiveThatCannotReceiveIsReplaced) {
+  for (int index = 1; index < get_node_count(); ++index) set_cut(index, 0, true);
+  EXPECT_LT(wait_until_takeover(), 30ms);
+}
+
 TEST_F(DetectorTest, StandbyThatAloneMissesTheActiveIsEvicted) {
-  links[0][1].is_cut = true;
-  advance_time(1s);
-  EXPECT_EQ(get_stored_view().epoch, initial_view.epoch);
-  EXPECT_EQ(get_stored_view().standbys, std::vector{get_relay(2).member});
+  set_cut(0, 1, true);
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
+  EXPECT_EQ(chosen_view.standbys, std::vector{get_relay(2).member});
+  EXPECT_EQ(count_stored_voters(), 5U);
+}
+
+TEST_F(DetectorTest, ActiveThatReachesOnlyWitnessesHandsOverAndEvictsNobody) {
+  for (const int index : {1, 2}) set_cut(0, index, true);
+  EXPECT_LT(wait_until_takeover(), 30ms);
+  EXPECT_EQ(chosen_view.standbys.size(), 1U);
+  EXPECT_EQ(get_coordinator(0).get_status().counters.eviction_count, 0U);
+}
+
+TEST_F(DetectorTest, ActiveWithALossyControlLinkHandsOverAndEvictsNobody) {
+  for (int index = 1; index < get_node_count(); ++index) {
+    links[0][index].loss = links[index][0].loss = 0.5;
+    links[0][index].is_stream_stalled = true;
+  }
+  EXPECT_LT(measure_outage(), 5ms);
+  EXPECT_EQ(chosen_view.epoch, Epoch{2});
+  EXPECT_EQ(chosen_view.standbys.size(), 1U);
+  EXPECT_EQ(get_coordinator(0).get_status().counters.eviction_count, 0U);
+}
+
+TEST_F(DetectorTest, ActiveWithALossyControlLinkSwitchesOverIfItCanStillCommit) {
+  for (int index = 1; index < get_node_count(); ++index) links[0][index].loss = links[index][0].loss = 0.5;
+  EXPECT_LT(measure_outage(), 10ms);
+  EXPECT_EQ(chosen_view.epoch, Epoch{2});
+  EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
+}
+
+TEST_F(DetectorTest, JitterIsNotTakenForLoss) {
+  for (int index = 1; index < get_node_count(); ++index) links[0][index].jitter = links[index][0].jitter = 15ms;
+  EXPECT_EQ(measure_outage(5s), 0ms);
+  EXPECT_EQ(chosen_view, initial_view);
+}
+
+TEST_F(DetectorTest, StandbyThatKeepsStallingBrieflyIsEvictedOnlyOnce) {
+  for (int count = 0; count < 10; ++count) {
+    pause_relay(1, 35ms);
+    advance_time(300ms);
+  }
+  EXPECT_EQ(get_coordinator(0).get_status().counters.eviction_count, 1U);
+}
+
+TEST_F(DetectorTest, ActiveHandsOverOnlyOnceAStandbyReachesWhatItCannot) {
+  for (std::size_t path = 0; path < kMediaPathCount; ++path) {
+    const View view = chosen_view;
+    const auto set_path = [&](Member member, Duration unanswered_duration) {
+      const int index = to_underlying(member.relay);
+      std::array<MediaPath, kMediaPathCount> paths;
+      paths.at(path) = {unanswered_duration, get_local_time(index) - unanswered_duration};
+      get_coordinator(index).set_media_paths(paths);
+    };
+    for (const Member standby : view.standbys) set_path(standby, 0ms);
+    set_path(view.active, 40ms);
+    advance_time(300ms);
+    ASSERT_EQ(chosen_view, view);
+    for (const Member standby : view.standbys) set_path(standby, 0ms);
+    EXPECT_LT(wait_until([&] { return chosen_view.active != view.active; }), 20ms);
+    EXPECT_LT(measure_outage(), 2ms);
+    EXPECT_EQ(to_underlying(chosen_view.epoch), to_underlying(view.epoch) + 1);
+  }
 }
 
 TEST_F(DetectorTest, ActiveMayResumeLastAfterAStallOfAllRelays) {
@@ -85,7 +141,68 @@ TEST_F(DetectorTest, ActiveMayResumeLastAfterAStallOfAllRelays) {
   pause_relay(1, 100ms);
   pause_relay(2, 100ms);
   advance_time(1s);
-  EXPECT_EQ(get_stored_view(), initial_view);
+  EXPECT_EQ(chosen_view, initial_view);
+}
+
+TEST_F(DetectorTest, ActiveKeepsItsRoleAfterAnOutageOfBothNetworks) {
+  for (const bool is_isolated : {true, false}) {
+    for (int index = 0; index < get_node_count(); ++index) set_isolated(index, is_isolated);
+    advance_time(200ms);
+  }
+  EXPECT_EQ(chosen_view, initial_view);
+  EXPECT_TRUE(is_settled());
+}
+
+TEST_F(DetectorTest, ActiveMayResumeLastAfterAShortOutageOfBothNetworks) {
+  for (int index = 0; index < get_node_count(); ++index) set_isolated(index, true);
+  advance_time(20ms);
+  for (int index = 1; index < get_node_count(); ++index) set_isolated(index, false);
+  set_isolated(0, true);
+  advance_time(6ms);
+  set_isolated(0, false);
+  advance_time(200ms);
+  EXPECT_EQ(chosen_view, initial_view);
+}
+
+TEST_F(DetectorTest, LeaseOutlastsAStallOfABusyWorkerWhileTheControlNetworkIsDown) {
+  for (Link& link : media_links[0]) link.jitter = 5ms;
+  store.is_reachable = {};
+  is_appending = false;
+  advance_time(10ms);
+  visit_control_links([](Link& link) { link.is_cut = true; });
+  advance_time(200ms);
+  set_isolated(0, true);
+  schedule_task(50ms, [&] {
+    for (int index = 1; index < get_node_count(); ++index) media_links[0][index] = media_links[index][0] = {};
+  });
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_EQ(chosen_view, initial_view);
+}
+
+TEST_F(DetectorTest, RepeatedStallsOfOtherVotersProtectTheActiveFromALongerOne) {
+  is_appending = false;
+  visit_control_links([](Link& link) { link.jitter = {}; });
+  for (const int index : {1, 2, 1}) {
+    pause_relay(index, 30ms);
+    advance_time(5s);
+  }
+  pause_relay(0, 70ms);
+  advance_time(1s);
+  EXPECT_EQ(chosen_view, initial_view);
+  EXPECT_LT(measure_takeover(), kMaxAdaptedLeaseDuration);
+}
+
+TEST(LeaseEstimatorTest, LengthensTheLeaseOnlyWhileStallsRepeat) {
+  const Timers timers;
+  LeaseEstimator estimator(timers);
+  for (const Duration time : {0ms, 10ms, 20ms, 60'000ms}) estimator.record_reply_delay(20ms, RunningTime(time));
+  estimator.record_reply_delay(2s, RunningTime(90s));
+  EXPECT_EQ(estimator.get_lease_duration(RunningTime(100s)), timers.lease_duration);
+  estimator.record_reply_delay(12ms, RunningTime(120s));
+  EXPECT_EQ(estimator.get_lease_duration(RunningTime(9min)), 60ms);
+  EXPECT_EQ(estimator.get_lease_duration(RunningTime(10min)), timers.lease_duration);
+  estimator.record_reply_delay(140ms, RunningTime(10min));
+  EXPECT_EQ(estimator.get_lease_duration(RunningTime(10min)), kMaxAdaptedLeaseDuration);
 }
 
 TEST_F(DetectorTest, TimeoutRisesAfterAFalseTakeoverAndDecays) {
@@ -93,7 +210,7 @@ TEST_F(DetectorTest, TimeoutRisesAfterAFalseTakeoverAndDecays) {
     pause_relay(get_active_index(), 18ms);
     advance_time(200ms);
   }
-  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+  EXPECT_EQ(chosen_view.epoch, Epoch{2});
   is_appending = false;
   advance_time(30s);
   EXPECT_LT(measure_takeover(), 16ms);

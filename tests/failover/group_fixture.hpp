@@ -6,15 +6,15 @@
 
 namespace pomona::failover {
 
-// Starts with relay 0 active in epoch 1, two standbys, and more entries than the log retains.
+// Starts with relay 0 active in epoch 1, all others as standbys, and more entries than the log retains.
 class GroupTest : public testing::Test, public SimulatedGroup {
  protected:
-  GroupTest() : SimulatedGroup(1) {}
+  explicit GroupTest(GroupSize group_size = {}) : SimulatedGroup(1, group_size) {}
 
   void SetUp() override {
     ASSERT_LT(wait_until_settled(), 30ms);
     advance_time(500ms);
-    initial_view = get_stored_view();
+    initial_view = chosen_view;
     ASSERT_EQ(initial_view.epoch, Epoch{1});
     ASSERT_EQ(get_active_index(), 0);
   }
@@ -34,16 +34,33 @@ class GroupTest : public testing::Test, public SimulatedGroup {
   bool is_service_interrupted() {
     return wait_until([&] { return !is_serving(0); }) != Duration::max();
   }
+  // Runs for `duration`, and returns the longest time for which no relay served.
+  Duration measure_outage(Duration duration = 2s) {
+    Duration longest{};
+    for (Duration outage{}; duration > 0s; duration -= 100us) {
+      advance_time(100us);
+      outage = is_serving(get_active_index()) ? Duration::zero() : outage + 100us;
+      longest = std::max(longest, outage);
+    }
+    return longest;
+  }
   Coordinator& get_coordinator(int index) { return get_relay(index).coordinator; }
   GroupTime get_group_time(int index) { return get_relay(index).assignment.clock.to_group_time(get_local_time(index)); }
+  std::size_t count_stored_voters() const { return get_stored_record().sets.back().voters.size(); }
 
   void make_active_sole_member() {
-    kill_relay(1);
-    kill_relay(2);
+    kill_node(1);
+    kill_node(2);
     ASSERT_LT(wait_until_settled(), 35ms);
   }
 
   View initial_view;
+};
+
+template <int RelayCount, int WitnessCount>
+class SizedGroupTest : public GroupTest {
+ protected:
+  SizedGroupTest() : GroupTest({RelayCount, WitnessCount}) {}
 };
 
 }  // namespace pomona::failover

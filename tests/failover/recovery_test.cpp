@@ -1,4 +1,4 @@
-// The loss of the rule table or of the stored view.
+// The loss of most voters or of the stored record, and the upgrade from a stored view.
 #include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
@@ -6,127 +6,113 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST_F(GroupTest, GroupStartsEmptyOnlyOnceEveryMemberHasRestarted) {
-  start_relay(0);
-  start_relay(1);
-  kill_relay(2);
-  advance_time(3s);
-  EXPECT_EQ(get_stored_view(), initial_view);
-  EXPECT_TRUE(get_coordinator(0).get_status().is_waiting_for_table);
-  start_relay(2);
-  EXPECT_LT(wait_until_settled(), 50ms);
-  EXPECT_THAT(trace, HasSubstr("event=all_calls_lost epoch=2 cause=table_lost"));
+constexpr const char* kVersion1View =
+    R"({"version":1,"epoch":41,"sequence":90,"cause":"switchover","active":{"relay":2,"incarnation":"00000000000000ab"},)"
+    R"("standbys":[{"relay":0,"incarnation":"ffffffffffffffff"}],"origin":"77d0b6a2e41c09f3"})";
+
+TEST(Upgrade, Version1ViewIsReplacedOnlyOnceAllItsMembersRunThisRelease) {
+  SimulatedGroup group(1);
+  group.store.value = kVersion1View;
+  group.kill_node(2);
+  group.advance_time(3s);
+  EXPECT_EQ(group.store.value, kVersion1View);
+  EXPECT_EQ(group.chosen_view.epoch, Epoch{});
+  EXPECT_THAT(group.trace, HasSubstr("event=waiting_for_upgrade relay=2"));
+  Coordinator& coordinator = group.get_relay(0).coordinator;
+  const std::string version_1_heartbeat = HeartbeatCodec("secret").append_tag("\x08\x01");
+  EXPECT_FALSE(coordinator.handle_datagram(to_bytes(version_1_heartbeat), {}, group.get_local_time(0)));
+  EXPECT_FALSE(coordinator.get_status().is_waiting_for_voters);
+  EXPECT_THAT(coordinator.recover_group(group.get_local_time(0)).error(), HasSubstr("another protocol version"));
+  group.start_node(2);
+  EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), 50ms);
+  EXPECT_EQ(group.chosen_view.epoch, Epoch{42});
+  EXPECT_EQ(group.chosen_view.cause, EpochCause::recovery);
+  EXPECT_THAT(decode_version_1_view(*group.store.value).error(), HasSubstr("version is 2"));
 }
 
-TEST_F(GroupTest, ReplayedHeartbeatDoesNotDeclareAPausedSoleActiveEnded) {
-  // The datagram is from an earlier incarnation of relay 0, and echoes the current incarnation of relay 1.
-  const std::string old_datagram = links[0][1].last_datagram;
-  kill_relay(2);
-  start_relay(0);
-  advance_time(200ms);
-  ASSERT_TRUE(get_coordinator(1).start_switchover(RelayId{0}, get_local_time(1)));
-  advance_time(100ms);
-  links[1][0].is_cut = true;
-  advance_time(100ms);
-  const View view = get_stored_view();
-  ASSERT_EQ(view.get_members(), std::vector{get_relay(0).member});
-  pause_relay(0, 3s);
-  advance_time(10ms);
-  EXPECT_TRUE(get_coordinator(1).handle_datagram(to_bytes(old_datagram), get_local_time(1)));
-  advance_time(2s);
-  EXPECT_EQ(get_coordinator(1).get_status().peers.at(0).member, view.active);
-  EXPECT_EQ(get_stored_view(), view);
+TEST_F(GroupTest, VotesFromBeforeADowngradeElectNobodyBesideAVersion1Active) {
+  for (int index = 0; index < size.relay_count; ++index) kill_node(index);
+  restore_store(kVersion1View);
+  start_node(0);
+  start_node(1);
+  EXPECT_EQ(measure_outage(3s), 3s);
+  EXPECT_EQ(store.value, kVersion1View);
 }
 
-TEST_F(GroupTest, OperatorRecoversAGroupWhoseSoleActiveIsDead) {
-  make_active_sole_member();
-  kill_relay(0);
-  start_relay(1);
+TEST_F(GroupTest, EvictedStandbyTakesOverIfTheActiveDiesFirst) {
+  pause_relay(1, 100ms);
+  pause_relay(2, 100ms);
+  advance_time(60ms);
+  ASSERT_TRUE(chosen_view.standbys.empty());
+  kill_node(0);
+  EXPECT_LT(measure_outage(), 60ms);
+  EXPECT_EQ(chosen_view.cause, EpochCause::recovery);
+}
+
+TEST_F(GroupTest, ListedStandbyGoesBeforeARestartedRelay) {
+  kill_node(0);
+  start_node(1);
+  pause_relay(2, 10ms);
+  wait_until_takeover();
+  EXPECT_EQ(get_active_index(), 2);
+  EXPECT_EQ(chosen_view.cause, EpochCause::active_silent);
+}
+
+TEST_F(GroupTest, OperatorRecoversAGroupThatHasLostMostVotersForGood) {
+  for (const int index : {0, 2, 3, 4}) kill_node(index);
   advance_time(100ms);
-  EXPECT_THAT(get_coordinator(1).recover_group(get_local_time(1)).error(), HasSubstr("bootstrap_delay"));
-  advance_time(1s);
+  EXPECT_FALSE(get_coordinator(1).recover_group(get_local_time(1)));
+  EXPECT_EQ(measure_outage(), 2s);
+  EXPECT_TRUE(get_coordinator(1).get_status().is_waiting_for_voters);
   ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
   EXPECT_LT(wait_until_takeover(), 10ms);
-  EXPECT_TRUE(get_relay(1).assignment.starts_empty);
-  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+  EXPECT_EQ(chosen_view.cause, EpochCause::operator_recovery);
 }
 
-TEST_F(GroupTest, LiveGroupRepairsARestoredOrEmptiedStore) {
+TEST_F(GroupTest, LiveGroupRepairsARestoredEmptiedOrUnrelatedStore) {
   const std::optional<std::string> backup = store.value;
-  kill_relay(0);
-  ASSERT_LT(wait_until_settled(), 50ms);
-  for (const std::optional<std::string>& value : {backup, std::optional<std::string>()}) {
-    store.value = value;
-    start_relay(0);
-    EXPECT_LT(wait_until_settled(), 150ms);
-    EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+  for (const auto& value : {backup, {}, {make_unrelated_backup()}, {kVersion1View}, backup}) {
+    restore_store(value);
+    reboot_node(2);
+    EXPECT_EQ(measure_outage(150ms), 0ms);
+    EXPECT_TRUE(is_settled() && is_store_current());
+    EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
   }
-  EXPECT_GT(acknowledged.size(), 500U);
-}
-
-TEST_F(GroupTest, LiveGroupKeepsItsTableWhenAnUnrelatedBackupIsRestored) {
-  restore_store(make_unrelated_backup());
-  start_relay(2);
-  EXPECT_LT(wait_until_settled(), 150ms);
-  EXPECT_EQ(get_stored_view().active, initial_view.active);
-  EXPECT_GT(acknowledged.size(), 500U);
-}
-
-TEST_F(GroupTest, UnrelatedViewIsLeftAloneWhileOneOfItsMembersMayRun) {
-  kill_relay(2);
-  ASSERT_LT(wait_until_settled(), 35ms);
-  restore_store(make_unrelated_backup());
-  EXPECT_FALSE(is_service_interrupted());
-  EXPECT_EQ(store.value, make_unrelated_backup());
-  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("another origin"));
-  start_relay(2);
-  EXPECT_LT(wait_until_settled(), 150ms);
-  EXPECT_EQ(get_stored_view().active, initial_view.active);
+  EXPECT_GE(get_coordinator(0).get_status().counters.store_regression_count, 4U);
 }
 
 TEST_F(GroupTest, StandbyTakesOverFromAnEmptiedStore) {
   store.value.reset();
-  kill_relay(0);
-  EXPECT_LT(wait_until_takeover(), 400ms);
-  EXPECT_EQ(get_stored_view().epoch, Epoch{2});
+  kill_node(0);
+  EXPECT_LT(wait_until_takeover(), 16ms);
+  EXPECT_EQ(chosen_view.epoch, Epoch{2});
+}
+
+TEST_F(GroupTest, IsolatedRelayDoesNotMistakeAnEmptiedStoreForANewGroup) {
+  set_isolated(2, true);
+  store.is_reachable = {false, false, true};
+  restore_store(std::nullopt);
+  reboot_node(2);
+  EXPECT_EQ(wait_until([&] { return has_lease(2) || !has_lease(0); }), Duration::max());
 }
 
 TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
-  for (int index = 0; index < kRelayCount; ++index) {
-    get_coordinator(index).handle_epoch_hint(Epoch{7}, get_local_time(index));
+  for (int index = 0; index < size.relay_count; ++index) {
+    get_coordinator(index).handle_epoch_hint(Epoch{7000}, get_local_time(index));
   }
-  EXPECT_EQ(get_coordinator(0).get_status().has_lease, false);
-  advance_time(400ms);
-  EXPECT_TRUE(is_settled());
-  EXPECT_EQ(get_stored_view().epoch, Epoch{8});
-  EXPECT_GT(acknowledged.size(), 500U);
-}
-
-TEST_F(GroupTest, StaleRelaysWaitForTheOperatorIfTheStoreHasLostALaterEpoch) {
-  const std::optional<std::string> backup = store.value;
-  set_isolated(0, true);
-  set_isolated(1, true);
+  EXPECT_FALSE(get_coordinator(0).get_status().has_lease);
   advance_time(100ms);
-  kill_relay(2);
-  advance_time(10ms);
-  store.value = backup;
-  for (const int index : {0, 1}) {
-    get_coordinator(index).handle_epoch_hint(Epoch{2}, get_local_time(index));
-  }
-  links[0][1].is_cut = links[1][0].is_cut = false;
-  store.is_reachable = {true, true, true};
-  EXPECT_EQ(wait_until([&] { return has_lease(0) || has_lease(1); }), Duration::max());
-  EXPECT_TRUE(get_coordinator(0).get_status().is_waiting_for_table);
-  ASSERT_TRUE(get_coordinator(0).recover_group(get_local_time(0)));
-  EXPECT_LT(wait_until_settled(), 50ms);
-  EXPECT_EQ(get_stored_view().epoch, Epoch{3});
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(chosen_view.epoch, Epoch{7001});
+  EXPECT_EQ(chosen_view.cause, EpochCause::recovery);
+  EXPECT_GT(get_stored_record().epoch_limit, chosen_view.epoch);
 }
 
 TEST_F(GroupTest, UndecodableStoredValueIsReportedAndLeftAlone) {
-  store.value = R"({"version": 2})";
+  store.value = R"({"version": 3})";
   EXPECT_FALSE(is_service_interrupted());
-  EXPECT_EQ(store.value, R"({"version": 2})");
-  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("version is 2"));
+  EXPECT_EQ(store.value, R"({"version": 3})");
+  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("version is 3"));
 }
 
 }  // namespace

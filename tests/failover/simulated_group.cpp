@@ -1,28 +1,41 @@
 #include "tests/failover/simulated_group.hpp"
 
 namespace pomona::failover {
+namespace {
+
+constexpr const char* kSecret = "secret";
+// An endpoint's address is the index of its node.
+constexpr std::uint16_t kHeartbeatPort = 1;
+constexpr std::uint16_t kRenewalPort = 2;
+
+}  // namespace
 
 SimulatedGroup::Relay::Relay(const Config& config, const replication::Config& replication_config, TimePoint now)
     : index(to_underlying(config.self.relay)),
       member(config.self),
       coordinator(config, now),
+      renewer(config, [this](Epoch /*epoch*/, TimePoint deadline) { lease_deadline = deadline; }),
       replica(replication_config, machine) {}
 
-SimulatedGroup::SimulatedGroup(std::uint64_t seed, const Timers& timers) : timers_(timers), random_(seed) {
-  for (int index = 0; index < kRelayCount; ++index) {
-    start_relay(index);
-  }
+SimulatedGroup::SimulatedGroup(std::uint64_t seed, GroupSize group_size, const Timers& timers)
+    : size(group_size), timers_(timers), random_(seed) {
+  for (int index = 0; index < get_node_count(); ++index) start_node(index);
   run_millisecond_timer();
 }
 
-void SimulatedGroup::start_relay(int index) {
-  Config config{.self = {static_cast<RelayId>(index), Incarnation{random_() | 1}},
-                .cluster_secret = "secret",
-                .media_mac = {2, 0, 0, 0, 0, static_cast<std::uint8_t>(index)},
-                .timers = timers_};
-  for (int offset = 1; offset < kRelayCount; ++offset) {
-    config.peers.push_back(static_cast<RelayId>((index + offset) % kRelayCount));
+void SimulatedGroup::start_node(int index) {
+  const Incarnation incarnation{random_() | 1};
+  if (index >= size.relay_count) {
+    witnesses_.at(index).emplace(kSecret, incarnation, static_cast<Witness::Storage&>(*this));
+    return;
   }
+  Config config{.self = {static_cast<RelayId>(index), incarnation},
+                .control_address = static_cast<Ipv4Address>(index),
+                .cluster_secret = kSecret,
+                .media_mac = {2, 0, 0, 0, 0, static_cast<std::uint8_t>(index)},
+                .timers = timers_,
+                .voter_state = voter_states_.at(index)};
+  config.voters = list_voters(index);
   // Small limits, so that short runs fill the window and need snapshots.
   const replication::Config replication_config{.self = config.self,
                                                .window_size = 16'000,
@@ -33,21 +46,67 @@ void SimulatedGroup::start_relay(int index) {
   const Duration clock_offset = draw_duration(1h);
   relays_.at(index) = std::make_unique<Relay>(config, replication_config, now_ + clock_offset);
   get_relay(index).clock_offset = clock_offset;
-  for (const RelayId peer : config.peers) {
-    replace_connection(to_underlying(peer), index);
-    replace_connection(index, to_underlying(peer));
+  for (int peer = 0; peer < size.relay_count; ++peer) {
+    if (peer == index) continue;
+    replace_connection(peer, index);
+    replace_connection(index, peer);
   }
+}
+
+std::vector<VoterAddress> SimulatedGroup::list_voters(int relay_index) const {
+  std::vector<VoterAddress> voters;
+  for (int index = 0; index < get_node_count(); ++index) {
+    const Endpoint endpoint{static_cast<Ipv4Address>(index), kHeartbeatPort};
+    const VoterId id = index < size.relay_count ? static_cast<VoterId>(index) : make_witness_id(index);
+    if (index != relay_index) voters.push_back({id, endpoint, endpoint});
+  }
+  return voters;
+}
+
+void SimulatedGroup::reboot_node(int index) {
+  voter_states_.at(index).clear();
+  // If the store and all voters have lost the record, the epoch goes back until an engine names a higher one.
+  const auto has_newest_record = [&](const std::string& state) {
+    return Voter(state, Incarnation{1}, {}).get_record().value_or(Record{}).id == decode_record(*written_value_)->id;
+  };
+  if (written_value_ && !is_store_current() && std::ranges::none_of(voter_states_, has_newest_record))
+    is_record_lost_ = true;
+  start_node(index);
+}
+
+void SimulatedGroup::kill_node(int index) {
+  relays_.at(index).reset();
+  witnesses_.at(index).reset();
+}
+
+std::string SimulatedGroup::load_state(GroupId /*group*/, VoterId voter) {
+  return voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness));
+}
+
+void SimulatedGroup::store_state(GroupId /*group*/, VoterId voter, const std::string& state) {
+  voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness)) = state;
 }
 
 void SimulatedGroup::pause_relay(int index, Duration duration) {
-  get_relay(index).heartbeat_thread.paused_until = get_relay(index).control_thread.paused_until = now_ + duration;
+  for (const auto thread : {&Relay::heartbeat_thread, &Relay::renewal_thread, &Relay::control_thread}) {
+    (get_relay(index).*thread).paused_until = now_ + duration;
+  }
+}
+
+void SimulatedGroup::set_cut(int source, int destination, bool is_cut) {
+  links[source][destination].is_cut = media_links[source][destination].is_cut = is_cut;
 }
 
 void SimulatedGroup::set_isolated(int index, bool is_isolated) {
-  store.is_reachable.at(index) = !is_isolated;
-  for (int peer = 0; peer < kRelayCount; ++peer) {
-    links[index][peer].is_cut = links[peer][index].is_cut = is_isolated;
+  if (index < size.relay_count) store.is_reachable.at(index) = !is_isolated;
+  for (int peer = 0; peer < get_node_count(); ++peer) {
+    set_cut(index, peer, is_isolated);
+    set_cut(peer, index, is_isolated);
   }
+}
+
+void SimulatedGroup::visit_control_links(const std::function<void(Link&)>& visit_link) {
+  for (auto& outgoing_links : links) std::ranges::for_each(outgoing_links, visit_link);
 }
 
 void SimulatedGroup::replace_connection(int source, int destination) {
@@ -67,19 +126,18 @@ void SimulatedGroup::replace_connection(int source, int destination) {
 
 std::string SimulatedGroup::make_unrelated_backup() {
   const Incarnation incarnation{0xbac0};
-  return encode_view({.epoch = Epoch{1000},
-                      .sequence = 2000,
-                      .cause = EpochCause::switchover,
-                      .active = {RelayId{0}, incarnation},
-                      .standbys = {{RelayId{1}, incarnation}, {RelayId{2}, incarnation}},
-                      .origin = incarnation});
+  const VoterSet set{.generation = 9000, .voters = {{VoterId{0}, incarnation}, {VoterId{1}, incarnation}}};
+  return encode_record({.id = {9000, incarnation}, .origin = incarnation, .epoch_limit = Epoch{90000}, .sets = {set}});
 }
 
 void SimulatedGroup::restore_store(std::optional<std::string> backup) {
   store.value = std::move(backup);
   ++restore_count_;
-  trace += fmt::format("{:.3f} ms, store: restored epoch={} sequence={}\n", to_milliseconds(now_.time_since_epoch()),
-                       to_underlying(get_stored_view().epoch), get_stored_view().sequence);
+  add_trace(fmt::format("store: restored generation {}", get_stored_record().id.generation));
+}
+
+void SimulatedGroup::add_trace(std::string_view text) {
+  trace += fmt::format("{:.3f} ms, {}\n", to_milliseconds(now_.time_since_epoch()), text);
 }
 
 void SimulatedGroup::advance_time(Duration duration) {
@@ -108,7 +166,7 @@ bool SimulatedGroup::is_settled() const {
       running.push_back(relay->member);
     }
   }
-  const View view = get_stored_view();
+  const View& view = chosen_view;
   const int active = to_underlying(view.active.relay);
   return std::ranges::is_permutation(running, view.get_members()) && is_serving(active) &&
          get_relay(active).assignment.epoch == view.epoch;
@@ -138,6 +196,11 @@ void SimulatedGroup::run_thread(Relay& relay, Thread Relay::*thread) {
   }
   if (thread == &Relay::heartbeat_thread) {
     poll_coordinator(relay);
+  } else if (thread == &Relay::renewal_thread) {
+    const auto send_request = [&](const Datagram& datagram) { send_datagram(relay.index, datagram, kRenewalPort); };
+    relay.renewal_deadline =
+        relay.renewer.send_requests(get_local_time(relay.index), send_request) - relay.clock_offset;
+    check_leases();
   } else {
     poll_replica(relay);
   }
@@ -145,7 +208,7 @@ void SimulatedGroup::run_thread(Relay& relay, Thread Relay::*thread) {
 
 // Appends an entry, and resumes the threads whose pause has ended.
 void SimulatedGroup::run_millisecond_timer() {
-  for (int index = 0; index < kRelayCount; ++index) {
+  for (int index = 0; index < size.relay_count; ++index) {
     if (!is_running(index)) {
       continue;
     }
@@ -157,6 +220,7 @@ void SimulatedGroup::run_millisecond_timer() {
                                         relay.machine.values.size());
     }
     run_thread(relay, &Relay::control_thread);
+    if (now_ >= relay.renewal_deadline) run_thread(relay, &Relay::renewal_thread);
     if (now_ >= relay.poll_deadline) {
       run_thread(relay, &Relay::heartbeat_thread);
     }
@@ -165,24 +229,19 @@ void SimulatedGroup::run_millisecond_timer() {
 }
 
 void SimulatedGroup::poll_coordinator(Relay& relay) {
-  const Effects effects = relay.coordinator.poll_effects(get_local_time(relay.index));
-  relay.lease_deadline = effects.lease_deadline;
+  Effects effects = relay.coordinator.poll_effects(get_local_time(relay.index));
+  if (effects.voter_state) voter_states_.at(relay.index) = *effects.voter_state;
   relay.lease_epoch = effects.assignment ? effects.assignment->epoch : relay.lease_epoch;
+  relay.renewer.set_lease(relay.lease_epoch, effects.lease_deadline, std::move(effects.renewal_order));
+  if (relay.coordinator.get_view()) record_view(*relay.coordinator.get_view());
   check_leases();
   if (effects.assignment) {
     post_in_order(relay, &Relay::control_thread,
                   [this, &relay, assignment = *effects.assignment] { handle_assignment(relay, assignment); });
   }
-  for (const StoreRequest& request : effects.store_requests) {
-    send_store_request(relay, request);
-  }
-  for (const Datagram& datagram : effects.datagrams) {
-    send_datagram(relay.index, datagram);
-  }
-  for (const Notice& notice : effects.notices) {
-    trace +=
-        fmt::format("{:.3f} ms, relay {}: {}\n", to_milliseconds(now_.time_since_epoch()), relay.index, notice.text);
-  }
+  if (effects.store_request) send_store_request(relay, *effects.store_request);
+  for (const Datagram& datagram : effects.datagrams) send_datagram(relay.index, datagram, kHeartbeatPort);
+  for (const Notice& notice : effects.notices) add_trace(fmt::format("relay {}: {}", relay.index, notice.text));
   const TimePoint deadline = effects.next_deadline - relay.clock_offset;
   check_invariant(deadline > now_, "next_deadline is in the future");
   if (std::exchange(relay.poll_deadline, deadline) != deadline) {
@@ -194,21 +253,42 @@ void SimulatedGroup::poll_coordinator(Relay& relay) {
   }
 }
 
-void SimulatedGroup::send_datagram(int source, const Datagram& datagram) {
-  const int destination = to_underlying(datagram.destination);
-  Link& link = links[source][destination];
+void SimulatedGroup::send_datagram(int source, const Datagram& datagram, std::uint16_t source_port) {
+  const Route route{datagram.destination.network, {static_cast<Ipv4Address>(source), source_port}};
+  const int destination = static_cast<int>(datagram.destination.endpoint.address);
+  Link& link = (route.network == Network::control ? links : media_links)[source][destination];
   link.last_datagram = datagram.payload;
-  if (link.is_cut || !is_running(destination) || draw_event(link.loss)) {
-    return;
-  }
-  Relay& relay = get_relay(destination);
+  if (link.is_cut || draw_event(link.loss)) return;
   do {
-    post_task(relay, &Relay::heartbeat_thread, link.delay + draw_duration(link.jitter), [this, &relay, datagram] {
-      const Result<> result =
-          relay.coordinator.handle_datagram(to_bytes(datagram.payload), get_local_time(relay.index));
-      check_property(result.has_value(), "a heartbeat is refused");
-    });
+    schedule_task(link.delay + draw_duration(link.jitter),
+                  [=, this] { receive_datagram(destination, route, datagram); });
   } while (draw_event(link.duplication));
+}
+
+void SimulatedGroup::replay_datagram(int source, int destination, const std::string& payload) {
+  send_datagram(source, {{Network::control, {static_cast<Ipv4Address>(destination), kHeartbeatPort}}, payload},
+                kHeartbeatPort);
+}
+
+void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& datagram) {
+  if (std::optional<Witness>& witness = witnesses_.at(index)) {
+    const Result<std::string> reply = witness->handle_datagram(to_bytes(datagram.payload), now_ + index * 1h);
+    check_property(reply.has_value(), "a witness refuses a heartbeat");
+    if (reply) send_datagram(index, {source, *reply}, kHeartbeatPort);
+  }
+  if (!is_running(index)) return;
+  Relay& relay = get_relay(index);
+  if (datagram.destination.endpoint.port == kRenewalPort) {
+    relay.renewal_thread.inbox.emplace_back(
+        [&relay, datagram] { relay.renewer.handle_datagram(to_bytes(datagram.payload)); });
+    return run_thread(relay, &Relay::renewal_thread);
+  }
+  relay.heartbeat_thread.inbox.emplace_back([this, &relay, source, datagram] {
+    const Result<> result =
+        relay.coordinator.handle_datagram(to_bytes(datagram.payload), source, get_local_time(relay.index));
+    check_property(result.has_value(), "a relay refuses a heartbeat");
+  });
+  run_thread(relay, &Relay::heartbeat_thread);
 }
 
 void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& request) {
@@ -222,7 +302,6 @@ void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& reques
       });
     }
   };
-  store.requested_swap_count += request.type == StoreRequest::Type::compare_and_swap ? 1 : 0;
   const bool is_unknown = draw_event(store.unknown_probability);
   if (is_unknown) {
     send_result(100us, {.id = request.id});
@@ -243,43 +322,40 @@ StoreResult SimulatedGroup::execute_store_request(const StoreRequest& request) {
     if (store.value != request.expected_value) {
       return {request.id, StoreResult::Outcome::conflict, store.value};
     }
-    const Epoch previous_epoch = get_stored_view().epoch;
-    store.value = request.new_value;
-    const View view = get_stored_view();
-    const bool is_repair = !written_values_.insert(request.new_value).second;
-    if (!is_repair && view.epoch > previous_epoch && starts_empty(view.cause)) {
-      handle_empty_start(view);
-    }
-    highest_stored_epoch_ = std::max(highest_stored_epoch_, view.epoch);
-    written_view_ = view;
-    check_leases();
-    check_member_logs();
+    if (store.refuses_writes) return {.id = request.id};
+    store.value = written_value_ = request.new_value;
   }
   return {request.id, StoreResult::Outcome::success, store.value};
 }
 
-void SimulatedGroup::handle_empty_start(const View& view) {
-  for (const auto& relay : relays_) {
-    check_property(view.cause == EpochCause::operator_recovery || !relay ||
-                       std::ranges::count(written_view_.get_members(), relay->member) == 0,
-                   "the table is declared lost while a member runs");
+void SimulatedGroup::record_view(const View& view) {
+  if (view.sequence == 1 && view != chosen_view && std::exchange(is_record_lost_, false)) chosen_view = {};
+  if (view.epoch == chosen_view.epoch) {
+    check_property(view.active == chosen_view.active, "an epoch has two actives");
+    check_property(view.sequence != chosen_view.sequence || view == chosen_view, "two views have one sequence");
   }
-  // If the store and all relays have lost their state, the epoch restarts until an engine names a higher one.
-  highest_stored_epoch_ = empty_start_epoch_ = view.epoch;
-  acknowledged.clear();
-  acknowledged_epoch_ = {};
-  acknowledged_index_ = 0;
+  if (std::pair(view.epoch, view.sequence) <= std::pair(chosen_view.epoch, chosen_view.sequence)) return;
+  if (view.epoch > chosen_view.epoch && needs_merge(view.cause)) {
+    merge_epoch_ = view.epoch;
+    acknowledged.clear();
+    acknowledged_epoch_ = {};
+    acknowledged_index_ = 0;
+  }
+  chosen_view = view;
+  check_member_logs();
 }
 
 void SimulatedGroup::handle_assignment(Relay& relay, const Assignment& assignment) {
   const Assignment previous = std::exchange(relay.assignment, assignment);
+  // Stands for the merge, which also ends a restore.
+  if (assignment.needs_merge && assignment.epoch != previous.epoch) relay.machine.is_restoring = false;
   relay.replica.handle_assignment(assignment, get_local_time(relay.index));
   relay.replica.confirm_switchover();
   if (assignment.epoch == previous.epoch && assignment.role == previous.role) {
     return;
   }
   relay.unacknowledged.clear();
-  if (assignment.role != Role::active || assignment.epoch < std::max(acknowledged_epoch_, empty_start_epoch_)) {
+  if (assignment.role != Role::active || assignment.epoch < std::max(acknowledged_epoch_, merge_epoch_)) {
     return;
   }
   check_property(std::ranges::mismatch(acknowledged, relay.machine.values).in1 == acknowledged.end(),
@@ -328,7 +404,7 @@ void SimulatedGroup::deliver_message(int destination, const std::string& message
 void SimulatedGroup::acknowledge_entries(Relay& relay) {
   for (auto& entries = relay.unacknowledged;
        !entries.empty() && entries.front().first <= relay.replica.get_commit_index(); entries.pop_front()) {
-    if (relay.assignment.epoch < empty_start_epoch_) {
+    if (relay.assignment.epoch < merge_epoch_) {
       continue;
     }
     // Values are unique, so two lists that agree at one index agree before it, or a later takeover shows otherwise.
@@ -351,19 +427,19 @@ void SimulatedGroup::acknowledge_entries(Relay& relay) {
 }
 
 void SimulatedGroup::check_leases() {
-  for (int index = 0; index < kRelayCount; ++index) {
+  for (int index = 0; index < size.relay_count; ++index) {
     if (has_lease(index)) {
-      check_property(get_relay(index).lease_epoch >= highest_stored_epoch_, "a previous active holds a lease");
+      check_property(get_relay(index).lease_epoch >= chosen_view.epoch, "a previous active holds a lease");
     }
   }
 }
 
 void SimulatedGroup::check_member_logs() {
   for (const auto& relay : relays_) {
-    if (relay && (written_view_.active == relay->member || written_view_.has_standby(relay->member))) {
+    if (relay && (chosen_view.active == relay->member || chosen_view.has_standby(relay->member))) {
       check_property(relay->replica.get_last_index() >= acknowledged_index_ &&
                          (acknowledged.empty() || !relay->machine.is_restoring),
-                     "a member of the stored view lacks an acknowledged entry");
+                     "a member of the chosen view lacks an acknowledged entry");
     }
   }
 }

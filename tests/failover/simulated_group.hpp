@@ -6,19 +6,25 @@
 #include <map>
 #include <memory>
 #include <random>
-#include <set>
 
 #include "failover/coordinator.hpp"
+#include "failover/witness.hpp"
 #include "replication/replica.hpp"
 #include "tests/replication/list_machine.hpp"
 
 namespace pomona::failover {
 
-// Three relays (coordinator and replica), their network and the view store, in virtual time. The active appends an
-// entry every millisecond. A broken safety property is recorded in `violation`.
-class SimulatedGroup {
+struct GroupSize {
+  int relay_count = 3;
+  int witness_count = 2;
+};
+
+// Relays (coordinator, lease renewer and replica), witnesses, their two networks and the store, in virtual time. The
+// active appends an entry every millisecond. A broken safety property is recorded in `violation`. Nodes are numbered
+// with the relays first.
+class SimulatedGroup : private Witness::Storage {
  public:
-  static constexpr int kRelayCount = 3;
+  static constexpr int kMaxNodeCount = 6;
   using Task = std::function<void()>;
 
   struct Thread {
@@ -36,10 +42,13 @@ class SimulatedGroup {
     Duration clock_offset{};
     replication::ListMachine machine;
     Coordinator coordinator;
+    LeaseRenewer renewer;
     replication::Replica replica;
     Thread heartbeat_thread;
+    Thread renewal_thread;
     Thread control_thread;
     TimePoint poll_deadline;
+    TimePoint renewal_deadline;
     TimePoint lease_deadline = TimePoint::min();
     Epoch lease_epoch{};
     // The last one that the control thread has handled.
@@ -63,54 +72,72 @@ class SimulatedGroup {
 
   struct Store {
     std::optional<std::string> value;
-    std::array<bool, kRelayCount> is_reachable{true, true, true};
+    // By relay.
+    std::array<bool, 3> is_reachable{true, true, true};
+    // As etcd does under a NOSPACE alarm.
+    bool refuses_writes = false;
     // Each way.
     Duration max_delay = 1ms;
     // Of an error at once, while the request still takes effect later.
     double unknown_probability = 0;
-    std::uint64_t requested_swap_count = 0;
   };
 
-  explicit SimulatedGroup(std::uint64_t seed, const Timers& timers = {});
+  explicit SimulatedGroup(std::uint64_t seed, GroupSize group_size = {}, const Timers& timers = {});
 
-  void start_relay(int index);
-  void kill_relay(int index) { relays_.at(index).reset(); }
+  // Starts a new process, which keeps the node's vote.
+  void start_node(int index);
+  void reboot_node(int index);
+  void kill_node(int index);
   void pause_relay(int index, Duration duration);
+  // These two apply to both networks.
+  void set_cut(int source, int destination, bool is_cut);
   void set_isolated(int index, bool is_isolated);
+  void visit_control_links(const std::function<void(Link&)>& visit_link);
+  void replay_datagram(int source, int destination, const std::string& payload);
   // Loses a suffix of the messages in flight; the rest arrives interleaved with those of the new connection.
   void replace_connection(int source, int destination);
   // A restore restarts the store, so the requests in flight are lost.
   void restore_store(std::optional<std::string> backup);
   void schedule_task(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
+  void add_trace(std::string_view text);
   void advance_time(Duration duration);
   // Returns the time that passed, or Duration::max() if `condition` does not hold within 5 s.
   Duration wait_until(const std::function<bool()>& condition);
 
   TimePoint get_time() const { return now_; }
   TimePoint get_local_time(int index) const { return now_ + get_relay(index).clock_offset; }
+  int get_node_count() const { return size.relay_count + size.witness_count; }
+  // Returns Config::voters.
+  std::vector<VoterAddress> list_voters(int relay_index) const;
+  // False for a witness.
   bool is_running(int index) const { return relays_.at(index) != nullptr; }
   Relay& get_relay(int index) const { return *relays_.at(index); }
-  View get_stored_view() const { return decode_view(store.value.value_or("")).value_or(View{}); }
-  // The view of an earlier installation, with a higher epoch than any schedule reaches.
+  Record get_stored_record() const { return decode_record(store.value.value_or("")).value_or(Record{}); }
+  // The record of an earlier installation, with a higher generation than any schedule reaches.
   static std::string make_unrelated_backup();
-  bool is_store_current() const { return get_stored_view() == written_view_; }
-  int get_active_index() const { return to_underlying(get_stored_view().active.relay); }
+  bool is_store_current() const { return store.value == written_value_; }
+  int get_active_index() const { return to_underlying(chosen_view.active.relay); }
   bool has_lease(int index) const {
     return is_running(index) && get_local_time(index) < get_relay(index).lease_deadline;
   }
   bool is_serving(int index) const { return has_lease(index) && get_relay(index).replica.is_established(); }
-  // The stored view's active serves, and the view lists exactly the running relays.
+  // The chosen view's active serves, and the view lists exactly the running relays.
   bool is_settled() const;
 
   int draw_index(int count) { return static_cast<int>(random_() % count); }
   bool draw_event(double probability) { return draw_index(1'000'000) < probability * 1e6; }
   Duration draw_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 
-  std::array<std::array<Link, kRelayCount>, kRelayCount> links;
+  const GroupSize size;
+  // The control network, which also carries the log.
+  std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> links;
+  std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> media_links;
   Store store;
   Duration max_thread_delay = 50us;
   bool is_appending = true;
-  // Since the last empty start.
+  // The newest that any relay has learned.
+  View chosen_view;
+  // Since the last epoch that needed a merge, which this simulation has no engines for.
   std::vector<std::string> acknowledged;
   std::string violation;
   // The notices of all relays.
@@ -122,10 +149,13 @@ class SimulatedGroup {
   void run_thread(Relay& relay, Thread Relay::*thread);
   void run_millisecond_timer();
   void poll_coordinator(Relay& relay);
-  void send_datagram(int source, const Datagram& datagram);
+  void send_datagram(int source, const Datagram& datagram, std::uint16_t source_port);
+  void receive_datagram(int index, Route source, const Datagram& datagram);
+  std::string load_state(GroupId group, VoterId voter) override;
+  void store_state(GroupId group, VoterId voter, const std::string& state) override;
   void send_store_request(Relay& relay, const StoreRequest& request);
   StoreResult execute_store_request(const StoreRequest& request);
-  void handle_empty_start(const View& view);
+  void record_view(const View& view);
   void handle_assignment(Relay& relay, const Assignment& assignment);
   void poll_replica(Relay& relay);
   void deliver_stream_message(int source, int destination);
@@ -139,14 +169,16 @@ class SimulatedGroup {
   std::mt19937_64 random_;
   TimePoint now_;
   std::multimap<TimePoint, Task> tasks_;
-  std::array<std::unique_ptr<Relay>, kRelayCount> relays_;
+  // All three are indexed by node.
+  std::array<std::unique_ptr<Relay>, kMaxNodeCount> relays_;
+  std::array<std::optional<Witness>, kMaxNodeCount> witnesses_;
+  std::array<std::string, kMaxNodeCount> voter_states_;
   std::uint64_t entry_count_ = 0;
   std::uint64_t restore_count_ = 0;
-  std::set<std::string> written_values_;
-  // The last view that a relay wrote, even if the store has lost it.
-  View written_view_;
-  Epoch highest_stored_epoch_{};
-  Epoch empty_start_epoch_{};
+  // The last value that a relay wrote, even if the store has lost it.
+  std::optional<std::string> written_value_;
+  bool is_record_lost_ = false;
+  Epoch merge_epoch_{};
   Epoch acknowledged_epoch_{};
   replication::LogIndex acknowledged_index_ = 0;
 };

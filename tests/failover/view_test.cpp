@@ -11,22 +11,15 @@ constexpr const char* kVersion1Text =
     R"({"version":1,"epoch":3,"sequence":9,"cause":"switchover","active":{"relay":1,"incarnation":"00000000000000ab"},)"
     R"("standbys":[{"relay":0,"incarnation":"ffffffffffffffff"}]})";
 
-TEST(View, EncodesFormatVersion1) {
+TEST(View, DecodesFormatVersion1) {
   const View view{
       Epoch{3}, 9, EpochCause::switchover, {RelayId{1}, Incarnation{0xab}}, {{RelayId{0}, Incarnation{~0ULL}}}};
-  EXPECT_EQ(encode_view(view), kVersion1Text);
-  EXPECT_EQ(decode_view(kVersion1Text), view);
-}
-
-TEST(View, KeepsItsOrigin) {
-  View view = *decode_view(kVersion1Text);
-  view.origin = Incarnation{0xcd};
-  EXPECT_THAT(encode_view(view), testing::EndsWith(R"("origin":"00000000000000cd"})"));
-  EXPECT_EQ(decode_view(encode_view(view)), view);
+  EXPECT_EQ(decode_version_1_view(kVersion1Text), view);
 }
 
 TEST(View, AcceptsAdditionsOfALaterRelease) {
-  const auto view = decode_view(absl::StrReplaceAll(kVersion1Text, {{R"("switchover")", "\"new\",\n \"added\": [1]"}}));
+  const auto view =
+      decode_version_1_view(absl::StrReplaceAll(kVersion1Text, {{R"("switchover")", "\"new\",\n \"added\": [1]"}}));
   ASSERT_TRUE(view);
   EXPECT_EQ(view->cause, EpochCause::unknown);
 }
@@ -39,11 +32,10 @@ TEST(View, ErrorNamesTheFieldAndValue) {
            {"00ab", "00xy", R"(active: incarnation is "00000000000000xy")"},
            {R"("relay":0)", R"("relay":-1)", "standbys: relay is -1"},
            {R"("relay":0)", R"("relay":1)", "relay 1 is in the view twice"},
-           {"]}", R"(],"origin":5})", "origin is 5"},
            {"]}", "", "not JSON"},
            {"switchover", std::string(1000, 'x'), "the limit is 768"},
        }) {
-    const auto view = decode_view(absl::StrReplaceAll(kVersion1Text, {{original, replacement}}));
+    const auto view = decode_version_1_view(absl::StrReplaceAll(kVersion1Text, {{original, replacement}}));
     ASSERT_FALSE(view) << expected;
     EXPECT_THAT(view.error(), testing::HasSubstr(expected));
   }

@@ -46,6 +46,22 @@ TEST_F(FaultTest, IsolationCutsBothDirectionsOfMediaAndControl) {
   EXPECT_THAT(rules.proxy_rules, ElementsAre(FieldsAre("relay-3", "", _, _), FieldsAre("", "relay-3", _, _)));
 }
 
+TEST_F(FaultTest, FaultOnOneNetworkLeavesTheOther) {
+  for (const FaultNetwork network : {FaultNetwork::control, FaultNetwork::media}) {
+    const NetworkRules rules =
+        make_network_rules(plan, {{{.action = FaultAction::isolate, .network = network}, {&relay}}});
+    EXPECT_EQ(rules.link_rules[1].empty(), network == FaultNetwork::control);
+    EXPECT_EQ(rules.proxy_rules.empty(), network == FaultNetwork::media);
+  }
+}
+
+TEST_F(FaultTest, ControlNetworkOutageCutsEveryNodesControlLinks) {
+  const NetworkRules rules =
+      make_network_rules(plan, {{{.action = FaultAction::isolate, .target = {TargetType::control_network}}, {&relay}}});
+  EXPECT_THAT(rules.link_rules, testing::Each(ElementsAre()));
+  EXPECT_EQ(rules.proxy_rules.size(), plan.list_nodes().size());
+}
+
 TEST_F(FaultTest, OneWayCutToTheSegmentLeavesReceptionAndControl) {
   const NetworkRules rules = make_network_rules(
       plan, {{{.action = FaultAction::cut_link, .direction = LinkDirection::to_peer}, {&relay}, {&segment}}});
@@ -66,6 +82,11 @@ TEST_F(FaultTest, FailoverIsPlannedOnlyForTheTargetDuringItsFault) {
   EXPECT_EQ(
       count_unplanned({{kNow - 1s, 1, relay.name}, {kNow + 5s, 1, relay.name}, {kNow + 80ms, 1, "relay-4"}}, faults),
       3U);
+}
+
+TEST_F(FaultTest, ControlNetworkOutageExplainsNoTakeover) {
+  const AppliedFault outage{{.action = FaultAction::isolate, .target = {TargetType::control_network}}, {&relay}};
+  EXPECT_EQ(count_unplanned({{kNow, 1, relay.name}}, {outage}), 1U);
 }
 
 TEST_F(FaultTest, SwitchoverToAStandbyExplainsOnlyTheTakeoverOfItsGroup) {

@@ -37,7 +37,7 @@ TEST(Planner, FleetAddressesAreDistinctAndInsideTheMediaNetwork) {
 }
 
 TEST(Planner, FleetHasOneNodePerMachineGivenEnoughMachines) {
-  const ClusterPlan plan = make_fleet_plan(211);
+  const ClusterPlan plan = make_fleet_plan(227);
   std::set<std::uint32_t> hosts;
   for (const NodePlan* node : plan.list_nodes()) EXPECT_TRUE(hosts.insert(node->host_index).second) << node->name;
 }
@@ -46,6 +46,15 @@ TEST(Planner, OnlyEnginesShareMachinesWhenAFewAreMissing) {
   const ClusterPlan plan = make_fleet_plan(100);
   for (const EnginePlan& engine : plan.engines)
     EXPECT_GT(engine.host_index, plan.groups.back().relays.back().host_index);
+}
+
+TEST(Planner, ColocatesARelayAnArbiterAndAnEngine) {
+  const ClusterPlan plan = make_test_plan("[cluster]\ncolocate = true\nengines = 4\nborder_controllers = 1", 9);
+  std::map<std::uint32_t, std::string> names;
+  for (const NodePlan* node : plan.list_nodes()) names[node->host_index] += node->name + " ";
+  EXPECT_EQ(names.size(), 8U);
+  EXPECT_EQ(names[4], "arbiter-1 relay-1 engine-1 ");
+  EXPECT_EQ(names[6], "witness-0 ");
 }
 
 TEST(Planner, EveryGroupHasABorderWhenControllersAreFewer) {

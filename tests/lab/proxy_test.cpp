@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <boost/asio/ip/udp.hpp>
+
 #include "lab/channel/channel.hpp"
 #include "lab/proxy/fault_proxy.hpp"
 #include "lab/proxy/stream_queue.hpp"
+#include "net/asio_address.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -16,6 +19,29 @@ TEST(StreamQueue, LostSegmentArrivesWithTheNextOneOrAfterTheTimeout) {
   queue.push_segment("second", {.delay = 1ms}, now + 5ms);
   EXPECT_EQ(queue.get_next_arrival_time(), now + 8ms);
   EXPECT_EQ(queue.pop_segment(), "first");
+}
+
+TEST(FaultProxy, ReturnsEachUdpReplyToItsOwnSender) {
+  using boost::asio::ip::udp;
+  const Ipv4Address address = Ipv4Address{0x7F800000} + ::getpid();
+  FaultProxy proxy;
+  proxy.add_link({"client", "server", {address, 8401}, {address, 8400}, /*is_udp=*/true});
+  proxy.start_thread();
+  boost::asio::io_context context;
+  udp::socket server(context, net::to_asio_endpoint<udp>({address, 8400}));
+  std::array clients{udp::socket(context, udp::v4()), udp::socket(context, udp::v4())};
+  std::array<udp::endpoint, 2> senders;
+  std::string text = "?";
+  for (const int index : {0, 1}) {
+    clients.at(index).send_to(boost::asio::buffer(text), net::to_asio_endpoint<udp>({address, 8401}));
+    server.receive_from(boost::asio::buffer(text), senders.at(index));
+  }
+  ASSERT_NE(senders[0], senders[1]);
+  for (const int index : {0, 1}) {
+    server.send_to(boost::asio::buffer(std::to_string(index)), senders.at(index));
+    clients.at(index).receive(boost::asio::buffer(text));
+    EXPECT_EQ(text, std::to_string(index));
+  }
 }
 
 // A command client and server, with the proxy between them.

@@ -32,7 +32,8 @@ TEST(ScenarioReader, AcceptsByteOrderMarkCarriageReturnsAndIntegersForFloats) {
 TEST(ScenarioReader, DefaultDeadlineDependsOnTheTarget) {
   const std::map<std::string, double> expected_deadlines = {
       {"active", 500}, {"segment", 500}, {"border_controller:3", 500}, {"engine:19", 300}, {"engine:random", 300},
-      {"standby", 0},  {"spare", 0},     {"arbiter:leader", 0},        {"arbiter:2", 0},   {"relay:2", 500}};
+      {"standby", 0},  {"spare", 0},     {"arbiter:leader", 0},        {"arbiter:2", 0},   {"relay:2", 500},
+      {"witness:1", 0}};
   for (const auto& [target, deadline] : expected_deadlines) {
     const Fault fault = parse_scenario(fmt::format("[[faults]]\ntarget = '{}'", target), "").value().faults.at(0);
     EXPECT_EQ(fault.max_recovery_ms, deadline) << target;
@@ -57,6 +58,13 @@ TEST(ScenarioReader, ErrorsNameTheKeyAndTheValue) {
       {"[[faults]]\ntarget = 'relay:3'", "target", "cluster.relays is 3"},
       {"[[faults]]\ntarget = 'arbiter:3'", "target", "cluster.arbiters is 3"},
       {"[[faults]]\ngroup = 1", "group", "1"},
+      {"[[faults]]\ntarget = 'witness:2'", "target", "cluster.witnesses is 2"},
+      {"[[faults]]\nreboot = true", "reboot", "kill"},
+      {"[[faults]]\nat_s = 29\njitter_s = 2", "jitter_s", "2"},
+      {"[[faults]]\nnetwork = 'control'", "network", "kill"},
+      {"[[faults]]\naction = 'impair'\nnetwork = 'wifi'", "network", "wifi"},
+      {"[[faults]]\naction = 'impair'\ntarget = 'segment'\nnetwork = 'control'", "network", "segment"},
+      {"[[faults]]\ntarget = 'control_network'", "target", "kill"},
       {"[[faults]]\naction = 'cut_link'\ntarget = 'standby'", "peer", "standby"},
       {"[cluster]\nrelays = 2\n[[faults]]\ntarget = 'spare'", "target", "spare"},
       {"[expect]\nrefusal_windows_s = [[2, 1]]", "refusal_windows_s", "[2, 1]"},
@@ -68,8 +76,22 @@ TEST(ScenarioReader, ErrorsNameTheKeyAndTheValue) {
   }
 }
 
+TEST(ScenarioReader, SeedSelectsTheJitterAndKeepsFaultsSimultaneous) {
+  std::set<double> times;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Scenario scenario = parse_scenario("faults = [{at_s = 1, jitter_s = 2}, {at_s = 1, jitter_s = 2}]", "").value();
+    scenario.seed = seed;
+    draw_fault_times(scenario);
+    EXPECT_EQ(scenario.faults[0].at_s, scenario.faults[1].at_s);
+    EXPECT_NEAR(scenario.faults[0].at_s, 2, 1);
+    times.insert(scenario.faults[0].at_s);
+  }
+  EXPECT_EQ(times.size(), 20U);
+}
+
 TEST(ScenarioReader, EveryScenarioInTheRepositoryHasAPlan) {
-  for (const auto& entry : std::filesystem::directory_iterator("scenarios")) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator("scenarios")) {
+    if (entry.is_directory()) continue;
     EXPECT_NO_THROW(make_test_plan(config::load_file(entry.path()).value())) << entry.path();
   }
 }
@@ -81,8 +103,8 @@ TEST(ScenarioGenerator, ScenariosAreValidRepeatableAndCoverEveryTarget) {
     ASSERT_EQ(text, generate_scenario({.seed = seed}));
     for (const Fault& fault : make_test_plan(text).scenario.faults) targets.insert(fault.target.type);
   }
-  // The generator names relays and arbiters by role, because deadlines and refusal windows depend on it.
-  for (const TargetType type : {TargetType::relay, TargetType::arbiter}) EXPECT_TRUE(targets.insert(type).second);
+  // The generator names arbiters only by role.
+  EXPECT_TRUE(targets.insert(TargetType::arbiter).second);
   EXPECT_EQ(targets.size(), kTargetNames.size());
 }
 

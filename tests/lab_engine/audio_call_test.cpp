@@ -21,6 +21,13 @@ constexpr Ssrc kRemoteSsrc{77};
 
 struct CapturedOutput final : engine::MediaOutput {
   std::vector<std::pair<packet::TunnelHeader, Buffer>> packets;
+  std::vector<engine::SessionResult> results;
+  std::vector<std::string> failure_reasons;
+
+  void report_result(engine::SessionResult result) override {
+    if (result.error) failure_reasons.push_back(*result.error);
+    results.push_back(std::move(result));
+  }
 
   std::uint8_t* allocate_packet(const packet::TunnelHeader& header, std::size_t size) override {
     return packets.emplace_back(header, size).second.data();
@@ -81,26 +88,56 @@ class AudioCallTest : public testing::Test {
   TemporaryDirectory directory;
   audio::DiskThread disk_thread;
   audio::PromptLibrary prompts{directory.get_path(), disk_thread};
-  std::vector<std::string> failure_reasons;
-  lab::AudioResources resources{disk_thread, prompts, directory.get_path(),
-                                [this](const engine::SessionAddress& /*address*/, const std::string& reason) {
-                                  failure_reasons.push_back(reason);
-                                }};
+  lab::AudioResources resources{disk_thread, prompts, directory.get_path()};
   std::optional<lab::AudioCall> call;
   CapturedOutput output;
 };
 
-TEST_F(AudioCallTest, EchoesUnderItsOwnSourceAndShowsLoss) {
+TEST_F(AudioCallTest, EchoesUnderItsOwnSourceAndShowsLossAndReordering) {
   start_call(make_call({make_leg("opus")}));
   for (const int sequence_number : {1, 1, 4, 3}) send_rtp(111, sequence_number, Buffer{1, 2, 3});
   send_rtp(111, 5, Buffer{1}, Ssrc{78});
   const auto stream = output.list_rtp(0);
-  ASSERT_THAT(stream, SizeIs(3));
+  ASSERT_THAT(stream, SizeIs(5));
   EXPECT_THAT(stream[0].payload, testing::ElementsAre(1, 2, 3));
   EXPECT_NE(stream[0].header.ssrc, kRemoteSsrc);
-  EXPECT_EQ(static_cast<std::uint16_t>(stream[1].header.sequence_number - stream[0].header.sequence_number), 3);
-  EXPECT_EQ(stream[1].header.timestamp - stream[0].header.timestamp, 480U);
-  EXPECT_NE(stream[2].header.ssrc, stream[1].header.ssrc);
+  for (const auto& [index, step] : {std::pair(1, 0U), {2, 3}, {3, 2}}) {
+    EXPECT_EQ(static_cast<std::uint16_t>(stream[index].header.sequence_number - stream[0].header.sequence_number),
+              step);
+    EXPECT_EQ(stream[index].header.timestamp - stream[0].header.timestamp, 160 * step);
+  }
+  EXPECT_NE(stream[4].header.ssrc, stream[0].header.ssrc);
+}
+
+TEST_F(AudioCallTest, KeepsTwoAlternatingSourcesApart) {
+  start_call(make_call({make_leg("opus")}));
+  for (const int index : {0, 1}) {
+    send_rtp(111, 10 + index, Buffer{1});
+    send_rtp(101, 500 + index, Buffer{5, 10, 0, 160}, Ssrc{78});
+  }
+  const auto stream = output.list_rtp(0);
+  ASSERT_THAT(stream, SizeIs(4));
+  for (const int index : {0, 1}) {
+    EXPECT_EQ(stream[index + 2].header.ssrc, stream[index].header.ssrc);
+    EXPECT_EQ(stream[index + 2].header.sequence_number, stream[index].header.sequence_number + 1);
+  }
+}
+
+TEST_F(AudioCallTest, ReadsAndWritesEachDirectionWithItsOwnPayloadTypes) {
+  proto::Leg leg = make_leg("opus", 20, 96);
+  *leg.add_sent_codecs() = leg.codec();
+  leg.mutable_sent_codecs(0)->set_payload_type(96);
+  proto::Codec& events = *leg.add_sent_codecs();
+  events.set_name(std::string(kTelephoneEventName));
+  events.set_payload_type(101);
+  events.set_clock_rate(8000);
+  start_call(make_call({leg}));
+  send_rtp(96, 1, Buffer{1, 2, 3, 4});
+  send_rtp(101, 2, Buffer{5, 10, 0, 40});
+  const auto stream = output.list_rtp(0);
+  EXPECT_EQ(stream.at(0).header.payload_type, 111);
+  EXPECT_EQ(stream.at(1).header.payload_type, 96);
+  EXPECT_THAT(stream.at(1).payload, testing::ElementsAre(5, 10, 0, 240));
 }
 
 TEST_F(AudioCallTest, BridgesEveryPairOfCodecsToAnotherPtime) {
@@ -124,14 +161,58 @@ TEST_F(AudioCallTest, TranslatesTheDtmfPayloadType) {
   EXPECT_EQ(output.list_rtp(1).at(0).header.payload_type, 97);
 }
 
-TEST_F(AudioCallTest, ReportsAudioThatItCannotTranscodeEverySecond) {
+TEST_F(AudioCallTest, AcceptsACallOnce) {
+  start_call(make_call({make_leg("opus"), make_leg("opus")}));
+  run_ticks(1500ms);
+  ASSERT_THAT(output.results, SizeIs(1));
+  EXPECT_EQ(output.results[0].error, std::nullopt);
+}
+
+TEST_F(AudioCallTest, RefusesCodecsThatItCannotTranscodeBeforeAnyPacketAndEverySecond) {
   start_call(make_call({make_leg("PCMU"), make_leg("opus")}));
   send_tone("PCMU");
-  EXPECT_THAT(failure_reasons, SizeIs(1));
-  send_tone("PCMU", 30);
-  EXPECT_THAT(failure_reasons, SizeIs(2));
-  EXPECT_THAT(failure_reasons, Each("the reference engine cannot transcode PCMU to opus"));
   EXPECT_THAT(output.packets, IsEmpty());
+  start_call(make_call({make_leg("PCMU"), make_leg("opus")}));
+  run_ticks(600ms);
+  EXPECT_THAT(output.failure_reasons, SizeIs(1));
+  run_ticks(600ms);
+  EXPECT_THAT(output.failure_reasons, SizeIs(2));
+  EXPECT_THAT(output.failure_reasons, Each("the reference engine cannot transcode PCMU to opus"));
+}
+
+TEST_F(AudioCallTest, RefusesToRecordACodecThatItCannotDecode) {
+  proto::Call description = make_call({make_leg("opus")});
+  description.mutable_service()->set_record(true);
+  start_call(description);
+  run_ticks(1ms);
+  EXPECT_THAT(output.failure_reasons, testing::ElementsAre("service.record: the reference engine cannot decode opus"));
+  EXPECT_TRUE(is_empty(directory.get_path()));
+}
+
+TEST_F(AudioCallTest, RefusesToRecordUntilTheDiskHasSpace) {
+  // The proc file system reports no free space.
+  resources.recording_directory = "/proc";
+  proto::Call description = make_call();
+  description.mutable_service()->set_record(true);
+  start_call(description);
+  run_ticks(1ms);
+  EXPECT_THAT(output.failure_reasons, testing::ElementsAre(testing::HasSubstr("the recording disk is full")));
+  EXPECT_THAT(output.results.back().recording_paths, IsEmpty());
+
+  resources.recording_directory = directory.get_path();
+  run_ticks(1100ms);
+  send_tone("PCMU");
+  wait_for_disk();
+  run_ticks(1ms);
+  EXPECT_EQ(output.results.back().error, std::nullopt);
+  ASSERT_THAT(output.results.back().recording_paths, SizeIs(1));
+  EXPECT_THAT(read_audio_file(output.results.back().recording_paths[0]), SizeIs(testing::Ge(4800)));
+}
+
+TEST_F(AudioCallTest, RefusesAPromptThatCannotBeLoaded) {
+  start_call(make_prompt_call("absent.wav"));
+  run_ticks(1ms);
+  EXPECT_THAT(output.failure_reasons, testing::ElementsAre(testing::HasSubstr("cannot load \"absent.wav\"")));
 }
 
 TEST_F(AudioCallTest, ReportsAPromptThatItCannotEncodeEverySecond) {
@@ -139,8 +220,8 @@ TEST_F(AudioCallTest, ReportsAPromptThatItCannotEncodeEverySecond) {
   *description.mutable_legs(0) = make_leg("G729");
   start_call(description);
   run_ticks(1500ms);
-  EXPECT_THAT(failure_reasons, SizeIs(2));
-  EXPECT_THAT(failure_reasons, Each("the reference engine cannot transcode L16 to G729"));
+  EXPECT_THAT(output.failure_reasons, SizeIs(2));
+  EXPECT_THAT(output.failure_reasons, Each("the reference engine cannot transcode L16 to G729"));
 }
 
 TEST_F(AudioCallTest, DropsComfortNoiseThatOnlyOneLegNegotiatedWithoutAFailure) {
@@ -152,7 +233,8 @@ TEST_F(AudioCallTest, DropsComfortNoiseThatOnlyOneLegNegotiatedWithoutAFailure) 
   start_call(make_call({source, make_leg("PCMA")}));
   send_rtp(13, 1, Buffer{60});
   EXPECT_THAT(output.packets, IsEmpty());
-  EXPECT_THAT(failure_reasons, IsEmpty());
+  run_ticks(1ms);
+  EXPECT_THAT(output.failure_reasons, IsEmpty());
 }
 
 TEST_F(AudioCallTest, StrayPacketOfAnotherCodecIsNoFailureWhileAudioIsForwarded) {
@@ -161,12 +243,17 @@ TEST_F(AudioCallTest, StrayPacketOfAnotherCodecIsNoFailureWhileAudioIsForwarded)
   start_call(make_call({source, make_leg("PCMU")}));
   send_tone("PCMU");
   send_rtp(other_codec.payload_type(), 30, Buffer{1, 2});
-  EXPECT_THAT(failure_reasons, IsEmpty());
+  run_ticks(1s);
+  EXPECT_THAT(output.failure_reasons, IsEmpty());
+  send_rtp(other_codec.payload_type(), 31, Buffer{1, 2});
+  run_ticks(1ms);
+  EXPECT_THAT(output.failure_reasons, testing::ElementsAre("the reference engine cannot transcode G729 to PCMU"));
 }
 
 TEST_F(AudioCallTest, ResumesAStereoPromptAtTheElapsedTimeAndEnds) {
   write_prompt(directory.get_path() / "menu.wav", 44100, 2);
   start_call(make_prompt_call("menu.wav"), 2 * kPromptPartDuration - 1s);
+  prompts.get_prompt("menu.wav", now)->file.value()->decode_all_blocks();
   EXPECT_NEAR(measure_prompt(1s), 1000, 5);
   EXPECT_NEAR(measure_prompt(2 * kPromptPartDuration), 1500, 5);
   EXPECT_THAT(output.list_rtp(0), SizeIs(kPromptPartDuration / 20ms));
@@ -185,16 +272,6 @@ TEST_F(AudioCallTest, PlaysAToneIfNoPromptIsNamed) {
   EXPECT_NEAR(measure_prompt(1s), 440, 5);
 }
 
-TEST_F(AudioCallTest, RefusesPromptsOutsideTheDirectoryOrWithoutAudio) {
-  const std::filesystem::path outside = directory.get_path() / "outside.wav";
-  write_prompt(outside);
-  create_directory(directory.get_path() / "prompts");
-  directory.write_file("prompts/text.wav", "text");
-  for (const char* name : {"../outside.wav", outside.c_str(), "..", "missing.wav", "text.wav"}) {
-    EXPECT_FALSE(audio::load_prompt(directory.get_path() / "prompts", name)) << name;
-  }
-}
-
 TEST_F(AudioCallTest, RecordsWithPausesAndContinuesInANewFile) {
   proto::Call description = make_call({make_leg("PCMA")});
   description.set_id("../a b");
@@ -208,7 +285,7 @@ TEST_F(AudioCallTest, RecordsWithPausesAndContinuesInANewFile) {
   wait_for_disk();
 
   const auto read_part = [&](const char* suffix) {
-    return audio::load_prompt(directory.get_path(), fmt::format("%2E%2E%2Fa%20b.leg0.{}.wav", suffix)).value();
+    return read_audio_file(directory.get_path() / fmt::format("%2E%2E%2Fa%20b.leg0.{}.wav", suffix));
   };
   EXPECT_EQ(std::ssize(read_part("000000000ms.0000000000000001")), audio::count_samples(2200ms));
   EXPECT_NEAR(measure_frequency(read_part("000002500ms.0000000000000002")), 1000, 5);

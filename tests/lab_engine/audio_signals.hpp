@@ -5,7 +5,7 @@
 #include <numbers>
 #include <sndfile.hh>
 
-#include "audio/audio_codec.hpp"
+#include "audio/prompt_file.hpp"
 
 namespace pomona::test {
 
@@ -29,6 +29,12 @@ audio::Samples decode_packets(const std::string& codec_name, const auto& packets
   std::vector<std::uint8_t> payload;
   for (const auto& packet : packets) payload.insert(payload.end(), packet.payload.begin(), packet.payload.end());
   return audio::make_audio_codec(codec_name)->decode_payload(payload);
+}
+
+inline audio::Samples read_audio_file(const std::filesystem::path& path) {
+  const auto file = get_value_or_throw(audio::PromptFile::open_file(path.parent_path(), path.filename()));
+  file->decode_all_blocks();
+  return {file->get_decoded_samples().begin(), file->get_decoded_samples().end()};
 }
 
 inline constexpr Duration kPromptPartDuration = 10s;

@@ -27,24 +27,26 @@ class ChurnRelay final : private control::Effects {
       proto::EngineMessage message;
       *message.mutable_registration() = make_registration(index, capacity);
       receive_from_engine(index, message, now);
-      message.mutable_inventory();
-      receive_from_engine(index, message, now);
       message.mutable_quota_offer()->set_quota(capacity);
+      receive_from_engine(index, message, now);
+      message.mutable_inventory();
       receive_from_engine(index, message, now);
     }
   }
 
   // Handles `requests` and the messages of `peer`, as one iteration of the control thread does.
   void run_iteration(ChurnRelay& peer, TimePoint now) {
+    std::vector<std::pair<control::ConnectionId, proto::EngineMessage>> replies;
+    for (const auto& [connection, payload] : std::exchange(engine_messages_, {})) {
+      replies.emplace_back(connection, create_engine_reply(payload));
+    }
     const TimePoint start_time = Clock::now();
+    for (auto& [connection, reply] : replies) receive_from_engine(to_underlying(connection), reply, now);
     for (const std::string& message : std::exchange(peer.peer_messages_, {})) {
       check_invariant(controller.handle_peer_message(message, now).has_value(), "a peer's message is valid");
     }
     control::prefetch_events(controller.get_table(), events_);
-    for (const dataplane::Event& event : events_) {
-      controller.handle_dataplane_event(event, now);
-      if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event)) answer_demand(*reply, now);
-    }
+    for (const dataplane::Event& event : events_) controller.handle_dataplane_event(event, now);
     events_.clear();
     controller.handle_requests(requests, now);
     requests.clear();
@@ -65,11 +67,16 @@ class ChurnRelay final : private control::Effects {
         controller.handle_engine_message(control::ConnectionId{index}, message.SerializeAsString(), now));
   }
 
-  void answer_demand(const dataplane::ProbeReply& reply, TimePoint now) {
-    if (reply.sequence_number % 4 != 0) return;
-    proto::EngineMessage message;
-    message.mutable_demand_receipt();
-    receive_from_engine(to_underlying(reply.engine), message, now);
+  static proto::EngineMessage create_engine_reply(const std::string& payload) {
+    proto::RelayMessage message;
+    check_invariant(message.ParseFromString(payload), "payload is a RelayMessage");
+    proto::EngineMessage reply;
+    if (message.has_demand()) reply.mutable_demand_receipt();
+    if (message.has_session_batch()) {
+      reply.mutable_receipt()->set_revision(message.session_batch().revision());
+      reply.mutable_receipt()->set_media_revision(message.session_batch().media_revision());
+    }
+    return reply;
   }
 
   void send_to_dataplane(dataplane::Command command) override {
@@ -98,11 +105,15 @@ class ChurnRelay final : private control::Effects {
   }
 
   void send_to_peer(RelayId /*peer*/, std::string message) override { peer_messages_.push_back(std::move(message)); }
-  void send_to_engine(control::ConnectionId /*connection*/, std::string /*message*/) override {}
+  void send_to_engine(control::ConnectionId connection, std::string message) override {
+    engine_messages_.emplace_back(connection, std::move(message));
+  }
+  bool has_lease(Epoch /*epoch*/) override { return true; }
   void report_progress(failover::Progress /*progress*/) override {}
   void report_event(control::Event /*event*/) override {}
 
   std::vector<std::string> peer_messages_;
+  std::vector<std::pair<control::ConnectionId, std::string>> engine_messages_;
   std::vector<dataplane::Event> events_;
   bool is_active_ = false;
 };

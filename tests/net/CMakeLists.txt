@@ -1,1 +1,2 @@
-pomona_add_test(net_test pomona_net)
+pomona_add_test(net_test pomona_net pomona_engine_proto)
+pomona_add_fuzzer(multipath_link_fuzzer pomona_net)

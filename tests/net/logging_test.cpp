@@ -1,7 +1,6 @@
 #include "net/logging.hpp"
 
 #include <gmock/gmock.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -25,13 +24,17 @@ void log_to_blocked_pipe() {
   alarm(60);
   std::array<int, 2> descriptors{};
   check_invariant(pipe(descriptors.data()) == 0 && dup2(descriptors[1], STDERR_FILENO) >= 0, "pipe succeeds");
-  const LoggingScope scope;
-  for (int index = 0; index < 50'000; ++index) spdlog::info("event=sample index={}", index);
-  // Under TSan, _exit flushes stderr and would wait for the blocked sink.
-  syscall(SYS_exit_group, get_dropped_log_line_count() > 40'000 ? 0 : 1);
+  std::size_t dropped_line_count = 0;
+  {
+    const LoggingScope scope;
+    for (int index = 0; index < 50'000; ++index) spdlog::info("event=sample index={}", index);
+    dropped_line_count = get_dropped_log_line_count();
+  }
+  std::fputs("a final error message\n", stderr);
+  std::exit(dropped_line_count > 40'000 ? 0 : 1);
 }
 
-TEST(LoggingDeathTest, BlockedSinkDropsLinesInsteadOfBlocking) {
+TEST(LoggingDeathTest, BlockedSinkDropsLinesAndDoesNotPreventTheExit) {
   EXPECT_EXIT(log_to_blocked_pipe(), testing::ExitedWithCode(0), "");
 }
 

@@ -66,6 +66,25 @@ TEST_F(MessageTransportTest, RefusesOtherSecretOrPurpose) {
   }
 }
 
+TEST_F(MessageTransportTest, RotationMovesDialersToTheNewSecretAndThenClosesUsersOfTheOldOne) {
+  using Values = std::vector<std::string>;
+  const ClusterSecret client_secret(Values{"old", "new"});
+  const ClusterSecret server_secret(Values{"old", "new"});
+  Node client(loop, {client_secret, "test"});
+  Node server(loop, {server_secret, "test"});
+  Node outdated_client(loop, {"old", "test"});
+  ASSERT_TRUE(connect_nodes(client, server));
+  outdated_client.transport.add_dialer(DialerId{1}, endpoint);
+
+  client_secret.rotate_to(ClusterSecret(Values{"new", "old"}));
+  ASSERT_TRUE(run_until(loop, [&] { return client.connections.size() == 2 && server.connections.size() == 3; }));
+  server_secret.rotate_to("new");
+  ASSERT_TRUE(run_until(loop, [&] { return !outdated_client.close_reasons.empty(); }));
+  EXPECT_FALSE(run_until(
+      loop, [&] { return server.connections.size() > 3; }, 300ms));
+  EXPECT_EQ(client.close_reasons.size(), 1U);
+}
+
 TEST_F(MessageTransportTest, ClosesOnOversizedMessageAndRedials) {
   Node client(loop);
   Node server(loop, {kOptions.secret, kOptions.purpose, 100});

@@ -1,57 +1,8 @@
 // SIP call flows, as the ng commands that a proxy sends for them.
-#include <gmock/gmock.h>
-
-#include "tests/ng/proxy.hpp"
+#include "tests/ng/dialog_fixture.hpp"
 
 namespace pomona::test {
 namespace {
-
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
-
-class Dialog : public testing::Test, protected Proxy {
- protected:
-  void establish_call(const std::string& via_branch = "") {
-    send_offer({"a", "", via_branch}, make_sdp(4000));
-    send_answer({"a", "b", via_branch}, make_sdp(5000));
-  }
-
-  void fork_call() {
-    EXPECT_EQ(find_leg(send_offer({"a", "", "via-1"}, make_sdp(4000))), 1);
-    EXPECT_EQ(find_leg(send_offer({"a", "", "via-2"}, make_sdp(4000))), 1);
-  }
-
-  Dictionary send_final_command(std::string_view name, const DialogKeys& keys, std::string_view sdp = "") {
-    return send_command(name, keys, sdp, {{"flags", boost::json::array{"final"}}});
-  }
-
-  void accept_two_forks() {
-    send_offer({"a", "", "invite"}, make_sdp(4000));
-    send_final_command("answer", {"a", "b", "invite"}, make_sdp(5000));
-    send_final_command("answer", {"a", "c", "invite"}, make_sdp(6000));
-  }
-
-  // Starts the call "newer" with its caller on `port`.
-  void start_newer_call(std::uint32_t port) {
-    const std::string older_call_id = std::exchange(call_id, "newer");
-    send_offer({"x"}, make_sdp(port));
-    call_id = older_call_id;
-  }
-
-  bool is_detached(const std::string& id, int leg_index) {
-    return backend.find_record(id).value().legs[leg_index].is_detached;
-  }
-
-  // Returns the index of the leg whose virtual endpoint `text` names.
-  std::ptrdiff_t find_leg(const std::string& text) {
-    const Result<sdp::Description> description = sdp::parse_description(text);
-    EXPECT_TRUE(description) << text;
-    const auto legs = backend.find_record(call_id).value().legs;
-    return std::ranges::find(legs, to_endpoint(description.value().audio.endpoint()), &control::LegRecord::local) -
-           legs.begin();
-  }
-};
 
 TEST_F(Dialog, BridgesCallerAndCallee) {
   EXPECT_EQ(find_leg(send_offer({"a"}, make_sdp(4000))), 1);
@@ -229,6 +180,14 @@ TEST_F(Dialog, RefusedFaxReinviteKeepsAudio) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }
 
+TEST_F(Dialog, ReinviteThatTheGroupRefusesKeepsCall) {
+  establish_call();
+  const std::string request = encode_command("offer", {"a", "b"}, make_sdp(4002), {{"cost", 1'000'000}});
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(send_datagram(request), HasSubstr("no free capacity"));
+  send_command("delete", {"a"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(Dialog, HoldsAndResumes) {
   establish_call();
   for (const std::string& hold : {make_sdp(4000, "0\na=sendonly"), make_sdp(4000, "0", "0.0.0.0")}) {
@@ -250,142 +209,6 @@ TEST_F(Dialog, AnswerWithPortZeroDisconnectsBothSides) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
   establish_call();
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-}
-
-TEST_F(Dialog, DeletingLosingForkTwiceKeepsCall) {
-  fork_call();
-  send_answer({"a", "b", "via-1"}, make_sdp(5000));
-  send_answer({"a", "c", "via-2"}, make_sdp(6000));
-  send_command("delete", {"a", "", "via-1"});
-  send_command("delete", {"a", "", "via-1"});
-  EXPECT_THAT(send_answer({"a", "b", "via-1"}, make_sdp(5000)), HasSubstr("has no offer"));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
-  send_command("delete", {"c", "", "bye"});
-  EXPECT_THAT(get_remote_ports(), IsEmpty());
-}
-
-TEST_F(Dialog, FailedForkRestoresEarlyMediaOfTheOther) {
-  fork_call();
-  send_answer({"a", "b", "via-1"}, make_sdp(5000));
-  send_answer({"a", "c", "via-2"}, make_sdp(6000));
-  send_command("delete", {"a", "c", "via-2"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-  send_command("delete", {"a", "", "via-1"});
-  EXPECT_THAT(get_remote_ports(), IsEmpty());
-}
-
-TEST_F(Dialog, NewOfferReusesDeletedViaBranch) {
-  fork_call();
-  send_command("delete", {"a", "busy", "via-1"});
-  send_offer({"a", "", "via-1"}, make_sdp(4000));
-  send_command("delete", {"a", "", "via-2"});
-  send_command("delete", {"a", "", "via-1"});
-  EXPECT_THAT(get_remote_ports(), IsEmpty());
-}
-
-TEST_F(Dialog, ByeDoesNotRestoreForkThatWasNeverDeleted) {
-  establish_call();
-  send_answer({"a", "c"}, make_sdp(6000));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
-  send_command("delete", {"a", "c"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
-}
-
-TEST_F(Dialog, ByeEndsOnlyItsDialogWhileAnotherIsConfirmed) {
-  for (const auto& [keys, remaining_tag, remaining_port] : std::vector<std::tuple<DialogKeys, std::string, int>>{
-           {{"a", "c", "bye"}, "b", 5000}, {{"c", "a", "bye"}, "b", 5000}, {{"a", "b", "bye"}, "c", 6000}}) {
-    accept_two_forks();
-    send_answer({"a", "early", "invite"}, make_sdp(7000));
-    for (int count = 0; count < 2; ++count) send_final_command("delete", keys);
-    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, remaining_port));
-    send_final_command("delete", {"a", remaining_tag, "second-bye"});
-    EXPECT_THAT(get_remote_ports(), IsEmpty());
-  }
-}
-
-TEST_F(Dialog, ByeDeletesCallWhoseAnswerNeverArrived) {
-  send_offer({"a", "", "invite"}, make_sdp(4000));
-  send_final_command("delete", {"a", "b", "bye"});
-  EXPECT_THAT(get_remote_ports(), IsEmpty());
-}
-
-TEST_F(Dialog, RetransmittedResponseDoesNotReviveAnEndedDialog) {
-  accept_two_forks();
-  send_final_command("delete", {"a", "c", "bye"});
-  for (const auto& [name, keys] : {std::pair{"answer", DialogKeys{"a", "c", "invite"}}, {"offer", {"c", "a"}}}) {
-    EXPECT_THAT(get_sdp(send_final_command(name, keys, make_sdp(6000))), HasSubstr("has ended"));
-  }
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-}
-
-TEST_F(Dialog, ByeForOneOfTwoLateOffersKeepsTheOther) {
-  send_final_command("offer", {"b", "a"}, make_sdp(5000));
-  send_final_command("offer", {"c", "a"}, make_sdp(6000));
-  send_answer({"c", "a"}, make_sdp(4000));
-  send_final_command("delete", {"a", "c", "bye"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
-  send_answer({"b", "a"}, make_sdp(4000));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
-}
-
-TEST_F(Dialog, RestoredForkDoesNotDetachANewerCall) {
-  accept_two_forks();
-  start_newer_call(5000);
-  send_final_command("delete", {"a", "c", "bye"});
-  EXPECT_FALSE(is_detached("newer", 0));
-  EXPECT_TRUE(is_detached(call_id, 1));
-}
-
-TEST_F(Dialog, RestoredRtcpEndpointDoesNotDetachANewerCall) {
-  fork_call();
-  send_answer({"a", "b", "via-1"}, make_sdp(5000, "0\na=rtcp:7000"));
-  send_answer({"a", "c", "via-2"}, make_sdp(6000));
-  start_newer_call(7000);
-  send_command("delete", {"a", "", "via-2"});
-  EXPECT_FALSE(is_detached("newer", 0));
-  EXPECT_FALSE(is_detached(call_id, 1));
-}
-
-TEST_F(Dialog, FinalQueryConnectsItsForkAndEndsRinging) {
-  send_offer({"a"}, make_sdp(4000));
-  const Dictionary provisional = {{"flags", boost::json::array{"provisional"}}};
-  send_command("answer", {"a", "b"}, make_sdp(5000), provisional);
-  send_command("answer", {"a", "c"}, make_sdp(6000), provisional);
-  EXPECT_TRUE(backend.get_call(call_id).is_ringing());
-  EXPECT_TRUE(send_final_command("query", {"b", "a"}).contains("totals"));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-  send_command("answer", {"a", "b"}, make_sdp(5000), provisional);
-  EXPECT_FALSE(backend.get_call(call_id).is_ringing());
-}
-
-TEST_F(Dialog, OnlyANewDialogsAnswerReattachesALeg) {
-  establish_call();
-  start_newer_call(5000);
-  send_answer({"a", "b"}, make_sdp(5000));
-  EXPECT_TRUE(is_detached(call_id, 1));
-  EXPECT_FALSE(is_detached("newer", 0));
-  send_answer({"a", "c"}, make_sdp(5000));
-  EXPECT_FALSE(is_detached(call_id, 1));
-  EXPECT_TRUE(is_detached("newer", 0));
-}
-
-TEST_F(Dialog, RepeatedAnswerOfADeletedForkDoesNotDetachANewerCall) {
-  establish_call();
-  send_answer({"a", "c"}, make_sdp(5000));
-  send_command("delete", {"a", "b"});
-  start_newer_call(5000);
-  send_answer({"a", "b"}, make_sdp(5000));
-  EXPECT_FALSE(is_detached("newer", 0));
-}
-
-TEST_F(Dialog, AnotherForkMayUseTheTagOfADeletedOne) {
-  fork_call();
-  send_answer({"a", "b", "via-1"}, make_sdp(5000));
-  send_command("delete", {"a", "b", "via-1"});
-  send_answer({"a", "b", "via-2"}, make_sdp(6000));
-  send_offer({"a", "b"}, make_sdp(4002));
-  send_answer({"a", "b"}, make_sdp(6000));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 6000));
 }
 
 TEST_F(Dialog, AnswerThatCrossesTheCancelOfItsReinviteTakesEffect) {

@@ -80,6 +80,18 @@ TEST_F(FrontEnd, DialogAndRetransmissionsSurviveTakeover) {
   EXPECT_EQ(backend.find_record(call_id)->version, 2);
 }
 
+TEST_F(FrontEnd, SuccessorAnswersTheCommandsOfARelayThatStepsDown) {
+  send_offer({"a"}, make_sdp(4000));
+  const dataplane::ControlDatagram unsent_reply = replies.at(0);
+  backend.force_response(control::Response{control::Outcome::not_active});
+  EXPECT_EQ(send_datagram(encode_command("answer", {"a", "b"}, make_sdp(5000))), "");
+  backend.force_response(std::nullopt);
+  restart_front_end();
+  EXPECT_EQ(send_datagram(unsent_reply.request), unsent_reply.payload);
+  EXPECT_THAT(send_datagram(unanswered_requests.at(0).request), HasSubstr("m=audio"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(FrontEnd, DelayedDuplicatesChangeNothing) {
   const std::vector requests = {encode_command("delete", {"a"}), encode_command("offer", {"a"}, make_sdp(4000)),
                                 encode_command("answer", {"a", "b"}, make_sdp(5000)), encode_command("delete", {"a"})};
@@ -150,6 +162,14 @@ TEST_F(FrontEnd, SendsLoadLimitForNewCallsOnly) {
   EXPECT_EQ(send_command("offer", {"a"}, make_sdp(4000)).at("error-reason"), "Ran out of ports");
 }
 
+TEST_F(FrontEnd, EngineRefusalIsAnErrorWithItsCause) {
+  backend.force_response(control::Response{control::Outcome::engine_refused, "the recording disk is full"});
+  const Dictionary options = {{"record call", "yes"}, {"supports", json::array{"load limit"}}};
+  for (const DialogKeys& keys : {DialogKeys{"a"}, DialogKeys{"a", "b"}}) {
+    EXPECT_EQ(send_command("offer", keys, make_sdp(4000), options).at("error-reason"), "the recording disk is full");
+  }
+}
+
 TEST_F(FrontEnd, NewerCallTakesEndpointUnlessBothShareIt) {
   for (const bool is_shared : {false, true}) {
     for (const char* name : {"older", "newer"}) {
@@ -160,14 +180,33 @@ TEST_F(FrontEnd, NewerCallTakesEndpointUnlessBothShareIt) {
   }
 }
 
+TEST(RefusedOffer, DelayedCopyCreatesNoCallAfterTheOverloadHasEnded) {
+  struct OverloadedBackend final : api::CallBackend {
+    void submit_request(control::Request /*request*/, api::ResponseHandler handler) override {
+      ++request_count;
+      handler({.outcome = control::Outcome::overloaded, .message = "the request queue is full"});
+    }
+    int request_count = 0;
+  } backend;
+  Proxy proxy;
+  proxy.front_end.emplace(make_ng_config(), backend,
+                          [&](dataplane::ControlDatagram reply) { proxy.replies.push_back(std::move(reply)); });
+  const std::string offer = proxy.encode_command("offer", {"a"}, make_sdp(4000));
+  proxy.send_datagram(offer);
+  EXPECT_THAT(proxy.send_datagram(offer), testing::HasSubstr("refused before"));
+  EXPECT_EQ(backend.request_count, 1);
+  proxy.send_offer({"a"}, make_sdp(4000));
+  EXPECT_EQ(backend.request_count, 2);
+}
+
 TEST_F(FrontEnd, QueryReportsDialogAndTotals) {
   send_offer({"a"}, make_sdp(4000));
   backend.advance_time(4s);
   send_answer({"a", "b"}, make_sdp(5000));
   backend.advance_time(6s);
   const json::value reply = send_command("query");
-  EXPECT_EQ(reply.at("created"), 1'699'999'990);
-  EXPECT_EQ(reply.at("last signal"), 1'699'999'994);
+  EXPECT_EQ(reply.at("created"), 1'700'000'000);
+  EXPECT_EQ(reply.at("last signal"), 1'700'000'004);
   EXPECT_EQ(reply.at_pointer("/tags/b/in dialogue with"), "a");
   EXPECT_EQ(reply.at_pointer("/tags/b/medias/0/streams/0/endpoint/port"), 5000);
   EXPECT_EQ(reply.at_pointer("/totals/RTP/packets"), 2 * TableBackend::kStatistics.received_packet_count);

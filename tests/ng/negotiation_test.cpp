@@ -7,28 +7,45 @@ namespace {
 
 namespace json = boost::json;
 using testing::HasSubstr;
+using enum LegDirection;
 
-class Negotiation : public testing::Test, protected Proxy {};
+class Negotiation : public testing::Test, protected Proxy {
+ protected:
+  // Returns "PAYLOAD_TYPE=NAME/KILOHERTZ[/FMTP]" for each format, with "event" for telephone-event.
+  std::string describe_formats(int leg_index, LegDirection direction) {
+    const proto::Leg leg = get_leg(leg_index);
+    std::vector<std::string> entries;
+    for (const PayloadFormat& format : PayloadFormats(leg, direction)) {
+      entries.push_back(fmt::format("{}={}/{}{}{}", format.payload_type,
+                                    is_telephone_event(format) ? "event" : format.name, format.clock_rate / 1000,
+                                    format.format_parameters.empty() ? "" : "/", format.format_parameters));
+    }
+    return fmt::to_string(fmt::join(entries, " "));
+  }
+};
 
 const std::string kOffer = make_sdp(4000, "111 0 8 101\na=rtpmap:111 opus/48000/2\na=rtpmap:101 telephone-event/8000");
 
-TEST_F(Negotiation, AnswerSelectsCodecsWithOneClockRate) {
+TEST_F(Negotiation, AnswerKeepsEveryCommonCodec) {
   EXPECT_THAT(send_offer({"a"}, kOffer), HasSubstr("RTP/AVP 111 0 8 101\r"));
   const std::string answer =
       make_sdp(5000, "8 111 0 96\na=rtpmap:111 opus/48000/2\na=rtpmap:96 telephone-event/8000\na=ptime:30");
-  EXPECT_THAT(send_answer({"a", "b"}, answer), HasSubstr("RTP/AVP 8 0 101\r"));
+  EXPECT_THAT(send_answer({"a", "b"}, answer), HasSubstr("RTP/AVP 8 111 0 101\r"));
   EXPECT_EQ(get_leg(0).codec().name(), "PCMA");
-  EXPECT_EQ(get_leg(0).other_codecs(0).name(), "PCMU");
+  EXPECT_EQ(describe_formats(0, to_sbc), "8=PCMA/8 111=opus/48 0=PCMU/8 101=event/8");
   EXPECT_EQ(get_leg(0).dtmf_payload_type(), 101);
   EXPECT_EQ(get_leg(1).dtmf_payload_type(), 96);
   EXPECT_EQ(get_leg(1).ptime_ms(), 30);
+  EXPECT_FALSE(needs_repacketization(get_leg(0), get_leg(1)) || needs_repacketization(get_leg(1), get_leg(0)));
 }
 
 TEST_F(Negotiation, PassesUnknownCodecThrough) {
   send_offer({"a"}, make_sdp(4000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=5.9-24.4"));
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=13.2")),
               HasSubstr("a=fmtp:97 br=13.2"));
-  EXPECT_EQ(get_leg(0).codec().DebugString(), get_leg(1).codec().DebugString());
+  EXPECT_EQ(describe_formats(0, to_sbc), "97=EVS/16/br=5.9-24.4");
+  EXPECT_EQ(describe_formats(1, to_sbc), "97=EVS/16/br=13.2");
+  for (const int index : {0, 1}) EXPECT_EQ(describe_formats(index, from_sbc), describe_formats(1 - index, to_sbc));
   EXPECT_EQ(get_leg(0).codec().clock_rate(), 16000);
 }
 
@@ -68,6 +85,7 @@ TEST_F(Negotiation, UsesUnofferedCodecOnlyIfNoOtherIsLeft) {
   send_offer({"a"}, make_sdp(4000, "8"));
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "0 8")), HasSubstr("RTP/AVP 8\r"));
   EXPECT_EQ(get_leg(1).codec().name(), "PCMA");
+  EXPECT_EQ(describe_formats(1, from_sbc), "8=PCMA/8");
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "0")), HasSubstr("RTP/AVP 8\r"));
   EXPECT_EQ(get_leg(1).codec().name(), "PCMU");
 }
@@ -104,15 +122,69 @@ TEST_F(Negotiation, AnswerWithoutRtpmapKeepsTheOffersDefinitions) {
   EXPECT_EQ(get_leg(1).dtmf_payload_type(), 101U);
 }
 
-TEST_F(Negotiation, ReadsUnparsedScriptFlags) {
-  const auto send_flags = [this](std::string_view flags) {
-    return get_sdp(send_command("offer", {"a"}, make_sdp(4000), {{"rtpp-flags", flags}}));
-  };
-  EXPECT_THAT(send_flags("replace-origin RTP/SAVP"), HasSubstr("SRTP is not supported"));
-  EXPECT_THAT(send_flags(" RTP/AVP  codec-mask-all codec-transcode=PCMA cost=3 via-branch=auto "),
-              HasSubstr("RTP/AVP 8\r\n"));
-  EXPECT_EQ(backend.get_call(call_id).cost(), 3U);
-  EXPECT_THAT(send_flags("rtpp-flags=rtpp-flags=cost=2"), HasSubstr("cannot be nested"));
+TEST_F(Negotiation, KeepsEventsAtEveryClockRate) {
+  const std::string formats =
+      "111 110 101\na=rtpmap:111 opus/48000/2\na=rtpmap:110 telephone-event/48000\na=rtpmap:101 telephone-event/8000";
+  send_offer({"a"}, make_sdp(4000, formats));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, formats)), HasSubstr("RTP/AVP 111 110 101\r"));
+  for (const int index : {0, 1}) {
+    EXPECT_EQ(describe_formats(index, to_sbc), "111=opus/48 101=event/8 110=event/48");
+    EXPECT_TRUE(get_leg(index).sent_codecs().empty());
+  }
+}
+
+const std::string kOpusOffer = make_sdp(4000, "96 101\na=rtpmap:96 opus/48000/2\na=rtpmap:101 telephone-event/48000");
+const std::string kRenumberedAnswer =
+    make_sdp(5000, "111 96\na=rtpmap:111 opus/48000/2\na=rtpmap:96 telephone-event/48000");
+
+TEST_F(Negotiation, AnswererSendsTheOffersPayloadTypesAndReceivesItsOwn) {
+  send_offer({"a"}, kOpusOffer);
+  EXPECT_THAT(send_answer({"a", "b"}, kRenumberedAnswer), HasSubstr("RTP/AVP 96 101\r"));
+  EXPECT_EQ(describe_formats(0, to_sbc), "96=opus/48 101=event/48");
+  EXPECT_EQ(describe_formats(1, to_sbc), "111=opus/48 96=event/48");
+  EXPECT_EQ(describe_formats(1, from_sbc), "96=opus/48 101=event/48 111=opus/48");
+}
+
+TEST_F(Negotiation, ReofferKeepsThePayloadTypesThatItsReceiverSends) {
+  send_offer({"a"}, kOpusOffer);
+  const std::string answer = send_answer({"a", "b"}, kRenumberedAnswer);
+  EXPECT_EQ(send_offer({"b", "a"}, kRenumberedAnswer), answer);
+  EXPECT_THAT(send_offer({"b", "a"}, make_sdp(5000, "96\na=rtpmap:96 EVS/16000")), HasSubstr("a=rtpmap:97 EVS/16000"));
+  EXPECT_THAT(send_answer({"b", "a"}, make_sdp(4000, "97")), HasSubstr("a=rtpmap:96 EVS/16000"));
+  EXPECT_EQ(describe_formats(0, from_sbc), "97=EVS/16");
+}
+
+TEST_F(Negotiation, AnswererMayRenumberATranscodedCodecAndChooseItsLayout) {
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000), {"codec-transcode-AMR-WB"}), HasSubstr("RTP/AVP 0 96\r"));
+  send_answer({"a", "b"}, make_sdp(5000, "104\na=rtpmap:104 AMR-WB/16000\na=fmtp:104 octet-align=1"));
+  EXPECT_EQ(describe_formats(1, to_sbc), "104=AMR-WB/16/octet-align=1");
+  EXPECT_EQ(describe_formats(1, from_sbc), "96=AMR-WB/16/octet-align=1 104=AMR-WB/16/octet-align=1");
+  EXPECT_EQ(describe_formats(0, from_sbc), "0=PCMU/8");
+}
+
+TEST_F(Negotiation, AnswerSelectsTheOfferedFormatWithItsLayout) {
+  send_offer({"a"}, make_sdp(4000, "96 97\na=rtpmap:96 AMR/8000\na=rtpmap:97 AMR/8000\na=fmtp:97 octet-align=1"));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "96\na=rtpmap:96 AMR/8000\na=fmtp:96 octet-align=1")),
+              HasSubstr("RTP/AVP 97\r"));
+}
+
+TEST_F(Negotiation, ForwardedSdpChangesOnlyWithItsVersion) {
+  send_offer({"a"}, make_sdp(4000), {"codec-mask-all", "codec-transcode-PCMA"});
+  std::string sdp = make_sdp(5000, "8");
+  EXPECT_THAT(send_answer({"a", "b"}, sdp), HasSubstr("o=- 1 1 IN"));
+  const std::string request = encode_command("offer", {"b", "a"}, sdp);
+  const std::string reply = send_datagram(request);
+  EXPECT_THAT(reply, AllOf(HasSubstr("o=- 1 2 IN IP4 198.18.0.10\r"), HasSubstr("RTP/AVP 8 0\r")));
+  restart_front_end();
+  EXPECT_EQ(send_datagram(request), reply);
+  EXPECT_THAT(send_answer({"b", "a"}, make_sdp(4000)), HasSubstr("o=- 1 1 IN"));
+  EXPECT_EQ(send_offer({"b", "a"}, sdp), get_sdp(decode_reply(reply)));
+  sdp.replace(sdp.find("1 1 IN"), 3, "1 2");
+  EXPECT_THAT(send_offer({"b", "a"}, sdp), HasSubstr("o=- 1 3 IN"));
+  sdp.replace(sdp.find("1 2 IN"), 3, "1 9");
+  EXPECT_THAT(send_offer({"b", "a"}, sdp, {"replace-SDP-version"}), HasSubstr("o=- 1 3 IN"));
+  sdp.replace(sdp.find("1 9 IN"), 3, "7 1");
+  EXPECT_THAT(send_offer({"b", "a"}, sdp), HasSubstr("o=- 7 1 IN"));
 }
 
 TEST_F(Negotiation, AppliesCallOptions) {

@@ -1,6 +1,5 @@
 // The input selects a sequence of well-formed commands for one call.
 #include <map>
-#include <set>
 
 #include "tests/ng/proxy.hpp"
 
@@ -14,8 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   constexpr std::array kResponseFlags = {"", "final", "", "provisional"};
   test::Proxy proxy;
   using TagPair = std::pair<std::string, std::string>;
-  // The from-tag and to-tag of each offer that no later command can have replaced or rejected.
-  std::set<TagPair> current_offers;
+  // By from-tag and to-tag, the via-branch of each offer that no later command can have replaced or rejected.
+  std::map<TagPair, std::string> current_offers;
   // The remote ports after each dialog's last answer, by its sorted tags.
   std::map<TagPair, std::vector<std::uint32_t>> answered_ports;
   for (; size >= 3; data += 3, size -= 3) {
@@ -37,7 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!reply.contains("sdp")) continue;
     const Endpoint local = to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
     if (command == "offer") {
-      current_offers.insert(tags);
+      current_offers[tags] = keys.via_branch;
       continue;
     }
     current_offers.erase({keys.to_tag, keys.from_tag});
@@ -45,7 +44,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const auto earlier_ports = std::exchange(answered_ports[std::minmax(keys.from_tag, keys.to_tag)], ports);
     if (variant < 2) continue;
     const int offerer_index = proxy.backend.find_record(proxy.call_id)->legs[0].local == local ? 0 : 1;
-    check_invariant(ports[1 - offerer_index] == port || (!current_offers.contains(tags) && ports == earlier_ports),
+    const bool answers_current_offer =
+        current_offers.contains(tags) && (keys.via_branch.empty() || keys.via_branch == current_offers[tags]);
+    check_invariant(ports[1 - offerer_index] == port || (!answers_current_offer && ports == earlier_ports),
                     "an answer connects the other leg to its sender, or its unchanged dialog if its offer is gone");
   }
   return 0;

@@ -8,7 +8,7 @@
 
 namespace pomona::test {
 
-inline ng::ServiceConfig make_ng_config() { return {{*parse_ipv4_prefix("198.18.0.0/24")}, "secret"}; }
+inline ng::ServiceConfig make_ng_config() { return {{*parse_ipv4_prefix("198.18.0.0/24")}}; }
 
 // `formats` is the end of the m= line, and may be followed by further lines.
 inline std::string make_sdp(std::uint32_t port, std::string_view formats = "0",
@@ -17,11 +17,7 @@ inline std::string make_sdp(std::uint32_t port, std::string_view formats = "0",
                      address, port, formats);
 }
 
-struct DialogKeys {
-  std::string from_tag;
-  std::string to_tag;
-  std::string via_branch;
-};
+using ng::DialogKeys;
 
 // Drives a front end on a TableBackend as a SIP proxy would.
 struct Proxy {
@@ -31,8 +27,9 @@ struct Proxy {
 
   // Discards all state outside the table, as a takeover does.
   void restart_front_end() {
-    front_end.emplace(make_ng_config(), backend,
-                      [this](dataplane::ControlDatagram reply) { replies.push_back(std::move(reply)); });
+    front_end.emplace(make_ng_config(), backend, [this](dataplane::ControlDatagram reply) {
+      (reply.payload.empty() ? unanswered_requests : replies).push_back(std::move(reply));
+    });
   }
 
   // Returns the reply, or an empty string if there is none yet.
@@ -69,8 +66,8 @@ struct Proxy {
   std::string send_offer(const DialogKeys& keys, std::string_view sdp, const boost::json::array& flags = {}) {
     return get_sdp(send_command("offer", keys, sdp, {{"flags", flags}}));
   }
-  std::string send_answer(const DialogKeys& keys, std::string_view sdp) {
-    return get_sdp(send_command("answer", keys, sdp));
+  std::string send_answer(const DialogKeys& keys, std::string_view sdp, const boost::json::array& flags = {}) {
+    return get_sdp(send_command("answer", keys, sdp, {{"flags", flags}}));
   }
 
   static std::string get_sdp(const Dictionary& reply) {
@@ -88,6 +85,7 @@ struct Proxy {
   TableBackend backend;
   std::optional<ng::FrontEnd> front_end;
   std::vector<dataplane::ControlDatagram> replies;
+  std::vector<dataplane::ControlDatagram> unanswered_requests;
   Endpoint source = *parse_endpoint("198.18.0.5:5000");
   std::string call_id = "call-1@proxy";
   std::uint64_t cookie_count = 0;

@@ -9,7 +9,7 @@ using namespace pomona;
 using namespace pomona::packet;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  static const KeyedHash key("secret", kProbeKeyPurpose);
+  static const Authenticator key("secret", kProbeKeyPurpose);
   const Bytes input(data, size);
   const auto check_bounds = [&](Bytes part) {
     check_invariant(part.size() <= size && part.data() >= data && part.data() + part.size() <= data + size,

@@ -105,12 +105,12 @@ TEST(Arp, CarriesTheEpochInAMinimumSizeFrame) {
 }
 
 TEST(Arp, AuthenticatesSenderGroupAndEpoch) {
-  const KeyedHash key("secret", kArpKeyPurpose);
+  const Authenticator key("secret", kArpKeyPurpose);
   const ArpPacket packet = sign_arp({ArpOperation::reply, make_mac_address(2), kVirtualAddress}, kGroup, Epoch{3}, key);
   const Frame payload = copy_bytes(Bytes(build_arp_frame(kEthernet, packet)).subspan(kEthernetHeaderSize));
   EXPECT_EQ(parse_arp(payload).value(), packet);
   EXPECT_TRUE(has_authentic_epoch(packet, key));
-  EXPECT_FALSE(has_authentic_epoch(packet, KeyedHash("other", kArpKeyPurpose)));
+  EXPECT_FALSE(has_authentic_epoch(packet, Authenticator("other", kArpKeyPurpose)));
   EXPECT_FALSE(parse_arp(Bytes(payload).first(kArpMessageSize)).value().epoch);
   for (const std::size_t offset : {13, 17, 28, 33, 37, 45}) {
     Frame changed = payload;
@@ -183,7 +183,7 @@ TEST(Tunnel, HasTheDocumentedLayout) {
 }
 
 TEST(Probe, AuthenticatesEveryByteTheTypeAndTheSource) {
-  const KeyedHash key("secret", kProbeKeyPurpose);
+  const Authenticator key("secret", kProbeKeyPurpose);
   const Probe probe{kGroup, Epoch{3}, {EngineIndex{4}, 5, Incarnation{6}}, true};
   const ProbeReply reply{kGroup, Epoch{8}, probe.echo, Incarnation{9}, 10};
   Frame bytes(kProbeSize);

@@ -37,7 +37,7 @@ RC_GTEST_PROP(UdpFrameTemplate, WritesTheSameBytesAsTheGeneralWriter, ()) {
 }
 
 void check_agreement(const EthernetHeader& ethernet, Bytes frame) {
-  const UdpFrameMatcher matcher(ethernet.destination, ethernet.vlan_id);
+  const UdpFrameMatcher matcher(ethernet.destination, ethernet.destination, ethernet.vlan_id);
   if (!matcher.matches_frame(frame)) return;
   const auto expected = parse_udp_frame(frame);
   const UdpDatagram actual = matcher.read_datagram(frame);
@@ -55,7 +55,7 @@ RC_GTEST_PROP(UdpFrameMatcher, AgreesWithTheGeneralParserAfterAnyBitFlipOrTrunca
   const UdpFrameHeader header = generate_header();
   Frame frame = build_udp_frame(header, payload);
   if (!has_udp_checksum) store_big_endian<std::uint16_t>(&frame[header.get_size() - 2], 0);
-  RC_ASSERT(UdpFrameMatcher(header.ethernet.destination, header.ethernet.vlan_id).matches_frame(frame));
+  RC_ASSERT(UdpFrameMatcher(kBroadcastMac, header.ethernet.destination, header.ethernet.vlan_id).matches_frame(frame));
   for (std::size_t size = 0; size <= frame.size(); ++size) check_agreement(header.ethernet, Bytes(frame).first(size));
 
   for (std::size_t bit_index = 0; bit_index < 8 * frame.size(); ++bit_index) {

@@ -13,15 +13,14 @@ namespace {
 
 using namespace pomona::test;
 using testing::ElementsAre;
-using testing::HasSubstr;
 
-class XdpPortTest : public testing::Test {
+class XdpPortTest : public testing::TestWithParam<XdpMode> {
  protected:
   void SetUp() override {
-    if (!bridge.is_available()) GTEST_SKIP() << "AF_XDP and network namespaces need root";
+    if (!bridge.is_available()) GTEST_SKIP() << "XDP and network namespaces need root";
     bridge.add_interface("relay", 4);
     bridge.add_interface("host");
-    relay = bridge.open_port("relay", kVirtualAddress, 3);
+    relay = bridge.open_port("relay", kVirtualAddress, 3, GetParam());
     host = bridge.open_port("host", kHostAddress);
     to_relay = {relay->get_mac_address(), host->get_mac_address()};
   }
@@ -32,8 +31,10 @@ class XdpPortTest : public testing::Test {
   packet::EthernetHeader to_relay;
 };
 
-// The total exceeds the number of chunks, so it also fails if chunks are not reused.
-TEST_F(XdpPortTest, SteersFromEveryDeviceQueueToTheOwningQueue) {
+INSTANTIATE_TEST_SUITE_P(Modes, XdpPortTest, testing::Values(XdpMode::native, XdpMode::generic),
+                         [](const auto& mode) { return boost::describe::enum_to_string(mode.param, ""); });
+
+TEST_P(XdpPortTest, SteersFromEveryDeviceQueueToTheOwningQueue) {
   for (int round = 0; round < 100; ++round) {
     to_relay.vlan_id = round % 2 * 100;
     std::vector<Frame> frames;
@@ -58,7 +59,7 @@ TEST_F(XdpPortTest, SteersFromEveryDeviceQueueToTheOwningQueue) {
   EXPECT_EQ(relay->get_counters().receive_drop_count, 0U);
 }
 
-TEST_F(XdpPortTest, DeliversFragmentsAndTaggedArpToQueueZero) {
+TEST_P(XdpPortTest, DeliversFragmentsAndTaggedArpToQueueZero) {
   Frame fragment = build_host_frame(to_relay, 2);
   fragment.resize(packet::kEthernetHeaderSize + 1500);
   packet::write_ipv4_header(&fragment[packet::kEthernetHeaderSize],
@@ -70,7 +71,7 @@ TEST_F(XdpPortTest, DeliversFragmentsAndTaggedArpToQueueZero) {
   }
 }
 
-TEST_F(XdpPortTest, LeavesArpAndOtherAddressesToTheKernel) {
+TEST_P(XdpPortTest, LeavesArpAndOtherAddressesToTheKernel) {
   bridge.run_command("ip address add 198.18.1.2/15 dev relay");
   const Endpoint kernel_endpoint{kVirtualAddress + 1, 5000};
   DatagramSocket kernel_socket(1 << 20);
@@ -93,7 +94,7 @@ TEST_F(XdpPortTest, LeavesArpAndOtherAddressesToTheKernel) {
   EXPECT_EQ(to_string_view(datagrams[0].bytes), "odd");
 }
 
-TEST_F(XdpPortTest, DoesNotSendLaterWhatWasTransmittedWhileTheInterfaceWasDown) {
+TEST_P(XdpPortTest, DoesNotSendLaterWhatWasTransmittedWhileTheInterfaceWasDown) {
   const packet::EthernetHeader to_host{to_relay.source, to_relay.destination};
   bridge.run_command("ip link set relay down");
   send_frames(relay->get_queue(2), std::vector(3000, build_relay_frame(to_host, 1)));
@@ -106,50 +107,74 @@ TEST_F(XdpPortTest, DoesNotSendLaterWhatWasTransmittedWhileTheInterfaceWasDown) 
   EXPECT_EQ(frames.at(0), build_relay_frame(to_host, 2));
 }
 
-TEST_F(XdpPortTest, DoesNotSendLaterWhatWaitedBehindAStalledLink) {
-  const packet::EthernetHeader to_host{to_relay.source, to_relay.destination};
-  // The queued frames count against the socket's send buffer, so the others stay in its ring.
-  bridge.run_command("tc qdisc add dev host-port root tbf rate 1kbit burst 2000 limit 100mb");
-  send_frames(relay->get_queue(2), std::vector(2000, build_relay_frame(to_host, 1)));
-  bridge.run_command("tc qdisc delete dev host-port root");
-  receive_frames(host->get_queue(0), 2000, 100ms);
-  send_frames(relay->get_queue(2), {build_relay_frame(to_host, 2)});
-  EXPECT_EQ(receive_frames(host->get_queue(0), 1).at(0), build_relay_frame(to_host, 2));
+TEST_P(XdpPortTest, DoesNotQueueInTheQdiscOfTheInterface) {
+  bridge.run_command("tc qdisc add dev relay root tbf rate 8bit burst 2000 limit 100mb");
+  send_frames(relay->get_queue(1), std::vector(200, build_relay_frame({to_relay.source, to_relay.destination}, 1)));
+  EXPECT_EQ(receive_frames(host->get_queue(0), 200).size(), 200U);
 }
 
-// In copy mode, the kernel also transmits when it polls a socket that has received a frame.
-TEST_F(XdpPortTest, DoesNotSendLaterWhatWaitedWhileTheQueueWasIdle) {
+TEST_P(XdpPortTest, ChecksTheLeaseTheEpochAndTheExpiryTimeInTheKernel) {
   const packet::EthernetHeader to_host{to_relay.source, to_relay.destination};
-  Queue& queue = relay->get_queue(0);
-  for (const bool is_sleeping : {true, false}) {
-    bridge.run_command("tc qdisc add dev host-port root tbf rate 1kbit burst 2000 limit 100mb");
-    send_frames(queue, std::vector(1000, build_relay_frame(to_host, 1)));
-    for (const TimePoint deadline = Clock::now() + 100ms; Clock::now() < deadline;) {
-      is_sleeping ? queue.wait_for_frames(deadline - Clock::now()) : static_cast<void>(queue.receive_frames());
+  Queue& queue = relay->get_queue(1);
+  const auto is_transmitted = [&](const TransmitCondition& condition) {
+    const Frame frame = build_relay_frame(to_host, 1);
+    std::ranges::copy(frame, queue.allocate_frame(frame.size()));
+    queue.transmit_frames_if(condition);
+    send_frames(queue, {build_relay_frame(to_host, 2)});
+    const std::vector<Frame> frames = receive_frames(host->get_queue(0), 1);
+    if (frames == std::vector<Frame>{frame}) receive_frames(host->get_queue(0), 1);
+    return frames.at(0) == frame;
+  };
+  EXPECT_FALSE(is_transmitted({Epoch{0}}));
+  relay->set_lease(Epoch{5}, Clock::now() + 1h);
+  EXPECT_TRUE(is_transmitted({Epoch{5}}));
+  EXPECT_FALSE(is_transmitted({Epoch{4}}));
+  EXPECT_FALSE(is_transmitted({Epoch{5}, Clock::now()}));
+  relay->set_lease(Epoch{5}, Clock::now() + 5ms);
+  std::this_thread::sleep_for(5ms);
+  EXPECT_FALSE(is_transmitted({Epoch{5}}));
+  relay->set_lease(Epoch{5}, TimePoint::min());
+  EXPECT_FALSE(is_transmitted({Epoch{5}}));
+  EXPECT_EQ(relay->get_counters().transmit_drop_count, 5U);
+}
+
+TEST_P(XdpPortTest, TransmitsABatchOfAnySizeInOrderAndOnlyUnderTheLease) {
+  const packet::EthernetHeader to_host{to_relay.source, to_relay.destination};
+  Queue& queue = relay->get_queue(2);
+  relay->set_lease(Epoch{5}, TimePoint::max());
+  std::vector<Frame> frames;
+  while (frames.size() < 36) {
+    frames.push_back(packet::build_udp_frame({to_host, {kVirtualAddress, 2}, {kHostAddress, 2}},
+                                             Frame(1472 - frames.size() * 661 % 1450, frames.size())));
+    for (const Epoch epoch : {Epoch{4}, Epoch{5}}) {
+      for (const Frame& frame : frames) std::ranges::copy(frame, queue.allocate_frame(frame.size()));
+      queue.transmit_frames_if({epoch});
     }
-    bridge.run_command("tc qdisc delete dev host-port root");
-    receive_frames(host->get_queue(0), 1000, 100ms);
-    for (std::uint16_t index = 0; index < 64; ++index) {
-      send_frames(host->get_queue(0), {build_host_frame(to_relay, index * 2 * kSteeringBucketCount)});
-      ASSERT_EQ(receive_frames(queue, 1).size(), 1U);
-    }
-    EXPECT_EQ(receive_frames(host->get_queue(0), 1, 100ms).size(), 0U) << "is_sleeping " << is_sleeping;
+    ASSERT_EQ(receive_frames(host->get_queue(0), frames.size()), frames);
   }
 }
 
-TEST_F(XdpPortTest, ReopensAtOnce) {
+TEST_P(XdpPortTest, CountsFramesForWhichTheRingHasNoSpace) {
+  host.reset();
+  host = open_port({.type = PortType::xdp,
+                    .receive_buffer_size = 16384,
+                    .local_addresses = {{kHostAddress}},
+                    .interface_name = "host"})
+             .value();
+  // The second round needs the space that the first one has used.
+  for (std::size_t frame_count = 0; const std::size_t expected_count : {100, 200}) {
+    send_frames(relay->get_queue(0), std::vector(100, build_relay_frame({to_relay.source, to_relay.destination}, 1)));
+    frame_count += receive_frames(host->get_queue(0), 51).size();
+    EXPECT_EQ(frame_count, expected_count * 51 / 100);
+    EXPECT_EQ(frame_count + host->get_counters().receive_drop_count, expected_count);
+  }
+}
+
+TEST_P(XdpPortTest, ReopensAtOnce) {
   relay.reset();
   relay = bridge.open_port("relay", kVirtualAddress);
   send_frames(host->get_queue(0), {build_host_frame(to_relay, 2)});
   EXPECT_THAT(receive_frames(relay->get_queue(0), 1), ElementsAre(build_host_frame(to_relay, 2)));
-}
-
-TEST_F(XdpPortTest, NamesTheInterfaceInErrors) {
-  EXPECT_THAT(open_port({.type = PortType::xdp, .needs_vlan_tags = true, .interface_name = "host"}).error(),
-              HasSubstr("ethtool --offload host rxvlan off"));
-  EXPECT_THAT(open_port({.type = PortType::xdp, .interface_name = "absent"}).error(), HasSubstr("\"absent\""));
-  EXPECT_THAT(open_port({.type = PortType::xdp, .queue_count = 2, .interface_name = "host"}).error(),
-              HasSubstr("expected at least 2 queues on interface \"host\", got 1"));
 }
 
 }  // namespace

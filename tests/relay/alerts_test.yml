@@ -134,3 +134,19 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PomonaCallsFailed"})', eval_time: 100m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PomonaCallsFailed",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_survives_failure{group="0",instance="a",failure="any_host"}', values: 1x100 0x20}
+      - {series: 'pomona_survives_failure{group="0",instance="b",failure="any_host"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaRedundancyLow"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaRedundancyLow",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_voter_state{group="0",instance="a",voter="witness-0",state="voting"}', values: 1x100 0x20}
+      - {series: 'pomona_voter_state{group="0",instance="a",voter="witness-0",state="unreachable"}', values: 0x100 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaVoterDown"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaVoterDown",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}

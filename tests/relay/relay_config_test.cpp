@@ -40,7 +40,7 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_EQ(config.api.relays.front().api_url, "http://192.0.2.10:8400");
   EXPECT_TRUE(config.dataplane.emits_udp_checksums);
   EXPECT_TRUE(config.dataplane.control_ports.empty());
-  EXPECT_FALSE(config.dataplane.is_behind_guard);
+  EXPECT_TRUE(config.dataplane.uses_virtual_mac);
 }
 
 TEST_F(RelayConfigTest, MisspelledPortTypeIsTheOnlyError) {
@@ -60,7 +60,11 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
       {"# first_port = 16384", "first_port = 10000", "first_port: expected a multiple of 128, got 10000"},
       {"# port_count = 49152", "port_count = 49280", "port_count: expected an integer from 128 to 49152"},
       {"# port = 2223", "port = 22222", "ng.port: 22222 is a tunnel port or a virtual endpoint's port"},
-      {"# lease_ms = 30", "lease_ms = 5", "timers.lease_ms: expected a number from 12 to"},
+      {"id = 1\naddress", "id = 0\naddress", "witnesses[1].id: 0 is the id of another witness"},
+      {"192.0.2.31:7300", "192.0.2.30:7300", "witnesses[1].address: 192.0.2.30:7300 belongs to another voter"},
+      {"100.31:7300", "100.30:7300", "witnesses[1].media_address: 198.51.100.30:7300 belongs to another voter"},
+      {"# log_level", "runtime_directory = '/absent' #", "runtime_directory: \"/absent\" is not a directory"},
+      {"# lease_ms = 14", "lease_ms = 5", "timers.lease_ms: expected a number from 12 to"},
       {"group = 0", "group = 1", "groups: expected an entry with id = 1"},
       {"\"api.token\"", "'two.tokens'", "api.token_file: expected one token"},
       {"token_file = \"api.token\"", "", "api.token_file: missing"},
@@ -79,10 +83,24 @@ TEST_F(RelayConfigTest, ReloadRefusesOnlyKeysThatNeedRestart) {
   const RelayConfig current = parse_example().value();
   EXPECT_TRUE(check_reloadable(current, parse_example("192.0.2.12", "192.0.2.13").value()));
   EXPECT_TRUE(check_reloadable(current, parse_example("\"eth1\"", "'eth1' # comment").value()));
-  directory.write_file("cluster.secret", "secret-fedcba9876543210");
   const Result<> result = check_reloadable(current, parse_example("# workers = 1", "workers = 2").value());
   ASSERT_FALSE(result);
-  EXPECT_EQ(result.error(), "a change of media, secret_file needs a restart");
+  EXPECT_EQ(result.error(), "a change of media needs a restart");
+}
+
+TEST_F(RelayConfigTest, ReloadAcceptsOnlyTheNextStepOfASecretRotation) {
+  directory.write_file("next.secret", "secret-fedcba9876543210");
+  std::vector<RelayConfig> steps;
+  for (const char* keys : {"'cluster.secret'", "'cluster.secret'\naccepted_secret_file = 'next.secret'",
+                           "'next.secret'\naccepted_secret_file = 'cluster.secret'", "'next.secret'"}) {
+    steps.push_back(parse_example("\"cluster.secret\"", keys).value());
+  }
+  for (int from = 0; from < 4; ++from) {
+    for (int to = 0; to < 4; ++to) {
+      EXPECT_EQ(check_reloadable(steps[from], steps[to]).has_value(), std::abs(to - from) <= 1) << from << " " << to;
+    }
+  }
+  EXPECT_THAT(check_reloadable(steps[0], steps[3]).error(), HasSubstr("first load it as accepted_secret_file"));
 }
 
 }  // namespace

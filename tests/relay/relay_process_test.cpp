@@ -223,6 +223,25 @@ TEST_F(RelayProcessTest, SighupAddsPeerAndReplacesToken) {
   EXPECT_EQ(send_request(active, "GET", "/v1/status").status, 401U);
 }
 
+TEST_F(RelayProcessTest, SighupAddsAWitnessThatRunsInAnAgent) {
+  start_group(1);
+  const Endpoint witness = test::allocate_loopback_endpoint();
+  const std::filesystem::path agent_config = directory.write_file(
+      "agent.toml", fmt::format("name = 'engine'\ncapacity = 1\nsecret_file = 'secret'\nkernel_forwarding = false\n"
+                                "media_address = '{0}'\nlocal_address = '{0}'\nrtpengine.ng = '{1}'\n"
+                                "groups = [{{id = 0, relays = '{2}'}}]\nwitness.listen = '{3}'\n",
+                                to_string(witness.address), to_string(test::allocate_loopback_endpoint()),
+                                relays[0].engines, to_string(witness)));
+  const lab::ChildProcess agent({POMONA_PROGRAM, "agent", "--config", agent_config},
+                                directory.get_path() / "agent.log");
+  std::ofstream(write_config(0, 1), std::ios::app)
+      << "[[witnesses]]\nid = 4\naddress = '" << to_string(witness) << "'\n";
+  relays[0].process->send_signal(SIGHUP);
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(send_request(0, "GET", "/metrics").body, HasSubstr(R"(voter="witness-4",state="voting"} 1)"));
+  }));
+}
+
 TEST_F(RelayProcessTest, SighupAppliesGroupPrefixesOnlyFromReloadableFile) {
   start_group(1);
   const auto reload_and_create_call = [&](int worker_count, const std::string& expected_log) {
@@ -255,7 +274,7 @@ TEST_F(RelayProcessTest, RefusesPeerAndEngineWithWrongSecret) {
 TEST_F(RelayProcessTest, RefusesPeerWithUnsupportedVersion) {
   start_group(1);
   send_heartbeat(kSecret);
-  EXPECT_TRUE(wait_for_log(0, "event=invalid_heartbeat .*version is 99, expected 1"));
+  EXPECT_TRUE(wait_for_log(0, "event=invalid_heartbeat .*version is 99, expected 2"));
   proto::ReplicationMessage message;
   message.set_version(kUnsupportedVersion);
   EXPECT_TRUE(is_refused(relays[0].replication, {kSecret, "replication"}, message.SerializeAsString(),
@@ -267,7 +286,7 @@ TEST_F(RelayProcessTest, RefusesEngineWithUnsupportedVersion) {
   proto::EngineMessage message;
   message.mutable_registration()->set_protocol_version(kUnsupportedVersion);
   EXPECT_TRUE(is_refused(relays[0].engines, {kSecret, "engine"}, message.SerializeAsString(),
-                         "event=invalid_message .*protocol_version is 99, expected 1"));
+                         "event=invalid_message .*protocol_version is 99, expected 2"));
   EXPECT_TRUE(get_status(0).at("engines").as_array().empty());
 }
 
@@ -296,12 +315,9 @@ struct RelayNetwork {
 class XdpRelayProcessTest : protected RelayNetwork, public RelayProcessTest {
  protected:
   void SetUp() override {
-    if (!bridge.is_available()) GTEST_SKIP() << "AF_XDP and network namespaces need root";
+    if (!bridge.is_available()) GTEST_SKIP() << "XDP and network namespaces need root";
     RelayProcessTest::SetUp();
-    for (int id = 0; id < 3; ++id) {
-      bridge.add_interface(fmt::format("media{}", id), 4);
-      bridge.run_command(fmt::format("ethtool -L media{0}-port rx 2 tx 2 && ethtool -L media{0} rx 2 tx 2", id));
-    }
+    for (int id = 0; id < 3; ++id) bridge.add_interface(fmt::format("media{}", id));
   }
 
   std::string format_port_keys(int id) override {
@@ -326,11 +342,12 @@ class XdpRelayProcessTest : protected RelayNetwork, public RelayProcessTest {
   }
 
   void expect_no_table_loss() {
-    for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), testing::Not(HasSubstr("table_lost")));
+    for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), testing::Not(HasSubstr("cause=recovery")));
   }
 };
 
-TEST_F(XdpRelayProcessTest, InterfaceIsPromiscuousWhileARelayWithAdoptMacRuns) {
+// veth has no MAC filter, so a further address makes it promiscuous.
+TEST_F(XdpRelayProcessTest, InterfaceAdmitsTheVirtualMacOnlyWhileARelayUsesIt) {
   const auto has_promiscuity = [](int id, int count) {
     return std::system(fmt::format("ip -details link show media{} | grep -q 'promiscuity {}'", id, count).c_str()) == 0;
   };
@@ -340,15 +357,15 @@ TEST_F(XdpRelayProcessTest, InterfaceIsPromiscuousWhileARelayWithAdoptMacRuns) {
   wait_for_active(1);
   EXPECT_TRUE(has_promiscuity(0, 0));
   EXPECT_TRUE(has_promiscuity(1, 1));
+  EXPECT_TRUE(wait_for_log(1, "event=second_mac_accepted"));
   relays[1].process.reset();
   EXPECT_TRUE(has_promiscuity(1, 0));
 }
 
-TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllQueueCountsChangeAtOnce) {
+TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllMacsChangeAtOnce) {
   start_group(3);
-  bridge.run_command("for id in 0 1 2; do ethtool -L media$id rx 4 tx 4; done");
+  bridge.run_command("for id in 0 1 2; do ip link set media$id address 02:00:00:00:00:9$id; done");
   restart_exited_relays(3);
-  for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), HasSubstr("device_queues=4"));
   expect_no_table_loss();
 }
 
@@ -377,7 +394,7 @@ TEST_F(XdpRelayProcessTest, ActiveWithChangedMacExitsOnlyAfterAStandbyHasTakenOv
 
 TEST_F(XdpRelayProcessTest, SigtermEndsTheWaitForAStandby) {
   start_group(1);
-  bridge.run_command("ethtool -L media0 rx 4");
+  bridge.run_command("ip link set media0 address 02:00:00:00:00:99");
   ASSERT_TRUE(wait_for_log(0, "event=interface_changed"));
   relays[0].process->send_signal(SIGTERM);
   EXPECT_EQ(relays[0].process->wait_for_exit(), 0);
@@ -388,8 +405,8 @@ TEST_F(XdpRelayProcessTest, StandbyExitsOnlyWhenItsRecreatedInterfaceIsUsable) {
   const std::string name = fmt::format("media{}", standby);
   bridge.run_command("ip link delete " + name);
   ASSERT_TRUE(wait_for_log(standby, "event=interface_unusable .*No such device"));
-  bridge.add_interface(name, 1);
-  ASSERT_TRUE(wait_for_log(standby, "event=interface_unusable .*expected at least 2 queues"));
+  bridge.run_command("ip tuntap add mode tun " + name);
+  ASSERT_TRUE(wait_for_log(standby, "event=interface_unusable .*not an Ethernet device"));
   EXPECT_TRUE(is_running(standby));
   EXPECT_THAT(read_log(standby), testing::Not(HasSubstr("event=interface_changed")));
   bridge.run_command("ip link delete " + name);

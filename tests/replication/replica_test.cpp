@@ -266,7 +266,7 @@ TEST_F(ReplicaTest, SwitchoverIsReadyOnceConfirmedAndCommitted) {
 
 TEST_F(ReplicaTest, MalformedMessageIsRefused) {
   EXPECT_THAT(nodes[0].replica.handle_message("\xff", now).error(), testing::HasSubstr("not a protobuf message"));
-  EXPECT_THAT(nodes[0].replica.handle_message("\x08\x02", now).error(), testing::HasSubstr("version 2"));
+  EXPECT_THAT(nodes[0].replica.handle_message("\x08\x01", now).error(), testing::HasSubstr("version 1"));
 }
 
 }  // namespace

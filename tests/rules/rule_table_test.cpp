@@ -15,7 +15,7 @@ class ReleaseRecorder : public TableObserver {
   void handle_rule_erasure(const Rule& /*rule*/) override {}
   void handle_mapping_change(const Leg& /*leg*/) override {}
   void handle_endpoint_release(Endpoint remote) override { released_ports.push_back(remote.port); }
-  void handle_engine_address_change(EngineIndex /*engine*/, Ipv4Address /*media_address*/) override {}
+  void handle_engine_change(const proto::EngineRecord& /*record*/, const proto::EngineRecord& /*previous*/) override {}
 
   std::vector<std::uint16_t> released_ports;
 };

@@ -30,7 +30,7 @@ std::string rewrite_text(const std::string& text, bool replaces_origin = false) 
   const Description description = parse_description(text).value();
   proto::Media audio = description.audio;
   set_endpoint(*audio.mutable_endpoint(), *parse_endpoint("198.18.1.1:20000"));
-  return absl::StrReplaceAll(rewrite_description(description, audio, replaces_origin),
+  return absl::StrReplaceAll(rewrite_description(description, audio, {replaces_origin}),
                              {{"\r\n", "\n"}, {"\n", "bare LF"}});
 }
 

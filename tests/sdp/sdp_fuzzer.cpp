@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   proto::Media audio = description->audio;
   audio.clear_rtcp_endpoint();
   if (!sdp::is_disabled(audio)) set_endpoint(*audio.mutable_endpoint(), *parse_endpoint("198.18.1.1:20000"));
-  const std::string text = sdp::rewrite_description(*description, audio, true);
+  const std::string text = sdp::rewrite_description(*description, audio, {true, 7});
   if (text.size() > sdp::kMaxDescriptionSize) return 0;
   const Result<sdp::Description> rewritten = sdp::parse_description(text);
   check_invariant(rewritten && rewritten->audio.SerializeAsString() == audio.SerializeAsString(),

@@ -134,6 +134,22 @@ TEST_P(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
   EXPECT_EQ(segment->get_counters()[SegmentCounter::stale_epoch_frames], 1U);
 }
 
+TEST_P(SegmentTest, WithoutAGuardDropsAnOlderEpochOnlyAfterItsLease) {
+  config.switch_config.fencing = Fencing::lease;
+  segment.emplace(config);
+  expect_delivery_to_host(build_announcement(make_broadcast_header(0), 5));
+  const auto send_frame = [&](std::uint16_t epoch, TimePoint deadline) {
+    const Frame frame = build_relay_frame(make_broadcast_header(0), epoch);
+    port::Queue& queue = ports[1]->get_queue(0);
+    ports[1]->set_lease(Epoch{epoch}, deadline);
+    std::ranges::copy(frame, queue.allocate_frame(frame.size()));
+    queue.transmit_frames_if({Epoch{epoch}});
+  };
+  send_frame(3, Clock::now() - 1min);
+  send_frame(4, Clock::now() + 1h);
+  EXPECT_THAT(receive_frames(get_host_queue(), 1), ElementsAre(build_relay_frame(make_broadcast_header(0), 4)));
+}
+
 TEST_P(SegmentTest, RefusesAnEndpointInUse) { EXPECT_THROW(Segment{config}, std::system_error); }
 
 TEST_P(SegmentTest, SwitchoverLosesNoFrameAcrossThreads) {

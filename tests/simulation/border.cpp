@@ -8,17 +8,39 @@ namespace {
 using control::Outcome;
 using control::Response;
 
-constexpr Duration kRequestTimeout = 150ms;
 constexpr MacAddress kBroadcastMac{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+
+proto::Codec make_codec(const std::string& name, RtpFormat format) {
+  proto::Codec codec;
+  codec.set_name(name);
+  codec.set_payload_type(format.payload_type);
+  codec.set_clock_rate(format.clock_rate);
+  return codec;
+}
+
+// Each of the two new payload types is audio in one direction and events in the other.
+void add_wideband_formats(proto::Leg& leg) {
+  *leg.add_other_codecs() = make_codec("opus", {96, kMaxClockRate});
+  *leg.add_other_codecs() = make_codec("telephone-event", {110, kMaxClockRate});
+  *leg.add_sent_codecs() = make_codec("opus", {110, kMaxClockRate});
+  *leg.add_sent_codecs() = make_codec("telephone-event", {96, kMaxClockRate});
+  *leg.add_sent_codecs() = leg.codec();
+}
 
 }  // namespace
 
 Border::Border(Environment& environment, const RelayProcess::RelayTable& relays, std::size_t group)
     : environment_(environment),
       scheduler_(environment.scheduler),
-      relays_(relays),
       group_(group),
       host_(environment.topology.get_border_host(group)),
+      api_client_(environment, relays, group),
+      ng_client_(environment, group,
+                 [this](const std::string& datagram) {
+                   send_datagram({get_host_address(host_), kNgPort},
+                                 {environment_.topology.get_endpoint_space(group_).first_address, kNgPort},
+                                 to_bytes(datagram));
+                 }),
       next_call_number_(100'000 * group + 1) {
   environment.frame_receivers[host_] = [this](const Frame& frame) { receive_frame(frame); };
 }
@@ -33,140 +55,153 @@ proto::Call Border::describe_call(std::size_t leg_count) {
     proto::Leg& leg = *call.add_legs();
     leg.mutable_remote()->set_address(to_underlying(get_host_address(host_)));
     leg.mutable_remote()->set_port(free_ports_.back());
-    leg.mutable_codec()->set_clock_rate(1s / kTimestampUnit);
+    *leg.mutable_codec() = make_codec("PCMU", {0, kMinClockRate});
     leg.set_ptime_ms(kPtime / 1ms);
     leg.set_dtmf_payload_type(kEventPayloadType);
+    if (environment_.topology.has_mixed_media && scheduler_.draw_event(0.5)) add_wideband_formats(leg);
   }
   return call;
 }
 
-void Border::start_call(const proto::Call& call, const ResponseHandler& handle_response) {
-  const auto number = static_cast<CallNumber>(std::stoul(call.id()));
-  std::vector<Endpoint> remotes;
-  for (const proto::Leg& leg : call.legs()) remotes.push_back(to_endpoint(leg.remote()));
-  send_request(control::CreateCall{call}, [this, number, remotes, handle_response](const Response& response) {
-    handle_response(response);
-    // Another copy of a refused setup may still succeed.
-    if (response.outcome != Outcome::ok) return delete_call(number, remotes);
-    environment_.checker.record_acknowledgment(number, remotes, response.calls.at(0));
-    LiveCall& live_call = live_calls_[number] = {remotes, response.calls[0]};
-    for (std::size_t leg = 0; leg < remotes.size(); ++leg) live_call.streams.emplace_back(number, leg, scheduler_);
-    send_media(number);
-  });
+void Border::start_call(const proto::Call& description, const ResponseHandler& handle_response, Signaling signaling) {
+  const auto number = static_cast<CallNumber>(std::stoul(description.id()));
+  Call& call = calls_[number] = {description, signaling};
+  for (const proto::Leg& leg : description.legs()) call.remotes.push_back(to_endpoint(leg.remote()));
+  const auto handle_setup = [this, number, handle_response](const Response& response) {
+    if (!calls_[number].is_abandoned) handle_response(response);
+    finish_setup(number, response);
+  };
+  if (signaling == Signaling::ng) return ng_client_.negotiate_media(description, 0, handle_setup);
+  send_request(control::CreateCall{description}, handle_setup);
 }
 
 void Border::end_call(CallNumber number, bool loses_teardown) {
-  const std::vector<Endpoint> remotes = live_calls_.extract(number).mapped().remotes;
-  environment_.checker.record_call_end(number);
-  loses_teardown ? release_ports(remotes) : delete_call(number, remotes);
+  if (calls_[number].is_negotiating) return;
+  stop_media(number);
+  loses_teardown ? release_ports(calls_[number]) : delete_call(number);
 }
 
 void Border::audit_call(CallNumber number) {
-  send_request(
-      control::GetCall{std::to_string(number), scheduler_.draw_event(0.5)}, [this, number](const Response& response) {
-        if (!live_calls_.contains(number)) return;
-        check_promise(response.outcome == Outcome::ok, "P1: call {} was forgotten: {}", number, response.message);
-        environment_.checker.record_acknowledgment(number, live_calls_[number].remotes, response.calls.at(0));
+  Call& call = calls_[number];
+  if (call.signaling == Signaling::http || std::exchange(call.is_negotiating, true)) {
+    return send_request(control::GetCall{call.description.id(), scheduler_.draw_event(0.5)},
+                        std::bind_front(&Border::check_audit, this, number));
+  }
+  ng_client_.negotiate_media(call.description, 1, [this, number, &call](const Response& response) {
+    call.is_negotiating = false;
+    call.is_abandoned ? delete_call(number) : check_audit(number, response);
+  });
+}
+
+void Border::audit_table() {
+  repeat_request(
+      control::ListCalls{.limit = control::kMaxPageSize},
+      [this, start_time = scheduler_.get_time(), missing_calls = live_calls_](const Response& response) mutable {
+        check_promise(response.outcome == Outcome::ok, "liveness: a listing failed: {}", response.message);
+        for (const control::CallRecord& record : response.calls) {
+          environment_.checker.check_listed_call(std::stoul(record.id), start_time);
+          missing_calls.erase(std::stoul(record.id));
+        }
+        for (const CallNumber number : missing_calls) {
+          check_promise(response.next_cursor || !live_calls_.contains(number), "P1: call {} is not listed", number);
+        }
       });
 }
 
-void Border::send_request(const control::Request& request, ResponseHandler handle_response) {
-  pending_requests_[++request_count_] = {request, std::move(handle_response), scheduler_.get_time()};
-  send_attempt(request_count_);
+void Border::abandon_call(CallNumber number) {
+  calls_[number].is_abandoned = true;
+  environment_.checker.record_call_loss(number);
+  if (!live_calls_.contains(number)) return;
+  scheduler_.add_trace("no copy of call {} is left", number);
+  stop_media(number);
+  if (!calls_[number].is_negotiating) delete_call(number);
 }
 
-void Border::abandon_calls() {
-  for (const CallNumber number : list_live_calls()) end_call(number, true);
-  pending_requests_.clear();
-  last_abandoned_request_ = request_count_;
-  free_ports_.clear();
-}
-
-std::vector<CallNumber> Border::list_live_calls() const {
+std::vector<CallNumber> Border::list_started_calls() const {
   std::vector<CallNumber> numbers;
-  numbers.reserve(live_calls_.size());
-  for (const auto& [number, call] : live_calls_) numbers.push_back(number);
+  numbers.reserve(calls_.size());
+  for (const auto& [number, call] : calls_) numbers.push_back(number);
   return numbers;
 }
 
-Duration Border::get_longest_wait() const {
-  return pending_requests_.empty() ? Duration{} : scheduler_.get_time() - pending_requests_.begin()->second.start_time;
+void Border::repeat_request(const control::Request& request, const ResponseHandler& handle_response) {
+  api_client_.send_request(request, handle_response, /*retries_refusals=*/true);
 }
 
-void Border::send_attempt(std::uint64_t request_number) {
-  PendingRequest& pending = pending_requests_.at(request_number);
-  const std::uint32_t attempt = ++pending.attempt;
-  const std::size_t next_relay = (relay_index_ + 1) % environment_.topology.relay_count;
-  schedule_retry(request_number, attempt, kRequestTimeout, next_relay);
-  deliver_request(pending.request, [this, request_number, attempt, next_relay](const Response& response) {
-    if (response.outcome == Outcome::not_active) {
-      schedule_retry(request_number, attempt, 2ms,
-                     response.active_relay ? to_underlying(*response.active_relay) : next_relay);
-    } else if (const auto node = pending_requests_.extract(request_number)) {
-      node.mapped().handle_response(response);
+void Border::finish_setup(CallNumber number, const Response& response) {
+  Call& call = calls_[number];
+  call.is_negotiating = false;
+  if (response.outcome != Outcome::ok) scheduler_.add_trace("call {} is refused: {}", number, response.message);
+  // Another copy of a refused setup may still succeed.
+  if (response.outcome != Outcome::ok || call.is_abandoned) return delete_call(number);
+  call.record = response.calls.at(0);
+  scheduler_.add_trace("call {} starts on port {} with {}", number, call.remotes[0].port,
+                       call.signaling == Signaling::ng ? "ng" : call.record.engine_name);
+  environment_.checker.record_acknowledgment(number, call.remotes, call.record);
+  live_calls_.insert(number);
+  for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) call.streams.emplace_back(number, leg, scheduler_);
+  send_media(number);
+}
+
+void Border::check_audit(CallNumber number, const Response& response) {
+  if (!live_calls_.contains(number)) return;
+  if (control::is_refusal(response.outcome)) return environment_.checker.check_refusal(response);
+  check_promise(response.outcome == Outcome::ok, "P1: call {} was forgotten: {}", number, response.message);
+  environment_.checker.record_acknowledgment(number, calls_[number].remotes, response.calls.at(0));
+}
+
+void Border::stop_media(CallNumber number) {
+  scheduler_.add_trace("call {} ends", number);
+  live_calls_.erase(number);
+  environment_.checker.record_call_end(number);
+}
+
+void Border::delete_call(CallNumber number) {
+  const Call& call = calls_[number];
+  const auto handle_response = [this, number, &call](const Response& response) {
+    // A SIP proxy does not repeat a refused ng delete.
+    if (control::is_refusal(response.outcome)) {
+      environment_.checker.check_refusal(response);
+      return release_ports(call);
     }
-  });
-  if (scheduler_.draw_event(duplicate_probability)) {
-    scheduler_.schedule_task(scheduler_.draw_scaled_duration(2s), [this, request_number, request = pending.request] {
-      if (request_number > last_abandoned_request_) deliver_request(request, [](const Response&) {});
-    });
-  }
-}
-
-void Border::schedule_retry(std::uint64_t request_number, std::uint32_t attempt, Duration delay,
-                            std::size_t relay_index) {
-  scheduler_.schedule_task(delay, [=, this] {
-    const auto pending = pending_requests_.find(request_number);
-    if (pending == pending_requests_.end() || pending->second.attempt != attempt) return;
-    relay_index_ = relay_index;
-    send_attempt(request_number);
-  });
-}
-
-void Border::deliver_request(const control::Request& request, const ResponseHandler& handle_response) {
-  const HostIndex relay_host = environment_.topology.get_relay_host(group_, relay_index_);
-  environment_.network.send_packet(Plane::control, host_, relay_host, [=, this] {
-    relays_[relay_host]->submit_request(request, [=, this](const Response& response) {
-      environment_.network.send_packet(Plane::control, relay_host, host_, [=] { handle_response(response); });
-    });
-  });
-}
-
-void Border::delete_call(CallNumber number, const std::vector<Endpoint>& remotes) {
-  send_request(control::DeleteCall{std::to_string(number)}, [this, number, remotes](const Response& response) {
     check_promise(response.outcome == Outcome::ok || response.outcome == Outcome::not_found,
                   "liveness: the teardown of call {} failed: {}", number, response.message);
-    environment_.checker.record_deletion(number);
-    release_ports(remotes);
-  });
+    scheduler_.add_trace("call {} is deleted", number);
+    environment_.checker.record_deletion(number, /*is_drained=*/call.signaling == Signaling::http);
+    release_ports(call);
+  };
+  if (call.signaling == Signaling::ng) return ng_client_.delete_dialog(call.description, handle_response);
+  repeat_request(control::DeleteCall{call.description.id()}, handle_response);
 }
 
-void Border::release_ports(const std::vector<Endpoint>& remotes) {
-  for (const Endpoint remote : remotes) free_ports_.push_back(remote.port);
+void Border::release_ports(const Call& call) {
+  for (const Endpoint remote : call.remotes) free_ports_.push_back(remote.port);
 }
 
 void Border::send_media(CallNumber number) {
-  const auto entry = live_calls_.find(number);
-  if (entry == live_calls_.end()) return;
+  if (!live_calls_.contains(number)) return;
   scheduler_.schedule_task(kPtime, [this, number] { send_media(number); });
-  LiveCall& call = entry->second;
-  if (!virtual_address_mac_)
-    return send_arp(packet::ArpOperation::request, kBroadcastMac, call.record.legs[0].local.address);
+  Call& call = calls_[number];
   for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) {
-    packet::UdpFrameHeader header{
-        {*virtual_address_mac_, get_host_mac(host_)}, call.remotes[leg], call.record.legs[leg].local};
-    environment_.send_frame(host_,
-                            packet::build_udp_frame(header, call.streams[leg].create_audio(scheduler_.get_time())));
+    Endpoint source = call.remotes[leg];
+    Endpoint destination = call.record.legs[leg].local;
+    send_datagram(source, destination, call.streams[leg].create_audio(scheduler_.get_time()));
     if (!environment_.topology.has_mixed_media || !scheduler_.draw_event(kReportProbability)) continue;
-    ++header.source.port;
-    ++header.destination.port;
-    environment_.send_frame(host_,
-                            packet::build_udp_frame(header, call.streams[leg].create_report(scheduler_.get_time())));
+    ++source.port;
+    ++destination.port;
+    send_datagram(source, destination, call.streams[leg].create_report(scheduler_.get_time()));
   }
+}
+
+void Border::send_datagram(Endpoint source, Endpoint destination, Bytes payload) {
+  if (!virtual_address_mac_) return send_arp(packet::ArpOperation::request, kBroadcastMac, destination.address);
+  environment_.send_frame(
+      host_, packet::build_udp_frame({{*virtual_address_mac_, get_host_mac(host_)}, source, destination}, payload));
 }
 
 void Border::receive_frame(const Frame& frame) {
   if (const auto udp = packet::parse_udp_frame(frame)) {
+    if (udp->header.source.port == kNgPort) return ng_client_.receive_datagram(to_string_view(udp->payload));
     return environment_.checker.check_border_packet(udp->header.source, udp->header.destination, udp->payload);
   }
   const auto arp = packet::parse_arp(packet::parse_ethernet(frame).value().payload);

@@ -1,12 +1,15 @@
 #pragma once
 
 #include "packet/arp.hpp"
-#include "tests/simulation/relay_process.hpp"
+#include "tests/simulation/api_client.hpp"
+#include "tests/simulation/ng_client.hpp"
 
 namespace pomona::simulation {
 
-// The SBC of one group: a client that retries, an ARP cache that knows nothing of epochs, and tagged media. It reuses
-// a port as soon as its call's teardown is acknowledged or lost.
+enum class Signaling : std::uint8_t { http, ng };
+
+// The SBC of one group: its calls, an ARP cache that knows nothing of epochs, and tagged media. It reuses a port as
+// soon as its call's teardown is acknowledged or lost.
 class Border {
  public:
   Border(Environment& environment, const RelayProcess::RelayTable& relays, std::size_t group);
@@ -15,63 +18,69 @@ class Border {
 
   // Returns a new call on free ports. Nothing is sent yet.
   proto::Call describe_call(std::size_t leg_count);
-  // Sends the setup; media starts when it is acknowledged.
-  void start_call(const proto::Call& call, const ResponseHandler& handle_response);
+  // Sends the setup; media starts when it is acknowledged. An ng call has two legs.
+  void start_call(const proto::Call& description, const ResponseHandler& handle_response,
+                  Signaling signaling = Signaling::http);
+  // Does nothing during a re-INVITE.
   void end_call(CallNumber number, bool loses_teardown);
-  // Asks the group for a live call, and checks the answer.
+  // Reads a live call, or with ng sends a re-INVITE from its callee, and checks the answer.
   void audit_call(CallNumber number);
+  // Lists the group's calls, and checks that all live ones and no deleted one are among them.
+  void audit_table();
   // Sends `request` until a relay gives an answer other than a redirect.
-  void send_request(const control::Request& request, ResponseHandler handle_response);
+  void send_request(const control::Request& request, ResponseHandler handle_response) {
+    api_client_.send_request(request, std::move(handle_response));
+  }
+  // For a call of which no copy is left: accepts any answer to its pending request, and then deletes it.
+  void abandon_call(CallNumber number);
 
-  // For after the group has lost its table: abandons every call and request.
-  void abandon_calls();
-
-  std::vector<CallNumber> list_live_calls() const;
-  std::size_t get_pending_request_count() const { return pending_requests_.size(); }
+  // Includes those that have ended.
+  std::vector<CallNumber> list_started_calls() const;
+  std::vector<CallNumber> list_live_calls() const { return {live_calls_.begin(), live_calls_.end()}; }
+  std::size_t get_pending_request_count() const {
+    return api_client_.get_pending_count() + ng_client_.get_pending_count();
+  }
   // Returns for how long the oldest pending request has been unanswered.
-  Duration get_longest_wait() const;
+  Duration get_longest_wait() const { return std::max(api_client_.get_longest_wait(), ng_client_.get_longest_wait()); }
 
-  // Of each attempt being delivered again, up to 2 s later.
-  double duplicate_probability = 0;
   // Until then, ARP from the relays is lost.
   TimePoint announcements_dropped_until;
 
  private:
-  struct PendingRequest {
-    control::Request request;
-    ResponseHandler handle_response;
-    TimePoint start_time;
-    std::uint32_t attempt = 0;
-  };
-
-  struct LiveCall {
+  struct Call {
+    proto::Call description;
+    Signaling signaling{};
     std::vector<Endpoint> remotes;
     control::CallRecord record;
     std::vector<TaggedStream> streams;
+    // Its setup or a re-INVITE is pending.
+    bool is_negotiating = true;
+    bool is_abandoned = false;
   };
 
-  void send_attempt(std::uint64_t request_number);
-  // Moves on to `relay_index`, unless the request has been answered or retried since `attempt`.
-  void schedule_retry(std::uint64_t request_number, std::uint32_t attempt, Duration delay, std::size_t relay_index);
-  void deliver_request(const control::Request& request, const ResponseHandler& handle_response);
-  void delete_call(CallNumber number, const std::vector<Endpoint>& remotes);
-  void release_ports(const std::vector<Endpoint>& remotes);
+  // Like send_request, but also repeats `request` after a refusal.
+  void repeat_request(const control::Request& request, const ResponseHandler& handle_response);
+  void finish_setup(CallNumber number, const control::Response& response);
+  void check_audit(CallNumber number, const control::Response& response);
+  void stop_media(CallNumber number);
+  void delete_call(CallNumber number);
+  void release_ports(const Call& call);
   void send_media(CallNumber number);
+  // Sends an ARP request instead, if the virtual IP is not resolved.
+  void send_datagram(Endpoint source, Endpoint destination, Bytes payload);
   void receive_frame(const Frame& frame);
   void send_arp(packet::ArpOperation operation, MacAddress destination, Ipv4Address target);
 
   Environment& environment_;
   Scheduler& scheduler_;
-  const RelayProcess::RelayTable& relays_;
   std::size_t group_;
   HostIndex host_;
-  std::size_t relay_index_ = 0;
+  ApiClient api_client_;
+  NgClient ng_client_;
   std::optional<MacAddress> virtual_address_mac_;
-  std::uint64_t request_count_ = 0;
-  std::uint64_t last_abandoned_request_ = 0;
-  std::map<std::uint64_t, PendingRequest> pending_requests_;
   CallNumber next_call_number_;
-  std::map<CallNumber, LiveCall> live_calls_;
+  std::map<CallNumber, Call> calls_;
+  std::set<CallNumber> live_calls_;
   std::uint16_t next_port_ = 2000;
   std::vector<std::uint16_t> free_ports_;
 };

@@ -15,6 +15,8 @@ Tag get_tag(Bytes packet) {
   return *tag;
 }
 
+bool is_same_ssrc(Ssrc first, Ssrc second) { return first == second || first == Ssrc{} || second == Ssrc{}; }
+
 }  // namespace
 
 void Checker::set_expectations(Expectations expectations) {
@@ -30,7 +32,7 @@ void Checker::record_acknowledgment(CallNumber call, const std::vector<Endpoint>
     Leg& leg = state.legs[index];
     const control::LegRecord& answer = record.legs.at(index);
     if (state.leg_count > 0) {
-      check_promise(answer.local == leg.record.local && answer.ssrc == leg.record.ssrc,
+      check_promise(answer.local == leg.record.local && is_same_ssrc(answer.ssrc, leg.record.ssrc),
                     "P1: call {} changed its virtual endpoint or SSRC", call);
       continue;
     }
@@ -48,7 +50,29 @@ void Checker::record_acknowledgment(CallNumber call, const std::vector<Endpoint>
 
 void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
 
-void Checker::record_deletion(CallNumber call) { calls_[call].is_deleted = true; }
+void Checker::record_deletion(CallNumber call, bool is_drained) {
+  calls_[call].is_drained = is_drained;
+  calls_[call].deletion_time = scheduler_.get_time();
+}
+
+void Checker::record_state_loss(CallNumber call) { calls_[call].deletion_time.reset(); }
+
+void Checker::record_merge(CallNumber call, bool has_lost_state) {
+  if (calls_[call].leg_count == 0) calls_[call].legs = {};
+  if (!has_lost_state) return;
+  for (Leg& leg : calls_[call].legs) leg.continuity.forget_position();
+}
+
+void Checker::check_listed_call(CallNumber call, TimePoint request_time) {
+  check_promise(calls_[call].deletion_time.value_or(request_time) >= request_time, "P1: deleted call {} has returned",
+                call);
+}
+
+void Checker::record_sender_delay(CallNumber call, std::size_t leg, Duration delay) {
+  Stream& stream = calls_[call].legs.at(leg).to_border;
+  stream.sender_delay = std::max(stream.sender_delay, delay);
+  stream.sender_delay_end = scheduler_.get_time() + delay;
+}
 
 void Checker::record_reaping(CallNumber call) {
   if (calls_[call].leg_count == 0) calls_[call].reap_time = scheduler_.get_time();
@@ -73,6 +97,7 @@ void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
 void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time) {
   const Tag tag = get_tag(packet);
   Call& call = calls_[tag.call];
+  if (call.is_lost) return;
   // A setup whose response was lost is reaped as idle. If it is still retried after its tombstone, it starts a new
   // call.
   if (call.reap_time && send_time >= *call.reap_time + control::Config{}.tombstone_lifetime) {
@@ -84,6 +109,8 @@ void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t ep
     return times.last_frame_time - std::min(times.last_frame_time, std::max(times.replacement_time, previous_time));
   };
   call.legs.at(tag.leg).continuity.check_packet(packet, tag, epoch, send_time, get_uncommitted_duration);
+  if (packet::is_rtcp(packet)) return;
+  call.legs[tag.leg].digits.check_packet(packet, tag, epoch, expectations_.max_gap != Duration::max());
 }
 
 void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet) {
@@ -93,16 +120,16 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
   source.port -= is_rtcp;
   destination.port -= is_rtcp;
   Call& call = calls_[tag.call];
-  check_promise(!call.is_deleted, "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
+  check_promise(!call.is_drained, "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
   // Media may overtake the acknowledgment of its own setup.
   if (call.leg_count == 0) return;
   Leg& leg = call.legs.at(tag.leg);
   const auto [owner_call, owner_leg] = endpoint_owners_[destination];
-  check_promise(owner_call == tag.call && owner_leg == tag.leg && source == leg.record.local,
+  check_promise(owner_call == tag.call && (call.is_lost || (owner_leg == tag.leg && source == leg.record.local)),
                 "P2: a packet of call {} leg {} from {} reached call {} leg {}", tag.call, tag.leg, to_string(source),
                 owner_call, owner_leg);
-  if (is_rtcp) return;
-  check_promise(packet::parse_rtp(packet).value().header.ssrc == leg.record.ssrc,
+  if (is_rtcp || call.is_lost) return;
+  check_promise(is_same_ssrc(packet::parse_rtp(packet).value().header.ssrc, leg.record.ssrc),
                 "P4: call {} does not have its acknowledged SSRC", tag.call);
   record_arrival(tag, leg.to_border, "border");
 }
@@ -112,6 +139,10 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
   check_promise(tag.call == session_call && tag.leg == leg, "P2: a packet of call {} leg {} reached session {} leg {}",
                 tag.call, tag.leg, session_call, leg);
   if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
+}
+
+void Checker::check_refusal(const control::Response& response) const {
+  check_promise(!expectations_.forbids_refusals, "liveness: a request was refused: {}", response.message);
 }
 
 void Checker::check_running_gaps() const {
@@ -129,7 +160,7 @@ Duration Checker::get_longest_silence() const {
   for (const CallNumber number : live_calls_) {
     const Call& call = calls_.at(number);
     for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
-      oldest = std::min({oldest, leg.to_border.last_arrival, leg.to_engine.last_arrival});
+      oldest = std::min({oldest, leg.to_border.get_silence_start(), leg.to_engine.last_arrival});
     }
   }
   return scheduler_.get_time() - oldest;
@@ -139,17 +170,28 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   ++packet_count_;
   if (!live_calls_.contains(tag.call)) return;
   check_gap(tag.call, stream, receiver);
-  if (expectations_.forbids_loss && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender) {
-    check_promise(tag.packet_number == stream.last_tag.packet_number + 1, "P3: call {} lost a packet toward the {}",
-                  tag.call, receiver);
+  if (expectations_.forbids_loss && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
+      tag.packet_number != stream.last_tag.packet_number + 1) {
+    throw Violation(
+        fmt::format("P3: call {} lost a packet toward the {}{}", tag.call, receiver, format_history(tag.call, stream)));
   }
-  stream = {scheduler_.get_time(), tag};
+  stream.last_arrival = scheduler_.get_time();
+  stream.last_tag = tag;
+  if (stream.last_arrival >= stream.sender_delay_end) stream.sender_delay = {};
 }
 
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
-  const Duration gap = scheduler_.get_time() - std::max(stream.last_arrival + kPtime, expectations_time_);
-  check_promise(gap <= expectations_.max_gap, "P3: call {} has a gap of {} ms at the {}", call, to_milliseconds(gap),
-                receiver);
+  const Duration gap = scheduler_.get_time() - std::max(stream.get_silence_start() + kPtime, expectations_time_);
+  if (gap <= expectations_.max_gap) return;
+  throw Violation(fmt::format("P3: call {} has a gap of {} ms at the {}{}", call, to_milliseconds(gap), receiver,
+                              format_history(call, stream)));
+}
+
+std::string Checker::format_history(CallNumber call, const Stream& stream) const {
+  for (const Leg& leg : calls_.at(call).legs) {
+    if (&leg.to_border == &stream) return leg.continuity.format_history();
+  }
+  return {};
 }
 
 }  // namespace pomona::simulation

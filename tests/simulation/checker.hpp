@@ -6,6 +6,7 @@
 
 #include "control/requests.hpp"
 #include "tests/simulation/continuity_checker.hpp"
+#include "tests/simulation/digit_checker.hpp"
 
 namespace pomona::simulation {
 
@@ -24,11 +25,22 @@ class Checker {
   void set_expectations(Expectations expectations);
   const Expectations& get_expectations() const { return expectations_; }
 
-  // Records a successful response that describes the call, whose legs have the SBC endpoints `remotes`.
+  // Records a successful response that describes the call, whose legs have the SBC endpoints `remotes`. An SSRC of 0 is
+  // unknown.
   void record_acknowledgment(CallNumber call, const std::vector<Endpoint>& remotes, const control::CallRecord& record);
   // The border has stopped sending; it is about to delete the call or to lose its teardown.
   void record_call_end(CallNumber call);
-  void record_deletion(CallNumber call);
+  // With `is_drained`, the acknowledgment promises that no packet follows it.
+  void record_deletion(CallNumber call, bool is_drained);
+  // The call's engine and all listed relays are dead, so its newest state may exist nowhere.
+  void record_state_loss(CallNumber call);
+  // If the merge misses the engine of an unacknowledged setup, the retry of that setup starts another stream.
+  // With `has_lost_state`, at most a stale copy of the call's anchors is left.
+  void record_merge(CallNumber call, bool has_lost_state);
+  // No copy of the call is left. A pending request may create it again, with other virtual endpoints and SSRCs.
+  void record_call_loss(CallNumber call) { calls_[call].is_lost = true; }
+  // The sender has given the relay a reason to hold the packet that is due now for up to `delay`.
+  void record_sender_delay(CallNumber call, std::size_t leg, Duration delay);
   void record_reaping(CallNumber call);
   void record_stored_epoch(std::size_t group, std::uint16_t epoch);
 
@@ -38,6 +50,10 @@ class Checker {
   void check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time);
   void check_border_packet(Endpoint source, Endpoint destination, Bytes packet);
   void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
+  // A listing that was requested at `request_time` has the call.
+  void check_listed_call(CallNumber call, TimePoint request_time);
+  // For a request other than a setup.
+  void check_refusal(const control::Response& response) const;
   // Checks the gaps that no packet has ended yet.
   void check_running_gaps() const;
 
@@ -49,6 +65,11 @@ class Checker {
   struct Stream {
     TimePoint last_arrival;
     Tag last_tag;
+    // The part of the running gap that the sender has caused.
+    Duration sender_delay{};
+    TimePoint sender_delay_end;
+
+    TimePoint get_silence_start() const { return last_arrival + sender_delay; }
   };
 
   struct Leg {
@@ -56,13 +77,17 @@ class Checker {
     Stream to_border;
     Stream to_engine;
     ContinuityChecker continuity;
+    DigitChecker digits;
   };
 
   struct Call {
     std::array<Leg, kMaxLegCount> legs;
     // 0 until the setup is acknowledged.
     std::size_t leg_count = 0;
-    bool is_deleted = false;
+    bool is_drained = false;
+    bool is_lost = false;
+    // Absent if the deletion has not been acknowledged, or if no node can know of it any more.
+    std::optional<TimePoint> deletion_time;
     // Set if it was reaped before its setup was acknowledged.
     std::optional<TimePoint> reap_time;
   };
@@ -76,6 +101,7 @@ class Checker {
 
   void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
+  std::string format_history(CallNumber call, const Stream& stream) const;
 
   Scheduler& scheduler_;
   Expectations expectations_;

@@ -13,31 +13,41 @@ Cluster::Cluster(Scheduler& scheduler, Topology topology)
     borders_.emplace_back(environment, relays_, group);
   }
   scheduler.repeat_task([this] { return maintain_connections(); });
-  environment.handle_view_change = [this](std::size_t group) { detect_table_loss(group); };
+  environment.handle_unreachable_call = [this](std::size_t group, CallNumber call) {
+    borders_[group].abandon_call(call);
+  };
+  environment.handle_view_change = [this](std::size_t group) { detect_log_loss(group); };
 }
 
 Process& Cluster::get_process(HostIndex host) const {
   if (environment.topology.is_relay(host)) return get_relay(host);
+  if (environment.topology.is_witness(host)) return get_witness(host);
   return get_engine(host - relays_.size());
 }
 
 void Cluster::kill_process(HostIndex host) {
   environment.scheduler.add_trace("kill host {}", host);
   get_process(host).is_alive = false;
-  if (environment.topology.is_relay(host)) detect_table_loss(host / environment.topology.relay_count);
+  if (environment.topology.is_relay(host)) return detect_log_loss(host / environment.topology.relay_count);
+  if (environment.topology.is_witness(host)) return;
+  state_losses.record_engine_kill(host - relays_.size());
+  state_losses.report_losses();
 }
 
-void Cluster::start_process(HostIndex host) {
+void Cluster::start_process(HostIndex host, bool is_reboot) {
   const Topology& topology = environment.topology;
   const bool is_restart = !borders_.empty();
   if (is_restart) {
     if (get_process(host).is_alive) return;
-    environment.scheduler.add_trace("start host {}", host);
+    environment.scheduler.add_trace("{} host {}", is_reboot ? "boot" : "start", host);
+    if (is_reboot) environment.voter_states.erase(host);
     reset_connections(host);
   }
   if (topology.is_relay(host)) {
     relays_[host] =
-        &relay_processes_.emplace_back(environment, relays_, host / topology.relay_count, host % topology.relay_count);
+        &relay_processes_.emplace_back(environment, host / topology.relay_count, host % topology.relay_count);
+  } else if (topology.is_witness(host)) {
+    witnesses_[host] = &witness_processes_.emplace_back(environment, host);
   } else {
     engines_[host - relays_.size()] = &engine_processes_.emplace_back(environment, relays_, host - relays_.size());
   }
@@ -94,7 +104,9 @@ bool Cluster::is_group_settled(std::size_t group) const {
   const StoredView& stored = environment.stored_views[group];
   if (count_table_holders(group) < environment.topology.relay_count || stored.value != stored.history.back())
     return false;
-  control::Status status = get_relay(get_active_host(group)).get_status();
+  RelayProcess& active = get_relay(get_active_host(group));
+  if (active.get_control_thread().get_controller().get_table().has_unmerged_engine()) return false;
+  control::Status status = active.get_status();
   // An engine that chooses other groups after a restart is listed as down until its next visit.
   if (environment.topology.group_count > environment.topology.max_served_group_count) {
     std::erase_if(status.engines,
@@ -119,10 +131,15 @@ bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashe
   return free_cost < max_capacity + cost;
 }
 
-void Cluster::detect_table_loss(std::size_t group) {
-  if (count_table_holders(group) > 0) return;
-  environment.scheduler.add_trace("group {} has lost its table", group);
-  borders_[group].abandon_calls();
+void Cluster::detect_log_loss(std::size_t group) {
+  const failover::View& view = environment.stored_views[group].latest_view;
+  const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && needs_merge(view.cause);
+  if (count_table_holders(group) == 0 || starts_merge) state_losses.record_log_loss(group);
+  state_losses.report_losses();
+  if (!starts_merge) return;
+  for (const CallNumber call : borders_[group].list_started_calls()) {
+    environment.checker.record_merge(call, state_losses.has_lost_engine(call));
+  }
 }
 
 Duration Cluster::maintain_connections() {
@@ -135,8 +152,8 @@ Duration Cluster::maintain_connections() {
       std::shared_ptr<Connection>& connection = peer_connections_[{source->host, destination->host}];
       if (connection && connection->check_keepalive(kInterval)) continue;
       if (source->is_running() && destination->is_running() &&
-          environment.network.is_connected(source->host, destination->host)) {
-        connection = source->connect_to_peer(*destination);
+          environment.network.is_connected(Plane::control, source->host, destination->host)) {
+        connection = source->get_control_thread().connect_to_peer(destination->get_control_thread(), Plane::control);
       }
     }
   }

@@ -2,6 +2,8 @@
 
 #include "tests/simulation/border.hpp"
 #include "tests/simulation/engine_process.hpp"
+#include "tests/simulation/state_loss_tracker.hpp"
+#include "tests/simulation/witness_process.hpp"
 
 namespace pomona::simulation {
 
@@ -10,18 +12,19 @@ class Cluster {
  public:
   Cluster(Scheduler& scheduler, Topology topology);
 
-  // The next three take the host of a relay or an engine.
+  // The next three take the host of a relay, an engine or a witness.
   Process& get_process(HostIndex host) const;
   void kill_process(HostIndex host);
-  // Does nothing if the host's process is alive.
-  void start_process(HostIndex host);
+  // Does nothing if the host's process is alive. After a reboot, the host's voters have lost their state.
+  void start_process(HostIndex host, bool is_reboot = false);
 
   RelayProcess& get_relay(HostIndex host) const { return *relays_.at(host); }
   EngineProcess& get_engine(std::size_t index) const { return *engines_.at(index); }
+  WitnessProcess& get_witness(HostIndex host) const { return *witnesses_.at(host); }
   Border& get_border(std::size_t group = 0) { return borders_.at(group); }
   void reset_connections(HostIndex host);
 
-  // The next three go by the view that was stored last.
+  // The next three go by the view that was chosen last.
   HostIndex get_active_host(std::size_t group = 0) const;
   std::vector<HostIndex> list_standby_hosts(std::size_t group = 0) const;
   // Returns the number of processes in the view that are alive.
@@ -35,18 +38,21 @@ class Cluster {
   bool is_pool_full(std::uint32_t cost = 1, std::optional<std::size_t> crashed_engine_index = {}) const;
 
   Environment environment;
+  StateLossTracker state_losses{*this};
 
  private:
-  // No promise covers the calls of a group once every relay in its view is dead.
-  void detect_table_loss(std::size_t group);
+  void detect_log_loss(std::size_t group);
   Duration maintain_connections();
   bool is_group_settled(std::size_t group) const;
 
   std::deque<RelayProcess> relay_processes_;
   std::deque<EngineProcess> engine_processes_;
+  std::deque<WitnessProcess> witness_processes_;
+  std::map<HostIndex, WitnessProcess*> witnesses_;
   RelayProcess::RelayTable relays_;
   std::vector<EngineProcess*> engines_;
   std::deque<Border> borders_;
+  std::map<std::size_t, Epoch> epochs_;
   std::map<std::pair<HostIndex, HostIndex>, std::shared_ptr<Connection>> peer_connections_;
 };
 

@@ -11,8 +11,9 @@ namespace {
 constexpr int kMaxSequenceStep = 2999;
 constexpr Duration kMaxTimestampError = 500ms;
 
-Duration get_timestamp_step(const packet::RtpHeader& previous, const packet::RtpHeader& next) {
-  return static_cast<std::int32_t>(next.timestamp - previous.timestamp) * kTimestampUnit;
+Duration get_timestamp_step(const packet::RtpHeader& previous, const packet::RtpHeader& next,
+                            std::uint32_t clock_rate = kMinClockRate) {
+  return static_cast<std::int32_t>(next.timestamp - previous.timestamp) * Duration(1s) / clock_rate;
 }
 
 }  // namespace
@@ -26,6 +27,12 @@ void ContinuityChecker::check_packet(Bytes packet, const Tag& tag, std::uint16_t
   if (history_.size() > 1)
     check_sequence_step(history_[history_.size() - 2], history_.back(), get_uncommitted_duration);
   tag.digit_number == 0 ? check_audio(history_.back()) : check_event(history_.back());
+}
+
+void ContinuityChecker::forget_position() {
+  history_.clear();
+  last_audio_.reset();
+  last_event_.reset();
 }
 
 void ContinuityChecker::check_rtcp(Bytes packet, const Tag& tag) {
@@ -64,13 +71,18 @@ void ContinuityChecker::check_sequence_step(const SentPacket& previous, const Se
 
 void ContinuityChecker::check_audio(const SentPacket& packet) {
   if (last_audio_) {
-    const Duration step = get_timestamp_step(last_audio_->header, packet.header);
-    check_rule(step > 0s, "an audio timestamp does not advance");
-    check_rule(std::chrono::abs(step - (packet.time - last_audio_->time)) <= kMaxTimestampError,
+    const auto get_step = [&](std::uint32_t clock_rate) {
+      return get_timestamp_step(last_audio_->header, packet.header, clock_rate);
+    };
+    // Across a change of the clock rate, the elapsed time may count at either.
+    const auto [min_rate, max_rate] = std::minmax(last_audio_->tag.format.clock_rate, packet.tag.format.clock_rate);
+    const Duration elapsed = packet.time - last_audio_->time;
+    check_rule(get_step(min_rate) > 0s, "an audio timestamp does not advance");
+    check_rule(get_step(max_rate) <= elapsed + kMaxTimestampError && get_step(min_rate) >= elapsed - kMaxTimestampError,
                "a timestamp step differs from the elapsed time by more than 500 ms");
   }
   if (last_event_) {
-    const Duration min_step = last_event_->tag.is_interleaved ? 0s : kTimestampUnit;
+    const Duration min_step = last_event_->tag.is_interleaved ? 0ns : 1ns;
     check_rule(get_timestamp_step(last_event_->header, packet.header) >= min_step,
                "audio is behind the previous digit");
   }
@@ -97,18 +109,22 @@ void ContinuityChecker::check_event(const SentPacket& packet) {
 
 void ContinuityChecker::check_rule(bool holds, std::string_view description) const {
   if (holds) return;
-  std::string text =
-      fmt::format("P4: {}, on call {} leg {}", description, history_.back().tag.call, history_.back().tag.leg);
+  throw Violation(fmt::format("P4: {}, on call {} leg {}{}", description, history_.back().tag.call,
+                              history_.back().tag.leg, format_history()));
+}
+
+std::string ContinuityChecker::format_history() const {
+  std::string text;
   for (const auto& [header, event, tag, epoch, time] : history_) {
-    text +=
-        fmt::format("\n  {:.3f} ms: epoch={} sequence_number={} timestamp={} marker={} sender={:08x} packet_number={}",
-                    to_milliseconds(time.time_since_epoch()), epoch, header.sequence_number, header.timestamp,
-                    header.marker, tag.sender, tag.packet_number);
+    text += fmt::format(
+        "\n  {:.3f} ms: epoch={} type={} sequence_number={} timestamp={} marker={} sender={:08x} packet_number={}",
+        to_milliseconds(time.time_since_epoch()), epoch, header.payload_type, header.sequence_number, header.timestamp,
+        header.marker, tag.sender, tag.packet_number);
     if (tag.digit_number == 0) continue;
     text += fmt::format(" digit_number={} code={} duration={} is_end={}", tag.digit_number, event.code, event.duration,
                         event.is_end);
   }
-  throw Violation(text);
+  return text;
 }
 
 }  // namespace pomona::simulation

@@ -17,6 +17,10 @@ class ContinuityChecker {
   // `packet` is RTP or compound RTCP.
   void check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time,
                     const UncommittedDurationGetter& get_uncommitted_duration);
+  // Accepts any counters in the next packet.
+  void forget_position();
+  // Returns one line for each of the latest packets.
+  std::string format_history() const;
 
  private:
   struct SentPacket {

@@ -29,9 +29,11 @@ class DigitSource {
       update_.start_time = media_time;
       // With two codes, half of all digits repeat the previous one.
       update_.event.code = scheduler_.draw_index(2);
+      update_.format_index = scheduler_.draw_number();
     }
+    update_.is_last = index_ == kPacketCount - 1;
     update_.event.is_end = index_ >= kEndIndex;
-    update_.event.duration = (std::min(index_, kEndIndex) + 1) * (kPtime / kTimestampUnit);
+    update_.event.duration = (std::min(index_, kEndIndex) + 1) * (kPtime * kMinClockRate / 1s);
     return update_;
   }
 

@@ -3,9 +3,6 @@
 namespace pomona::simulation {
 namespace {
 
-// Per packet: about one change in two seconds.
-constexpr double kSourceChangeProbability = 0.01;
-
 // A relay's endpoint carries its host index as the port.
 engine::Config make_engine_config(const Topology& topology, std::size_t engine_index) {
   engine::Config config{.name = fmt::format("engine-{}", engine_index),
@@ -17,6 +14,10 @@ engine::Config make_engine_config(const Topology& topology, std::size_t engine_i
         {get_host_address(host), static_cast<std::uint16_t>(host)});
   }
   return config;
+}
+
+bool is_answered(const proto::Call& call) {
+  return call.signaling_state().empty() || std::ranges::all_of(call.legs(), &proto::Leg::has_remote);
 }
 
 }  // namespace
@@ -35,20 +36,18 @@ EngineProcess::EngineProcess(Environment& environment, const RelayProcess::Relay
 }
 
 void EngineProcess::maintain_connections(Duration elapsed) {
-  for (auto& [address, link] : links_) {
+  for (const auto& [address, connection] : dialers_) {
     RelayProcess& relay = *relays_[address.endpoint.port];
-    if (link.connection) {
-      link.connection->check_keepalive(elapsed);
-    } else if (is_running() && relay.is_running() && environment_.network.is_connected(host, relay.host)) {
+    if (connection && connection->check_keepalive(elapsed)) continue;
+    if (is_running() && relay.is_running() && environment_.network.is_connected(Plane::control, host, relay.host)) {
       dial_relay(address, relay);
     }
   }
 }
 
 void EngineProcess::reset_connections(HostIndex reset_host) {
-  for (auto& [address, link] : links_) {
-    if (link.connection && (reset_host == host || reset_host == address.endpoint.port))
-      link.connection->reset_connection();
+  for (const auto& [address, connection] : dialers_) {
+    if (connection && (reset_host == host || reset_host == address.endpoint.port)) connection->reset_connection();
   }
 }
 
@@ -63,10 +62,14 @@ Duration EngineProcess::poll_thread() {
   const TimePoint now = read_clock();
   if (now >= next_tick_time_) {
     next_tick_time_ = now + engine::ControlPlane::kTickInterval;
-    control_plane_.handle_tick(now, effects_);
-    perform_effects();
+    control_plane_.handle_tick(now, links_.get_effects());
+    links_.poll(now);
   }
   const bool has_received = media_plane_.receive_packets(transport_, now);
+  for (engine::LinkDatagram datagram; media_plane_.get_link_mailbox().incoming.pop(datagram);) {
+    links_.handle_datagram(datagram, read_clock());
+  }
+  const TimePoint link_poll_time = links_.poll(now);
   media_plane_.handle_tick(now);
   thread_.reach_preemption_point();
   transport_.transmit_datagrams();
@@ -75,44 +78,27 @@ Duration EngineProcess::poll_thread() {
   TimePoint next_time =
       (has_received && port_.has_pending_frames()) || media_plane_.has_pending_commands() ? now : next_tick_time_;
   for (const auto& [index, session] : sessions_) next_time = std::min(next_time, session.next_send_time);
-  return next_time - now;
-}
-
-void EngineProcess::perform_effects() {
-  for (const engine::RelayEffect& effect : std::exchange(effects_.relay_effects, {})) {
-    const std::shared_ptr<Connection> connection = links_[effect.relay].connection;
-    if (std::holds_alternative<engine::Disconnect>(effect.body)) {
-      links_.erase(effect.relay);
-      if (connection) connection->reset_connection();
-    } else if (const auto* message = std::get_if<proto::EngineMessage>(&effect.body);
-               message != nullptr && connection) {
-      connection->send_message(Connection::client, message->SerializeAsString());
-    }
-  }
-  media_plane_.submit_commands(std::exchange(effects_.media_commands, {}));
+  return std::min(next_time, link_poll_time) - now;
 }
 
 void EngineProcess::dial_relay(engine::RelayAddress address, RelayProcess& relay) {
-  const std::uint64_t number = ++connection_count_;
-  const auto is_current = [this, address, number] {
-    return links_.contains(address) && links_[address].connection_number == number;
-  };
-  const auto handle_message = [this, address, is_current](const std::string& payload) {
-    proto::RelayMessage message;
-    check_promise(message.ParseFromString(payload), "protocol: a relay sent a malformed message");
-    if (is_current()) control_plane_.handle_message(address, message, read_clock(), effects_);
-    perform_effects();
-  };
-  const auto handle_close = [this, address, is_current] {
-    if (!is_current()) return;
-    links_[address] = {};
-    control_plane_.handle_disconnected(address);
-  };
-  links_[address] = {relay.accept_engine({&thread_, handle_message, handle_close}), number};
-  thread_.post_task([this, address, is_current] {
-    if (is_current()) control_plane_.handle_connected(address, effects_);
-    perform_effects();
+  const net::ConnectionId id{connections_.size() + 1};
+  const auto handle_message = [this, id](const std::string& frame) { links_.handle_frame(id, frame, read_clock()); };
+  const auto handle_close = [this, id](std::string_view reason) { links_.handle_close(id, reason, read_clock()); };
+  const auto connection = dialers_[address] = connections_[id] =
+      relay.get_control_thread().accept_engine({&thread_, handle_message, handle_close}, Plane::control);
+  thread_.post_task([this, id, address, connection] {
+    if (dialers_.contains(address) && dialers_[address] == connection) links_.handle_open(id, address);
   });
+}
+
+void EngineProcess::stop_dialing(engine::RelayAddress relay) {
+  const auto entry = dialers_.extract(relay);
+  if (entry && entry.mapped()) entry.mapped()->close_connection(Connection::client);
+}
+
+void EngineProcess::send_frame(net::ConnectionId id, std::string frame) {
+  connections_.at(id)->send_message(Connection::client, std::move(frame));
 }
 
 void EngineProcess::check_capacity() const {
@@ -125,13 +111,16 @@ void EngineProcess::start_session(engine::SessionIndex index, const engine::Sess
   Session& session =
       sessions_[index] = {description, static_cast<CallNumber>(std::stoul(description.call.id())), {}, now};
   for (int leg = 0; leg < description.call.legs_size(); ++leg)
-    session.streams.emplace_back(session.call, leg, scheduler);
+    session.senders.emplace_back(environment_, session.call, leg);
   check_capacity();
 }
 
 void EngineProcess::update_session(engine::SessionIndex index, const engine::SessionDescription& description,
-                                   TimePoint /*now*/) {
-  sessions_.at(index).description = description;
+                                   TimePoint now) {
+  Session& session = sessions_.at(index);
+  // The answer of an ng call starts its audio.
+  if (!is_answered(session.description.call)) session.next_send_time = now;
+  session.description = description;
   check_capacity();
 }
 
@@ -150,35 +139,19 @@ void EngineProcess::handle_tick(TimePoint now, engine::MediaOutput& output) {
     const Duration delay = now - session.next_send_time;
     if (delay < 0s) continue;
     session.next_send_time = now + kPtime;
-    if (!is_healthy(now)) continue;
-    for (std::size_t leg = 0; leg < session.streams.size(); ++leg) {
-      if (stall_recovery_ == StallRecovery::pauses_clock) session.streams[leg].pause_clock(delay);
+    if (!is_healthy(now) || !is_answered(session.description.call)) continue;
+    for (std::size_t leg = 0; leg < session.senders.size(); ++leg) {
+      if (stall_recovery_ == StallRecovery::pauses_clock) session.senders[leg].pause_clock(delay);
       const std::int64_t backlog_count = stall_recovery_ == StallRecovery::sends_backlog ? delay / kPtime : 0;
+      const auto send_packet = [&output, leg, address = session.description.address](packet::TunnelType type,
+                                                                                     const Packet& packet) {
+        output.send_packet(address.make_header(leg, type), packet);
+      };
       for (std::int64_t age = backlog_count; age >= 0; --age) {
-        send_packets(session, leg, now - clock_offset - age * kPtime, output);
+        session.senders[leg].send_packets(session.description.call.legs(static_cast<int>(leg)),
+                                          now - clock_offset - age * kPtime, send_packet);
       }
     }
-  }
-}
-
-void EngineProcess::send_packets(Session& session, std::size_t leg, TimePoint media_time, engine::MediaOutput& output) {
-  TaggedStream& stream = session.streams[leg];
-  const auto send_packet = [&](packet::TunnelType type, const Packet& packet) {
-    output.send_packet(session.description.address.make_header(leg, type), packet);
-  };
-  std::optional<DigitUpdate> update;
-  if (environment_.topology.has_mixed_media) {
-    update =
-        environment_.digit_sources.try_emplace({session.call, leg}, scheduler).first->second.take_update(media_time);
-    if (scheduler.draw_event(kReportProbability))
-      send_packet(packet::TunnelType::rtcp, stream.create_report(media_time));
-  }
-  // One call in three keeps its source, so that some sources outlast the longest faults.
-  const bool may_change_source = session.call % 3 != 0 && (!update || environment_.changes_source_during_digits);
-  if (may_change_source && scheduler.draw_event(kSourceChangeProbability)) stream.restart_source(scheduler);
-  if (update) send_packet(packet::TunnelType::rtp, stream.create_event(*update));
-  if (media_time >= silent_until && (!update || update->mode != DigitMode::replaces_audio)) {
-    send_packet(packet::TunnelType::rtp, stream.create_audio(media_time));
   }
 }
 

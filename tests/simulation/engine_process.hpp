@@ -1,14 +1,15 @@
 #pragma once
 
-#include "engine/control_plane.hpp"
 #include "engine/frame_transport.hpp"
 #include "engine/media_plane.hpp"
+#include "engine/relay_links.hpp"
+#include "tests/simulation/leg_sender.hpp"
 #include "tests/simulation/relay_process.hpp"
 
 namespace pomona::simulation {
 
 // The production engine library around an application that sends and checks tagged streams.
-class EngineProcess final : public Process, private engine::Application {
+class EngineProcess final : public Process, private engine::Application, private engine::RelayLinks::Io {
  public:
   EngineProcess(Environment& environment, const RelayProcess::RelayTable& relays, std::size_t engine_index);
 
@@ -23,8 +24,6 @@ class EngineProcess final : public Process, private engine::Application {
 
   // While set, the engine answers control requests and probes, but neither sends nor consumes RTP.
   TimePoint media_stalled_until;
-  // Until then, the sessions suppress their audio.
-  TimePoint silent_until;
 
  private:
   // What a session does about the packets that fell due while the engine was stalled.
@@ -33,15 +32,13 @@ class EngineProcess final : public Process, private engine::Application {
   struct Session {
     engine::SessionDescription description;
     CallNumber call = 0;
-    std::vector<TaggedStream> streams;
+    std::vector<LegSender> senders;
     TimePoint next_send_time;
   };
 
   Duration poll_thread();
-  void perform_effects();
   void dial_relay(engine::RelayAddress address, RelayProcess& relay);
   void check_capacity() const;
-  void send_packets(Session& session, std::size_t leg, TimePoint media_time, engine::MediaOutput& output);
 
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
@@ -52,11 +49,17 @@ class EngineProcess final : public Process, private engine::Application {
   void handle_tick(TimePoint now, engine::MediaOutput& output) override;
   bool is_healthy(TimePoint /*now*/) const override { return scheduler.get_time() >= media_stalled_until; }
 
-  struct Link {
-    std::shared_ptr<Connection> connection;
-    // Events of other connections are ignored.
-    std::uint64_t connection_number = 0;
-  };
+  void start_dialing(engine::RelayAddress relay) override { dialers_.try_emplace(relay); }
+  void stop_dialing(engine::RelayAddress relay) override;
+  void send_frame(net::ConnectionId id, std::string frame) override;
+  void close_connection(net::ConnectionId id) override { connections_.at(id)->close_connection(Connection::client); }
+  void send_datagram(engine::LinkDatagram datagram) override {
+    media_plane_.get_link_mailbox().outgoing.push(datagram);
+  }
+  void submit_commands(std::vector<engine::MediaCommand>& commands) override {
+    media_plane_.submit_commands(std::exchange(commands, {}));
+  }
+  std::size_t get_queued_command_count() override { return 0; }
 
   Environment& environment_;
   const RelayProcess::RelayTable& relays_;
@@ -66,11 +69,12 @@ class EngineProcess final : public Process, private engine::Application {
   engine::FrameTransport transport_{port_, 0, get_host_address(host)};
   engine::MediaPlane media_plane_{get_host_address(host), kClusterSecret, *this};
   engine::ControlPlane control_plane_;
-  engine::Effects effects_;
+  engine::RelayLinks links_{control_plane_, get_host_address(host), kClusterSecret, *this};
   Thread thread_{*this, [this] { return poll_thread(); }};
   TimePoint next_tick_time_;
-  std::map<engine::RelayAddress, Link> links_;
-  std::uint64_t connection_count_ = 0;
+  // The newest connection of each relay that is being dialed.
+  std::map<engine::RelayAddress, std::shared_ptr<Connection>> dialers_;
+  std::map<net::ConnectionId, std::shared_ptr<Connection>> connections_;
   std::map<engine::SessionIndex, Session> sessions_;
 };
 

@@ -26,23 +26,45 @@ Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topol
 void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_delay) {
   if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) return;
   if (topology.is_relay(source) && !admit_relay_frame(source / topology.relay_count, frame, transmit_delay)) return;
-  const bool is_broadcast = frame[0] == 0xff;
-  learned_hosts_[frame[11]] = source;
-  const HostIndex unicast_host = learned_hosts_[frame[5]].value_or(frame[5]);
+  if (const auto udp = packet::parse_udp_frame(frame); drops_link_datagrams && udp) {
+    if (udp->header.source.port == dataplane::kLinkPort || udp->header.destination.port == dataplane::kLinkPort) return;
+  }
+  const packet::EthernetHeader ethernet = packet::parse_ethernet(frame).value().header;
+  learned_hosts_[ethernet.source] = source;
+  const auto destination = learned_hosts_.find(ethernet.destination);
   const auto shared_frame = std::make_shared<Frame>(std::move(frame));
   for (HostIndex host = 0; host < frame_receivers.size(); ++host) {
-    if (host == source || (!is_broadcast && host != unicast_host)) continue;
+    if (host == source || (destination != learned_hosts_.end() && host != destination->second)) continue;
     network.send_packet(Plane::media, source, host,
                         [this, host, shared_frame] { frame_receivers[host](*shared_frame); });
   }
+}
+
+void Environment::send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload) {
+  const auto find_host = [](Endpoint endpoint) {
+    return to_underlying(endpoint.address) - to_underlying(kFirstHostAddress);
+  };
+  network.send_packet(Plane::control, find_host(source), find_host(destination),
+                      [=, this] { heartbeat_receivers.at(destination)(source, payload); });
+}
+
+void Environment::record_chosen_view(std::size_t group, const failover::View& view) {
+  failover::View& latest = stored_views[group].latest_view;
+  check_promise(view.epoch != latest.epoch || view.active == latest.active, "P5: epoch {} has two actives",
+                to_underlying(view.epoch));
+  if (std::pair(view.epoch, view.sequence) <= std::pair(latest.epoch, latest.sequence)) return;
+  if (view.epoch > latest.epoch) checker.record_stored_epoch(group, to_underlying(latest.epoch) + 1);
+  latest = view;
+  handle_view_change(group);
 }
 
 void Environment::send_store_request(HostIndex source, std::size_t group, const failover::StoreRequest& request,
                                      const std::function<void(failover::StoreResult)>& handle_result) {
   constexpr Duration kClientTimeout = 200ms;
   const HostIndex store = topology.get_store_host();
-  const Duration delay = scheduler.draw_duration(max_store_delay) + network.get_impairment(source, store).delay;
-  const bool is_answered = network.is_connected(source, store) && delay < kClientTimeout;
+  const Duration delay =
+      scheduler.draw_duration(max_store_delay) + network.get_impairment(Plane::control, source, store).delay;
+  const bool is_answered = network.is_connected(Plane::control, source, store) && delay < kClientTimeout;
   if (!is_answered) scheduler.schedule_task(kClientTimeout, [=] { handle_result({.id = request.id}); });
   if (!network.is_reachable(Plane::control, source, store)) return;
   const Duration execution_delay = scheduler.draw_duration(delay);
@@ -52,10 +74,17 @@ void Environment::send_store_request(HostIndex source, std::size_t group, const 
   });
 }
 
+void Environment::schedule_duplicate(std::size_t group, const Task& send_request) {
+  if (!scheduler.draw_event(duplicate_probability)) return;
+  scheduler.schedule_task(scheduler.draw_scaled_duration(2s), [=, this, send_time = scheduler.get_time()] {
+    if (send_time > state_loss_times[group]) send_request();
+  });
+}
+
 bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay) {
   const auto udp = packet::parse_udp_frame(frame);
-  const bool is_toward_border =
-      udp && udp->header.destination.address == get_host_address(topology.get_border_host(group));
+  const bool is_toward_border = udp && udp->header.source.port != kNgPort &&
+                                udp->header.destination.address == get_host_address(topology.get_border_host(group));
   if (topology.has_guard && !guard_.filter_frame(frame)) {
     fenced_packet_count += is_toward_border ? 1 : 0;
     return false;
@@ -74,10 +103,7 @@ failover::StoreResult Environment::execute_store_request(std::size_t group, cons
   if (request.type == failover::StoreRequest::Type::compare_and_swap) {
     if (request.expected_value != stored.value) return {request.id, Outcome::conflict, stored.value};
     stored.value = stored.history.emplace_back(request.new_value);
-    stored.latest_view = failover::decode_view(request.new_value).value();
-    checker.record_stored_epoch(group, to_underlying(stored.latest_view.epoch));
     scheduler.add_trace("group {} stores {}", group, request.new_value);
-    handle_view_change(group);
   }
   return {request.id, Outcome::success, stored.value};
 }

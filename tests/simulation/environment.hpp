@@ -1,8 +1,8 @@
-// What the simulated nodes share: time, the network with its guarded media segment, the view store and the checker.
+// What the simulated nodes share: time, the network with its guarded media segment, the record store and the checker.
 #pragma once
 
+#include "failover/record_store.hpp"
 #include "failover/view.hpp"
-#include "failover/view_store.hpp"
 #include "guard/epoch_filter.hpp"
 #include "tests/simulation/checker.hpp"
 #include "tests/simulation/digit_source.hpp"
@@ -17,7 +17,7 @@ struct StoredView {
   std::optional<std::string> value;
   // Every value written, for restoring a backup.
   std::vector<std::string> history;
-  // The view that was written last, even if a backup has replaced it since.
+  // The newest that a relay knows the voters to have chosen.
   failover::View latest_view;
 };
 
@@ -27,9 +27,16 @@ class Environment {
 
   // `transmit_delay` has passed since a relay's last check of the frame. Like network delay, it is beyond its control.
   void send_frame(HostIndex source, Frame frame, Duration transmit_delay = {});
+  // Over the control network.
+  void send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload);
+  void record_chosen_view(std::size_t group, const failover::View& view);
   // `handle_result` runs at most once. As with etcd, a request whose outcome is unknown may still take effect later.
   void send_store_request(HostIndex source, std::size_t group, const failover::StoreRequest& request,
                           const std::function<void(failover::StoreResult)>& handle_result);
+  // With duplicate_probability, repeats a client's request up to 2 s later, unless the group loses state by then.
+  // Nor does an emergency setup's copy follow a merge: one that misses an engine admits it, and cannot know it for a
+  // copy.
+  void schedule_duplicate(std::size_t group, const Task& send_request);
 
   Scheduler& scheduler;
   const Topology topology;
@@ -37,12 +44,24 @@ class Environment {
   Checker checker{scheduler};
   // By host.
   std::vector<std::function<void(const Frame&)>> frame_receivers;
+  std::map<Endpoint, std::function<void(Endpoint source, const std::string& payload)>> heartbeat_receivers;
+  // The runtime directory of each host.
+  std::map<HostIndex, std::map<GroupId, std::string>> voter_states;
   // By group.
   std::vector<StoredView> stored_views;
   // By call and leg.
   std::map<std::pair<CallNumber, std::size_t>, DigitSource> digit_sources;
+  // By group: when the newest state of a call, which may be its tombstone, last died with all its holders.
+  std::map<std::size_t, TimePoint> state_loss_times;
+  // A firewall on the media network, which leaves replication and engine control with only the control network.
+  bool drops_link_datagrams = false;
+  double duplicate_probability = 0;
+  // Until then, all engines suppress their audio.
+  TimePoint silent_until;
   bool changes_source_during_digits = true;
   std::function<void(std::size_t group)> handle_view_change;
+  // A relay has reaped a call whose SBC cannot reach it. No promise covers an outage as long as the idle timeout.
+  std::function<void(std::size_t group, CallNumber call)> handle_unreachable_call;
   Duration max_store_delay = 3ms;
   // RTP that the guard has dropped.
   std::uint64_t fenced_packet_count = 0;
@@ -53,8 +72,8 @@ class Environment {
   failover::StoreResult execute_store_request(std::size_t group, const failover::StoreRequest& request);
 
   guard::EpochFilter guard_;
-  // The switch's MAC table, indexed by the last byte of the MAC.
-  std::array<std::optional<HostIndex>, 256> learned_hosts_{};
+  // The switch's MAC table.
+  std::map<MacAddress, HostIndex> learned_hosts_;
 };
 
 }  // namespace pomona::simulation

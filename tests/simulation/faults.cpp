@@ -1,10 +1,21 @@
 #include "tests/simulation/faults.hpp"
 
 namespace pomona::simulation {
+namespace {
 
-void FaultInjector::restart_host(HostIndex host, Duration duration) {
+std::string_view get_plane_name(Plane plane) { return plane == Plane::media ? "media" : "control"; }
+
+}  // namespace
+
+void FaultInjector::restart_host(HostIndex host, Duration duration, bool is_reboot) {
   cluster_.kill_process(host);
-  schedule_end(duration, [this, host] { cluster_.start_process(host); });
+  schedule_end(duration, [this, host, is_reboot] { cluster_.start_process(host, is_reboot); });
+}
+
+void FaultInjector::reboot_machine(HostIndex host, Duration duration) {
+  for (const HostIndex member : environment_.topology.list_machine_hosts(host)) {
+    restart_host(member, duration, /*is_reboot=*/true);
+  }
 }
 
 void FaultInjector::pause_host(HostIndex host, Duration duration) {
@@ -21,10 +32,18 @@ void FaultInjector::isolate_host(HostIndex host, Plane plane, Duration duration)
 
 void FaultInjector::cut_link(Network::Cut cut, Duration duration) {
   const auto [plane, source, destination] = cut;
-  scheduler_.add_trace("cut {} from host {} to host {} for {} ms", plane == Plane::media ? "media" : "control",
-                       static_cast<int>(source), static_cast<int>(destination), to_milliseconds(duration));
+  scheduler_.add_trace("cut {} from host {} to host {} for {} ms", get_plane_name(plane), static_cast<int>(source),
+                       static_cast<int>(destination), to_milliseconds(duration));
   schedule_end(duration,
                [this, entry = environment_.network.cuts.insert(cut)] { environment_.network.cuts.erase(entry); });
+}
+
+void FaultInjector::lose_packets(Plane plane, HostIndex host, Duration duration) {
+  const double loss = static_cast<double>(1 + scheduler_.draw_index(7)) / 10;
+  scheduler_.add_trace("lose {} of the {} packets of host {} for {} ms", loss, get_plane_name(plane),
+                       static_cast<int>(host), to_milliseconds(duration));
+  environment_.network.losses[{plane, host}] = loss;
+  schedule_end(duration, [this, plane, host] { environment_.network.losses.erase({plane, host}); });
 }
 
 void FaultInjector::stall_media(std::size_t engine_index, Duration duration) {
@@ -68,12 +87,13 @@ void FaultInjector::crash_host(HostIndex host, Duration duration) {
     case 2:
       return isolate_host(host, Plane::media, duration);
     case 3:
+      if (topology.is_witness(host)) return pause_host(host, duration);
       if (!topology.is_relay(host)) return stall_media(host - topology.get_engine_host(0), duration);
       scheduler_.add_trace("stall thread {} of host {} for {} ms",
                            cluster_.get_relay(host).stall_random_thread(duration), host, to_milliseconds(duration));
       return schedule_end(duration, [] {});
     default:
-      return restart_host(host, duration);
+      return restart_host(host, duration, /*is_reboot=*/scheduler_.draw_event(0.5));
   }
 }
 
@@ -86,7 +106,7 @@ void FaultInjector::inject_random_fault() {
   const HostIndex other_host =
       scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_store_host() + 1);
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
-  switch (scheduler_.draw_index(22)) {
+  switch (scheduler_.draw_index(33)) {
     case 0:
       cut_link({plane, other_host, process_host}, duration);
       [[fallthrough]];
@@ -121,9 +141,60 @@ void FaultInjector::inject_random_fault() {
     case 15:
       for (HostIndex host = 0; topology.is_relay(host); ++host) isolate_host(host, Plane::media, duration);
       return;
+    case 16:
+    case 17:
+      return lose_packets(plane, scheduler_.draw_event(0.8) ? process_host : Network::kAnyHost, duration);
+    case 18:
+      return cut_network(Plane::control, duration);
+    case 19:
+    case 20:
+      return degrade_and_restart_host(process_host, duration);
+    case 21:
+    case 22:
+    case 23:
+      return restart_relays(group, duration);
+    case 24:
+      return reboot_machine(process_host, duration);
+    case 25:
+      for (const HostIndex host : topology.list_machine_hosts(process_host)) pause_host(host, duration);
+      return;
+    case 26:
+      for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
+        restart_host(topology.get_witness_host(witness), duration, /*is_reboot=*/scheduler_.draw_event(0.5));
+      }
+      return;
     default:
       return crash_host(process_host, duration);
   }
+}
+
+void FaultInjector::degrade_and_restart_host(HostIndex host, Duration duration) {
+  const std::size_t kind = scheduler_.draw_index(4);
+  for (const HostIndex member : environment_.topology.list_machine_hosts(host)) {
+    if (kind == 0) impair_host(member, duration);
+    if (kind == 1 || kind == 2) lose_packets(Plane::control, member, duration);
+    if (kind >= 2) lose_packets(Plane::media, member, duration);
+  }
+  schedule_restart(host, duration, draw_fault_duration());
+}
+
+void FaultInjector::restart_relays(std::size_t group, Duration duration) {
+  const double probability = scheduler_.draw_event(0.4) ? 1 : 0.6;
+  const Duration max_delay = scheduler_.draw_scaled_duration(200ms);
+  for (std::size_t relay = 0; relay < environment_.topology.relay_count; ++relay) {
+    if (!scheduler_.draw_event(probability)) continue;
+    const HostIndex host = environment_.topology.get_relay_host(group, relay);
+    const Duration delay = scheduler_.draw_duration(max_delay);
+    if (scheduler_.draw_event(0.5)) cluster_.get_relay(host).get_control_thread().preempt_thread(delay);
+    schedule_restart(host, delay, scheduler_.draw_event(0.5) ? duration : draw_fault_duration());
+  }
+}
+
+void FaultInjector::schedule_restart(HostIndex host, Duration delay, Duration duration) {
+  scheduler_.schedule_task(delay, [this, host, duration] {
+    scheduler_.draw_event(0.6) ? restart_host(host, duration) : reboot_machine(host, duration);
+  });
+  schedule_end(delay + duration, [] {});
 }
 
 void FaultInjector::preempt_host(HostIndex host, Duration duration) {
@@ -131,6 +202,8 @@ void FaultInjector::preempt_host(HostIndex host, Duration duration) {
   std::size_t thread_index = 0;
   if (topology.is_relay(host)) {
     thread_index = cluster_.get_relay(host).preempt_random_thread(duration);
+  } else if (topology.is_witness(host)) {
+    cluster_.get_witness(host).get_thread().preempt_thread(duration);
   } else {
     cluster_.get_engine(host - topology.get_engine_host(0)).preempt_thread(duration);
   }
@@ -151,9 +224,7 @@ void FaultInjector::preempt_next_active(std::size_t group, Duration duration) {
 
 void FaultInjector::silence_engines(Duration duration) {
   scheduler_.add_trace("suppress all audio of the engines for {} ms", to_milliseconds(duration));
-  for (std::size_t index = 0; index < environment_.topology.engine_capacities.size(); ++index) {
-    cluster_.get_engine(index).silent_until = scheduler_.get_time() + duration;
-  }
+  environment_.silent_until = scheduler_.get_time() + duration;
   schedule_end(duration, [] {});
 }
 

@@ -10,10 +10,18 @@ class FaultInjector {
   explicit FaultInjector(Cluster& cluster)
       : cluster_(cluster), environment_(cluster.environment), scheduler_(environment_.scheduler) {}
 
-  void restart_host(HostIndex host, Duration duration);
+  // A reboot also erases the state of the host's voters.
+  void restart_host(HostIndex host, Duration duration, bool is_reboot = false);
+  // The machine of `host` loses power.
+  void reboot_machine(HostIndex host, Duration duration);
   void pause_host(HostIndex host, Duration duration);
   void isolate_host(HostIndex host, Plane plane, Duration duration);
   void cut_link(Network::Cut cut, Duration duration);
+  void cut_network(Plane plane, Duration duration) {
+    cut_link({plane, Network::kAnyHost, Network::kAnyHost}, duration);
+  }
+  // One interface, or with Network::kAnyHost the whole plane, loses 10 to 70% of the packets.
+  void lose_packets(Plane plane, HostIndex host, Duration duration);
   void stall_media(std::size_t engine_index, Duration duration);
   void drop_announcements(std::size_t group, Duration duration);
   void drain_engine(std::size_t group, std::size_t engine_index, Duration duration);
@@ -30,10 +38,14 @@ class FaultInjector {
 
  private:
   void impair_host(HostIndex host, Duration duration);
+  void degrade_and_restart_host(HostIndex host, Duration duration);
+  // Restarts a random set of the group's relays, listed or not, some of them in the middle of a control iteration.
+  void restart_relays(std::size_t group, Duration duration);
   void preempt_host(HostIndex host, Duration duration);
   void preempt_next_active(std::size_t group, Duration duration);
   void silence_engines(Duration duration);
   void slow_store(Duration duration);
+  void schedule_restart(HostIndex host, Duration delay, Duration duration);
   void schedule_end(Duration duration, Task end_fault);
   // Favors durations near the timeouts. One in ten may last seconds, and a few of those over a minute.
   Duration draw_fault_duration();

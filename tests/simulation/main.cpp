@@ -16,6 +16,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--seed", first_seed, "First seed")->capture_default_str();
   app.add_option("--count", seed_count, "Number of seeds; a single seed prints its trace")->capture_default_str();
   app.add_option("--jobs", job_count, "Number of threads")->check(CLI::PositiveNumber);
+  std::string episode_name;
+  app.add_option("--episode", episode_name, "Run only episodes of this kind")
+      ->check(CLI::IsMember(pomona::simulation::list_episode_names()));
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::off);
 
@@ -24,12 +27,12 @@ int main(int argument_count, char** arguments) {
   std::atomic<std::uint64_t> packet_count = 0;
   const auto run_seeds = [&] {
     for (std::uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
-      const pomona::simulation::RunResult result = pomona::simulation::run_seed(seed);
+      const pomona::simulation::RunResult result = pomona::simulation::run_seed(seed, episode_name);
       packet_count += result.packet_count;
       if (seed_count == 1) fmt::print("{}", result.trace);
       if (result.violation.empty()) continue;
       ++failure_count;
-      fmt::print(stderr, "--seed {} fails: {}\n", seed, result.violation);
+      fmt::print(stderr, "--seed {} fails: {}: {}\n", seed, result.episode_name, result.violation);
     }
   };
   std::vector<std::jthread> jobs(job_count);

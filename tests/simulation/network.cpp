@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "net/connection_id.hpp"
+
 namespace pomona::simulation {
 namespace {
 
@@ -12,18 +14,24 @@ constexpr Duration kRetransmissionDelay = 20ms;
 
 bool Network::is_reachable(Plane plane, HostIndex source, HostIndex destination) const {
   return !cuts.contains({plane, source, destination}) && !cuts.contains({plane, source, kAnyHost}) &&
-         !cuts.contains({plane, kAnyHost, destination});
+         !cuts.contains({plane, kAnyHost, destination}) && !cuts.contains({plane, kAnyHost, kAnyHost});
 }
 
-Impairment Network::get_impairment(HostIndex source, HostIndex destination) const {
-  for (const HostIndex host : {source, destination}) {
-    if (const auto entry = impairments.find(host); entry != impairments.end()) return entry->second;
+Impairment Network::get_impairment(Plane plane, HostIndex source, HostIndex destination) const {
+  Impairment impairment;
+  for (const HostIndex host : {destination, source}) {
+    if (const auto entry = impairments.find(host); entry != impairments.end()) impairment = entry->second;
   }
-  return {};
+  for (const HostIndex host : {source, destination, kAnyHost}) {
+    if (const auto entry = losses.find({plane, host}); entry != losses.end()) {
+      impairment.loss = std::max(impairment.loss, entry->second);
+    }
+  }
+  return impairment;
 }
 
 void Network::send_packet(Plane plane, HostIndex source, HostIndex destination, Task deliver) {
-  const Impairment impairment = get_impairment(source, destination);
+  const Impairment impairment = get_impairment(plane, source, destination);
   if (!is_reachable(plane, source, destination) || scheduler_.draw_event(impairment.loss)) return;
   const Duration delay = kLinkDelay + impairment.delay;
   if (scheduler_.draw_event(impairment.duplication)) scheduler_.schedule_task(delay, deliver);
@@ -36,17 +44,27 @@ void Connection::send_message(Side sender, std::string message) {
   if (queues_[sender].size() == 1) schedule_delivery(sender, kLinkDelay);
 }
 
-void Connection::reset_connection() {
+void Connection::reset_connection(std::string_view reason) {
   if (!std::exchange(is_open_, false)) return;
-  for (const End& end : ends_) end.thread->post_task(end.handle_close);
+  for (const End& end : ends_) end.thread->post_task(std::bind_front(end.handle_close, reason));
+}
+
+void Connection::close_connection(Side side) {
+  is_half_closed_ = true;
+  if (network_.is_reachable(plane_, ends_[side].thread->get_process().host,
+                            ends_[1 - side].thread->get_process().host)) {
+    reset_connection();
+  }
 }
 
 bool Connection::check_keepalive(Duration elapsed) {
   const Process& first = ends_[client].thread->get_process();
   const Process& second = ends_[server].thread->get_process();
-  const bool is_heard = first.is_running() && second.is_running() && network_.is_connected(first.host, second.host);
+  const bool is_heard =
+      first.is_running() && second.is_running() && network_.is_connected(plane_, first.host, second.host);
   silence_ = is_heard ? Duration{} : silence_ + elapsed;
-  if (silence_ >= 1s) reset_connection();
+  if (silence_ >= 1s) reset_connection(net::kKeepaliveTimeoutReason);
+  if (is_heard && is_half_closed_) reset_connection();
   return is_open_;
 }
 
@@ -57,8 +75,8 @@ void Connection::schedule_delivery(Side sender, Duration delay) {
     const End& receiver = ends_[1 - sender];
     const HostIndex destination = receiver.thread->get_process().host;
     if (!is_open_ || !source.is_alive) return;
-    const Impairment impairment = network_.get_impairment(source.host, destination);
-    if (!network_.is_connected(source.host, destination) || scheduler.draw_event(impairment.loss)) {
+    const Impairment impairment = network_.get_impairment(plane_, source.host, destination);
+    if (!network_.is_connected(plane_, source.host, destination) || scheduler.draw_event(impairment.loss)) {
       return schedule_delivery(sender, kRetransmissionDelay);
     }
     for (auto& queue = queues_[sender]; !queue.empty(); queue.pop_front()) {

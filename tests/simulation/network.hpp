@@ -31,15 +31,18 @@ class Network {
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   bool is_reachable(Plane plane, HostIndex source, HostIndex destination) const;
-  bool is_connected(HostIndex first, HostIndex second) const {
-    return is_reachable(Plane::control, first, second) && is_reachable(Plane::control, second, first);
+  bool is_connected(Plane plane, HostIndex first, HostIndex second) const {
+    return is_reachable(plane, first, second) && is_reachable(plane, second, first);
   }
-  Impairment get_impairment(HostIndex source, HostIndex destination) const;
+  Impairment get_impairment(Plane plane, HostIndex source, HostIndex destination) const;
   // Runs `deliver` for each copy of a packet that arrives. Packets keep their order unless an impairment reorders.
   void send_packet(Plane plane, HostIndex source, HostIndex destination, Task deliver);
 
   std::multiset<Cut> cuts;
+  // Of both interfaces of a host.
   std::map<HostIndex, Impairment> impairments;
+  // The share of packets that one interface loses in each direction, or with kAnyHost the whole plane.
+  std::map<std::pair<Plane, HostIndex>, double> losses;
 
  private:
   Scheduler& scheduler_;
@@ -53,14 +56,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct End {
     Thread* thread = nullptr;
     std::function<void(const std::string&)> handle_message;
-    Task handle_close = [] {};
+    std::function<void(std::string_view reason)> handle_close;
   };
 
-  Connection(Network& network, End client_end, End server_end)
-      : network_(network), ends_{std::move(client_end), std::move(server_end)} {}
+  Connection(Network& network, Plane plane, End client_end, End server_end)
+      : network_(network), plane_(plane), ends_{std::move(client_end), std::move(server_end)} {}
 
   void send_message(Side sender, std::string message);
-  void reset_connection();
+  // `reason` is a constant.
+  void reset_connection(std::string_view reason = "reset");
+  // The other side learns of it only if it can be reached.
+  void close_connection(Side side);
   // Resets the connection once its ends have been unable to hear each other for 1 s. Returns whether it is still open.
   bool check_keepalive(Duration elapsed);
 
@@ -68,10 +74,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void schedule_delivery(Side sender, Duration delay);
 
   Network& network_;
+  Plane plane_;
   std::array<End, 2> ends_;
   // By sender: each message with the time at which it was sent.
   std::array<std::deque<std::pair<TimePoint, std::string>>, 2> queues_;
   bool is_open_ = true;
+  bool is_half_closed_ = false;
   Duration silence_{};
 };
 

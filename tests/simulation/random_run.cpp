@@ -1,16 +1,13 @@
 #include "tests/simulation/random_run.hpp"
 
-#include "tests/simulation/faults.hpp"
+#include "tests/simulation/episode.hpp"
 
 namespace pomona::simulation {
 namespace {
 
 constexpr int kEpisodeCount = 4;
-constexpr Duration kRelayDeadline = 500ms;
-constexpr Duration kEngineDeadline = 300ms;
 // Allows for thread wake-ups, and for a packet that waits for its anchor.
 constexpr Duration kJitter = 3ms;
-constexpr Duration kUnaffectedGap = 100ms;
 constexpr Duration kRecoveryTimeout = 5s;
 // No promise covers a request that is retried for longer.
 constexpr Duration kMaxRequestAge = 32s;
@@ -18,10 +15,12 @@ constexpr Duration kMaxRequestAge = 32s;
 Topology draw_topology(Scheduler& scheduler, bool is_capacity_short) {
   Topology topology{.group_count = scheduler.draw_event(0.15) ? 2 + scheduler.draw_index(2) : 1,
                     .relay_count = scheduler.draw_event(0.25) ? 2U : 3U,
+                    .witness_count = scheduler.draw_event(0.35) ? scheduler.draw_index(2) : 2,
                     .worker_count = scheduler.draw_event(0.25) ? 2U : 1U,
-                    .has_guard = scheduler.draw_event(0.7),
+                    .has_guard = scheduler.draw_event(0.2),
                     .virtual_port_count = 8192,
                     .has_mixed_media = true};
+  topology.shares_machines = topology.group_count == 1 && topology.relay_count == 3 && scheduler.draw_event(0.4);
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
     topology.group_count = 4;
@@ -34,42 +33,51 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short) {
   return topology;
 }
 
-// Each episode starts from a settled cluster. A timed one applies faults for which a deadline is promised. A chaotic
-// one applies any faults, under which only safety is promised. After either, the cluster must settle again.
+// After each episode, the cluster must settle again and have exactly the calls that it should.
 class RandomRun {
  public:
   explicit RandomRun(Scheduler& scheduler)
       : scheduler_(scheduler),
         is_capacity_short_(scheduler.draw_event(0.25)),
         cluster_(scheduler, draw_topology(scheduler, is_capacity_short_)) {
-    scheduler.add_trace("groups={} relays={} workers={} guard={} capacities={}", topology_.group_count,
-                        topology_.relay_count, topology_.worker_count, topology_.has_guard,
+    scheduler.add_trace("groups={} relays={} witnesses={} shares_machines={} workers={} guard={} capacities={}",
+                        topology_.group_count, topology_.relay_count, topology_.witness_count,
+                        topology_.shares_machines, topology_.worker_count, topology_.has_guard,
                         fmt::join(topology_.engine_capacities, ","));
   }
 
-  std::uint64_t run_episodes() {
+  void run_episodes(std::string_view episode_name, RunResult& result) {
     wait_until_settled();
+    cluster_.environment.duplicate_probability = 0.2;
     for (std::size_t group = 0; group < topology_.group_count; ++group) {
-      cluster_.get_border(group).duplicate_probability = 0.2;
       scheduler_.repeat_task([this, group] { return change_calls(cluster_.get_border(group)); });
     }
     for (int episode = 0; episode < kEpisodeCount; ++episode) {
-      expect_service(kJitter, true, true);
+      expect_full_service();
       cluster_.environment.changes_source_during_digits = true;
       scheduler_.advance_time(100ms + scheduler_.draw_duration(100ms));
-      const std::size_t group = scheduler_.draw_index(topology_.group_count);
-      scheduler_.draw_event(0.5) ? start_timed_episode(group) : start_chaotic_episode();
+      const Episode::Kind& kind = select_episode_kind(episode_name);
+      result.episode_name = kind.name;
+      scheduler_.add_trace("episode {}", kind.name);
+      std::invoke(kind.start_faults, episode_.emplace(cluster_, faults_));
       scheduler_.advance_time(faults_.get_remaining_time());
       wait_until_settled();
-      crashed_engine_index_.reset();
+      episode_.reset();
+      for (std::size_t index = 0; index < topology_.group_count; ++index) cluster_.get_border(index).audit_table();
     }
     audit_all_calls();
-    return checker_.get_packet_count();
+    result.packet_count = checker_.get_packet_count();
   }
 
  private:
-  void expect_service(Duration max_gap, bool forbids_loss, bool forbids_refusals) {
-    checker_.set_expectations({max_gap, forbids_loss, forbids_refusals && !is_capacity_short_});
+  void expect_full_service() { checker_.set_expectations({kJitter, /*forbids_loss=*/true, /*forbids_refusals=*/true}); }
+
+  const Episode::Kind& select_episode_kind(std::string_view name) {
+    const std::span<const Episode::Kind> kinds = Episode::list_kinds();
+    if (!name.empty()) return *std::ranges::find(kinds, name, &Episode::Kind::name);
+    if (scheduler_.draw_event(0.45)) return kinds.front();
+    const Episode::Kind& kind = kinds[scheduler_.draw_index(kinds.size())];
+    return kind.needs_capacity && is_capacity_short_ ? kinds.front() : kind;
   }
 
   Duration change_calls(Border& border) {
@@ -84,84 +92,24 @@ class RandomRun {
       proto::Call call = border.describe_call(1 + scheduler_.draw_index(2));
       call.set_cost(1 + scheduler_.draw_index(2));
       call.set_is_emergency(scheduler_.draw_event(0.2));
-      const bool must_succeed = checker_.get_expectations().forbids_refusals;
+      const bool must_succeed = !is_capacity_short_ && checker_.get_expectations().forbids_refusals;
       border.start_call(
-          call, [this, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
-                 start_time = scheduler_.get_time()](const control::Response& response) {
+          call,
+          [this, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
+           start_time = scheduler_.get_time()](const control::Response& response) {
             if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
-            const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals ||
-                                    (!is_emergency && response.outcome == control::Outcome::no_capacity &&
-                                     cluster_.is_pool_full(cost, crashed_engine_index_));
+            const bool may_refuse =
+                !must_succeed || !checker_.get_expectations().forbids_refusals ||
+                (!is_emergency && response.outcome == control::Outcome::no_capacity &&
+                 cluster_.is_pool_full(cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
             if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome)))
               return;
             cluster_.trace_status();
             throw Violation(fmt::format("liveness: call {} failed: {}", id, response.message));
-          });
+          },
+          call.legs_size() == 2 && scheduler_.draw_event(0.6) ? Signaling::ng : Signaling::http);
     }
     return scheduler_.draw_duration(60ms);
-  }
-
-  void start_timed_episode(std::size_t group) {
-    const HostIndex active = cluster_.get_active_host(group);
-    const std::vector<HostIndex> standbys = cluster_.list_standby_hosts(group);
-    const HostIndex standby = standbys[scheduler_.draw_index(standbys.size())];
-    const std::size_t engine_index = scheduler_.draw_index(topology_.engine_capacities.size());
-    const HostIndex engine = topology_.get_engine_host(engine_index);
-    const Duration duration = scheduler_.draw_event(0.5) ? 900ms : scheduler_.draw_duration(60ms);
-    const bool has_spare = standbys.size() > 1;
-    const auto crash_both = [&](HostIndex first, HostIndex second, Duration deadline) {
-      const Duration interval = scheduler_.draw_scaled_duration(100ms);
-      if (scheduler_.draw_event(0.5)) std::swap(first, second);
-      expect_service(interval + deadline, false, false);
-      faults_.crash_host(first, duration);
-      scheduler_.advance_time(interval);
-      faults_.crash_host(second, duration);
-    };
-
-    const std::size_t kind = scheduler_.draw_index(is_capacity_short_ ? 6 : 9);
-    scheduler_.add_trace("timed episode {}", kind);
-    switch (kind) {
-      case 0:
-        if (has_spare) return crash_both(active, standby, kRelayDeadline);
-        [[fallthrough]];
-      case 1:
-        expect_service(kRelayDeadline, false, has_spare);
-        return faults_.crash_host(active, duration);
-      case 2:
-        expect_service(kUnaffectedGap, false, has_spare);
-        return faults_.crash_host(standby, duration);
-      case 3:
-        return faults_.isolate_host(topology_.get_store_host(), Plane::control, duration);
-      case 4:
-        return faults_.restore_store(group);
-      case 5:
-        expect_service(kPtime, true, true);
-        // If both relay and source change during a digit, its rest is dropped so that it is heard once.
-        cluster_.environment.changes_source_during_digits = false;
-        return cluster_.get_relay(active).request_switchover();
-      case 6:
-        expect_service(kEngineDeadline, false, true);
-        // A setup waits out a shorter outage.
-        if (duration > control::Config{}.admission_timeout) crashed_engine_index_ = engine_index;
-        return faults_.crash_host(engine, duration);
-      case 7:
-        return crash_both(active, engine, kRelayDeadline);
-      default:
-        expect_service(kPtime, false, true);
-        return faults_.drain_engine(group, engine_index, duration);
-    }
-  }
-
-  void start_chaotic_episode() {
-    scheduler_.add_trace("chaotic episode");
-    checker_.set_expectations({});
-    // As tasks, the faults also begin while a thread is preempted.
-    Duration delay{};
-    for (std::size_t count = 2 + scheduler_.draw_index(7); count > 0; --count) {
-      scheduler_.schedule_task(delay, [this] { faults_.inject_random_fault(); });
-      delay += scheduler_.draw_event(0.5) ? scheduler_.draw_duration(50ms) : scheduler_.draw_scaled_duration(500ms);
-    }
-    scheduler_.advance_time(delay);
   }
 
   void wait_until_settled() {
@@ -181,10 +129,11 @@ class RandomRun {
     check_promise(has_settled,
                   "liveness: the cluster has not settled {} ms after the last fault; longest silence {} ms",
                   to_milliseconds(kRecoveryTimeout), to_milliseconds(checker_.get_longest_silence()));
+    cluster_.state_losses.record_recovery();
   }
 
   void audit_all_calls() {
-    expect_service(kJitter, true, true);
+    expect_full_service();
     for (std::size_t group = 0; group < topology_.group_count; ++group) {
       Border& border = cluster_.get_border(group);
       for (const CallNumber call : border.list_live_calls()) border.audit_call(call);
@@ -195,21 +144,26 @@ class RandomRun {
   Scheduler& scheduler_;
   // Calls then exceed the engines' capacity, so refusals are justified, and so are gaps after an engine fails.
   bool is_capacity_short_;
-  // Set in an episode in which one engine's capacity is missing.
-  std::optional<std::size_t> crashed_engine_index_;
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;
   FaultInjector faults_{cluster_};
+  std::optional<Episode> episode_;
 };
 
 }  // namespace
 
-RunResult run_seed(std::uint64_t seed) {
+std::vector<std::string> list_episode_names() {
+  std::vector<std::string> names;
+  for (const Episode::Kind& kind : Episode::list_kinds()) names.emplace_back(kind.name);
+  return names;
+}
+
+RunResult run_seed(std::uint64_t seed, std::string_view episode_name) {
   Scheduler scheduler(seed);
   RunResult result;
   try {
-    result.packet_count = RandomRun(scheduler).run_episodes();
+    RandomRun(scheduler).run_episodes(episode_name, result);
   } catch (const Violation& violation) {
     result.violation = violation.what();
     scheduler.add_trace("{}", result.violation);

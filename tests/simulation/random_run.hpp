@@ -2,12 +2,15 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace pomona::simulation {
 
 struct RunResult {
   // Empty if every promise held.
   std::string violation;
+  // Of the last episode that began.
+  std::string_view episode_name = "start";
   std::string trace;
   std::uint64_t packet_count = 0;
 
@@ -15,7 +18,9 @@ struct RunResult {
 };
 
 // Draws a topology, call churn and a series of fault episodes from `seed`, and checks every promise. The same seed
-// always gives the same result.
-RunResult run_seed(std::uint64_t seed);
+// always gives the same result. With one of list_episode_names(), all episodes are of that kind.
+RunResult run_seed(std::uint64_t seed, std::string_view episode_name = {});
+
+std::vector<std::string> list_episode_names();
 
 }  // namespace pomona::simulation

@@ -31,22 +31,36 @@ void TaggedStream::restart_source(Scheduler& scheduler) {
   ssrc_ = static_cast<Ssrc>(scheduler.draw_number());
   digit_number_ = 0;
   sequence_number_ = -packets_to_wrap;
-  timestamp_offset_ -= packets_to_wrap * (kPtime / kTimestampUnit) + get_timestamp(scheduler.get_time());
+  timestamp_offset_ -= packets_to_wrap * (kPtime * audio_format_.clock_rate / 1s) + get_timestamp(scheduler.get_time());
+}
+
+void TaggedStream::set_audio_format(RtpFormat format, double clock_speed, TimePoint media_time) {
+  const std::uint32_t timestamp = get_timestamp(media_time);
+  audio_format_ = format;
+  ticks_per_second_ = clock_speed * format.clock_rate;
+  timestamp_offset_ += timestamp - get_timestamp(media_time);
 }
 
 Packet TaggedStream::create_audio(TimePoint media_time) {
-  return create_rtp({false, 0, ++sequence_number_, get_timestamp(media_time), ssrc_}, {});
+  ++tag_.audio_number;
+  return create_rtp({false, 0, ++sequence_number_, get_timestamp(media_time), ssrc_}, audio_format_, {});
 }
 
-Packet TaggedStream::create_event(const DigitUpdate& update) {
+Packet TaggedStream::create_event(DigitUpdate update, RtpFormat format) {
   if (std::exchange(digit_number_, update.digit_number) != update.digit_number) {
-    digit_timestamp_ = get_timestamp(update.start_time);
+    // RFC 4733 identifies a digit by its timestamp, so even a stopped clock advances for it.
+    const std::uint32_t step = ticks_per_second_ == 0 ? kPtime * audio_format_.clock_rate / 1s : 0;
+    digit_timestamp_ = get_timestamp(update.start_time) + step;
+    timestamp_offset_ += update.mode == DigitMode::replaces_audio ? 2 * step : step;
   }
+  if (update.is_first)
+    started_digit_ = {update.digit_number, tag_.audio_number, update.mode != DigitMode::replaces_audio};
+  if (update.is_last && started_digit_.number == update.digit_number) tag_.completed_digit = started_digit_;
+  update.event.duration *= format.clock_rate / kMinClockRate;
   const bool has_second_ssrc = update.mode == DigitMode::second_ssrc;
-  return create_rtp(
-      {update.is_first, kEventPayloadType, ++(has_second_ssrc ? second_sequence_number_ : sequence_number_),
-       digit_timestamp_, has_second_ssrc ? Ssrc{~to_underlying(ssrc_)} : ssrc_},
-      update);
+  return create_rtp({update.is_first, 0, ++(has_second_ssrc ? second_sequence_number_ : sequence_number_),
+                     digit_timestamp_, has_second_ssrc ? Ssrc{~to_underlying(ssrc_)} : ssrc_},
+                    format, update);
 }
 
 Packet TaggedStream::create_report(TimePoint media_time) const {
@@ -67,14 +81,17 @@ Packet TaggedStream::create_report(TimePoint media_time) const {
   return compound;
 }
 
-std::uint32_t TaggedStream::get_timestamp(TimePoint time) const {
-  return timestamp_offset_ + time.time_since_epoch() / kTimestampUnit;
+std::uint32_t TaggedStream::count_ticks(Duration duration) const {
+  return static_cast<std::int64_t>(to_seconds(duration) * ticks_per_second_);
 }
 
-Packet TaggedStream::create_rtp(packet::RtpHeader header, const DigitUpdate& update) {
+Packet TaggedStream::create_rtp(packet::RtpHeader header, RtpFormat format, const DigitUpdate& update) {
+  header.payload_type = format.payload_type;
   ++tag_.packet_number;
   Tag tag = tag_;
   tag.digit_number = update.digit_number;
+  tag.digit_code = update.event.code;
+  tag.format = format;
   tag.is_interleaved = update.mode != DigitMode::replaces_audio;
   Packet bytes(kRtpPacketSize);
   packet::write_telephone_event(packet::write_rtp_header(bytes.data(), header), update.event);

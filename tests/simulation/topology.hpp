@@ -2,19 +2,23 @@
 #pragma once
 
 #include "common/virtual_endpoint_space.hpp"
+#include "dataplane/vote_channel.hpp"
 #include "tests/simulation/scheduler.hpp"
 
 namespace pomona::simulation {
 
 inline constexpr std::string_view kClusterSecret = "simulation";
+inline constexpr std::uint16_t kNgPort = 2223;
 inline constexpr Ipv4Address kFirstHostAddress{0xc6120001};     // 198.18.0.1
 inline constexpr Ipv4Address kFirstVirtualAddress{0xc6120101};  // 198.18.1.1
 
-// Hosts are numbered: relays by group, engines, one border per group, the view store.
+// Hosts are numbered: relays by group, engines, witnesses, one border per group, the record store.
 struct Topology {
   std::size_t group_count = 1;
   // Per group.
   std::size_t relay_count = 3;
+  // Each serves every group.
+  std::size_t witness_count = 2;
   std::size_t worker_count = 1;
   std::vector<std::uint32_t> engine_capacities{100, 100};
   bool has_guard = true;
@@ -23,12 +27,25 @@ struct Topology {
   std::uint32_t max_served_group_count = 3;
   // Streams carry DTMF and RTCP besides audio.
   bool has_mixed_media = false;
+  // Engines and witnesses run on the machines of the relays, in turn.
+  bool shares_machines = false;
 
   HostIndex get_relay_host(std::size_t group, std::size_t relay) const { return group * relay_count + relay; }
   HostIndex get_engine_host(std::size_t engine) const { return group_count * relay_count + engine; }
-  HostIndex get_border_host(std::size_t group) const { return get_engine_host(engine_capacities.size()) + group; }
+  HostIndex get_witness_host(std::size_t witness) const { return get_engine_host(engine_capacities.size()) + witness; }
+  HostIndex get_border_host(std::size_t group) const { return get_witness_host(witness_count) + group; }
   HostIndex get_store_host() const { return get_border_host(group_count); }
   bool is_relay(HostIndex host) const { return host < get_engine_host(0); }
+  bool is_witness(HostIndex host) const { return host >= get_witness_host(0) && host < get_border_host(0); }
+
+  // Returns the relays, engines and witnesses on the machine of `host`, itself included.
+  std::vector<HostIndex> list_machine_hosts(HostIndex host) const {
+    std::vector<HostIndex> hosts;
+    for (HostIndex other = 0; other < get_border_host(0); ++other) {
+      if (shares_machines ? other % relay_count == host % relay_count : other == host) hosts.push_back(other);
+    }
+    return hosts;
+  }
 
   VirtualEndpointSpace get_endpoint_space(std::size_t group) const {
     return {.first_address = kFirstVirtualAddress + group, .address_count = 1, .port_count = virtual_port_count};
@@ -36,6 +53,8 @@ struct Topology {
 };
 
 inline Ipv4Address get_host_address(HostIndex host) { return kFirstHostAddress + host; }
+// On both networks.
+inline Endpoint get_heartbeat_endpoint(HostIndex host) { return {get_host_address(host), dataplane::kVotePort}; }
 inline MacAddress get_host_mac(HostIndex host) { return {2, 0, 0, 0, 0, static_cast<std::uint8_t>(host)}; }
 
 }  // namespace pomona::simulation

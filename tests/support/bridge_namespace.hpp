@@ -41,13 +41,16 @@ class BridgeNamespace {
     run_command(fmt::format("ethtool --offload {}-port txvlan off", name));
   }
 
-  std::unique_ptr<port::Port> open_port(const std::string& name, Ipv4Address address,
-                                        std::size_t queue_count = 1) const {
+  std::unique_ptr<port::Port> open_port(const std::string& name, Ipv4Address address, std::size_t queue_count = 1,
+                                        port::XdpMode mode = port::XdpMode::automatic) const {
     check_invariant(is_available_, "the namespace exists");
+    // In native mode, a veth transmits only to a peer that polls.
+    if (mode == port::XdpMode::native) run_command(fmt::format("ethtool --offload {}-port gro on", name));
     auto port = port::open_port({.type = port::PortType::xdp,
                                  .queue_count = queue_count,
                                  .local_addresses = {{address}},
-                                 .interface_name = name});
+                                 .interface_name = name,
+                                 .xdp_mode = mode});
     return get_value_or_throw(std::move(port));
   }
 

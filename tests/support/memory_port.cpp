@@ -87,8 +87,9 @@ class MemoryPort::MemoryQueue final : public Queue {
   mutable std::optional<Descriptor> event_;
 };
 
-MemoryPort::MemoryPort(MacAddress mac_address, std::size_t queue_count, std::size_t batch_size)
-    : mac_address_(mac_address), batch_size_(batch_size) {
+MemoryPort::MemoryPort(MacAddress mac_address, std::size_t queue_count, std::size_t batch_size,
+                       KernelForwarder* kernel_forwarder)
+    : mac_address_(mac_address), batch_size_(batch_size), kernel_forwarder_(kernel_forwarder) {
   while (queues_.size() < queue_count) queues_.push_back(std::make_unique<MemoryQueue>(*this));
 }
 

@@ -16,7 +16,8 @@ class MemoryPort final : public Port {
   using Frame = std::vector<std::uint8_t>;
 
   // `batch_size` limits the frames in one receive batch and in one transmit batch.
-  explicit MemoryPort(MacAddress mac_address, std::size_t queue_count = 1, std::size_t batch_size = 256);
+  explicit MemoryPort(MacAddress mac_address, std::size_t queue_count = 1, std::size_t batch_size = 256,
+                      KernelForwarder* kernel_forwarder = nullptr);
   ~MemoryPort() override;
 
   // Makes a copy of `frame` arrive on the queue that the steering rule selects.
@@ -31,12 +32,14 @@ class MemoryPort final : public Port {
   MacAddress get_mac_address() const override { return mac_address_; }
   std::size_t get_queue_count() const override { return queues_.size(); }
   Queue& get_queue(std::size_t index) override;
+  KernelForwarder* get_kernel_forwarder() override { return kernel_forwarder_; }
 
  private:
   class MemoryQueue;
 
   MacAddress mac_address_;
   std::size_t batch_size_;
+  KernelForwarder* kernel_forwarder_;
   std::function<void()> receive_action_;
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<MemoryQueue>> queues_;

@@ -2,11 +2,13 @@ import os
 import subprocess
 import uuid
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from kamailio import make_rtpengine_scenario
 from lab import IDLE_SCENARIO, Cluster, run_lab
 
 
@@ -23,9 +25,9 @@ def network(request: pytest.FixtureRequest) -> str:
     return str(request.param)
 
 
-@pytest.fixture
-def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
-    """Provides a function that starts a lab. Every lab is stopped after the test; its logs stay in `tmp_path`."""
+@contextmanager
+def manage_clusters(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Yields a function that starts a lab. Every lab is stopped on exit; its logs stay in `tmp_path`."""
     clusters: list[Cluster] = []
 
     def start_lab(scenario: str = IDLE_SCENARIO, network: str = "segment", has_client: bool = False) -> Cluster:
@@ -44,6 +46,22 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
     yield start_lab
     results = [run_lab("down", "--state-dir", cluster.state_directory) for cluster in clusters]
     assert [result.stderr for result in results if result.returncode != 0] == []
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    with manage_clusters(tmp_path) as start_lab:
+        yield start_lab
+
+
+@pytest.fixture(scope="module", params=["reference", "rtpengine"])
+def shared_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Provides one lab with a client namespace to all tests of a module, once for each engine type."""
+    with manage_clusters(tmp_path_factory.mktemp(request.param)) as start_lab:
+        if request.param == "rtpengine":
+            yield start_lab(make_rtpengine_scenario(3, 300), network="xdp", has_client=True)
+        else:
+            yield start_lab(has_client=True)
 
 
 @pytest.fixture

@@ -39,6 +39,12 @@ def get_process_state(pid: int) -> str:
         return "Z"
 
 
+def list_children(pid: int) -> dict[int, str]:
+    """Returns the command line of each child process of `pid`."""
+    output = subprocess.run(["ps", "-wwo", "pid=,args=", "--ppid", str(pid)], capture_output=True, text=True).stdout
+    return {int(line.split()[0]): line for line in output.splitlines()}
+
+
 def call_in_namespace(namespace_path: str, function: Callable[[], Result]) -> Result:
     def enter_and_call() -> Result:
         with open(namespace_path) as namespace:
@@ -72,7 +78,7 @@ class Cluster:
 
     def list_pids(self) -> list[int]:
         description = self.description
-        node_types = ("relays", "engines", "arbiters", "segments", "borders")
+        node_types = ("relays", "witnesses", "engines", "arbiters", "segments", "borders")
         return [node["pid"] for node_type in node_types for node in description[node_type]]
 
     def apply_fault(self, action: str, target: str, *options: str) -> None:
@@ -93,6 +99,19 @@ class Cluster:
 
     def get_status(self) -> Any:
         return self.call_api("GET", "/v1/status")
+
+    def wait_for_standbys(self) -> None:
+        """Waits until an active serves, and every other relay is its confirmed standby."""
+        description = self.description
+
+        def is_complete_active(relay: Any) -> bool:
+            command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "1",
+                       "--oauth2-bearer", description["api_token"], relay["api_url"] + "/v1/status"]
+            status = json.loads(subprocess.run(command, capture_output=True).stdout or "null")
+            return (status is not None and status["role"] == "active" and status["serving"]
+                    and len(status["standbys"]) == len(description["relays"]) - 1)
+
+        wait_until(lambda: any(map(is_complete_active, description["relays"])), "an active has all its standbys")
 
     def make_client_command(self, *command: str | Path) -> list[str | Path]:
         """Returns a command line that runs `command` in the client namespace."""

@@ -37,6 +37,8 @@ class Machine:
 
         wait_until(find_init, f"systemd runs on {self.name}; see {self.console_path}", timeout_s=30)
         self.run_script("until systemctl --quiet is-active multi-user.target 2>/dev/null; do sleep 0.1; done")
+        # Debian's udev rules give the device this mode, but a container runs no udev.
+        self.run_script("! mountpoint --quiet /dev/net/tun && chmod 666 /dev/net/tun")
 
     def run_script(self, script: str, timeout_s: float = 180) -> str:
         """Runs `script` as root, and returns its output. Every command must succeed."""

@@ -1,19 +1,16 @@
 """A scripted SIP user agent with one dialog. Unlike SIPp, it can check the audio that it receives."""
 
-import itertools
 import re
-import select
-import struct
 import time
 import uuid
 from dataclasses import dataclass
 
 from kamailio import PROXY_PORT
 from lab import Cluster
+from rtp import RtpEndpoint
 
 PCMU, PCMA = 0, 8
 TIMEOUT_S = 3
-RTP_PORTS = itertools.count(10000, 2)
 BOUNDARY = "part"
 LOCATION_PART = f"\r\n--{BOUNDARY}\r\nContent-Type: application/pidf+xml\r\n\r\n<presence/>\r\n--{BOUNDARY}--\r\n"
 
@@ -33,51 +30,14 @@ class Message:
         return (match[1], int(match[2])) if match else None
 
 
-class RtpEndpoint:
-    def __init__(self, cluster: Cluster, payload_type: int = PCMU,
-                 relay_endpoint: tuple[str, int] | None = None) -> None:
-        self.socket = cluster.open_client_socket(next(RTP_PORTS))
-        self.payload_type = payload_type
-        self.relay_endpoint = relay_endpoint
-        self.sequence_number = 0
-
-    def send_audio(self, payload: bytes) -> None:
-        assert self.relay_endpoint is not None
-        self.sequence_number += 1
-        header = struct.pack("!BBHII", 0x80, self.payload_type, self.sequence_number, 160 * self.sequence_number,
-                             self.socket.getsockname()[1])
-        self.socket.sendto(header + payload, self.relay_endpoint)
-
-    def receive_packets(self) -> list[bytes]:
-        packets = []
-        while select.select([self.socket], [], [], 0)[0]:
-            packet, source = self.socket.recvfrom(1500)
-            assert source == self.relay_endpoint
-            packets.append(packet)
-        return packets
-
-    def receive_audio(self) -> list[bytes]:
-        """Returns the payloads that have arrived in this endpoint's codec."""
-        return [packet[12:] for packet in self.receive_packets() if packet[1] & 0x7F == self.payload_type]
-
-    def is_heard_by(self, receiver: "RtpEndpoint", payload: bytes = b"", expected_payload: bytes = b"") -> bool:
-        """Sends `payload`, by default a unique one, for up to 1 s."""
-        payload = payload or uuid.uuid4().bytes * 10
-        receiver.receive_audio()
-        for _ in range(50):
-            self.send_audio(payload)
-            time.sleep(0.02)
-            if (expected_payload or payload) in receiver.receive_audio():
-                return True
-        return False
-
-
 class Phone:
     def __init__(self, cluster: Cluster, sip_port: int = 0, payload_type: int = PCMU) -> None:
         self.socket = cluster.open_client_socket(sip_port)
         self.address, self.sip_port = self.socket.getsockname()
         self.socket.connect((self.address, PROXY_PORT))
         self.media = RtpEndpoint(cluster, payload_type)
+        # The end of the m= line, and any further lines.
+        self.formats = str(payload_type)
         self.local_party = f"<{self.make_uri()}>;tag={uuid.uuid4().hex}"
         self.call_id = uuid.uuid4().hex
         self.remote_party = self.remote_target = self.via = ""
@@ -92,7 +52,7 @@ class Phone:
 
     def make_sdp(self, *attributes: str) -> str:
         lines = ["v=0", f"o=- 1 {time.time_ns()} IN IP4 {self.address}", "s=-", f"c=IN IP4 {self.address}", "t=0 0",
-                 f"m=audio {self.media.socket.getsockname()[1]} RTP/AVP {self.media.payload_type}", *attributes]
+                 f"m=audio {self.media.socket.getsockname()[1]} RTP/AVP {self.formats}", *attributes]
         return "\r\n".join(lines) + "\r\n"
 
     def make_multipart_body(self) -> str:

@@ -22,9 +22,11 @@ from rtp_capture import (CALLEE_FIRST_PORT, CALLER_FIRST_PORT, MEDIA_PORTS, Faul
 
 SIP_PORTS = {"caller": 5070, "callee": 5071}
 SETUPS_PER_S = 250
-CALLS_PER_ENGINE = 125
-CALLS_PER_RELAY_THREAD = 250
-MAX_CALL_COUNT = 2500
+CALLS_PER_ENGINE = 750
+CALLS_PER_RELAY_THREAD = 1000
+# A SIPp process repeats its media ports after 2,500 calls, so more calls need two callers and two callees.
+MAX_CALLS_PER_SIPP = 2000
+MAX_CALL_COUNT = 2 * MAX_CALLS_PER_SIPP
 MIN_DIVIDED_CPU_COUNT = 16
 FAULT_INTERVAL_S = 1.5
 # From the last setup to the first teardown. It covers the faults.
@@ -40,7 +42,7 @@ def select_cpus(first_eighth: int, end_eighth: int) -> list[int]:
 
 
 # A pause of SIPp's audio threads would count as a gap, so they share no CPU with the rest. See journal/ng.md.
-CLIENT_CPUS, AUDIO_CPUS, LAB_CPUS = select_cpus(0, 1), select_cpus(1, 3), select_cpus(3, 8)
+CLIENT_CPUS, AUDIO_CPUS, LAB_CPUS = select_cpus(0, 1), select_cpus(1, 4), select_cpus(4, 8)
 
 
 @contextmanager
@@ -63,19 +65,24 @@ def pin_audio_threads(pid: int, pinned_threads: set[int]) -> int:
     return len(pinned_threads)
 
 
-def make_sipp_command(cluster: Cluster, role: str, call_count: int, call_duration_s: float) -> list[str]:
-    """Also writes the audio file that the command plays."""
+def get_sip_port(role: str, pair_index: int) -> int:
+    return SIP_PORTS[role] + 2 * pair_index
+
+
+def make_sipp_command(cluster: Cluster, role: str, pair_index: int, call_count: int,
+                      call_duration_s: float) -> list[str]:
     is_caller = role == "caller"
-    write_audio(cluster.state_directory / f"{role}.pcap", is_caller, call_duration_s)
     address = cluster.description["client_address"]
-    options = {"sf": Path(__file__).resolve().with_name("sipp") / f"{role}.xml", "i": address, "p": SIP_PORTS[role],
-               "mi": address, "mp": CALLER_FIRST_PORT if is_caller else CALLEE_FIRST_PORT, "m": call_count,
-               "stf": f"{role}.csv", "ci": "127.0.0.1"}
+    # SIPp binds its first media port and the one 2 above it. The second pair's calls get the ports between the first's.
+    options = {"sf": Path(__file__).resolve().with_name("sipp") / f"{role}.xml", "i": address,
+               "p": get_sip_port(role, pair_index), "mi": address,
+               "mp": (CALLER_FIRST_PORT if is_caller else CALLEE_FIRST_PORT) + 6 * pair_index,
+               "m": call_count, "stf": f"{role}-{pair_index}.csv", "ci": "127.0.0.1"}
     if is_caller:
         options |= {"r": SETUPS_PER_S, "l": call_count, "d": round(call_duration_s * 1000),
                     "rsa": f"{address}:{PROXY_PORT}"}
     arguments = [text for name, value in options.items() for text in (f"-{name}", str(value))]
-    destination = [f"{address}:{SIP_PORTS['callee']}"] if is_caller else []
+    destination = [f"{address}:{get_sip_port('callee', pair_index)}"] if is_caller else []
     return ["sipp", "-nostdin", "-trace_stat", "-trace_err", *arguments, *destination]
 
 
@@ -110,25 +117,29 @@ def apply_fault(cluster: Cluster, fault: Fault) -> None:
 
 
 def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter[str]:
-    call_duration_s = call_count / SETUPS_PER_S + STEADY_DURATION_S
+    call_counts = [call_count] if call_count <= MAX_CALLS_PER_SIPP else [call_count // 2, (call_count + 1) // 2]
+    call_duration_s = call_counts[-1] / SETUPS_PER_S + STEADY_DURATION_S
     with confine_new_processes(CLIENT_CPUS), ExitStack() as stack:
         stack.enter_context(run_kamailio(cluster))
         start_capture(cluster, stack)
-        processes = []
+        processes = {}
         for role in ("callee", "caller"):
-            command = make_sipp_command(cluster, role, call_count, call_duration_s)
-            processes.append(stack.enter_context(run_client_process(cluster, role, *command)))
-            wait_until_bound(cluster, SIP_PORTS[role])
+            write_audio(cluster.state_directory / f"{role}.pcap", role == "caller", call_duration_s)
+            for index, count in enumerate(call_counts):
+                command = make_sipp_command(cluster, role, index, count, call_duration_s)
+                processes[stack.enter_context(run_client_process(cluster, f"{role}-{index}", *command))] = count
+                wait_until_bound(cluster, get_sip_port(role, index))
         pinned_threads: dict[int, set[int]] = {process.pid: set() for process in processes}
-        wait_until(lambda: min(pin_audio_threads(*item) for item in pinned_threads.items()) >= call_count,
-                   "all calls send audio", call_duration_s)
+        wait_until(lambda: min(pin_audio_threads(process.pid, pinned_threads[process.pid]) - count
+                               for process, count in processes.items()) >= 0, "all calls send audio", call_duration_s)
         for fault in faults:
             apply_fault(cluster, fault)
         for process in processes:
             process.wait(call_duration_s)
     violations = count_violations(read_packets(list_capture_files(cluster)), faults, 2 * call_count)
     for role in SIP_PORTS:
-        violations["failed_calls"] += call_count - count_successful_calls(cluster.state_directory / f"{role}.csv")
+        violations["failed_calls"] += call_count - sum(
+            map(count_successful_calls, cluster.state_directory.glob(f"{role}-*.csv")))
     violations["leaked_calls"] = cluster.get_status()["call_count"]
     return +violations
 

@@ -9,18 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from lab import POMONA_LAB, Cluster, get_process_state, run_lab, wait_until
+from lab import POMONA_LAB, Cluster, get_process_state, list_children, parse_endpoint, run_lab, wait_until
 from scenario import write_scenario
 
 
 def get_scratch_directory(state_directory: Path) -> Path:
     return Path(json.loads((state_directory / "lab-settings.json").read_text())["scratch_directory"])
-
-
-def list_children(pid: int) -> dict[int, str]:
-    """Returns the command line of each child process of `pid`."""
-    output = subprocess.run(["ps", "-wwo", "pid=,args=", "--ppid", str(pid)], capture_output=True, text=True).stdout
-    return {int(line.split()[0]): line for line in output.splitlines()}
 
 
 def wait_for_cleanup(pids: list[int], state_directory: Path) -> None:
@@ -131,10 +125,19 @@ def test_orchestrator_crash_deletes_the_namespace(start_cluster: Callable[..., C
     wait_until(lambda: not namespace_path.exists(), "the namespace is deleted")
 
 
-def test_client_namespace_survives_a_segment_restart(start_cluster: Callable[..., Cluster], network: str) -> None:
+def test_client_namespace_survives_large_datagrams_and_a_segment_restart(
+        start_cluster: Callable[..., Cluster], network: str) -> None:
     cluster = start_cluster(network=network, has_client=True)
     cluster.apply_fault("restart", "segment")
     ng_path = "/dev/udp/" + cluster.description["ng_address"].replace(":", "/")
     ping = cluster.make_client_command(
         "bash", "-c", f"exec 3<>{ng_path}; printf '1 d7:command4:pinge' >&3; timeout 0.3 cat <&3")
-    wait_until(lambda: b"pong" in subprocess.run(ping, capture_output=True).stdout, "the relay answers an ng ping")
+
+    def is_ping_answered() -> bool:
+        return b"pong" in subprocess.run(ping, capture_output=True).stdout
+
+    wait_until(is_ping_answered, "the relay answers an ng ping")
+    with cluster.open_client_socket() as client:
+        for _ in range(10):
+            client.sendto(bytes(60_000), (parse_endpoint(cluster.description["ng_address"])[0], 20_000))
+    wait_until(is_ping_answered, "the relay still answers an ng ping")

@@ -1,22 +1,29 @@
 """Installs the Debian packages on fresh machines, and follows docs/deployment.md there."""
 
+import json
 import os
 import re
 import shutil
+import socket
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from conftest import require_root
-from lab import BIN_DIRECTORY
+from lab import BIN_DIRECTORY, open_socket, parse_endpoint, wait_until
 from machines import Machine
+from rtp import Format, RtpEndpoint, RtpSource, exchange_packets
 
 GUIDE_PATH = Path(__file__).parents[2] / "docs/deployment.md"
 HOST_NAMES = ["host-0", "host-1", "host-2"]
-CONTROL_ADDRESSES = {"switch": "192.0.2.2", "admin": "192.0.2.3",
+WITNESS_NAMES = ["witness-0", "witness-1"]
+MAIN_STEPS, GUARD_STEPS = GUIDE_PATH.read_text().split("## Optional: the guard")
+CONTROL_ADDRESSES = {"switch": "192.0.2.2", "admin": "192.0.2.3", "witness-0": "192.0.2.20", "witness-1": "192.0.2.21",
                      "host-0": "192.0.2.10", "host-1": "192.0.2.11", "host-2": "192.0.2.12"}
 
 Machines = dict[str, Machine]
@@ -49,7 +56,7 @@ def connect_machines(machines: Machines) -> None:
     """Builds the topology of the guide's first table."""
     switch = machines["switch"]
     switch.run_script("ip link add eth0 type bridge")
-    for name in "admin", *HOST_NAMES:
+    for name in "admin", *HOST_NAMES, *WITNESS_NAMES:
         machines[name].connect_to("eth0", switch, name)
         switch.run_script(f"ip link set dev {name} master eth0 up")
     for name, address in CONTROL_ADDRESSES.items():
@@ -58,11 +65,13 @@ def connect_machines(machines: Machines) -> None:
         machines[name].connect_to("eth1", switch, f"swp{1 + index}")
         machines[name].connect_to("eth2", switch, f"swp{4 + index}")
     machines["admin"].connect_to("eth1", switch, "swp7")
+    for index, name in enumerate(WITNESS_NAMES):
+        machines[name].connect_to("eth1", switch, f"swp{8 + index}")
 
 
-def follow_guide(machines: Machines) -> str:
+def follow_guide(machines: Machines, steps: str) -> str:
     """Runs every code block on the machines that its first line names, and returns the output of the last."""
-    for block in re.findall(r"^```\w*\n(.*?)^```", GUIDE_PATH.read_text(), re.DOTALL | re.MULTILINE):
+    for block in re.findall(r"^```\w*\n(.*?)^```", steps, re.DOTALL | re.MULTILINE):
         names = block.splitlines()[0].removeprefix("# On ").split(", ")
         with ThreadPoolExecutor() as executor:
             output = "".join(executor.map(lambda name: machines[name].run_script(block), names))
@@ -101,17 +110,94 @@ def check_open_ports(machines: Machines) -> None:
             f"https://192.0.2.11:{target} || true"), target
 
 
+def run_ctl(machines: Machines, arguments: str) -> str:
+    return machines["admin"].run_script(f". ./pomona.env; pomona ctl {arguments}")
+
+
+def start_echo_call(admin: Machine) -> RtpEndpoint:
+    def open_admin_socket(port: int) -> socket.socket:
+        udp_socket = open_socket(f"/proc/{admin.init_pid}/ns/net", socket.AF_INET, socket.SOCK_DGRAM)
+        udp_socket.bind(("198.51.100.130", port))
+        return udp_socket
+
+    endpoint = RtpEndpoint(SimpleNamespace(open_client_socket=open_admin_socket))
+    address, port = endpoint.socket.getsockname()
+    body = json.dumps({"legs": [{"remote": f"{address}:{port}", "codec": "PCMU"}], "service": {"type": "echo"}})
+    call = json.loads(admin.run_script(
+        "curl --silent --fail-with-body --location-trusted --cacert credentials/ca.crt --request PUT --oauth2-bearer "
+        f"$(cat credentials/api.token) https://192.0.2.10:8400/v1/calls/{port} --json '{body}'"))
+    endpoint.relay_endpoint = parse_endpoint(call["legs"][0]["local"])
+    return endpoint
+
+
+def check_host_failures(machines: Machines) -> None:
+    """Calls keep their streams through failures of whole hosts, with and without the witnesses."""
+    sources = {start_echo_call(machines["admin"]): RtpSource() for _ in range(12)}
+
+    def disconnect_ports(*ports: str) -> None:
+        """Drops all frames of these switch ports for longer than the deadline, without a carrier change."""
+        names = ", ".join(f'"{port}"' for port in ports)
+        machines["switch"].run_script(
+            "nft 'table bridge fault { chain forward { type filter hook forward priority 0; "
+            f"iifname {{ {names} }} drop; oifname {{ {names} }} drop; }}; }}'\n"
+            "sleep 0.9; nft delete table bridge fault")
+
+    def disconnect_hosts(*indexes: int) -> None:
+        disconnect_ports(*(port for i in indexes for port in (f"host-{i}", f"swp{1 + i}", f"swp{4 + i}")))
+
+    def kill_relays() -> None:
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda name: machines[name].run_script("systemctl kill --signal KILL pomona-relay"),
+                              HOST_NAMES))
+
+    def check_audio(description: str, apply_fault: Callable[[], None], max_gap_s: float, voter_count: int = 5) -> None:
+        run_ctl(machines, f"wait --standbys 2 --voters {voter_count} --engines 3")
+        run_ctl(machines, "switchover --to relay-0")
+        for source in sources.values():
+            source.packets, source.time_s, source.timestamp = [], 0, int(time.monotonic() * 8000)
+            source.add_audio(Format(0, "PCMU"), 1400 + round(1000 * max_gap_s))
+        received = exchange_packets({endpoint: source.packets for endpoint, source in sources.items()},
+                                    [(0.2, apply_fault)])
+        for endpoint, packets in received.items():
+            sent = sources[endpoint].packets
+            times = [sent[0].time_s, *(packet.time_s for packet in packets), sent[-1].time_s]
+            gap_s = max(later - earlier for earlier, later in zip(times, times[1:])) - 0.02
+            print(f"{description}: gap of {1000 * gap_s:.0f} ms")
+            assert gap_s < max_gap_s, description + "".join(machines[name].read_log() for name in HOST_NAMES)
+            assert {packet.payload for packet in packets} <= {packet.payload for packet in sent}, description
+            assert len({packet.ssrc for packet in packets}) == 1, description
+            assert all(0 < (later.sequence_number - earlier.sequence_number) % 65536 < 3000
+                       for earlier, later in zip(packets, packets[1:])), description
+
+    check_audio("the active's host", lambda: disconnect_hosts(0), 0.5)
+    check_audio("the active's host and another", lambda: disconnect_hosts(0, 1), 0.5)
+    check_audio("both standbys' hosts", lambda: disconnect_hosts(1, 2), 0.3)
+    check_audio("the control network", lambda: disconnect_ports(*HOST_NAMES, *WITNESS_NAMES), 0.1)
+    # The limit includes the time that systemd and the kernel take to end and start the processes.
+    check_audio("all relays", kill_relays, 2)
+    for name in HOST_NAMES:
+        machines[name].run_script("sed -i '/witnesses/,+3d' /etc/pomona/relay.toml; systemctl reload pomona-relay")
+    for name in WITNESS_NAMES:
+        machines[name].run_script("systemctl stop pomona-witness")
+    check_audio("the active's host, without witnesses", lambda: disconnect_hosts(0), 0.5, voter_count=3)
+    run_ctl(machines, "wait --standbys 2 --voters 3")
+
+
 def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[..., Machines]) -> None:
     machines = boot_machines(*CONTROL_ADDRESSES)
     connect_machines(machines)
     build_packages(machines["admin"].home_directory)
 
-    assert follow_guide(machines).count("g711U") == 2
+    assert follow_guide(machines, MAIN_STEPS).count("g711U") == 2
     crash_line = machines["host-0"].run_script("journalctl --quiet -o short-unix -u pomona-relay --grep status=9/KILL")
     check_capture(machines["admin"], crash_time=float(crash_line.split()[0]))
-    assert "event=guard_epoch_saved" in machines["switch"].read_log()
     check_open_ports(machines)
     assert "election = 100ms" in machines["host-1"].run_script("journalctl --quiet -u etcd")
+
+    check_host_failures(machines)
+    follow_guide(machines, GUARD_STEPS)
+    run_ctl(machines, "switchover")
+    wait_until(lambda: "event=guard_epoch_saved" in machines["switch"].read_log(), "the guard has saved the epoch")
 
     host = machines["host-2"]
     assert host.run_script("ps -o user= -C pomona").split() == ["pomona", "pomona"]

@@ -15,7 +15,7 @@ import pytest
 
 from kamailio import make_rtpengine_scenario
 from lab import Cluster, call_in_namespace, get_process_state, open_socket, parse_endpoint, wait_until
-from phone import RtpEndpoint
+from rtp import RtpEndpoint
 
 BRIDGE_NAME = "media"
 RTMGRP_NEIGH = 4
@@ -79,24 +79,6 @@ def test_call_survives_a_mac_change_on_all_relays_at_once(cluster: Cluster) -> N
     assert endpoint.is_heard_by(endpoint)
 
 
-def test_client_learns_of_a_call_that_rtpengine_refuses(
-        cluster: Cluster, start_process: Callable[..., subprocess.Popen[str]]) -> None:
-    events_path = cluster.state_directory / "events.txt"
-    with events_path.open("a") as output:
-        for relay in cluster.description["relays"]:
-            start_process(["curl", "--silent", "--no-buffer", "--dump-header", "-", "--noproxy", "*", "--oauth2-bearer",
-                           cluster.description["api_token"], relay["api_url"] + "/v1/events"], stdout=output)
-    wait_until(lambda: events_path.read_text().count("200 OK") == 3, "the event streams are open")
-    # Debian's rtpengine cannot encode AMR-WB.
-    call = create_call(cluster, "bridge", {RtpEndpoint(cluster): {}, RtpEndpoint(cluster): {"codec": "AMR-WB"}})
-    wait_until(lambda: call["id"] in events_path.read_text(), "an event names the call")
-    assert "event: call_failed" in events_path.read_text()
-    assert "cannot transcode" in events_path.read_text()
-    # The agent retries every second, and the call must not circle the pool.
-    time.sleep(2.5)
-    assert [events_path.read_text().count(text) for text in ("session_failure", "event: call_failed")] == [1, 1]
-
-
 def occupy_rtpengine_ports(cluster: Cluster, engine_index: int, stack: ExitStack) -> None:
     def bind_sockets() -> None:
         for port in RTPENGINE_PORTS:
@@ -137,8 +119,8 @@ def test_two_calls_that_name_one_endpoint(cluster: Cluster, shares_endpoint: boo
     assert shared.is_heard_by(older_peer) == shares_endpoint
 
 
-def test_zombie_delivers_nothing_stale_to_a_host_whose_cache_names_it(cluster: Cluster) -> None:
-    """The client's cache names the paused relay until after it has resumed, and then follows the announcements."""
+def test_zombie_delivers_nothing_stale_to_a_host_that_ignores_announcements(cluster: Cluster) -> None:
+    """The client's cache never changes, and its audio continues through the pause and the zombie's return."""
     endpoint = RtpEndpoint(cluster)
     address, _ = parse_endpoint(create_call(cluster, "echo", {endpoint: {}})["legs"][0]["local"])
     received_numbers: list[int] = []
@@ -152,38 +134,35 @@ def test_zombie_delivers_nothing_stale_to_a_host_whose_cache_names_it(cluster: C
                 assert (endpoint.sequence_number - received_numbers[-1]) * 0.02 < 0.5, "the packet is stale"
 
     exchange_audio(0.5)
-    zombie_mac = get_cached_mac(cluster, address)
+    virtual_mac = get_cached_mac(cluster, address)
     subprocess.run(cluster.make_client_command(
         "nft", "add table arp stale; add chain arp stale input { type filter hook input priority 0; }; "
         f"add rule arp stale input arp saddr ip {address} drop"), check=True)
     cluster.apply_fault("pause", "active", "--duration-s", "3")
     exchange_audio(3.5)
-    assert get_cached_mac(cluster, address) == zombie_mac
+    assert len(received_numbers) >= endpoint.sequence_number - 0.5 / 0.02
     first_fresh_number = endpoint.sequence_number
-    subprocess.run(cluster.make_client_command("nft", "delete table arp stale"), check=True)
     exchange_audio(0.5)
-    assert get_cached_mac(cluster, address) != zombie_mac
+    assert get_cached_mac(cluster, address) == virtual_mac
     assert received_numbers == sorted(set(received_numbers))
     assert received_numbers[-1] >= first_fresh_number
 
 
-def test_active_corrects_an_announcement_from_the_previous_active(cluster: Cluster) -> None:
+def test_active_corrects_an_announcement_from_another_host(cluster: Cluster) -> None:
     """keepalived issue 166."""
     endpoint = RtpEndpoint(cluster)
     address, _ = parse_endpoint(create_call(cluster, "echo", {endpoint: {}})["legs"][0]["local"])
     assert endpoint.is_heard_by(endpoint)
-    previous_mac = bytes.fromhex(get_cached_mac(cluster, address).replace(":", ""))
-    cluster.apply_fault("pause", "active")
-    assert endpoint.is_heard_by(endpoint)
+    rival_mac = bytes.fromhex("029900000001")
     active_mac = get_cached_mac(cluster, address)
 
     # A frame that the bridge itself sends does not pass the guard.
     with (open_socket(f"/proc/{cluster.list_pids()[0]}/ns/net", socket.AF_PACKET, socket.SOCK_DGRAM) as sender,
           open_socket(f"/run/netns/{cluster.client_namespace}", socket.AF_NETLINK, socket.SOCK_RAW) as monitor):
         monitor.bind((0, RTMGRP_NEIGH))
-        announcement = struct.pack("!HHBBH6s4s6x4s", 1, 0x0800, 6, 4, 1, previous_mac, *[socket.inet_aton(address)] * 2)
+        announcement = struct.pack("!HHBBH6s4s6x4s", 1, 0x0800, 6, 4, 1, rival_mac, *[socket.inet_aton(address)] * 2)
         sender.sendto(announcement, (BRIDGE_NAME, 0x0806, 0, 0, b"\xff" * 6))
-        wait_until(lambda: select.select([monitor], [], [], 0)[0] and previous_mac in monitor.recv(4096),
+        wait_until(lambda: select.select([monitor], [], [], 0)[0] and rival_mac in monitor.recv(4096),
                    "the client's cache has accepted the announcement")
     wait_until(lambda: get_cached_mac(cluster, address) == active_mac, "the cache names the active", timeout_s=0.2)
     assert endpoint.is_heard_by(endpoint)

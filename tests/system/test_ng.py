@@ -1,23 +1,25 @@
 """The ng protocol without a proxy, with audio, on both networks and with both engine types."""
 
-import json
+import os
 import re
+import signal
 import struct
 import time
-import uuid
 from collections.abc import Callable
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from kamailio import make_rtpengine_scenario
-from lab import IDLE_SCENARIO, Cluster, parse_endpoint, wait_until
-from phone import Message, RtpEndpoint
+from lab import IDLE_SCENARIO, Cluster, wait_until
+from ng_client import NgCall
+from rtp import RtpEndpoint
 
 OPUS_FORMATS = "111 110\r\na=rtpmap:111 opus/48000/2\r\na=rtpmap:110 telephone-event/48000"
 # 20 ms of silence.
 OPUS_PAYLOAD = b"\xf8\xff\xfe"
 EVENT_PACKET_SIZE = 16
+SWITCHOVER_COUNT = int(os.environ.get("POMONA_SWITCHOVER_COUNT", 9))
 
 
 @pytest.fixture(params=["segment", "xdp", "rtpengine"])
@@ -25,52 +27,6 @@ def cluster(request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster
     if request.param == "rtpengine":
         return start_cluster(make_rtpengine_scenario(2, 10), network="xdp", has_client=True)
     return start_cluster(IDLE_SCENARIO, network=request.param, has_client=True)
-
-
-class NgCall:
-    """A call whose parties are named by their tags."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self.call_id = uuid.uuid4().hex
-        self.parties = {tag: RtpEndpoint(cluster) for tag in "abc"}
-        self.socket = cluster.open_client_socket()
-        self.socket.connect(parse_endpoint(cluster.description["ng_address"]))
-        self.socket.settimeout(0.2)
-        self.last_request = ""
-
-    def send_request(self, request: str) -> Any:
-        self.last_request = request
-        for _ in range(15):
-            self.socket.send(request.encode())
-            try:
-                cookie, body = self.socket.recv(65535).decode().split(" ", 1)
-            except TimeoutError:
-                continue
-            if request.startswith(cookie):
-                assert json.loads(body)["result"] == "ok", body
-                return json.loads(body)
-        raise TimeoutError(f"no reply to {request[:100]!r}")
-
-    def send_command(self, command: str, keys: dict[str, object]) -> Any:
-        body = json.dumps({"command": command, "call-id": self.call_id} | keys)
-        return self.send_request(f"{uuid.uuid4().hex} {body}")
-
-    def send_sdp(self, command: str, tags: str, formats: str = "0", flags: str = "", via_branch: str = "") -> str:
-        """`tags` names the offerer and the answerer. `formats` ends the m= line, and may be followed by others."""
-        sender, receiver = (self.parties[tag] for tag in (tags if command == "offer" else reversed(tags)))
-        address, port = sender.socket.getsockname()
-        is_initial_offer = command == "offer" and receiver.relay_endpoint is None
-        sdp: str = self.send_command(command, {
-            "from-tag": tags[0], "to-tag": "" if is_initial_offer else tags[1], "via-branch": via_branch,
-            "flags": flags.split(), "sdp": f"v=0\r\nc=IN IP4 {address}\r\nm=audio {port} RTP/AVP {formats}\r\n"})["sdp"]
-        assert receiver.relay_endpoint in (None, Message(sdp).get_media_endpoint()), "the virtual endpoint changed"
-        receiver.relay_endpoint = Message(sdp).get_media_endpoint()
-        return sdp
-
-    def check_audio(self, tags: str) -> None:
-        first, second = (self.parties[tag] for tag in tags)
-        assert first.is_heard_by(second)
-        assert second.is_heard_by(first)
 
 
 def exchange_digit(sender: RtpEndpoint, receiver: RtpEndpoint, event_payload_type: int) -> set[tuple[int, int]]:
@@ -92,7 +48,7 @@ def exchange_digit(sender: RtpEndpoint, receiver: RtpEndpoint, event_payload_typ
 
 
 def test_forked_call_with_retransmissions_across_takeovers(cluster: Cluster) -> None:
-    call = NgCall(cluster)
+    call = NgCall(cluster, "abc")
     call.send_sdp("offer", "ab", via_branch="br0")
     large_offer = call.send_sdp("offer", "ac", "0" + "\r\na=label:padding" * 800, via_branch="br1")
     assert len(large_offer) > 13000
@@ -109,6 +65,53 @@ def test_forked_call_with_retransmissions_across_takeovers(cluster: Cluster) -> 
     call.check_audio("ac")
     assert call.send_command("delete", {})["totals"]["RTP"]["packets"] > 0
     assert call.send_command("list", {})["calls"] == []
+
+
+@pytest.mark.parametrize("cluster", ["segment", "xdp"], indirect=True)
+def test_switchovers_lose_no_request_or_reply(cluster: Cluster) -> None:
+    def switch_over_repeatedly() -> None:
+        for _ in range(SWITCHOVER_COUNT):
+            wait_until(lambda: len(cluster.get_status()["standbys"]) == 2, "both standbys are confirmed")
+            cluster.call_api("POST", "/v1/switchover")
+
+    def make_calls() -> None:
+        """Makes 50 calls per second without retransmissions, and always has a command in progress."""
+        while not switchovers.done():
+            end_time = time.monotonic() + 0.02
+            call = NgCall(cluster, attempt_count=1)
+            call.send_sdp("offer", "ab", "0" + "\r\na=label:padding" * 100)
+            call.send_sdp("answer", "ab")
+            while time.monotonic() < end_time:
+                call.send_command("query", {})
+            assert "warning" not in call.send_command("delete", {})
+
+    first_epoch = cluster.get_status()["epoch"]
+    with ThreadPoolExecutor(5) as pool:
+        switchovers = pool.submit(switch_over_repeatedly)
+        for future in [*(pool.submit(make_calls) for _ in range(4)), switchovers]:
+            future.result()
+    assert cluster.get_status()["epoch"] >= first_epoch + SWITCHOVER_COUNT
+    assert cluster.call_api("GET", "/v1/calls")["calls"] == []
+
+
+@pytest.mark.parametrize("cluster", ["segment", "rtpengine"], indirect=True)
+def test_dialogs_continue_after_the_loss_of_all_relays(cluster: Cluster) -> None:
+    ringing, established = NgCall(cluster), NgCall(cluster)
+    offer = ringing.send_sdp("offer", "ab")
+    established.send_sdp("offer", "ab")
+    established.send_sdp("answer", "ab")
+    established.send_sdp("offer", "ba", "8", via_branch="reinvite")
+    for index in range(3):
+        os.kill(cluster.description["relays"][index]["pid"], signal.SIGSTOP)
+    for index in range(3):
+        cluster.apply_fault("restart", f"relay:{index}")
+    assert ringing.send_request(ringing.last_request)["sdp"] == offer
+    ringing.send_sdp("answer", "ab")
+    established.send_command("delete", {"from-tag": "b", "via-branch": "reinvite"})
+    for call in (ringing, established):
+        call.check_audio("ab")
+        call.send_command("delete", {"from-tag": "a"})
+    assert ringing.send_command("list", {})["calls"] == []
 
 
 def test_music_on_hold_from_either_side(cluster: Cluster) -> None:
@@ -165,14 +168,10 @@ def test_digits_between_different_clock_rates(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("cluster", ["segment"], indirect=True)
-def test_call_shows_that_the_reference_engine_cannot_transcode(cluster: Cluster) -> None:
+def test_answer_that_no_engine_can_transcode_is_refused_and_undone(cluster: Cluster) -> None:
     call = NgCall(cluster)
     call.send_sdp("offer", "ab", "0", "codec-transcode-G729")
-    call.send_sdp("answer", "ab", "18")
-
-    def send_audio_and_get_error() -> object:
-        call.parties["a"].send_audio(b"\xff" * 160)
-        return cluster.call_api("GET", f"/v1/calls/{call.call_id}").get("engine_error")
-
-    wait_until(lambda: send_audio_and_get_error() == "the reference engine cannot transcode PCMU to G729",
-               "GET names the codecs")
+    with pytest.raises(AssertionError, match="the reference engine cannot transcode PCMU to G729"):
+        call.send_sdp("answer", "ab", "18")
+    call.send_sdp("answer", "ab", "0")
+    call.check_audio("ab")

@@ -115,18 +115,20 @@ def test_ctl_moves_and_deletes_a_call(cluster: Cluster) -> None:
     assert call_id in run_ctl(cluster, f"calls show {call_id}", expected_exit_code=1)
 
 
-def test_ctl_recovers_a_group_that_has_lost_its_table(cluster: Cluster, start_process: StartProcess) -> None:
+def test_ctl_recovers_a_group_that_has_lost_most_voters(cluster: Cluster, start_process: StartProcess) -> None:
     run_ctl(cluster, "wait --standbys 2")
     assert "409" in run_ctl(cluster, "recover --yes", expected_exit_code=1)
-    pids = [relay["pid"] for relay in cluster.description["relays"]]
+    pids = [voter["pid"] for voter in cluster.description["relays"] + cluster.description["witnesses"]]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
-    # The last relay stays down, so the others cannot know that it has lost the table too.
-    for command in [stop_process(pid, signal.SIGKILL) for pid in pids][:-1]:
-        start_process(command)
+    # Four of the five voters stay down, so the last one cannot know that those have elected no active.
+    commands = [stop_process(pid, signal.SIGKILL) for pid in pids]
+    start_process(commands[0])
     assert "timeout" in run_ctl(cluster, "wait --timeout-s 1", expected_exit_code=1)
-    wait_until(lambda: query_ctl(cluster, "status")["role"] == "table_lost", "the relays report the lost table")
+    wait_until(lambda: query_ctl(cluster, "status")["role"] == "table_lost", "the relays report the lost majority")
     run_ctl(cluster, "recover --yes")
+    wait_until(lambda: query_ctl(cluster, "status")["role"] == "active", "the relay is active")
+    start_process(commands[1])
     run_ctl(cluster, "wait --engines 4")
     create_call(cluster.description, 0)
 

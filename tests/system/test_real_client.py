@@ -92,15 +92,3 @@ def test_prompt_resumes_after_relay_and_engine_crash(
     offsets = measure_sweep_offsets(pcm_path)
     assert 6 < offsets[-1] < 8
     assert all(0.3 < later - earlier < 1.1 for earlier, later in pairwise(offsets)), offsets
-
-
-@pytest.mark.parametrize("network, engine_type", [("segment", "reference"), ("xdp", "reference"), ("xdp", "rtpengine")])
-def test_call_shows_that_its_prompt_file_is_missing(
-        network: str, engine_type: str, start_cluster: Callable[..., Cluster]) -> None:
-    scenario = IDLE_SCENARIO.replace("[cluster]", f"[cluster]\nengine_type = {engine_type!r}")
-    cluster = start_cluster(scenario, network=network, has_client=True)
-    path = "/v1/calls/missing-prompt"
-    cluster.call_api("PUT", path, {
-        "legs": [{"remote": f"{cluster.description['client_address']}:{CLIENT_PORT}", "codec": "PCMU"}],
-        "service": {"type": "prompt", "prompt": "missing.wav"}})
-    wait_until(lambda: "missing.wav" in cluster.call_api("GET", path).get("engine_error", ""), "GET names the file")

@@ -1,21 +1,24 @@
 """Call flows through Kamailio with the example configuration, real relays, and rtpengine behind the agent."""
 
+import statistics
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from kamailio import make_rtpengine_scenario, run_kamailio
 from lab import Cluster, parse_endpoint, wait_until
-from phone import LOCATION_PART, PCMA, Message, Phone, RtpEndpoint
+from ng_client import describe_formats, parse_formats
+from phone import LOCATION_PART, PCMA, PCMU, Phone
+from rtp import Format, RtpEndpoint, RtpSource, decode_digits, exchange_packets
+from sip_calls import (PCMA_PAYLOAD, PCMU_PAYLOAD, accept_invite, check_audio, check_transcoding, connect_call,
+                       connect_late_offer_call, end_call, end_dialog, send_reinvite, start_forked_call)
 
 ENGINE_CAPACITY = 4
+ADMISSION_TIMEOUT_S = 0.5
 IDLE_TIMEOUT_S, MAX_REAP_DELAY_S = 2, 3.5
-# examples/kamailio.cfg forks a call for "group" to this port too.
-FORK_PORT = 5072
-# The largest positive sample.
-PCMU_PAYLOAD, PCMA_PAYLOAD = b"\x80" * 160, b"\xaa" * 160
 
 
 @pytest.fixture
@@ -23,66 +26,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Iterator[Cluster]:
     cluster = start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY), network="xdp", has_client=True)
     with run_kamailio(cluster):
         yield cluster
-
-
-def accept_invite(offerer: Phone, answerer: Phone, *attributes: str) -> Message:
-    answerer.send_response(200, answerer.make_sdp(*attributes))
-    response = offerer.receive_response(200)
-    offerer.send_request("ACK")
-    return response
-
-
-def connect_call(caller: Phone, callee: Phone, user: str = "phone") -> tuple[Phone, Phone]:
-    caller.start_call(callee.make_uri(user))
-    callee.receive_request("INVITE")
-    accept_invite(caller, callee)
-    return caller, callee
-
-
-def connect_late_offer_call(caller: Phone, callee: Phone, user: str = "phone") -> tuple[Phone, Phone]:
-    caller.start_call(callee.make_uri(user), sdp="")
-    callee.receive_request("INVITE")
-    callee.send_response(200, callee.make_sdp())
-    caller.receive_response(200)
-    caller.send_request("ACK", caller.make_sdp())
-    callee.receive_request("ACK")
-    return caller, callee
-
-
-def start_forked_call(cluster: Cluster) -> tuple[Phone, Phone, Phone]:
-    caller, *forks = Phone(cluster), Phone(cluster), Phone(cluster, FORK_PORT)
-    caller.start_call(forks[0].make_uri("group"))
-    for fork in forks:
-        fork.receive_request("INVITE")
-    return caller, forks[0], forks[1]
-
-
-def send_reinvite(offerer: Phone, answerer: Phone, *attributes: str) -> Message:
-    offerer.send_request("INVITE", offerer.make_sdp(*attributes))
-    return answerer.receive_request("INVITE")
-
-
-def check_audio(first: Phone, second: Phone) -> None:
-    assert first.media.is_heard_by(second.media)
-    assert second.media.is_heard_by(first.media)
-
-
-def check_transcoding(pcmu_endpoint: RtpEndpoint, pcma_endpoint: RtpEndpoint) -> None:
-    assert pcmu_endpoint.is_heard_by(pcma_endpoint, PCMU_PAYLOAD, PCMA_PAYLOAD)
-    assert pcma_endpoint.is_heard_by(pcmu_endpoint, PCMA_PAYLOAD, PCMU_PAYLOAD)
-
-
-def end_dialog(sender: Phone, receiver: Phone) -> None:
-    sender.send_request("BYE")
-    receiver.receive_request("BYE")
-    receiver.send_response(200)
-    sender.receive_response(200, "BYE")
-
-
-def end_call(cluster: Cluster, sender: Phone, receiver: Phone) -> None:
-    call_count = cluster.get_status()["call_count"]
-    end_dialog(sender, receiver)
-    wait_until(lambda: cluster.get_status()["call_count"] == call_count - 1, "the relay has deleted the call")
 
 
 def list_recording_engines(cluster: Cluster) -> set[str]:
@@ -190,6 +133,24 @@ def test_bye_for_one_of_two_accepted_forks_keeps_the_other(cluster: Cluster, is_
     end_call(cluster, caller, winner)
 
 
+def test_bye_for_an_early_dialog_keeps_the_other_fork(cluster: Cluster) -> None:
+    for has_early_media in (True, False):
+        caller, winner, loser = start_forked_call(cluster)
+        invite = loser.request
+        for fork in [winner] * has_early_media + [loser]:
+            fork.send_response(183, fork.make_sdp())
+            caller.store_dialog(caller.receive_response(183), "To")
+        end_dialog(caller, loser)
+        loser.request = invite
+        loser.send_response(487)
+        loser.receive_request("ACK")
+        winner.send_response(200, winner.make_sdp())
+        caller.store_dialog(caller.receive_message("SIP/2.0 200 .*CSeq: 1 INVITE"), "To")
+        check_audio(caller, winner)
+        end_call(cluster, caller, winner)
+        loser.socket.close()
+
+
 def test_final_response_without_sdp_connects_its_fork(cluster: Cluster) -> None:
     caller, winner, loser = start_forked_call(cluster)
     for fork in (winner, loser):
@@ -293,6 +254,43 @@ def test_load_limit_refuses_only_new_normal_calls(cluster: Cluster) -> None:
         check_audio(*phones)
         end_call(cluster, *phones)
     check_audio(*connect_call(Phone(cluster), Phone(cluster)))
+
+
+def test_proxy_is_not_blocked_while_the_group_has_no_standby(cluster: Cluster) -> None:
+    phones = connect_call(Phone(cluster), Phone(cluster))
+    for remaining_count in (1, 0):
+        cluster.apply_fault("kill", "standby")
+        wait_until(lambda: len(cluster.get_status()["standbys"]) == remaining_count, "the standby is evicted")
+    time.sleep(ADMISSION_TIMEOUT_S)
+
+    def measure_refusal_time_s(index: int) -> float:
+        time.sleep(index / 32)
+        caller, start_time = Phone(cluster), time.monotonic()
+        caller.start_call(caller.make_uri())
+        caller.receive_response(503)
+        return time.monotonic() - start_time
+
+    with ThreadPoolExecutor(48) as pool:
+        refusal_times_s = pool.map(measure_refusal_time_s, range(48))
+        time.sleep(1)
+        end_call(cluster, *phones)
+        assert statistics.median(refusal_times_s) < ADMISSION_TIMEOUT_S / 2
+
+
+def test_digits_on_the_transcoding_route(cluster: Cluster) -> None:
+    pcmu, pcma, events = Format(PCMU, "PCMU"), Format(PCMA, "PCMA"), Format(101, "telephone-event")
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.formats, callee.formats = describe_formats(pcmu, events), describe_formats(pcma, events)
+    connect_call(caller, callee, "transcode")
+    assert parse_formats(callee.request.text) == [pcma, events]
+    schedules = {}
+    for phone, audio, payload in ((caller, pcmu, PCMU_PAYLOAD), (callee, pcma, PCMA_PAYLOAD)):
+        source = RtpSource()
+        for digit in "1#":
+            source.add_audio(audio, 100, payload)
+            source.add_digit(events, digit)
+        schedules[phone.media] = source.packets
+    assert [decode_digits(packets, 101) for packets in exchange_packets(schedules).values()] == ["1#", "1#"]
 
 
 def test_takeover_between_offer_and_answer(cluster: Cluster) -> None:

@@ -86,5 +86,26 @@ TEST_F(CallCheck, JustifiesARefusalInsideAWindow) {
   EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 2});
 }
 
+TEST_F(CallCheck, WindowUntilTheEndCoversARequestJustAfterIt) {
+  advance_time(1s);
+  CallRecord& record = add_call_record({}, SetupOutcome::refused);
+  record.request_time += 2ms;
+  record.response_time += 510ms;
+  plan.scenario.refusal_windows_s = {{0.5, 1}};
+  EXPECT_EQ(count_violations(), Violations{});
+  plan.scenario.refusal_windows_s = {{0.5, 0.99}};
+  EXPECT_EQ(judge_run(plan, log).violations, Violations{.unjustified_refusals = 1});
+}
+
+TEST_F(CallCheck, RequiresAStandbyFiveSecondsAfterItsRelayIsAvailable) {
+  log.unlisted_periods.push_back({&get_relay(), now});
+  apply_fault(FaultAction::restart, get_relay(), 0ms, 3s);
+  advance_time(7900ms);
+  EXPECT_EQ(count_violations(), Violations{});
+  EXPECT_EQ(count_violations(), Violations{.late_standbys = 1});
+  log.unlisted_periods[0].end_time = log.start_time + 7900ms;
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
 }  // namespace
 }  // namespace pomona::lab

@@ -113,7 +113,7 @@ void FakeRun::advance_time(Duration duration, const Filter& filter) {
   for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
     while (!packets_.empty() && packets_.begin()->first <= now)
       deliver_packet(packets_.extract(packets_.begin()).mapped());
-    border_.mark_queue_empty(now);
+    border_.mark_queue_empty();
     border_.send_due_packets(now);
     for (Engine& engine : engines_) {
       if (now >= engine.resume_time) engine.traffic.send_due_packets(now);
@@ -166,7 +166,8 @@ void FakeRun::rewrite_packet(FakePacket& packet) const {
     if (std::exchange(call.source, header.ssrc) != header.ssrc) {
       call.sequence_offset = call.sequence_number + 1 - header.sequence_number;
       call.timestamp_offset =
-          now.time_since_epoch() / 1ms * get_audio_format(call.record->profile).ticks_per_ms - header.timestamp;
+          now.time_since_epoch() / 1ms * get_audio_format(call.record->profile, Direction::to_border).ticks_per_ms -
+          header.timestamp;
     }
     header.ssrc = call.ssrc;
     header.timestamp += call.timestamp_offset;

@@ -70,6 +70,8 @@ TEST_F(GapCheck, RequiresDigitsOnlyOfLosslessStreamsBeyondTheRecordLimit) {
   for (int index = 0; index < 250; ++index) {
     advance_time(20ms, [&](FakePacket& packet) {
       if (!packet.is_to_border) return;
+      // The others arrive first in each millisecond, and use up the records.
+      if (packet.call != lossy_call) packet.delay = 2ms;
       if (packet.is_digit()) {
         packet.is_dropped = index >= 200;
       } else if (packet.call != lossless_call) {
@@ -78,7 +80,10 @@ TEST_F(GapCheck, RequiresDigitsOnlyOfLosslessStreamsBeyondTheRecordLimit) {
     });
   }
   advance_time(200ms);
-  EXPECT_EQ(count_violations().dtmf_violations, 1U);
+  const Report report = judge_records();
+  EXPECT_GT(report.violations.dtmf_violations, 0U);
+  for (const ViolationExample& example : report.examples)
+    EXPECT_TRUE(example.description.starts_with("call load-2001 ")) << example.description;
 }
 
 TEST_F(GapCheck, CountsAStreamThatStartsLate) {
@@ -257,7 +262,7 @@ TEST_F(GapCheck, JudgesALossAndADelayAfterSilenceSeparately) {
   EXPECT_EQ(count_violations(), Violations{});
 }
 
-// The sender omits a digit in a stream's first 500 ms. Audio in its place would be counted in the next talkspurt.
+// The sender omits a digit at a stream's start. Audio in its place would be counted in the next talkspurt.
 TEST_F(GapCheck, ComputesLossTimesAroundAnOmittedDigit) {
   for (int count = 0; count < 300; ++count) start_call({.cost = 0, .silence_fraction = 0.7, .dtmf_per_minute = 120});
   advance_time(100ms);
@@ -303,9 +308,21 @@ TEST_F(GapCheck, IgnoresFaultsThatDoNotAffectTheCall) {
   establish_call();
   apply_fault(FaultAction::kill, plan.engines[1], 300ms);
   apply_fault(FaultAction::kill, plan.groups[1].relays[0], 500ms);
-  apply_fault(FaultAction::kill, get_relay(), 0ms);
   interrupt_media(200ms);
   EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
+}
+
+TEST_F(GapCheck, AllowsNoLossIfNoStreamMayBeAffected) {
+  establish_call();
+  apply_fault(FaultAction::kill, get_relay(), 0ms);
+  advance_time(2s);
+  EXPECT_EQ(count_violations(), Violations{});
+  apply_fault(FaultAction::kill, get_relay(), 0ms);
+  interrupt_media(20ms);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
+  apply_fault(FaultAction::kill, get_relay(), 0ms);
+  interrupt_media(200ms);
+  EXPECT_EQ(count_violations(), (Violations{.recovery_deadline_misses = 4, .unaffected_stream_gaps = 2}));
 }
 
 TEST_F(GapCheck, UsesTheLatestDeadline) {
@@ -473,6 +490,42 @@ TEST_F(GapCheck, BoundsEachGapUnderImpairLessTheInjectedLoss) {
   EXPECT_EQ(count_violations(), Violations{});
   interrupt_media(60ms);
   EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
+}
+
+TEST_F(GapCheck, MeasuresTheGapByTimestampAndReportsTheSteps) {
+  FakeCall& call = establish_call();
+  apply_fault(FaultAction::kill, get_relay(), 150ms);
+  advance_time(40ms, drop_packet);
+  call.sequence_offset += 500;
+  call.timestamp_offset += 8 * 140;
+  advance_time(1s);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{.recovery_deadline_misses = 1});
+  EXPECT_NEAR(report.faults[0].worst_gap_ms, 180, 1);
+  EXPECT_NEAR(report.faults[0].largest_timestamp_lead_ms, 140, 1);
+  EXPECT_EQ(report.faults[0].largest_sequence_step, 503U);
+}
+
+TEST_F(GapCheck, AcceptsARepinBetweenAPacketAndTheOneThatItOvertook) {
+  FakeCall& call = establish_call({.irregularities = {.reorder_fraction = 0.5}});
+  for (bool is_sent = false; !is_sent;) {
+    advance_time(1ms, [&](FakePacket& packet) { is_sent |= packet.is_audio() && !packet.is_to_border; });
+  }
+  pin_call(call, 1);
+  advance_time(1s);
+  EXPECT_EQ(count_violations().unaffected_stream_gaps, 0U);
+}
+
+TEST_F(GapCheck, ExcusesInjectedLossOfASessionThatNeverGetsThrough) {
+  FakeCall& call = establish_call();
+  apply_fault(FaultAction::impair, get_relay(), 50ms);
+  pin_call(call, 1);
+  advance_time(400ms, [&](FakePacket& packet) {
+    drop_packet(packet);
+    log_impairment(packet, ImpairmentEffect::dropped);
+  });
+  end_call(call);
+  EXPECT_EQ(count_violations(), Violations{});
 }
 
 }  // namespace

@@ -140,9 +140,9 @@ class EpochOverlap : public PacketCheck {
   }
 };
 
-TEST_F(EpochOverlap, AcceptsAFrameThatWasInTheSwitch) {
-  delay_old_packet(10ms);
-  EXPECT_EQ(count_violations(), Violations{});
+TEST_F(EpochOverlap, CountsAFrameThatTrailsTheNewEpochBriefly) {
+  delay_old_packet(5ms);
+  EXPECT_EQ(count_violations(), Violations{.stale_epoch_packets = 1});
 }
 
 TEST_F(EpochOverlap, CountsAFrameThatAZombieHeld) {
@@ -180,16 +180,18 @@ TEST_P(HeaderCheck, JudgesAJumpInTheRelaysMapping) {
   EXPECT_EQ(count_violations(), GetParam().expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Limits, HeaderCheck,
-                         testing::Values(HeaderCase{.ssrc_offset = 1, .expected = {.ssrc_changes = 1}},
-                                         HeaderCase{.sequence_offset = -1, .expected = {.sequence_violations = 1}},
-                                         HeaderCase{.sequence_offset = -500, .expected = {.sequence_violations = 1}},
-                                         HeaderCase{.sequence_offset = 2998},
-                                         HeaderCase{.sequence_offset = 2999, .expected = {.sequence_violations = 1}},
-                                         HeaderCase{.timestamp_offset = -160, .expected = {.timestamp_violations = 1}},
-                                         HeaderCase{.timestamp_offset = -159}, HeaderCase{.timestamp_offset = 8 * 499},
-                                         HeaderCase{.timestamp_offset = 8 * 501,
-                                                    .expected = {.timestamp_violations = 1}}));
+INSTANTIATE_TEST_SUITE_P(
+    Limits, HeaderCheck,
+    testing::Values(HeaderCase{.ssrc_offset = 1, .expected = {.ssrc_changes = 1}},
+                    HeaderCase{.sequence_offset = -1, .expected = {.sequence_violations = 1}},
+                    HeaderCase{.sequence_offset = -500, .expected = {.sequence_violations = 1}},
+                    HeaderCase{.sequence_offset = 2998},
+                    HeaderCase{.sequence_offset = 2999, .expected = {.sequence_violations = 1}},
+                    HeaderCase{.timestamp_offset = -160, .expected = {.timestamp_violations = 1}},
+                    HeaderCase{.timestamp_offset = -159}, HeaderCase{.timestamp_offset = 8 * 99},
+                    HeaderCase{.timestamp_offset = 8 * 499, .expected = {.unaffected_stream_gaps = 1}},
+                    HeaderCase{.timestamp_offset = 8 * 501,
+                               .expected = {.timestamp_violations = 1, .unaffected_stream_gaps = 1}}));
 
 TEST_F(PacketCheck, ExcusesOnlyTheReorderingThatImpairInjected) {
   apply_fault(FaultAction::impair, get_relay(), 10ms, 2s);
@@ -252,6 +254,119 @@ TEST_F(DigitCheck, DoesNotTakeALateDigitForALaterOne) {
 TEST_F(DigitCheck, CountsADigitThatIsNotHeard) {
   edit_digit(7, drop_packet);
   EXPECT_EQ(count_violations(), Violations{.dtmf_violations = 1});
+}
+
+TEST_F(DigitCheck, CountsADigitWithoutItsEnd) {
+  edit_digit(7, [](FakePacket& packet) { packet.is_dropped = (packet.bytes[packet::kRtpHeaderSize + 1] & 0x80) != 0; });
+  EXPECT_EQ(count_violations(), Violations{.dtmf_violations = 1});
+}
+
+TEST_F(DigitCheck, CountsALengthenedDigit) {
+  edit_digit(1, [](FakePacket& packet) { packet.bytes[packet::kRtpHeaderSize + 2] = 0x10; });
+  EXPECT_EQ(count_violations(), Violations{.dtmf_violations = 1});
+}
+
+TEST_F(DigitCheck, ExcusesOnlyDigitsThatOverlapTheOutage) {
+  for (int count = 0; count < 20; ++count) start_call({.dtmf_per_minute = 120});
+  advance_time(1s);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  advance_time(100ms, drop_packet);
+  advance_time(2s);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_GT(report.faults[0].incomplete_digits, 0U);
+  apply_fault(FaultAction::kill, get_relay(), 500ms);
+  advance_time(100ms, drop_packet);
+  advance_time(300ms, [](FakePacket& packet) { packet.is_dropped = packet.is_digit(); });
+  advance_time(1s);
+  EXPECT_GT(count_violations().dtmf_violations, 0U);
+}
+
+// The fake relay forwards everything as it comes, so only the streams toward the engine must be free of violations.
+class IrregularStream : public FakeRun {
+ protected:
+  struct SentPacket {
+    TimePoint time;
+    packet::RtpHeader header;
+  };
+
+  // Returns how many packets toward the engine satisfy `predicate` together with their predecessor.
+  int count_pairs(const CallProfile& profile, auto predicate) {
+    start_call(profile);
+    std::optional<SentPacket> previous;
+    int count = 0;
+    advance_time(20s, [&](FakePacket& packet) {
+      if (packet.is_to_border || packet.is_rtcp) return;
+      const SentPacket next{now, packet::parse_rtp(packet.bytes)->header};
+      if (previous && predicate(*previous, next)) ++count;
+      previous = next;
+    });
+    return count;
+  }
+
+  static int get_sequence_step(const SentPacket& previous, const SentPacket& next) {
+    return static_cast<std::int16_t>(next.header.sequence_number - previous.header.sequence_number);
+  }
+};
+
+TEST_F(IrregularStream, ReordersByOneMillisecondWithoutLoss) {
+  const auto is_reordered = [](const SentPacket& previous, const SentPacket& next) {
+    return get_sequence_step(previous, next) == -1 && next.time - previous.time == 1ms;
+  };
+  EXPECT_NEAR(count_pairs({.irregularities = {.reorder_fraction = 0.1}}, is_reordered), 100, 30);
+  const Report report = judge_records();
+  EXPECT_EQ(report.media.loss_fraction, 0);
+  EXPECT_NEAR(report.violations.sequence_violations, 100, 30);
+}
+
+TEST_F(IrregularStream, BurstsAreNotGaps) {
+  const auto is_simultaneous = [](const SentPacket& previous, const SentPacket& next) {
+    return next.time == previous.time;
+  };
+  EXPECT_NEAR(count_pairs({.irregularities = {.burst_size = 5}}, is_simultaneous), 800, 5);
+  const Report report = judge_records();
+  EXPECT_EQ(report.violations, Violations{});
+  EXPECT_LE(report.media.worst_unaffected_gap_ms, 2);
+}
+
+TEST_F(IrregularStream, FastClockIsNotAGap) {
+  const auto has_double_step = [](const SentPacket& previous, const SentPacket& next) {
+    return next.header.timestamp - previous.header.timestamp == 320;
+  };
+  EXPECT_GT(count_pairs({.silence_fraction = 0.5, .irregularities = {.clock_factor = 2}}, has_double_step), 300);
+  EXPECT_EQ(count_violations(), Violations{});
+}
+
+TEST_F(IrregularStream, StoppedClockMustAdvanceAtTheBorderAndKeepsDigitsApart) {
+  const auto has_no_step = [](const SentPacket& previous, const SentPacket& next) {
+    return next.header.timestamp == previous.header.timestamp;
+  };
+  EXPECT_GT(count_pairs({.dtmf_per_minute = 30, .irregularities = {.clock_factor = 0}}, has_no_step), 950);
+  const Violations violations = count_violations();
+  EXPECT_GT(violations.timestamp_violations, 800U);
+  EXPECT_EQ(violations.dtmf_violations, 0U);
+}
+
+TEST_F(IrregularStream, SwitchesAmongTheTypesOfItsDirection) {
+  const auto is_switch = [](const SentPacket& previous, const SentPacket& next) {
+    return previous.header.payload_type == 101 && next.header.payload_type == 102;
+  };
+  EXPECT_EQ(
+      count_pairs({.irregularities = {.other_codec_index = 5, .packets_per_codec = 50, .asymmetric_payload_types = 1}},
+                  is_switch),
+      10);
+  EXPECT_EQ(count_violations(), Violations{});
+  edit_next_audio(kToEngine, [](FakePacket& packet) { packet.bytes[1] ^= 3; });
+  EXPECT_EQ(count_violations(), Violations{.corrupted_packets = 1});
+}
+
+TEST_F(IrregularStream, StepsBackBeforeEachDigit) {
+  const auto steps_back = [](const SentPacket& previous, const SentPacket& next) {
+    return get_sequence_step(previous, next) == -44;
+  };
+  EXPECT_NEAR(count_pairs({.dtmf_per_minute = 120, .irregularities = {.digit_sequence_step_back = 45}}, steps_back), 39,
+              1);
+  EXPECT_EQ(count_violations().dtmf_violations, 0U);
 }
 
 }  // namespace

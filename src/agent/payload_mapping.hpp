@@ -1,0 +1,26 @@
+// Each direction of a leg has its own payload types, but an engine has one set per party. These functions relate them.
+#pragma once
+
+#include "agent/backend.hpp"
+#include "agent/route.h"
+#include "common/payload_formats.hpp"
+
+namespace pomona::agent {
+
+bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
+
+bool changes_ptime(const CallRequest& request);
+// Returns false if the engine can forward every payload of the call unchanged.
+bool needs_transcoding(const CallRequest& request);
+
+// Both list each format once, and keep its payload type unless an earlier format has that.
+// For a transcoded call: the encodings that `party` accepts or sends.
+EngineFormats list_party_formats(const Party& party);
+// For any other call, and for both parties: the formats that either sends.
+EngineFormats list_sent_formats(const CallRequest& request);
+
+// Fills the payload type tables of `route`. A type that was not negotiated passes unchanged, as it does through an
+// engine, unless it has a meaning on the other side.
+void map_payload_types(const Party& party, const EngineFormats& formats, PartyRoute& route);
+
+}  // namespace pomona::agent

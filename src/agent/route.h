@@ -1,0 +1,156 @@
+// How one session's packets pass between the tunnel and the engine. This is C, because tunnel_filter.bpf.c and the
+// agent's own forwarding apply the same functions to the same memory.
+#pragma once
+
+#include <linux/types.h>
+
+// NOLINTBEGIN(modernize-*, cppcoreguidelines-*)
+enum {
+  kRoutePartyCount = 2,
+  kPayloadTypeCount = 128,
+  kNoPayloadType = 0xff,
+  kRouteHeaderSize = 20,
+  // The translate functions access this many bytes of a packet.
+  kMinRoutedPacketSize = 4,
+  kSsrcOffset = 8,
+  kMaxRoutedPacketSize = 1452,
+  // A larger step of the sequence number, forward or back, is a restart of the stream.
+  kMaxSequenceGap = 100,
+  // A restart can overtake this many packets.
+  kMaxOvertakenCount = 16,
+};
+
+// An RTCP APP packet (RFC 3550, section 6.7) that keeps the engine from timing out a call. It never reaches a relay.
+#define POMONA_KEEPALIVE_BYTES 0x80, 204, 0, 2, 0, 0, 0, 1, 'P', 'M', 'N', 'A'
+
+// What the relay gets of the packets that the engine sends to a party.
+enum RouteOutput { kOutputNothing, kOutputRtp, kOutputRtpAndRtcp };
+
+enum InputAction {
+  kInputDrop,
+  kInputForward,
+  // The packet is out of sequence, and an InputQueue must decide about it.
+  kInputWait,
+};
+
+enum InputOrder {
+  kOrderNext,
+  kOrderAfterGap,
+  // The packet is late or repeated, unless later ones show that its stream has restarted.
+  kOrderBehind,
+  kOrderNewStream,
+};
+
+// The sequence numbers of one source since its last restart.
+struct Numbering {
+  // The RTP header's four bytes, in the same order.
+  __u32 ssrc;
+  __u16 highest_number;
+  __u16 offset;
+};
+
+// Addresses and ports are in host byte order.
+struct PartyRoute {
+  __u32 engine_address;
+  __u16 engine_port;
+  __u16 party_port;
+
+  // Without the epoch and the packet's type.
+  __u8 tunnel_header[kRouteHeaderSize];
+  __u16 tunnel_port;
+  __u8 output;
+
+  // rtpengine's transcoder withholds up to 10 packets after a missing one, so it gets consecutive sequence numbers.
+  __u8 closes_gaps;
+  __u32 epoch;
+  // An InputQueue has earlier packets, which a new stream must not overtake.
+  __u32 has_waiting_packets;
+  struct Numbering latest_numbering;
+  struct Numbering previous_numbering;
+
+  // Indexed by payload type. kNoPayloadType drops the packet.
+  __u8 types_to_engine[kPayloadTypeCount];
+  __u8 types_from_engine[kPayloadTypeCount];
+};
+
+struct Route {
+  // Odd while the kernel may use the route. The kernel discards what it has read if this changed meanwhile.
+  __u32 generation;
+  // Set by each packet for the engine, and cleared by the agent.
+  __u32 has_input;
+  struct PartyRoute parties[kRoutePartyCount];
+};
+
+static inline __attribute__((always_inline)) int has_rtcp_type(const __u8* packet) {
+  return packet[1] >= 192 && packet[1] <= 223;
+}
+
+static inline __attribute__((always_inline)) int translate_payload_type(const __u8* types, __u8* packet) {
+  const __u8 payload_type = types[packet[1] & 0x7f];
+  packet[1] = (packet[1] & 0x80) | payload_type;
+  return payload_type != kNoPayloadType;
+}
+
+static inline __attribute__((always_inline)) struct Numbering* select_numbering(struct PartyRoute* party, __u32 ssrc) {
+  return ssrc != party->latest_numbering.ssrc && ssrc == party->previous_numbering.ssrc ? &party->previous_numbering
+                                                                                        : &party->latest_numbering;
+}
+
+static inline __attribute__((always_inline)) enum InputOrder classify_input(struct PartyRoute* party, __u32 ssrc,
+                                                                            __u16 number) {
+  const struct Numbering* numbering = select_numbering(party, ssrc);
+  if (party->epoch == 0 || ssrc != numbering->ssrc) return kOrderNewStream;
+  const __u16 gap = number - numbering->highest_number - 1;
+  if (gap < kMaxOvertakenCount) return gap == 0 ? kOrderNext : kOrderAfterGap;
+  const struct Numbering* previous = &party->previous_numbering;
+  const __u16 previous_distance = previous->highest_number + kMaxOvertakenCount - number;
+  if (gap > 0xffff - kMaxSequenceGap || (ssrc == previous->ssrc && previous_distance < kMaxSequenceGap)) {
+    return kOrderBehind;
+  }
+  return gap < kMaxSequenceGap ? kOrderAfterGap : kOrderNewStream;
+}
+
+// Makes `number` the successor of the highest number so far.
+static inline __attribute__((always_inline)) void skip_to_number(struct Numbering* numbering, __u16 number) {
+  numbering->offset -= number - numbering->highest_number - 1;
+  numbering->highest_number = number - 1;
+}
+
+// Rewrites RTP or RTCP that the relay sent under `epoch`, unless it must wait. What a takeover has lost never arrives,
+// so the first packet of an epoch does not wait for it.
+static inline __attribute__((always_inline)) enum InputAction translate_input(struct PartyRoute* party, __u8* packet,
+                                                                              __u32 ssrc, __u32 epoch) {
+  if (has_rtcp_type(packet)) return kInputForward;
+  if (party->closes_gaps) {
+    const __u16 number = packet[2] << 8 | packet[3];
+    const enum InputOrder order = classify_input(party, ssrc, number);
+    // rtpengine would give a late or repeated event a new timestamp, and so double the digit.
+    if (order == kOrderBehind || (order == kOrderAfterGap && party->epoch == epoch)) return kInputWait;
+    if (order == kOrderNewStream && party->has_waiting_packets) return kInputWait;
+    struct Numbering* numbering = select_numbering(party, ssrc);
+    if (order == kOrderNewStream) party->previous_numbering = *numbering;
+    if (party->epoch != 0) skip_to_number(numbering, number);
+    numbering->highest_number = number;
+    numbering->ssrc = ssrc;
+    party->epoch = epoch;
+    const __u16 translated_number = number + numbering->offset;
+    packet[2] = translated_number >> 8;
+    packet[3] = translated_number & 0xff;
+  }
+  return translate_payload_type(party->types_to_engine, packet) ? kInputForward : kInputDrop;
+}
+
+// Rewrites RTP or RTCP of `size` bytes from the engine, of which `packet` has at least the first 12 or all. Returns
+// whether the relay gets it.
+static inline __attribute__((always_inline)) int translate_output(const struct PartyRoute* party, __u8* packet,
+                                                                  __u32 size) {
+  if (party->output == kOutputNothing) return 0;
+  if (!has_rtcp_type(packet)) return translate_payload_type(party->types_from_engine, packet);
+  const __u8 keepalive[] = {POMONA_KEEPALIVE_BYTES};
+  int is_keepalive = size == sizeof(keepalive) && packet[1] == keepalive[1];
+  // A transcoder may replace the SSRC, which precedes the name.
+  for (__u32 index = 8; index < sizeof(keepalive); ++index)
+    is_keepalive = is_keepalive && packet[index] == keepalive[index];
+  return party->output == kOutputRtpAndRtcp && !is_keepalive;
+}
+// NOLINTEND(modernize-*, cppcoreguidelines-*)

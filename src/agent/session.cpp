@@ -1,0 +1,235 @@
+#include "agent/session.hpp"
+
+#include "agent/payload_mapping.hpp"
+#include "common/virtual_endpoint_space.hpp"
+#include "engine/file_names.hpp"
+#include "sdp/proto_conversion.hpp"
+
+namespace pomona::agent {
+namespace {
+
+using Status = BackendCall::Status;
+
+constexpr Duration kRetryInterval = 1s;
+// Each retry replaces a call that carries audio.
+constexpr Duration kRecordingRetryInterval = 5s;
+// A session that is older when it arrives has been re-pinned, and its audio is waiting.
+constexpr Duration kMaxNewSessionAge = 50ms;
+
+Codecs list_codecs(const proto::Leg& leg, LegDirection direction) {
+  Codecs codecs;
+  for (const PayloadFormat& format : PayloadFormats(leg, direction)) codecs.push_back(to_proto(format));
+  return codecs;
+}
+
+Party make_party(const proto::Leg& leg) {
+  return {list_codecs(leg, LegDirection::from_sbc), list_codecs(leg, LegDirection::to_sbc), leg.ptime_ms()};
+}
+
+CallRequest make_request(const proto::Call& call) {
+  CallRequest request{.name = engine::encode_call_id(call.id()),
+                      .parties = {make_party(call.legs(0))},
+                      .is_recorded = call.service().record()};
+  auto& [first, second] = request.parties;
+  if (call.service().type() == proto::Service::TYPE_ECHO) {
+    second = {.accepted_codecs = std::exchange(first.accepted_codecs, {}), .ptime_ms = first.ptime_ms};
+  } else if (call.service().type() == proto::Service::TYPE_PROMPT) {
+    // The engine transcodes from PCMU to the codecs that the agent cannot encode.
+    const proto::Codec& codec = call.legs(0).codec();
+    second = {.sent_codecs = {audio::make_audio_codec(codec.name()) ? codec : sdp::to_proto(*sdp::find_codec("PCMU"))},
+              .ptime_ms = first.ptime_ms};
+  } else if (call.legs_size() > 1) {
+    second = make_party(call.legs(1));
+    request.has_unequal_ptimes =
+        needs_repacketization(call.legs(0), call.legs(1)) || needs_repacketization(call.legs(1), call.legs(0));
+  }
+  return request;
+}
+
+// Returns, serialized, the part of `call` that concerns the engine. The relay alone handles changes to the rest.
+std::string serialize_media_settings(const proto::Call& call) {
+  proto::Call settings;
+  *settings.mutable_service() = call.service();
+  *settings.mutable_legs() = call.legs();
+  for (proto::Leg& leg : *settings.mutable_legs()) {
+    leg.clear_remote();
+    leg.clear_remote_rtcp();
+    leg.clear_rtcp_mux();
+    leg.clear_direction();
+    leg.clear_shares_endpoint();
+  }
+  return settings.SerializeAsString();
+}
+
+RouteOutput select_output(const proto::Call& call, int party_index) {
+  // Echoed RTCP would be the SBC's own reports.
+  if (call.service().type() == proto::Service::TYPE_ECHO) return party_index == 1 ? kOutputRtp : kOutputNothing;
+  return party_index < call.legs_size() ? kOutputRtpAndRtcp : kOutputNothing;
+}
+
+}  // namespace
+
+Session::Session(SessionContext& context, engine::SessionIndex index)
+    : context_(context),
+      index_(index),
+      route_(context.kernel_forwarder != nullptr ? context.kernel_forwarder->find_route(index) : nullptr) {
+  if (route_ == nullptr) route_ = (own_route_ = std::make_unique<Route>()).get();
+}
+
+Session::~Session() {
+  stop_forwarding();
+  update_load(Status::failed);
+}
+
+void Session::set_description(const engine::SessionDescription& description, TimePoint now) {
+  const bool keeps_call =
+      call_ && serialize_media_settings(description.call) == serialize_media_settings(description_.call);
+  description_ = description;
+  reporter_.set_description(description);
+  context_.due_sessions.insert(index_);
+  if (keeps_call) return update_load(call_->get_status());
+
+  request_ = std::make_shared<CallRequest>(make_request(description.call));
+  prompt_.reset();
+  if (description.call.service().type() == proto::Service::TYPE_PROMPT) {
+    const proto::Codec& codec = request_->parties[1].sent_codecs[0];
+    prompt_ = {{context_.prompts, description.call.service(), description.start_time, now},
+               audio::make_audio_codec(codec.name()),
+               {.marker = true,
+                .payload_type = static_cast<std::uint8_t>(codec.payload_type()),
+                .ssrc = static_cast<Ssrc>(context_.random())}};
+  }
+  // Any other session gets a call under its own name and codecs, which the engine's logs and statistics then show.
+  const bool is_repinned = !call_ && now - description.start_time > kMaxNewSessionAge;
+  std::optional<CallPool::PreparedCall> prepared = is_repinned ? context_.pool.take_call(*request_) : std::nullopt;
+  if (!prepared) return create_call(now);
+  call_ = std::move(prepared->call);
+  call_->set_observer(this);
+  update_load(Status::ready);
+  start_forwarding(prepared->formats, prepared->formats);
+}
+
+void Session::create_call(TimePoint now) {
+  stop_forwarding();
+  call_.reset();
+  update_load(Status::pending);
+  create_time_ = now;
+  call_ = std::make_unique<BackendCall>(context_.driver, request_, static_cast<Observer*>(this));
+}
+
+void Session::update_load(Status status) {
+  const std::uint32_t cost = status != Status::failed ? description_.call.cost() : 0;
+  const SessionLoad previous = std::exchange(load_, {cost, status == Status::ready ? cost : 0});
+  context_.load.assigned += load_.assigned - previous.assigned;
+  context_.load.held += load_.held - previous.held;
+  context_.pool.set_load(context_.load);
+}
+
+void Session::handle_status_change() {
+  status_change_time_ = Clock::now();
+  update_load(call_->get_status());
+  context_.due_sessions.insert(index_);
+  if (call_->get_status() == Status::failed) context_.pool.handle_refusal();
+  if (call_->get_status() != Status::ready) return stop_forwarding();
+  start_forwarding(call_->get_binding().parties[0].formats, call_->get_binding().parties[1].formats);
+}
+
+void Session::start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats) {
+  const CallBinding& binding = call_->get_binding();
+  for (int index = 0; index < int{kPartyCount}; ++index) {
+    const packet::TunnelHeader header =
+        description_.address.make_header(std::min(index, description_.call.legs_size() - 1), packet::TunnelType::rtp);
+    PartyRoute& party = route_->parties[index];
+    party = {.engine_address = to_underlying(binding.parties[index].endpoint.address),
+             .engine_port = binding.parties[index].endpoint.port,
+             .party_port = call_->get_party_port(index),
+             .tunnel_port = get_tunnel_port(header.slot),
+             .output = static_cast<std::uint8_t>(select_output(description_.call, index)),
+             .closes_gaps = static_cast<std::uint8_t>(needs_transcoding(*request_))};
+    packet::write_tunnel_header(std::data(party.tunnel_header), header);
+    map_payload_types(request_->parties[index], index == 0 ? first_formats : second_formats, party);
+  }
+  recording_status_ = binding.recording_status;
+  if (!binding.recording_path.empty()) reporter_.add_recording(binding.recording_path);
+  last_input_time_ = Clock::now();
+  release_held_packets(last_input_time_);
+  if (!own_route_ && call_->get_status() == Status::ready) {
+    context_.kernel_forwarder->publish_route(index_, description_.address);
+  }
+}
+
+void Session::stop_forwarding() {
+  if (!own_route_) context_.kernel_forwarder->withdraw_route(index_, description_.address);
+}
+
+void Session::handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
+  input_queue_.add_packet(tunnel, now);
+  if (call_->get_status() == Status::ready) release_held_packets(now);
+}
+
+void Session::release_held_packets(TimePoint now) {
+  input_queue_.release_packets(*route_, now,
+                               [this](std::size_t index, Bytes packet) { call_->send_packet(index, packet); });
+  if (!input_queue_.is_empty()) context_.due_sessions.insert(index_);
+}
+
+void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet) {
+  const PartyRoute& party = route_->parties[party_index];
+  if (packet.size() < kMinRoutedPacketSize || translate_output(&party, packet.data(), packet.size()) == 0) return;
+  packet::TunnelHeader header = packet::parse_tunnel(party.tunnel_header)->header;
+  if (has_rtcp_type(packet.data()) != 0) header.type = packet::TunnelType::rtcp;
+  context_.output->send_packet(header, packet);
+}
+
+void Session::handle_tick(TimePoint now) {
+  switch (call_->get_status()) {
+    case Status::pending:
+      return;
+    case Status::ready:
+      return serve_ready_call(now);
+    case Status::failed:
+      input_queue_ = {};
+      reporter_.report_status(tl::make_unexpected(call_->get_error()), now, *context_.output);
+      if (now >= create_time_ + kRetryInterval) create_call(now);
+      return;
+    case Status::lost:
+      // Only the relay decides when a call ends. But if the whole engine has ended, the session is about to move.
+      if (context_.health_check.get_confirmed_time() > status_change_time_) return create_call(now);
+      context_.due_sessions.insert(index_);
+  }
+}
+
+void Session::serve_ready_call(TimePoint now) {
+  release_held_packets(now);
+  if (request_->is_recorded) {
+    const Result<> disk_status = context_.driver.get_recording_status();
+    if (!recording_status_ && disk_status && now >= create_time_ + kRecordingRetryInterval) return create_call(now);
+    if (recording_status_) recording_status_ = disk_status;
+  }
+  const std::optional<Result<>> status =
+      prompt_ && recording_status_ ? prompt_->player.poll_status(now) : recording_status_;
+  if (status) reporter_.report_status(*status, now, *context_.output);
+  if (prompt_) {
+    send_prompt(now);
+    context_.due_sessions.insert(index_);
+  }
+  if (std::exchange(route_->has_input, 0) != 0) last_input_time_ = now;
+  if (now < last_input_time_ + kKeepaliveInterval) return;
+  last_input_time_ = now;
+  call_->send_keepalive();
+}
+
+void Session::send_prompt(TimePoint now) {
+  auto& [player, encoder, header] = *prompt_;
+  while (const auto frame = player.take_due_frame(audio::count_packet_samples(description_.call.legs(0)), now)) {
+    std::vector<std::uint8_t> bytes = encoder->encode_samples(frame->samples);
+    bytes.insert(bytes.begin(), packet::kRtpHeaderSize, 0);
+    header.timestamp = frame->timestamp;
+    packet::write_rtp_header(bytes.data(), header);
+    handle_relay_packet({{.leg_index = 1}, bytes}, now);
+    header.marker = false;
+    ++header.sequence_number;
+  }
+}
+
+}  // namespace pomona::agent

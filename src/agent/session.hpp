@@ -1,0 +1,88 @@
+#pragma once
+
+#include <random>
+#include <set>
+
+#include "agent/call_pool.hpp"
+#include "agent/health_check.hpp"
+#include "agent/input_queue.hpp"
+#include "agent/kernel_forwarder.hpp"
+#include "audio/prompt_player.hpp"
+#include "engine/result_reporter.hpp"
+#include "packet/rtp.hpp"
+
+namespace pomona::agent {
+
+// What all sessions share.
+struct SessionContext {
+  BackendDriver& driver;
+  CallPool& pool;
+  const HealthCheck& health_check;
+  audio::PromptLibrary& prompts;
+  // Null if the agent forwards all packets itself.
+  KernelForwarder* kernel_forwarder = nullptr;
+  // Valid during Application::handle_tick.
+  engine::MediaOutput* output = nullptr;
+  SessionLoad load{};
+  // Sessions whose handle_tick must be called in the next tick.
+  std::set<engine::SessionIndex> due_sessions;
+  std::mt19937 random{std::random_device()()};
+};
+
+// Serves one session of the relay with a call of two parties in the engine:
+//
+//   bridge  party N is leg N
+//   echo    the leg sends as party 0, and receives what party 1 does
+//   prompt  the leg is party 0; the agent sends the prompt as party 1
+class Session final : private BackendCall::Observer {
+ public:
+  Session(SessionContext& context, engine::SessionIndex index);
+  Session(const Session&) = delete;
+  ~Session() override;
+
+  // Must be called before the other functions.
+  void set_description(const engine::SessionDescription& description, TimePoint now);
+  // Takes a packet from the relay that the kernel has not forwarded.
+  void handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now);
+  // Call it when the session is due, and also several times per second.
+  void handle_tick(TimePoint now);
+
+ private:
+  struct PromptSource {
+    audio::PromptPlayer player;
+    std::unique_ptr<audio::AudioCodec> encoder;
+    packet::RtpHeader header;
+  };
+
+  void handle_status_change() override;
+  void handle_engine_packet(std::size_t party_index, MutableBytes packet) override;
+
+  void create_call(TimePoint now);
+  void update_load(BackendCall::Status status);
+  void start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats);
+  void stop_forwarding();
+  void release_held_packets(TimePoint now);
+  void serve_ready_call(TimePoint now);
+  void send_prompt(TimePoint now);
+
+  SessionContext& context_;
+  engine::SessionIndex index_;
+  // Null if the kernel forwarder provides the memory of `route_`.
+  std::unique_ptr<Route> own_route_;
+  Route* route_;
+  engine::SessionDescription description_;
+  engine::ResultReporter reporter_;
+  // The session's part of SessionContext::load.
+  SessionLoad load_;
+  std::shared_ptr<const CallRequest> request_;
+  std::unique_ptr<BackendCall> call_;
+  InputQueue input_queue_;
+  std::optional<PromptSource> prompt_;
+  // The first error of the present call's recording.
+  Result<> recording_status_;
+  TimePoint create_time_;
+  TimePoint status_change_time_;
+  TimePoint last_input_time_;
+};
+
+}  // namespace pomona::agent

@@ -1,0 +1,160 @@
+#include "audio/prompt_file.hpp"
+
+#include <samplerate.h>
+
+#include <fstream>
+#include <sndfile.hh>
+
+#include "audio/wav_header.hpp"
+
+namespace pomona::audio {
+namespace {
+
+// Takes 64 MiB of memory.
+constexpr std::chrono::minutes kMaxDuration = 70min;
+constexpr std::size_t kBlockSampleCount = count_samples(250ms);
+constexpr std::int64_t kReadFrameCount = 1024;
+
+// Presents a file to libsndfile, with the sizes of a stale WAV header corrected to the file's size.
+class CorrectedFile {
+ public:
+  explicit CorrectedFile(std::ifstream stream) : stream_(std::move(stream)), size_(seek_to(0, SEEK_END)) {
+    constexpr std::int64_t kRiffSizeOffset = 4;
+    if (const auto offset = find_stale_data_size(stream_, size_)) stale_size_offsets_ = {kRiffSizeOffset, *offset};
+    seek_to(0, SEEK_SET);
+  }
+
+  // The result must not outlive this object.
+  SndfileHandle open_audio() {
+    static constexpr auto kGetFile = [](void* file) { return static_cast<CorrectedFile*>(file); };
+    SF_VIRTUAL_IO functions{
+        .get_filelen = [](void* file) { return kGetFile(file)->size_; },
+        .seek = [](sf_count_t offset, int origin, void* file) { return kGetFile(file)->seek_to(offset, origin); },
+        .read = [](void* output, sf_count_t size,
+                   void* file) { return kGetFile(file)->read_bytes(static_cast<char*>(output), size); },
+        .tell = [](void* file) { return kGetFile(file)->seek_to(0, SEEK_CUR); }};
+    return {functions, this};
+  }
+
+ private:
+  sf_count_t seek_to(sf_count_t offset, int origin) {
+    stream_.clear();
+    if (origin == SEEK_SET) return stream_.seekg(offset).tellg();
+    return stream_.seekg(offset, origin == SEEK_CUR ? std::ios::cur : std::ios::end).tellg();
+  }
+
+  sf_count_t read_bytes(char* output, sf_count_t max_size) {
+    const sf_count_t position = seek_to(0, SEEK_CUR);
+    const sf_count_t size = stream_.read(output, max_size).gcount();
+    for (const std::int64_t offset : stale_size_offsets_) {
+      const std::int64_t value = std::min<std::int64_t>(size_ - offset - 4, UINT32_MAX);
+      for (std::int64_t index = std::max(offset, position); index < std::min(offset + 4, position + size); ++index) {
+        output[index - position] = static_cast<char>(value >> 8 * (index - offset));
+      }
+    }
+    return size;
+  }
+
+  std::ifstream stream_;
+  sf_count_t size_;
+  std::vector<std::int64_t> stale_size_offsets_;
+};
+
+}  // namespace
+
+class PromptFile::Decoder {
+ public:
+  explicit Decoder(std::ifstream stream) : file_(std::move(stream)) {}
+
+  Result<std::size_t> count_output_samples() const {
+    if (audio_.error() != 0) return make_error("{}", audio_.strError());
+    if (src_is_valid_ratio(get_ratio()) == 0) return make_error("{} Hz cannot be resampled", audio_.samplerate());
+    const double count = static_cast<double>(audio_.frames()) * kSampleRate / audio_.samplerate();
+    if (count < 1) return make_error("the file contains no audio");
+    if (count > count_samples(kMaxDuration)) {
+      return make_error("the file is longer than {} minutes", kMaxDuration.count());
+    }
+    return static_cast<std::size_t>(count);
+  }
+
+  // What cannot be read is silence.
+  void decode_samples(std::span<std::int16_t> output) {
+    std::vector<float> block(output.size());
+    if (audio_.samplerate() == kSampleRate) {
+      std::ranges::copy(read_mono(std::ssize(block)), block.begin());
+    } else {
+      src_callback_read(resampler_.get(), get_ratio(), std::ssize(block), block.data());
+    }
+    src_float_to_short_array(block.data(), output.data(), static_cast<int>(output.size()));
+  }
+
+ private:
+  double get_ratio() const { return double{kSampleRate} / audio_.samplerate(); }
+
+  std::span<float> read_mono(std::int64_t frame_count) {
+    const std::size_t channel_count = audio_.channels();
+    std::vector<float> interleaved(frame_count * channel_count);
+    mono_.assign(audio_.readf(interleaved.data(), frame_count), 0);
+    for (std::size_t index = 0; index < mono_.size() * channel_count; ++index) {
+      mono_[index / channel_count] += interleaved[index] / channel_count;
+    }
+    return mono_;
+  }
+
+  static long supply_resampler(void* decoder, float** output) {
+    const std::span<float> samples = static_cast<Decoder*>(decoder)->read_mono(kReadFrameCount);
+    *output = samples.data();
+    return std::ssize(samples);
+  }
+
+  CorrectedFile file_;
+  SndfileHandle audio_ = file_.open_audio();
+  std::vector<float> mono_;
+  std::unique_ptr<SRC_STATE, decltype(&src_delete)> resampler_{
+      src_callback_new(supply_resampler, SRC_SINC_FASTEST, 1, nullptr, this), src_delete};
+};
+
+Result<std::shared_ptr<PromptFile>> PromptFile::open_file(const std::filesystem::path& directory,
+                                                          const std::string& name) {
+  if (directory.empty()) return make_error("no prompt directory is configured");
+  if (name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+    return make_error("the name contains '/' or a null character");
+  }
+  if (std::error_code error; !is_regular_file(directory / name, error)) {
+    return make_error("there is no such file in {}", directory.string());
+  }
+  std::ifstream stream(directory / name, std::ios::binary);
+  if (!stream) return make_error("{}", std::generic_category().message(errno));
+  auto decoder = std::make_unique<Decoder>(std::move(stream));
+  return decoder->count_output_samples().map([&](std::size_t sample_count) {
+    auto file = std::make_shared<PromptFile>(std::move(decoder), sample_count);
+    file->decode_block();
+    return file;
+  });
+}
+
+PromptFile::PromptFile(std::unique_ptr<Decoder> decoder, std::size_t sample_count)
+    : decoder_(std::move(decoder)), samples_(sample_count) {}
+
+PromptFile::~PromptFile() = default;
+
+bool PromptFile::decode_block() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !decoder_) return false;
+  append_block();
+  return decoder_ != nullptr;
+}
+
+void PromptFile::decode_all_blocks(const std::stop_token& stop_token) {
+  const std::scoped_lock lock(mutex_);
+  while (decoder_ && !stop_token.stop_requested()) append_block();
+}
+
+void PromptFile::append_block() {
+  const std::size_t count = std::min(kBlockSampleCount, samples_.size() - decoded_count_);
+  decoder_->decode_samples(std::span(samples_).subspan(decoded_count_, count));
+  decoded_count_ += count;
+  if (decoded_count_ == samples_.size()) decoder_.reset();
+}
+
+}  // namespace pomona::audio

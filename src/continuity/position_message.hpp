@@ -1,0 +1,69 @@
+// The datagrams with which a standby's worker requests stream positions, and the active's worker reports them.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <variant>
+
+#include "common/address.hpp"
+#include "common/cluster_secret.hpp"
+#include "continuity/position.hpp"
+
+namespace pomona::continuity {
+
+// The `purpose` of the Authenticator.
+inline constexpr std::string_view kPositionKeyPurpose = "positions";
+// The UDP payload of a 1,500-byte IPv4 packet.
+inline constexpr std::size_t kMaxPositionMessageSize = 1472;
+using EncodedPositionMessage = boost::container::static_vector<std::uint8_t, kMaxPositionMessageSize>;
+
+struct PositionRequest {
+  Incarnation incarnation{};
+  // On the standby's local clock.
+  TimePoint time;
+  // The request is for the legs of this worker.
+  std::uint8_t worker_index = 0;
+  std::uint8_t worker_count = 1;
+
+  bool operator==(const PositionRequest&) const = default;
+};
+
+struct LegPosition {
+  LegSlot slot{};
+  PositionReport report;
+  // The leg awaited a packet from its signaled source, and the active has received one.
+  bool has_confirmed_source = false;
+
+  bool operator==(const LegPosition&) const = default;
+};
+
+// A request, and the active's group time when that had arrived. Together they bound the active's clock.
+struct PositionReply {
+  PositionRequest request;
+  GroupTime request_arrival_time{};
+  Epoch epoch{};
+  std::uint8_t worker_count = 1;
+
+  bool operator==(const PositionReply&) const = default;
+};
+
+// The same for all standbys. A replayed one is harmless, because each report names its epoch, time and revision.
+struct PositionBatch {
+  Epoch epoch{};
+  boost::container::static_vector<LegPosition, 51> positions;
+
+  bool operator==(const PositionBatch&) const = default;
+};
+
+using PositionMessage = std::variant<PositionRequest, PositionReply, PositionBatch>;
+
+// The tag covers `source`, the sender's media address.
+EncodedPositionMessage encode_position_message(const PositionRequest& request, Ipv4Address source,
+                                               const Authenticator& key);
+EncodedPositionMessage encode_position_message(const PositionReply& reply, Ipv4Address source,
+                                               const Authenticator& key);
+EncodedPositionMessage encode_position_message(const PositionBatch& batch, Ipv4Address source,
+                                               const Authenticator& key);
+// Returns nullopt unless `payload` is a valid message from `source`.
+std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Address source, const Authenticator& key);
+
+}  // namespace pomona::continuity

@@ -1,0 +1,57 @@
+// Loss and jitter of the RTP that one SBC endpoint sends, as in RFC 3550 appendices A.1 and A.8. This header is
+// freestanding, so that it also compiles for BPF.
+#pragma once
+
+#include "continuity/steady_state.hpp"
+
+namespace pomona::continuity {
+
+inline constexpr uint32_t kJitterScale = 16;
+
+struct ReceptionStatistics {
+  uint64_t byte_count;
+  uint32_t packet_count;
+  uint32_t lost_count;
+  uint32_t ssrc;
+  uint32_t transit;
+  // In timestamp units, times kJitterScale.
+  uint32_t scaled_jitter;
+  uint16_t highest_sequence;
+};
+
+// `size` includes the RTP header. The timestamp of an RFC 4733 event says nothing about jitter.
+[[gnu::always_inline]] inline void record_reception(ReceptionStatistics& statistics, const SteadyPacket& packet,
+                                                    uint32_t size, uint32_t arrival_ticks, bool is_event) {
+  constexpr int kMaxDropout = 3000;
+  constexpr int kMaxMisorder = 100;
+  // Keeps scaled_jitter from overflowing when the timestamp jumps.
+  constexpr uint32_t kMaxTransitDifference = 1 << 20;
+
+  const uint32_t transit = arrival_ticks - packet.timestamp;
+  const auto step = static_cast<int16_t>(packet.sequence_number - statistics.highest_sequence);
+  if (packet.ssrc != statistics.ssrc || statistics.packet_count == 0 || step >= kMaxDropout || step <= -kMaxMisorder)
+      [[unlikely]] {
+    statistics.ssrc = packet.ssrc;
+    statistics.highest_sequence = packet.sequence_number;
+    statistics.transit = transit;
+  } else if (step > 0) [[likely]] {
+    statistics.lost_count += step - 1;
+    statistics.highest_sequence = packet.sequence_number;
+  } else if (step < 0 && statistics.lost_count > 0) {
+    --statistics.lost_count;
+  }
+  ++statistics.packet_count;
+  statistics.byte_count += size;
+  if (is_event) return;
+  uint32_t difference = transit - statistics.transit;
+  if (static_cast<int32_t>(difference) < 0) difference = -difference;
+  if (difference > kMaxTransitDifference) difference = kMaxTransitDifference;
+  statistics.scaled_jitter += difference - (statistics.scaled_jitter + kJitterScale / 2) / kJitterScale;
+  statistics.transit = transit;
+}
+
+[[gnu::always_inline]] inline uint32_t to_arrival_ticks(uint64_t time_us, uint32_t clock_rate) {
+  return time_us * clock_rate / 1'000'000;
+}
+
+}  // namespace pomona::continuity

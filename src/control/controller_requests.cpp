@@ -1,0 +1,115 @@
+// The part of Controller that executes, delays or redirects the front ends' requests.
+#include <algorithm>
+
+#include "control/controller.hpp"
+#include "control/prefetch.hpp"
+
+namespace pomona::control {
+namespace {
+
+using failover::Role;
+using failover::SwitchoverPhase;
+
+// Requests that are waiting, uncommitted or draining. More are refused, ordinary setups first.
+constexpr std::size_t kMaxPendingRequestCount = 65536;
+constexpr std::size_t kMaxPendingRequestCountForSetup = 32768;
+// Bounds the size of a log entry.
+constexpr std::size_t kMaxRequestsPerEntry = 128;
+// Bounds the time that waiting requests take from one round.
+constexpr std::size_t kMaxRetriesPerRound = 512;
+
+}  // namespace
+
+void Controller::handle_request(RequestId id, Request request, TimePoint now) {
+  const std::size_t pending_count = waiting_requests_.size() + uncommitted_response_count_ +
+                                    responses_.get_held_count() +
+                                    (active_ ? active_->receipts.get_response_count() : 0);
+  const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
+  if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
+    counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
+    return effects_.send_response(id, {.outcome = Outcome::overloaded, .message = "too many requests are pending"});
+  }
+  advance_time(now);
+  WaitingRequest waiting{id, std::move(request), now + config_.admission_timeout};
+  if (!try_request(waiting, now)) waiting_requests_.push_back(std::move(waiting));
+}
+
+void Controller::handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now) {
+  prefetch_requests(state_.get_table(), responses_, requests);
+  for (auto& [id, request] : requests) handle_request(id, std::move(request), now);
+}
+
+bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
+  const bool may_wait = now < request.deadline;
+  if (!executor_) {
+    // A merge has its own timeout.
+    if (recovery_ && recovery_->is_collecting()) return false;
+    // During a switchover, a redirect would name the relay that is about to stop being the active.
+    if (may_wait && (assignment_.switchover_phase == SwitchoverPhase::draining ||
+                     assignment_.switchover_phase == SwitchoverPhase::receiving)) {
+      return false;
+    }
+    effects_.send_response(request.id, make_redirect());
+    return true;
+  }
+
+  executor_->calls.set_has_standby(replica_.has_standby());
+  PendingResponse pending = executor_->calls.execute_request(request.request);
+  const Outcome outcome = pending.response.outcome;
+  if (may_wait && is_refusal_transient(outcome, now)) return false;
+  if (outcome == Outcome::no_capacity) executor_->capacity_refusal_time = now;
+  if (is_refusal(outcome)) {
+    ++counters_.refused_call_count;
+    executor_->calls.record_refusal(request.request);
+  }
+  pending.request = request.id;
+  executor_->engines.add_engine_errors(pending.response.calls, now);
+  if (const auto* read = std::get_if<GetCall>(&request.request); read != nullptr && read->is_speculative) {
+    responses_.send_response(std::move(pending));
+    return true;
+  }
+  // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
+  std::vector<PendingResponse>& responses = state_.get_transaction().responses;
+  responses.push_back(std::move(pending));
+  ++uncommitted_response_count_;
+  if (responses.size() >= kMaxRequestsPerEntry) append_transaction(now);
+  return true;
+}
+
+// A wait is timed from the start of the state that causes it. If each setup waited anew, a lasting shortage would block
+// all of a proxy's workers, and with them its teardowns.
+bool Controller::is_refusal_transient(Outcome outcome, TimePoint now) {
+  if (outcome == Outcome::no_standby) return now < standby_loss_time_ + config_.admission_timeout;
+  if (outcome != Outcome::no_capacity) return false;
+  return executor_->engines.request_capacity(now) ||
+         (may_gain_quota() && now >= executor_->capacity_refusal_time + config_.admission_timeout);
+}
+
+void Controller::retry_waiting_requests(TimePoint now) {
+  // The oldest has the earliest deadline, and what makes it wait applies to most of the others.
+  for (std::size_t count = 0; !waiting_requests_.empty() && (count < kMaxRetriesPerRound || !executor_); ++count) {
+    if (!try_request(waiting_requests_.front(), now)) return;
+    waiting_requests_.pop_front();
+  }
+}
+
+bool Controller::may_gain_quota() const {
+  const auto is_other_group = [&](const GroupPrefix& entry) { return entry.group != config_.replication.group; };
+  const auto is_shared = [](const rules::Engine& engine) {
+    return engine.accepts_calls() && engine.record.quota() < engine.record.capacity();
+  };
+  return std::ranges::any_of(config_.group_prefixes, is_other_group) ||
+         std::ranges::any_of(state_.get_table().get_engines(), is_shared);
+}
+
+Response Controller::make_redirect() const {
+  Response response{.outcome = Outcome::not_active, .message = "this relay is not the active"};
+  // The view can name an earlier incarnation of this relay.
+  if (assignment_.active &&
+      (assignment_.active->relay != config_.replication.self.relay || assignment_.role == Role::active)) {
+    response.active_relay = assignment_.active->relay;
+  }
+  return response;
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,54 @@
+// The part of Controller that reports its state to operators and to the active.
+#include "control/controller.hpp"
+
+namespace pomona::control {
+
+Status Controller::get_status() const {
+  const rules::RuleTable& table = state_.get_table();
+  Status status{.is_serving = dataplane_role_.is_active,
+                .call_count = table.get_call_count(),
+                .unpinned_call_count = table.get_unpinned_calls().rules.size(),
+                .free_slot_count = table.get_slots().get_free_count(),
+                .admissible_cost =
+                    get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
+                .counters = counters_};
+  for (const rules::Engine& engine : table.get_engines()) {
+    if (!engine.is_present()) continue;
+    status.engines.push_back({.name = engine.record.name(),
+                              .failure_domain = engine.record.failure_domain(),
+                              .media_address = Ipv4Address{engine.record.media_address()},
+                              .is_up = engine.record.is_up(),
+                              .is_connected = engine_links_.is_connected(engine),
+                              .is_draining = engine.is_emptying(),
+                              .capacity = engine.record.capacity(),
+                              .quota = engine.record.quota(),
+                              .load = static_cast<std::uint32_t>(engine.calls.load),
+                              .call_count = static_cast<std::uint32_t>(engine.calls.rules.size())});
+  }
+  return status;
+}
+
+void Controller::report_event(Event event) {
+  event.epoch = assignment_.epoch;
+  if (event.type == Event::Type::takeover) ++counters_.takeover_count;
+  if (event.type == Event::Type::engine_down) ++counters_.engine_failure_count;
+  if (event.type == Event::Type::repin) counters_.repinned_call_count += event.call_count;
+  if (event.type == Event::Type::call_reaped) ++counters_.reaped_call_count;
+  if (event.type == Event::Type::call_failed) ++counters_.failed_call_count;
+  if (event.type == Event::Type::call_detached) ++counters_.detached_leg_count;
+  effects_.report_event(std::move(event));
+}
+
+replication::Message::EngineCoverage Controller::get_engine_coverage() const {
+  std::size_t up_count = 0;
+  std::size_t connected_count = 0;
+  for (const rules::Engine& engine : state_.get_table().get_engines()) {
+    if (!engine.record.is_up()) continue;
+    ++up_count;
+    connected_count += engine_links_.is_connected(engine) ? 1 : 0;
+  }
+  if (connected_count == up_count) return replication::Message::ALL;
+  return 2 * connected_count >= up_count ? replication::Message::MOST : replication::Message::FEW;
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,51 @@
+#include "control/endpoint_claims.hpp"
+
+namespace pomona::control {
+namespace {
+
+void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint) {
+  const rules::RuleTable& table = state.get_table();
+  const auto detach_rtcp = [&](LegSlot slot) {
+    state.execute_command([&](proto::Command& command) { command.set_detach_rtcp(to_underlying(slot)); });
+  };
+  // `leg` is the last holder. If there are several before it, all of those share the endpoint.
+  while (true) {
+    const LegSlot slot = table.find_endpoint_holders(endpoint).front();
+    const rules::Rule& holder = *table.find_rule(slot);
+    const rules::Leg& other = holder.get_leg(slot);
+    if (&holder == &rule || (leg.shares_endpoint && other.shares_endpoint)) return;
+    if (other.remote != endpoint) {
+      detach_rtcp(slot);
+      continue;
+    }
+    if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
+    state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
+                                               .subject = std::string(holder.get_id()),
+                                               .cause = "endpoint_reused",
+                                               .call_count = 1}});
+    state.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
+  }
+}
+
+}  // namespace
+
+const rules::Rule* find_displaced_call(const rules::RuleTable& table, const rules::Rule* rule,
+                                       const rules::LegDescription& leg, Endpoint endpoint) {
+  for (const LegSlot slot : table.find_endpoint_holders(endpoint)) {
+    const rules::Rule* holder = table.find_rule(slot);
+    const rules::Leg& other = holder->get_leg(slot);
+    if (holder != rule && !(leg.shares_endpoint && other.shares_endpoint) &&
+        !rules::is_default_rtcp_endpoint(endpoint, other.remote)) {
+      return holder;
+    }
+  }
+  return nullptr;
+}
+
+void claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {
+  for (const rules::Leg& leg : rule.legs) {
+    for (const Endpoint endpoint : leg.list_held_endpoints()) claim_endpoint(state, rule, leg, endpoint);
+  }
+}
+
+}  // namespace pomona::control

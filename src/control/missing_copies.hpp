@@ -1,0 +1,45 @@
+// What the active may answer, and has to remember, while the last merge lacks a copy (docs/recovery.md).
+#pragma once
+
+#include "control/replicated_table.hpp"
+
+namespace pomona::control {
+
+// The longest time for which a merge waits for a late copy. It bounds the memory of the markers.
+inline constexpr std::chrono::seconds kMaxAdoptionTime = 5min;
+
+// A fact about a call, which is replicated and stored as a tombstone.
+enum class MarkerType : std::uint8_t {
+  // By CallKey: no late copy may restore the call.
+  ended_call = 1,
+  // The same by the identifier's tombstone key.
+  deleted_id,
+  // By CallKey: a missing engine may have a later description.
+  stale_call,
+  // By fingerprint, or else by the identifier's tombstone key: the setup has been answered.
+  emergency_setup,
+};
+
+bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t value);
+// The markers last for kMaxAdoptionTime.
+void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values);
+// Adds tombstones with their own deadline to the table and to an engine.
+void store_tombstones(ReplicatedTable& state, std::span<const std::uint64_t> keys, std::uint32_t deadline_s);
+
+// Returns whether a merge had no copy, so that any engine's late copy is adopted.
+bool adopts_unknown_engines(const ReplicatedTable& state);
+// Returns whether a late copy may still add calls: the last merge missed an engine, or had no copy that names any.
+bool may_lack_calls(const ReplicatedTable& state);
+// Returns whether no engine is up, while a merge could still take calls from one. It would then miss any change.
+bool has_only_silent_engines(const ReplicatedTable& state);
+// Returns whether a missing engine may have an acknowledged update that `rule` lacks.
+bool may_be_stale(const ReplicatedTable& state, const rules::Rule& rule);
+// Returns whether `setup` may repeat a request of which only a missing engine knows.
+bool may_be_duplicate(const ReplicatedTable& state, const CreateCall& setup);
+
+// Stores on every engine that `setup` has been answered, so that other emergency calls need not wait for a missing one.
+void record_emergency_setup(ReplicatedTable& state, const CreateCall& setup);
+// Keeps late copies from restoring call `id`, which is being deleted. `rule` is null if the table lacks it.
+void block_adoption(ReplicatedTable& state, std::string_view id, const rules::Rule* rule);
+
+}  // namespace pomona::control

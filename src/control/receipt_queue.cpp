@@ -1,0 +1,212 @@
+#include "control/receipt_queue.hpp"
+
+#include <algorithm>
+
+namespace pomona::control {
+namespace {
+
+// Long enough for an engine to load a prompt.
+constexpr std::chrono::seconds kAcceptanceTimeout = 5s;
+
+}  // namespace
+
+void ReceiptQueue::add_transaction(Transaction& transaction, bool has_standby, TimePoint now) {
+  committed_revision_ = transaction.revision;
+  for (PendingMapping& mapping : transaction.mappings) hold_mapping(std::move(mapping));
+  GroupEffects effects{.revision = transaction.revision,
+                       .released_endpoints = std::move(transaction.released_endpoints)};
+  // The data plane goes first if it may: it should know a pin before the engine's first packet under it arrives.
+  if (has_standby && group_effects_.empty()) {
+    for (dataplane::Command& command : transaction.dataplane_commands) send_command(std::move(command));
+  } else {
+    std::ranges::move(transaction.dataplane_commands, std::back_inserter(effects.commands));
+  }
+  for (PendingEngineMessage& message : transaction.engine_messages) outbox_.send_message(std::move(message), now);
+
+  for (PendingResponse& pending : transaction.responses) {
+    if (pending.call_key) {
+      ++response_count_;
+      call_responses_.push_back({.pending = std::move(pending), .acceptance_deadline = now + kAcceptanceTimeout});
+    } else if (pending.waits_for_drain) {
+      effects.draining_responses.push_back(std::move(pending));
+    } else {
+      add_group_response(std::move(pending), transaction.revision);
+    }
+  }
+  add_group_effects(std::move(effects));
+}
+
+void ReceiptQueue::release_effects(bool has_lease) {
+  release_mappings();
+  const rules::Revision stored_revision = std::min(committed_revision_, replicator_.get_stored_revision());
+  for (; !group_effects_.empty() && group_effects_.front().revision <= stored_revision; group_effects_.pop_front()) {
+    auto& [revision, commands, released_endpoints, draining_responses] = group_effects_.front();
+    for (dataplane::Command& command : commands) send_command(std::move(command));
+    response_count_ -= draining_responses.size();
+    responses_.add_drain(std::move(released_endpoints), std::move(draining_responses), revision);
+  }
+  if (!has_lease) return;
+
+  acknowledgeable_revision_ = std::max(acknowledgeable_revision_, stored_revision);
+  for (auto response = call_responses_.begin(); response != call_responses_.end();) {
+    if (try_release_response(*response)) {
+      --response_count_;
+      response = call_responses_.erase(response);
+    } else {
+      ++response;
+    }
+  }
+  for (; !group_responses_.empty() && group_responses_.front().revision <= acknowledgeable_revision_;
+       group_responses_.pop_front()) {
+    --response_count_;
+    responses_.add_response(std::move(group_responses_.front().pending));
+  }
+}
+
+void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHandler roll_back, TimePoint now) {
+  std::erase_if(refusals_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  for (auto& [pending, pin, revision, acceptance_deadline] : call_responses_) {
+    if (!pending.waits_for_acceptance || !replicator_.is_pending(pin)) continue;
+    const rules::Rule* rule = table_.find_rule(*pending.call_key);
+    if (rule == nullptr || rule->pin != pin) continue;
+    std::optional<std::string> reason = find_refusal(*rule);
+    if (!reason && now >= acceptance_deadline) {
+      reason = fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count());
+    }
+    if (!reason) continue;
+    CallRecord& call = pending.response.calls.front();
+    pending.waits_for_acceptance = false;
+    call.engine_error = reason;
+    // A repeated request has no rollback: the original may have been acknowledged.
+    if (!pending.rollback || rule->version != call.version) continue;
+    refusals_[{rule->get_key(), rule->version}] = {*reason, now + kAcceptanceTimeout};
+    roll_back(*rule, *pending.rollback);
+  }
+}
+
+void ReceiptQueue::abandon_writes(const Response& redirect) {
+  const auto answer_write = [&](const PendingResponse& pending) {
+    if (pending.is_write) effects_.send_response(pending.request, redirect);
+    return pending.is_write;
+  };
+  const auto answer_entry = [&](const auto& entry) { return answer_write(entry.pending); };
+  response_count_ -= std::erase_if(call_responses_, answer_entry) + std::erase_if(group_responses_, answer_entry);
+  for (GroupEffects& effects : group_effects_)
+    response_count_ -= std::erase_if(effects.draining_responses, answer_write);
+  responses_.replace_unstored_responses(acknowledgeable_revision_, redirect);
+}
+
+void ReceiptQueue::abandon_effects(const Response& redirect) {
+  for (auto& [engine, waits] : mapping_waits_) {
+    for (const MappingWait& wait : waits) {
+      if (const auto held = held_mappings_.extract(wait.slot)) effects_.send_to_dataplane(held.mapped().command);
+    }
+  }
+  for (GroupEffects& effects : group_effects_) {
+    for (dataplane::Command& command : effects.commands) effects_.send_to_dataplane(std::move(command));
+    for (const PendingResponse& pending : effects.draining_responses) effects_.send_response(pending.request, redirect);
+    responses_.add_drain(std::move(effects.released_endpoints), {}, 0);
+  }
+  for (const CallResponse& response : call_responses_) effects_.send_response(response.pending.request, redirect);
+  for (const GroupResponse& response : group_responses_) effects_.send_response(response.pending.request, redirect);
+  responses_.replace_unstored_responses(acknowledgeable_revision_, redirect);
+}
+
+void ReceiptQueue::hold_mapping(PendingMapping mapping) {
+  const EngineReplicator::Backup* backup = replicator_.find_backup(mapping.call_key);
+  const LegSlot slot = mapping.command.slot;
+  if (backup != nullptr) {
+    mapping_waits_[backup->pin.engine].push_back(
+        {slot, mapping.revision, std::max(mapping.revision, backup->revision), /*is_backup=*/true});
+  } else if (mapping.pin.is_set()) {
+    mapping_waits_[mapping.pin.engine].push_back({slot, mapping.revision, mapping.revision});
+  } else {
+    // No engine is up.
+    held_mappings_.erase(slot);
+    return effects_.send_to_dataplane(mapping.command);
+  }
+  held_mappings_.insert_or_assign(slot, std::move(mapping));
+}
+
+void ReceiptQueue::send_command(dataplane::Command command) {
+  if (const auto* erasure = std::get_if<dataplane::ClearLeg>(&command)) held_mappings_.erase(erasure->slot);
+  if (const auto* leg = std::get_if<dataplane::SetLeg>(&command)) {
+    // A mapping of the previous pin maps no further packet, and the new engine gets it with the session.
+    const auto held = held_mappings_.find(leg->slot);
+    if (held != held_mappings_.end() && held->second.pin.token != leg->pin_token) {
+      effects_.send_to_dataplane(held->second.command);
+      held_mappings_.erase(held);
+    }
+  }
+  effects_.send_to_dataplane(std::move(command));
+}
+
+void ReceiptQueue::add_group_effects(GroupEffects effects) {
+  if (effects.commands.empty() &&
+      (group_effects_.empty() || (effects.released_endpoints.empty() && effects.draining_responses.empty()))) {
+    return responses_.add_drain(std::move(effects.released_endpoints), std::move(effects.draining_responses),
+                                effects.revision);
+  }
+  response_count_ += effects.draining_responses.size();
+  group_effects_.push_back(std::move(effects));
+  outbox_.send_all_batches();
+}
+
+void ReceiptQueue::add_group_response(PendingResponse pending, rules::Revision revision) {
+  if (pending.waits_for_drain) {
+    GroupEffects effects{.revision = revision};
+    effects.draining_responses.push_back(std::move(pending));
+    return add_group_effects(std::move(effects));
+  }
+  ++response_count_;
+  group_responses_.push_back({revision, std::move(pending)});
+  outbox_.send_all_batches();
+}
+
+void ReceiptQueue::release_mappings() {
+  for (auto& [engine, waits] : mapping_waits_) {
+    for (; !waits.empty(); waits.pop_front()) {
+      const MappingWait& wait = waits.front();
+      const auto held = held_mappings_.find(wait.slot);
+      if (held == held_mappings_.end() || held->second.revision != wait.mapping_revision) continue;
+      if (!replicator_.has_confirmed(engine, wait.receipt_revision, !wait.is_backup)) break;
+      effects_.send_to_dataplane(held->second.command);
+      held_mappings_.erase(held);
+    }
+  }
+}
+
+bool ReceiptQueue::try_release_response(CallResponse& response) {
+  PendingResponse& pending = response.pending;
+  CallRecord& call = pending.response.calls.front();
+  const rules::Rule* rule = table_.find_rule(*pending.call_key);
+  if (const auto refusal = refusals_.find({*pending.call_key, call.version});
+      refusal != refusals_.end() && (pending.waits_for_acceptance || pending.rollback)) {
+    pending.response = {.outcome = Outcome::engine_refused,
+                        .message = fmt::format("the engines refuse call {:?}: {}", call.id, refusal->second.reason)};
+    rule = nullptr;
+  }
+  if (rule == nullptr) {
+    add_group_response(std::move(pending), table_.get_revision());
+    return true;
+  }
+  if (response.revision == 0 || rule->pin != response.pin) {
+    response.pin = rule->pin;
+    response.revision = rule->get_revision();
+    std::string engine_name = rule->pin.is_set() ? table_.get_engine(rule->pin.engine).record.name() : "";
+    if (engine_name != call.engine_name) call.engine_error.reset();
+    call.engine_name = std::move(engine_name);
+  }
+  if (!replicator_.is_stored(*rule, response.revision) ||
+      (pending.waits_for_acceptance && replicator_.is_pending(rule->pin))) {
+    return false;
+  }
+  if (pending.waits_for_drain || pending.waits_for_all_engines) {
+    add_group_response(std::move(pending), committed_revision_);
+  } else {
+    responses_.add_response(std::move(pending));
+  }
+  return true;
+}
+
+}  // namespace pomona::control

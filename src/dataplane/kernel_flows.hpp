@@ -1,0 +1,78 @@
+// Lends a worker's steady legs to the kernel's forwarder, and takes each back before the worker touches it. See
+// journal/kernel-forwarding.md.
+#pragma once
+
+#include <deque>
+
+#include "dataplane/engine_table.hpp"
+#include "dataplane/leg_manager.hpp"
+#include "port/kernel_forwarder.hpp"
+
+namespace pomona::dataplane {
+
+class KernelFlows final : LegLender {
+ public:
+  KernelFlows(WorkerContext& context, port::KernelForwarder& forwarder, FlowTable& table, LegManager& legs,
+              EngineTable& engines, NeighborTable& neighbors, LinkMonitor& link_monitor);
+
+  // These four copy a change of the worker's state.
+  void add_cluster_host(Ipv4Address address);
+  void update_engine(EngineIndex engine);
+  void update_neighbor(NeighborIndex index);
+  void hold_engine(EngineIndex engine, TimePoint end_time);
+
+  // Takes effect at once, and lasts until a finish_poll() in an epoch that the worker has begun to forward in.
+  void stop_forwarding();
+  // Keeps a standby's streams ready for a takeover. The active's own sweeps renew its legs.
+  void refresh_due_legs();
+
+  struct PollResult {
+    // The worker has announced the epoch of its active role.
+    bool has_begun_epoch = false;
+    // The worker forwards all frames to SetRole::successor.
+    bool is_handing_over = false;
+    // The transmitter holds frames, which the kernel must not overtake.
+    bool has_unsent_frames = false;
+    // The worker has received a batch that it has not yet looked at.
+    bool has_unhandled_frames = false;
+    // The frames in the worker's backlog, and those that it has ever appended to it.
+    std::size_t waiting_frame_count = 0;
+    std::uint64_t appended_frame_count = 0;
+  };
+  // Returns the reclaimed legs to the kernel. Call it after the poll's last transmission.
+  void finish_poll(const PollResult& result);
+
+ private:
+  // The first `received_count` frames are done once the first `appended_count` have left the backlog.
+  struct Checkpoint {
+    std::uint64_t received_count;
+    std::uint64_t appended_count;
+  };
+
+  void release_frames(const PollResult& result);
+  void reclaim_leg(Leg& leg) override;
+  void reclaim_leg_for_poll(Leg& leg) override;
+  void lend_leg(Leg& leg) override;
+  void prefetch_leg(const Leg& leg) const override;
+  void lend_legs(std::vector<LegSlot>& slots);
+  void update_switchover(bool is_handing_over, TimePoint stall_time);
+  void import_leg(Leg& leg, const port::KernelLeg& entry);
+  void export_stream(Leg& leg, port::KernelLeg& entry);
+
+  WorkerContext& context_;
+  port::KernelForwarder& forwarder_;
+  FlowTable& table_;
+  LegManager& legs_;
+  EngineTable& engines_;
+  NeighborTable& neighbors_;
+  LinkMonitor& link_monitor_;
+  const std::span<port::KernelLeg> entries_ = forwarder_.get_legs();
+  port::KernelWorker& state_ = forwarder_.get_worker(context_.worker_index);
+  std::vector<LegSlot> reclaimed_slots_;
+  // Of reclaimed legs that had held frames. Those may now be in the backlog, where no pending count covers them.
+  std::vector<LegSlot> holding_slots_;
+  std::deque<Checkpoint> checkpoints_;
+  LegSweep standby_sweep_{500ms, context_.now};
+};
+
+}  // namespace pomona::dataplane

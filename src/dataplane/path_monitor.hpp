@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <optional>
+
+#include "common/time.hpp"
+
+namespace pomona::dataplane {
+
+// Measures for how long a destination has ignored worker 0's requests. Any thread may call the get_ methods.
+class PathMonitor {
+ public:
+  // `empty_queue_time` is when the worker last found no received frame. After that, a reply may be waiting behind
+  // others.
+  void record_request(TimePoint now, TimePoint empty_queue_time) {
+    if (request_time_ && empty_queue_time >= *request_time_) {
+      unanswered_duration_ = get_unanswered_duration() + std::min(now - *request_time_, kMaxInterval);
+    }
+    request_time_ = now;
+  }
+
+  void record_reply(TimePoint now) {
+    request_time_.reset();
+    unanswered_duration_.store({}, std::memory_order_relaxed);
+    reply_time_.store(now, std::memory_order_relaxed);
+  }
+
+  Duration get_unanswered_duration() const { return unanswered_duration_; }
+  TimePoint get_reply_time() const { return reply_time_; }
+
+ private:
+  // One request counts for this long at most, so neither a stall of this relay nor one lost request adds much.
+  static constexpr Duration kMaxInterval = 12ms;
+
+  // Of the latest request, while it is unanswered.
+  std::optional<TimePoint> request_time_;
+  std::atomic<Duration> unanswered_duration_{};
+  std::atomic<TimePoint> reply_time_{TimePoint::min()};
+};
+
+// What a relay must reach to carry calls.
+struct MediaPaths {
+  PathMonitor engines;
+  PathMonitor gateway;
+};
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,168 @@
+#include "dataplane/position_exchange.hpp"
+
+#include <numeric>
+
+#include "dataplane/leg_manager.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+using continuity::StreamTime;
+
+// Each request also flushes a batch that is not yet full.
+constexpr Duration kRequestInterval = 20ms;
+// A network outage thus ends the reports before streams resume beyond their limits, which would cost a commit each.
+constexpr Duration kSubscriptionTimeout = 5 * kRequestInterval;
+
+}  // namespace
+
+// As for the lease, clock rates may differ by 1%.
+Duration PositionExchange::ClockBound::get_max_group_time(TimePoint now) const {
+  const Duration elapsed_time = std::max(now - time, Duration{});
+  return group_time + elapsed_time + elapsed_time / 100;
+}
+
+// The tighter bound stays, unless the active has set its clock beyond it.
+bool PositionExchange::ClockBound::replaces_bound(const ClockBound& other, TimePoint now) const {
+  if (epoch != other.epoch) return epoch > other.epoch;
+  return get_max_group_time(now) < other.get_max_group_time(now) || group_time > other.get_max_group_time(now);
+}
+
+void PositionExchange::send_message(Endpoint destination, const continuity::EncodedPositionMessage& payload) {
+  // LinkMonitor keeps the peers resolved.
+  const NeighborIndex index = neighbors_.acquire_next_hop(destination.address);
+  neighbors_.release_neighbor(index);
+  const Neighbor& next_hop = neighbors_.get_neighbor(index);
+  if (!next_hop.is_resolved) return;
+  const Endpoint source{context_.config.media_address, get_position_port(context_.worker_index)};
+  transmitter_.send_udp(Fencing::exempt, next_hop.mac, source, destination, payload.size(),
+                        [&](std::uint8_t* output) { std::memcpy(output, payload.data(), payload.size()); });
+}
+
+void PositionExchange::receive_datagram(Ipv4Address source, Bytes payload) {
+  const auto& peers = context_.shared.peer_media_addresses;
+  const bool is_peer = std::ranges::any_of(peers, [&](const auto& address) { return address == source; });
+  const auto message = is_peer ? continuity::decode_position_message(payload, source, key_) : std::nullopt;
+  if (!message) return context_.count_drop(DropReason::not_authenticated);
+  std::visit([&](const auto& body) { handle_message(source, body); }, *message);
+}
+
+void PositionExchange::handle_message(Ipv4Address source, const continuity::PositionRequest& request) {
+  if (!context_.may_transmit(context_.now)) return;
+  auto subscription = std::ranges::find_if(subscriptions_, [&](const Subscription& candidate) {
+    return candidate.worker_index == request.worker_index && candidate.worker_count == request.worker_count &&
+           candidate.batch.epoch == context_.role.epoch;
+  });
+  if (subscription == subscriptions_.end()) {
+    subscription =
+        subscriptions_.insert(subscription, {request.worker_index, request.worker_count, {context_.role.epoch}});
+  }
+  subscription->expiry_times[source] = context_.now + kSubscriptionTimeout;
+  // The start of this poll can precede the sending of the request.
+  const continuity::PositionReply reply{request, context_.group_clock.to_group_time(context_.shared.read_clock()),
+                                        context_.role.epoch, worker_count_};
+  send_message({source, get_position_port(request.worker_index)}, encode_message(reply));
+  send_batch(*subscription);
+}
+
+void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::PositionReply& reply) {
+  if (reply.request.incarnation != context_.config.incarnation || context_.role.is_active) return;
+  const ClockBound bound{reply.epoch, reply.request.time, reply.request_arrival_time};
+  if (!active_clock_ || bound.replaces_bound(*active_clock_, context_.shared.read_clock())) {
+    active_clock_ = bound;
+    active_worker_count_ = reply.worker_count;
+  }
+}
+
+void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::PositionBatch& batch) {
+  boost::container::static_vector<Leg*, decltype(batch.positions)::static_capacity> legs;
+  for (const continuity::LegPosition& position : batch.positions) {
+    legs.push_back(table_.contains(position.slot) ? table_.find_leg(position.slot) : nullptr);
+    if (legs.back() != nullptr) legs.back()->stream.prefetch_received_position();
+  }
+  const bool is_current =
+      to_underlying(batch.epoch) + (context_.role.follows_switchover ? 1 : 0) >= to_underlying(context_.role.epoch);
+  for (std::size_t index = 0; index < legs.size(); ++index) {
+    const continuity::LegPosition& position = batch.positions[index];
+    if (legs[index] != nullptr && legs[index]->stream.receive_position(position.report, batch.epoch) &&
+        position.has_confirmed_source && is_current) {
+      LegManager::confirm_source(*legs[index]);
+    }
+  }
+}
+
+void PositionExchange::send_due_messages(bool is_forwarding) {
+  for (Subscription& subscription : subscriptions_) {
+    std::erase_if(subscription.expiry_times, [&](const auto& entry) { return entry.second <= context_.now; });
+  }
+  std::erase_if(subscriptions_, [&](const Subscription& subscription) {
+    return subscription.expiry_times.empty() || subscription.batch.epoch != context_.role.epoch;
+  });
+  if (is_forwarding && context_.stream_context.reports_positions) {
+    sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_position(leg, /*is_final=*/false); });
+  } else if (!context_.role.is_active && context_.now >= next_request_time_ && !table_.get_entries().empty()) {
+    send_requests();
+  }
+}
+
+// Asks each worker of each peer that has any of this worker's steering buckets. Only the active answers.
+void PositionExchange::send_requests() {
+  next_request_time_ = context_.now + kRequestInterval;
+  const continuity::PositionRequest request{context_.config.incarnation, context_.now,
+                                            static_cast<std::uint8_t>(context_.worker_index), worker_count_};
+  const std::uint32_t bucket_count =
+      std::min(std::lcm<unsigned, unsigned>(worker_count_, active_worker_count_), kSteeringBucketCount);
+  for (const Ipv4Address address : context_.shared.peer_media_addresses) {
+    if (address == Ipv4Address{}) continue;
+    for (std::uint32_t bucket = request.worker_index; bucket < bucket_count; bucket += worker_count_) {
+      send_message({address, get_position_port(bucket)}, encode_message(request));
+    }
+  }
+}
+
+void PositionExchange::report_final_positions() {
+  if (context_.stream_context.epoch != context_.role.epoch || !context_.stream_context.reports_positions) return;
+  LegSweep sweep(continuity::kPositionInterval, context_.now);
+  sweep.make_all_legs_due(table_);
+  sweep.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_position(leg, /*is_final=*/true); });
+  for (Subscription& subscription : subscriptions_) send_batch(subscription);
+}
+
+void PositionExchange::report_position(Leg& leg, bool is_final) {
+  const auto report = leg.stream.report_position(context_.stream_context, is_final);
+  if (!report) return;
+  const std::uint8_t bucket = get_steering_bucket(*leg.slot);
+  for (Subscription& subscription : subscriptions_) {
+    continuity::PositionBatch& batch = subscription.batch;
+    if (bucket % subscription.worker_count != subscription.worker_index) continue;
+    // The log gets a confirmation only at the next sweep.
+    batch.positions.push_back({*leg.slot, *report, is_final && leg.has_confirmed_source()});
+    if (batch.positions.size() == batch.positions.capacity()) send_batch(subscription);
+  }
+}
+
+void PositionExchange::send_batch(Subscription& subscription) {
+  if (subscription.batch.positions.empty()) return;
+  const continuity::EncodedPositionMessage payload = encode_message(subscription.batch);
+  for (const auto& [address, expiry_time] : subscription.expiry_times) {
+    send_message({address, get_position_port(subscription.worker_index)}, payload);
+  }
+  subscription.batch.positions.clear();
+}
+
+void PositionExchange::update_stream_context() {
+  continuity::Context& stream_context = context_.stream_context;
+  stream_context.reports_positions = !subscriptions_.empty();
+  stream_context.follows_switchover = context_.role.follows_switchover;
+  stream_context.predecessor_clock_lead.reset();
+  // A relay that was not a listed standby may lack the commit that canceled a position.
+  if (!active_clock_ || to_underlying(active_clock_->epoch) + 1 != to_underlying(context_.role.epoch) ||
+      context_.role.is_recovery) {
+    return;
+  }
+  stream_context.predecessor_clock_lead =
+      std::chrono::ceil<StreamTime>(active_clock_->get_max_group_time(context_.role.election_time)) -
+      stream_context.predecessor_end_time;
+}
+
+}  // namespace pomona::dataplane

@@ -1,0 +1,150 @@
+// The part of Coordinator that exchanges messages with the voters and the store.
+#include "failover/coordinator.hpp"
+#include "failover/reconfiguration.hpp"
+
+namespace pomona::failover {
+
+Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint now) {
+  state_.advance_time(now);
+  Result<Heartbeat> heartbeat = codec_.decode_heartbeat(datagram);
+  if (!heartbeat && codec_.has_valid_tag(datagram)) state_.other_version_time = state_.now;
+  const VoterId own_id = state_.get_own_id();
+  if (heartbeat && (heartbeat->group != state_.config.group || heartbeat->destination != own_id ||
+                    heartbeat->sender == own_id || !state_.links.contains(heartbeat->sender))) {
+    heartbeat =
+        make_error("heartbeat from {} to {} of group {} is not from a voter of {} of group {}",
+                   format_voter_name(heartbeat->sender), format_voter_name(heartbeat->destination),
+                   to_underlying(heartbeat->group), format_voter_name(own_id), to_underlying(state_.config.group));
+  }
+  if (!heartbeat) {
+    ++counters_.invalid_heartbeat_count;
+    return tl::make_unexpected(heartbeat.error());
+  }
+  VoterLink& link = state_.links.at(heartbeat->sender);
+  if (std::holds_alternative<VoteReply>(heartbeat->body)) {
+    handle_reply(link, *heartbeat, source.network);
+    return {};
+  }
+  const bool is_new = state_.voter.is_new_request(*heartbeat);
+  if (is_new) election_.handle_message(heartbeat->requester);
+  const Heartbeat reply = answer_request(link, *heartbeat);
+  if (is_new && std::get<VoteReply>(reply.body).grant_duration > Duration::zero()) election_.handle_grant();
+  handle_relay_state(link, *heartbeat);
+  // SBCs can reach the media network, so a replay from a forged source must not direct the reply there.
+  if (source.network == Network::media) source.endpoint = link.address.media.value_or(Endpoint{});
+  datagrams_.push_back({source, codec_.encode_heartbeat(reply), true});
+  return {};
+}
+
+void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network network) {
+  // A lost reply prolongs the silence, but not the next round trip.
+  const Duration delay = std::min(link.get_silence(state_.get_running_time()), state_.now - reply.echo);
+  const auto process = std::pair(link.get_voter(), link.get_member());
+  if (reply.requester != state_.config.self.incarnation ||
+      !link.accept_reply(reply, network, state_.now, state_.get_running_time())) {
+    return;
+  }
+  if (process == std::pair(link.get_voter(), link.get_member())) {
+    state_.lease_estimator.record_reply_delay(delay, state_.get_running_time());
+  }
+  if (reply.record) state_.voter.learn_record(*reply.record);
+  proposer_.handle_reply(link);
+  handle_relay_state(link, reply);
+}
+
+void Coordinator::handle_relay_state(VoterLink& link, const Heartbeat& heartbeat) {
+  if (!heartbeat.relay || !link.accept_relay_state(heartbeat) || !heartbeat.relay->view || !state_.get_record()) return;
+  learn_view(*heartbeat.relay->view);
+  // A heartbeat that waited in the socket during a pause would set the clock back.
+  if (link.get_member() == state_.view->active && link.get_member() != state_.config.self &&
+      heartbeat.relay->view->epoch == state_.view->epoch &&
+      state_.now - heartbeat.echo <= state_.lease_duration + link.get_round_trip()) {
+    clock_tracker_.add_sample(heartbeat.relay->group_time, state_.now);
+  }
+}
+
+Heartbeat Coordinator::answer_request(const VoterLink& link, const Heartbeat& request) {
+  Heartbeat reply = state_.voter.handle_request(request, state_.now);
+  if (request.relay) reply.relay = make_relay_state(link);
+  return reply;
+}
+
+Heartbeat Coordinator::make_request(const VoterLink& link) const {
+  const std::optional<Record>& record = state_.get_record();
+  const RecordId record_id = record ? record->id : RecordId{};
+  return {.group = state_.config.group,
+          .sender = state_.get_own_id(),
+          .requester = state_.config.self.incarnation,
+          .record_id = record_id,
+          .record = link.get_record_id() < record_id ? record : std::nullopt,
+          .relay = is_witness(link.address.id) ? std::nullopt : std::optional(make_relay_state(link)),
+          .body = proposer_.make_request(link)};
+}
+
+RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
+  const Config& config = state_.config;
+  const Duration lease_duration = state_.lease_estimator.get_lease_duration(state_.get_running_time());
+  RelayState relay{.incarnation = config.self.incarnation,
+                   .view = state_.view,
+                   .health = state_.health,
+                   .is_leaving = state_.is_leaving,
+                   .reaches_store = !state_.has_lost_store(),
+                   .media_mac = config.media_mac,
+                   .lease_duration = std::min(lease_duration, kMaxLeaseDuration)};
+  if (state_.view && state_.view->active == config.self) {
+    relay.group_time = std::max(clock_tracker_.get_clock().to_group_time(state_.now), GroupTime::zero());
+  }
+  if (active_role_) {
+    relay.switchover_id = active_role_->get_switchover_id(destination.get_member());
+  } else if (assignment_.switchover_phase == SwitchoverPhase::receiving && state_.progress.is_switchover_ready) {
+    relay.switchover_id = get_offered_switchover_id();
+  }
+  for (const auto& [id, link] : state_.links) relay.configured_voters.push_back(id);
+  std::ranges::transform(state_.media_paths, relay.media_reply_ages.begin(), [&](const MediaPath& path) {
+    return state_.now - std::clamp(path.reply_time, state_.now - kAbsenceTimeout, state_.now);
+  });
+  return relay;
+}
+
+bool Coordinator::poll_own_voter() {
+  VoterLink& link = state_.links.at(state_.get_own_id());
+  const RunningTime running_time = state_.get_running_time();
+  if (!state_.check_deadline(link.get_heartbeat_deadline(election_.is_urgent(), running_time))) return false;
+  Heartbeat request = make_request(link);
+  link.address_request(request, state_.now, running_time);
+  request.echo = state_.now;
+  handle_reply(link, answer_request(link, request), Network::control);
+  return true;
+}
+
+void Coordinator::send_requests() {
+  const RunningTime running_time = state_.get_running_time();
+  const bool is_urgent = election_.is_urgent();
+  for (auto& [id, link] : state_.links) {
+    if (id != state_.get_own_id() && state_.now >= link.get_heartbeat_deadline(is_urgent, running_time)) {
+      Heartbeat request = make_request(link);
+      const bool uses_media = link.address_request(request, state_.now, running_time);
+      const std::string payload = codec_.encode_heartbeat(request);
+      datagrams_.push_back({{Network::control, link.address.control}, payload});
+      if (uses_media) datagrams_.push_back({{Network::media, *link.address.media}, payload});
+    }
+    state_.check_deadline(link.get_heartbeat_deadline(is_urgent, running_time));
+  }
+}
+
+void Coordinator::handle_store_result(const StoreResult& result, TimePoint now) {
+  state_.advance_time(now);
+  const bool has_changed = state_.tracker.handle_result(result, state_.now, state_.get_running_time());
+  adopt_stored_record(state_);
+  if (!has_changed) return;
+  const RecordTracker::StoredValue& stored = *state_.tracker.get_value();
+  if (!stored.error.empty()) {
+    state_.add_notice(Notice::Severity::error, "event=invalid_stored_view error={:?}", stored.error);
+  } else if (stored.is_regression) {
+    ++counters_.store_regression_count;
+    state_.add_notice(Notice::Severity::error, "event=view_store_regression stored_value={:?}",
+                      stored.text.value_or(""));
+  }
+}
+
+}  // namespace pomona::failover

@@ -1,0 +1,76 @@
+#include "failover/lease_renewer.hpp"
+
+#include <utility>
+
+#include "failover/quorum.hpp"
+
+namespace pomona::failover {
+
+LeaseRenewer::LeaseRenewer(Config config, std::function<void(Epoch, TimePoint)> publish_lease)
+    : config_(std::move(config)), publish_lease_(std::move(publish_lease)) {}
+
+void LeaseRenewer::set_lease(Epoch epoch, TimePoint deadline, std::optional<RenewalOrder> order) {
+  auto shared_order = order ? std::make_shared<const RenewalOrder>(std::move(*order)) : nullptr;
+  const std::scoped_lock lock(mutex_);
+  if (!shared_order || !order_ || shared_order->ballot != order_->ballot) renewed_deadline_ = TimePoint::min();
+  // The only voter of a set needs no renewal.
+  if (shared_order && shared_order->required_count == 0) renewed_deadline_ = shared_order->end_time;
+  epoch_ = epoch;
+  deadline_ = deadline;
+  order_.swap(shared_order);
+  publish_lease_(epoch_, std::max(deadline_, renewed_deadline_));
+}
+
+std::shared_ptr<const RenewalOrder> LeaseRenewer::get_order() {
+  const std::scoped_lock lock(mutex_);
+  return order_;
+}
+
+void LeaseRenewer::handle_datagram(Bytes datagram) {
+  const std::shared_ptr<const RenewalOrder> order = get_order();
+  const Result<Heartbeat> reply = codec_.decode_heartbeat(datagram);
+  const VoteReply* vote = reply ? std::get_if<VoteReply>(&reply->body) : nullptr;
+  if (!order || vote == nullptr || reply->requester != config_.self.incarnation || reply->echo > send_time_ ||
+      vote->accepted != order->ballot) {
+    return;
+  }
+  const VoterMember voter{reply->sender, vote->incarnation};
+  if (std::ranges::count(order->voters, voter, &RenewalOrder::Target::voter) == 0) return;
+  if (std::exchange(ballot_, order->ballot) != order->ballot) {
+    echoes_.clear();
+    grant_deadlines_.clear();
+  }
+  echoes_[voter.id] = reply->timestamp;
+  if (vote->grant_duration == Duration::zero()) return;
+  grant_deadlines_[voter.id] = reply->echo + subtract_clock_drift(vote->grant_duration);
+
+  const TimePoint deadline = std::min(find_quorum_deadline(grant_deadlines_, order->required_count), order->end_time);
+  const std::scoped_lock lock(mutex_);
+  if (order_ != order || deadline <= renewed_deadline_) return;
+  renewed_deadline_ = deadline;
+  publish_lease_(epoch_, std::max(deadline_, renewed_deadline_));
+}
+
+TimePoint LeaseRenewer::send_requests(TimePoint now, const std::function<void(const Datagram&)>& send_datagram) {
+  const std::shared_ptr<const RenewalOrder> order = get_order();
+  const Duration interval = config_.timers.heartbeat_interval;
+  if (!order || now + config_.timers.lease_duration >= order->end_time) return now + kIdleIntervalCount * interval;
+  const TimePoint due_time = std::max(order->start_time + interval / 2, send_time_ + interval);
+  if (now < due_time) return due_time;
+  send_time_ = now;
+  for (const auto& [voter, endpoint, echo, grant_duration] : order->voters) {
+    const auto own_echo = ballot_ == order->ballot ? echoes_.find(voter.id) : echoes_.end();
+    const Heartbeat request{.group = config_.group,
+                            .sender = to_voter_id(config_.self.relay),
+                            .destination = voter.id,
+                            .requester = config_.self.incarnation,
+                            .timestamp = now,
+                            .echo = own_echo != echoes_.end() ? std::max(own_echo->second, echo) : echo,
+                            .record_id = order->record_id,
+                            .body = VoteRequest{order->ballot, order->view, grant_duration}};
+    send_datagram({{Network::control, endpoint}, codec_.encode_heartbeat(request)});
+  }
+  return now + interval;
+}
+
+}  // namespace pomona::failover

@@ -1,0 +1,29 @@
+#include "failover/witness.hpp"
+
+namespace pomona::failover {
+
+Result<std::string> Witness::handle_datagram(Bytes datagram, TimePoint now) {
+  const Result<Heartbeat> request = codec_.decode_heartbeat(datagram);
+  if (!request) return tl::make_unexpected(request.error());
+  const GroupId group = request->group;
+  const VoterId id = request->destination;
+  if (!is_witness(id) || !std::holds_alternative<VoteRequest>(request->body)) {
+    return make_error("heartbeat from {} to {} of group {} is not a request to a witness",
+                      format_voter_name(request->sender), format_voter_name(id), to_underlying(group));
+  }
+  auto entry = voters_.find({group, id});
+  if (entry == voters_.end()) {
+    if (voters_.size() == kMaxGroupCount) {
+      return make_error("group {} exceeds the limit of {} groups", to_underlying(group), kMaxGroupCount);
+    }
+    entry = voters_.try_emplace({group, id}, GroupVoter{{storage_.load_state(group, id), incarnation_, now}}).first;
+  }
+  auto& [voter, unstored_state] = entry->second;
+  const Heartbeat reply = voter.handle_request(*request, now);
+  if (auto state = voter.take_changed_state()) unstored_state = std::move(state);
+  if (unstored_state) storage_.store_state(group, id, *unstored_state);
+  unstored_state.reset();
+  return codec_.encode_heartbeat(reply);
+}
+
+}  // namespace pomona::failover

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "failover/heartbeat_codec.hpp"
+#include "failover/voter.hpp"
+
+namespace pomona::failover {
+
+// The voters of one witness: one for each group that sends it a request. No I/O and no clock.
+class Witness {
+ public:
+  static constexpr std::size_t kMaxGroupCount = 256;
+
+  // Keeps each voter's state until the host reboots.
+  class Storage {
+   public:
+    virtual ~Storage() = default;
+    // Returns the last state that was stored, or an empty one.
+    virtual std::string load_state(GroupId group, VoterId voter) = 0;
+    virtual void store_state(GroupId group, VoterId voter, const std::string& state) = 0;
+  };
+
+  // `incarnation` is random, and becomes that of each voter without a stored state. `storage` outlives this object.
+  Witness(const ClusterSecret& cluster_secret, Incarnation incarnation, Storage& storage)
+      : codec_(cluster_secret), incarnation_(incarnation), storage_(storage) {}
+
+  // Accepts any bytes, and returns the reply for their source. `now` is read after the receipt, and never decreases.
+  // An exception from the storage propagates, and the group's next request repeats the failed operation.
+  Result<std::string> handle_datagram(Bytes datagram, TimePoint now);
+
+ private:
+  struct GroupVoter {
+    Voter voter;
+    std::optional<std::string> unstored_state;
+  };
+
+  HeartbeatCodec codec_;
+  Incarnation incarnation_;
+  Storage& storage_;
+  std::map<std::pair<GroupId, VoterId>, GroupVoter> voters_;
+};
+
+}  // namespace pomona::failover

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "ng/command.hpp"
+#include "proto/signaling.pb.h"
+
+namespace pomona::ng {
+
+bool is_answered(const proto::Dialog& dialog);
+// Whether the proxy has reported a 2xx to the first INVITE.
+bool is_accepted(const proto::Dialog& dialog);
+void record_answer(proto::Dialog& dialog);
+void record_acceptance(proto::Dialog& dialog);
+
+// A dialog, and the leg of a command's from-tag in it. That side is the offerer in an answer command too.
+struct DialogMatch {
+  proto::Party& get_from_party() const { return *dialog->mutable_parties(from_index); }
+  proto::Party& get_to_party() const { return *dialog->mutable_parties(1 - from_index); }
+
+  proto::Dialog* dialog = nullptr;
+  int from_index = 0;
+};
+
+// The SIP dialogs of one call. It matches a command's tags and via-branch to one of them. Party 0 of every dialog is on
+// the side that sent the first offer: the caller, or a fork if that offer was in a response.
+class DialogSet {
+ public:
+  // `state` must outlive this object.
+  explicit DialogSet(proto::SignalingState& state) : state_(state) {}
+
+  int get_caller_index() const { return static_cast<int>(state_.caller_index()); }
+
+  // Prefers the dialog that answered last.
+  std::optional<DialogMatch> find_match(const auto& predicate) const {
+    for (int index = state_.dialogs_size() - 1; index >= 0; --index) {
+      for (const int from_index : {0, 1}) {
+        if (const DialogMatch match{state_.mutable_dialogs(index), from_index}; predicate(match)) return match;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Without a to-tag, the from-tag alone must match.
+  std::optional<DialogMatch> find_dialog(const DialogKeys& keys) const;
+  // Returns the dialog of an answer, or another one that has its offer.
+  std::optional<DialogMatch> find_offer(const DialogKeys& keys) const;
+
+  // These two add a dialog if `keys` name a new one.
+  Result<DialogMatch> select_offer_dialog(const DialogKeys& keys);
+  Result<DialogMatch> select_answer_dialog(const DialogKeys& keys);
+  // Adds a dialog for a further answerer to the request that started `sibling`.
+  DialogMatch add_sibling(DialogMatch sibling);
+
+  bool has_fork(const std::string& via_branch) const;
+  bool has_fork_ended(const std::string& via_branch) const;
+  // Returns the newest one with the tags of `keys`, or nullptr.
+  const proto::EndedDialog* find_ended_dialog(const DialogKeys& keys) const;
+
+  // Removes `dialog`. With `ends_fork`, later commands with its via-branch are taken as retransmissions.
+  void end_dialog(const proto::Dialog* dialog, bool ends_fork);
+  void move_to_end(const proto::Dialog* dialog);
+
+ private:
+  proto::SignalingState& state_;
+};
+
+}  // namespace pomona::ng

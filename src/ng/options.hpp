@@ -1,0 +1,72 @@
+// The options of an ng request. Each is honored, refused, known to leave media unchanged, or named in a warning.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.hpp"
+
+namespace pomona::ng {
+
+inline constexpr std::size_t kMaxOptionCount = 256;
+
+struct CodecOption {
+  // A codec's name, or "all".
+  std::string name;
+  std::optional<std::uint32_t> clock_rate;
+  std::string format_parameters;
+};
+
+struct CodecOptions {
+  std::vector<CodecOption> stripped;
+  std::vector<CodecOption> masked;
+  std::vector<CodecOption> excepted;
+  std::vector<CodecOption> offered;
+  std::vector<CodecOption> transcoded;
+  std::vector<CodecOption> accepted;
+};
+
+struct RtcpMuxOptions {
+  bool offers = false;
+  bool accepts = false;
+  bool demultiplexes = false;
+  bool rejects = false;
+};
+
+struct Options {
+  // Takes the flat form of an option, such as "codec-mask-all" or "ptime=20".
+  Result<> add_flag(std::string_view text);
+  // Returns an empty string if every option is honored.
+  std::string format_warning() const;
+
+  CodecOptions codecs;
+  RtcpMuxOptions rtcp_mux;
+  std::optional<bool> records;
+  std::optional<bool> is_avpf;
+  std::optional<std::uint32_t> cost;
+  std::optional<std::uint32_t> list_limit;
+  // Toward the answerer, and toward the offerer.
+  std::optional<std::uint32_t> ptime_ms;
+  std::optional<std::uint32_t> reverse_ptime_ms;
+  bool replaces_origin = false;
+  bool replaces_version = false;
+  bool keeps_single_codec = false;
+  bool supports_load_limit = false;
+  bool is_fatal = false;
+  bool is_emergency = false;
+  bool shares_endpoints = false;
+  // The first INVITE has no final response yet.
+  bool is_provisional = false;
+  // The command is for a 2xx to the first INVITE, or for a BYE.
+  bool is_final = false;
+  // Set to the reason if the media that the command asks for cannot be carried.
+  std::optional<std::string> refusal;
+  std::vector<std::string> ignored_flags;
+  std::size_t flag_count = 0;
+};
+
+// Clients write multi-word names with spaces, hyphens or underscores, and in either case. Keeps the length of `text`.
+std::string normalize_name(std::string_view text);
+
+}  // namespace pomona::ng

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "ng/options.hpp"
+#include "sdp/rewriter.hpp"
+
+namespace pomona::ng {
+
+// An SDP with an unchanged version must be unchanged (RFC 3264, section 8), and its receiver may ignore it. The relay
+// can forward equal input differently, as an answer and later as an offer, so it then raises the version itself.
+// Returns the changes to the o= line of `description`, which is forwarded with `media`, and records them in `last`.
+sdp::OriginChanges update_session_version(proto::ForwardedVersion& last, const sdp::Description& description,
+                                          const proto::Media& media, const Options& options);
+
+}  // namespace pomona::ng

@@ -1,0 +1,144 @@
+// The tables from which the kernel forwards RTP. Freestanding, because it is also compiled for BPF. A MAC address is an
+// integer whose first six bytes in memory are the address. Other values are in host byte order.
+#pragma once
+
+#include "continuity/reception_statistics.hpp"
+#include "port/xdp_layout.hpp"
+
+namespace pomona::port {
+
+// What never changes in a relay's run. With an `address_count` of 0, the kernel forwards nothing.
+struct ForwardingConfig {
+  uint64_t own_mac;
+  // Equal to `own_mac` without a virtual MAC.
+  uint64_t service_mac;
+  uint32_t first_address;
+  uint32_t address_count;
+  uint32_t first_port;
+  uint32_t port_count;
+  uint16_t group;
+  uint16_t vlan_id;
+  // The forwarder reads KernelWorker::virtual_time_ns instead of CLOCK_MONOTONIC.
+  bool uses_virtual_time;
+};
+
+// The parts of KernelLeg::ownership. While kKernelOwned is set, only a CPU that has set kKernelBusy may access the rest
+// of the entry. The worker takes the entry back by clearing kKernelOwned and waiting for the end of kKernelBusy. So the
+// kernel never waits for a worker, which may be paused.
+inline constexpr uint32_t kKernelOwned = 1U << 31;
+inline constexpr uint32_t kKernelBusy = 1U << 30;
+// Each direction has 15 bits for its pending count: the number of its frames that the worker has been given and not yet
+// released. Later ones must follow them.
+constexpr uint32_t get_pending_unit(Direction direction) { return direction == Direction::to_engine ? 1 : 1U << 15; }
+constexpr uint32_t get_pending_count(uint32_t ownership, Direction direction) {
+  return ownership / get_pending_unit(direction) % (1U << 15);
+}
+// Keeps one stream from filling the queue.
+inline constexpr uint32_t kMaxPendingCount = 1024;
+
+enum class StreamValidity : uint8_t {
+  none,
+  // Under stream.epoch.
+  own_epoch,
+  // Under any other epoch, which the first packet then fixes. A standby prepares its streams in this way.
+  later_epoch,
+};
+
+// A copy of all that a leg's steady RTP needs, in both directions.
+struct alignas(128) KernelLeg {
+  uint32_t ownership;
+  uint32_t remote_address;
+  uint64_t pin_token;
+  uint16_t remote_port;
+  uint16_t engine_index;
+  uint16_t engine_port;
+  uint8_t leg_index;
+  // The one payload type from the SBC that needs no worker, and its clock rate.
+  uint8_t payload_type;
+  uint32_t clock_rate;
+  continuity::ReceptionStatistics statistics;
+
+  // The Ethernet source of the latest packet from the SBC.
+  uint64_t source_mac;
+  continuity::SteadyState stream;
+  uint32_t ssrc;
+  uint16_t next_hop_index;
+  // To the SBC, since the worker wrote the entry.
+  uint16_t sent_packet_count;
+  StreamValidity stream_validity;
+};
+static_assert(sizeof(KernelLeg) == 128);
+
+struct KernelEngine {
+  // Until then, the worker holds the engine's RTP for a re-pin.
+  uint64_t hold_end_time_ns;
+  uint32_t address;
+  uint16_t next_hop_index;
+};
+
+inline constexpr uint32_t kKernelEngineCount = 1024;
+inline constexpr uint32_t kKernelPeerCount = 8;
+
+// A worker is overloaded when this many frames of calls wait for it. That can leave a gap in every stream, so it lasts
+// until each has had its next packet.
+inline constexpr uint32_t kOverloadFrameCount = 2048;
+inline constexpr uint64_t kOverloadDurationNs = 60'000'000;
+
+// A longer queue would delay probes and votes. ARP has the lowest limit, because each request may need a signed reply.
+constexpr uint32_t get_max_queued_count(FrameClass frame_class) {
+  if (frame_class == FrameClass::arp) return 256;
+  return frame_class == FrameClass::other ? 1024 : 16384;
+}
+
+// Addresses in one /16 never collide.
+constexpr uint16_t hash_address(uint32_t address) { return address + (address >> 16) * 40503; }
+
+// In this last part of a lease, the kernel forwards only while the worker has polled within kMaxPollAgeNs. The final
+// packets of a stopped process thus leave the network before its successor can begin.
+inline constexpr uint64_t kLeaseMarginNs = 7'000'000;
+inline constexpr uint64_t kMaxPollAgeNs = 1'000'000;
+
+// A copy of one worker's state, for the legs of that worker.
+struct alignas(128) KernelWorker {
+  // In the format of pack_lease: the epoch under which the worker forwards, and when it counts as stalled.
+  uint64_t permission;
+  uint64_t group_clock_origin_ns;
+  uint64_t activation_time_ns;
+  // The group time after which earlier actives sent nothing.
+  uint64_t takeover_time_ms;
+  // For frames to the SBCs.
+  uint64_t source_mac;
+  // All bits of the epoch in `permission`.
+  uint32_t epoch;
+  // Until then, steady packets overtake pending and missing ones. Otherwise legs would never return to the kernel.
+  uint64_t overload_end_time_ns;
+  // In a switchover, frames go to this relay until the end time.
+  uint64_t successor_mac;
+  uint64_t successor_end_time_ns;
+  // After a switchover, engine frames of the previous epoch count if they come from one of these. Otherwise all are 0.
+  uint64_t predecessor_macs[kKernelPeerCount];
+  // Frames that the worker has taken from its ring buffer but not yet handled.
+  alignas(128) uint32_t waiting_frame_count;
+  uint64_t poll_time_ns;
+  uint64_t virtual_time_ns;
+  // Frames in the ring buffer, by FrameClass.
+  alignas(128) uint32_t queued_frame_counts[kFrameClassCount];
+  // The worker sets it before it waits. Only the next frame wakes it, because each wake-up costs an interrupt.
+  uint32_t has_wake_request;
+  alignas(128) KernelEngine engines[kKernelEngineCount];
+  // 0 while a neighbor is not resolved.
+  uint64_t neighbor_macs[UINT16_MAX + 1];
+  // By hash_address. Set for every engine, relay and witness that the worker has known.
+  bool is_cluster_host[UINT16_MAX + 1];
+};
+
+// Per CPU.
+struct KernelCounters {
+  uint64_t to_engine_packet_count;
+  uint64_t to_remote_packet_count;
+  uint64_t to_successor_frame_count;
+  uint64_t receive_drop_count;
+  uint64_t fenced_frame_count;
+};
+
+}  // namespace pomona::port

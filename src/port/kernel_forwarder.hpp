@@ -1,0 +1,36 @@
+// User space's side of the forwarding that an XDP port does in the kernel.
+#pragma once
+
+#include <cstring>
+#include <span>
+
+#include "common/address.hpp"
+#include "common/time.hpp"
+#include "port/forwarding_layout.hpp"
+
+namespace pomona::port {
+
+class KernelForwarder {
+ public:
+  virtual ~KernelForwarder() = default;
+
+  // Indexed by slot.
+  virtual std::span<KernelLeg> get_legs() = 0;
+  virtual KernelWorker& get_worker(std::size_t queue_index) = 0;
+  // These two are for the thread of the queue. The first returns how many frames with a pending count it has ever
+  // received. The second removes the first `frame_count` of those from their pending counts.
+  virtual std::uint64_t get_received_count(std::size_t queue_index) const = 0;
+  virtual void release_frames(std::size_t queue_index, std::uint64_t frame_count) = 0;
+  virtual KernelCounters get_kernel_counters() const = 0;
+};
+
+// Returns `time` as the BPF programs read it from CLOCK_MONOTONIC.
+inline std::uint64_t to_kernel_time(TimePoint time) { return std::max(time.time_since_epoch(), Duration{}) / 1ns; }
+
+inline std::uint64_t to_kernel_mac(const MacAddress& address) {
+  std::uint64_t value = 0;
+  std::memcpy(&value, address.data(), address.size());
+  return value;
+}
+
+}  // namespace pomona::port

@@ -1,0 +1,141 @@
+// The kernel's part of an XDP port. See docs/network.md.
+#include "port/xdp_admission.hpp"
+
+using namespace pomona::port;
+using namespace pomona::port::bpf;
+
+constexpr int kMaxRangeCount = 2;
+
+extern "C" {
+
+// The loader sets these.
+[[gnu::section(".rodata")]] const volatile ForwardingConfig forwarding = {};
+[[gnu::section(".rodata")]] const volatile uint32_t interface_index = 0;
+[[gnu::section(".rodata")]] const volatile uint32_t first_addresses[kMaxRangeCount] = {};
+[[gnu::section(".rodata")]] const volatile uint32_t address_counts[kMaxRangeCount] = {};
+
+// See pack_lease.
+uint64_t lease;
+
+POMONA_MAPPED_ARRAY(legs, KernelLeg);
+POMONA_MAPPED_ARRAY(workers, KernelWorker);
+POMONA_MAPPED_ARRAY(batches, TransmitBatch);
+POMONA_BPF_MAP(copies, BPF_MAP_TYPE_DEVMAP, bpf_devmap_val, 0);
+POMONA_BPF_MAP(counters, BPF_MAP_TYPE_PERCPU_ARRAY, KernelCounters, 0);
+}
+
+namespace {
+
+[[gnu::always_inline]] void increment_counter(uint64_t KernelCounters::*counter) {
+  if (auto* const cpu_counters = find_element<KernelCounters>(&counters, 0)) ++(cpu_counters->*counter);
+}
+
+[[gnu::always_inline]] bool is_local_address(uint32_t address) {
+  for (int index = 0; index < kMaxRangeCount; ++index) {
+    if (address - first_addresses[index] < address_counts[index]) return true;
+  }
+  return false;
+}
+
+// `slot` and `direction` name the stream whose later frames must follow this one.
+[[gnu::always_inline]] void copy_to_queue(xdp_md* context, uint32_t queue_index, FrameClass frame_class,
+                                          uint32_t slot = kNoSlot, Direction direction = {}) {
+  void* const ring = find_element<void>(&rings, queue_index);
+  auto* const worker = forwarding.address_count == 0 ? nullptr : find_element<KernelWorker>(&workers, queue_index);
+  auto* const leg = find_element<KernelLeg>(&legs, slot);
+  FrameRecord* record = nullptr;
+  if (leg == nullptr || get_pending_count(leg->ownership, direction) < kMaxPendingCount) {
+    record = worker == nullptr ? copy_to_record(context, ring)
+                               : admit_frame(context, forwarding, ring, *worker, frame_class);
+  }
+  if (record == nullptr) return increment_counter(&KernelCounters::receive_drop_count);
+  record->slot = slot;
+  record->direction = direction;
+  if (leg != nullptr) __sync_fetch_and_add(&leg->ownership, get_pending_unit(direction));
+  uint64_t flags = 0;
+  if (worker != nullptr)
+    flags = __sync_lock_test_and_set(&worker->has_wake_request, 0) != 0 ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP;
+  call_helper<BPF_FUNC_ringbuf_submit>(record, flags);
+}
+
+template <Direction Path>
+[[gnu::always_inline]] xdp_action forward_or_move(xdp_md* context, uint32_t queue_index) {
+  const uint32_t slot = find_slot<Path>(context, forwarding);
+  auto* const leg = find_element<KernelLeg>(&legs, slot);
+  auto* const worker = find_element<KernelWorker>(&workers, queue_index);
+  auto* const cpu_counters = find_element<KernelCounters>(&counters, 0);
+  if (worker == nullptr || cpu_counters == nullptr) return XDP_DROP;
+  const bool is_rtp = leg != nullptr;
+  const xdp_action action =
+      is_rtp ? forward_frame<Path>(
+                   {.context = context, .leg = leg, .worker = worker, .counters = cpu_counters, .slot = slot},
+                   forwarding, lease)
+             : XDP_PASS;
+  if (action != XDP_PASS) return action;
+  FrameClass frame_class = classify_frame(context, forwarding, *worker, &legs);
+  const bool is_in_stream = is_rtp && frame_class != FrameClass::other;
+  if (is_in_stream) frame_class = FrameClass::call;
+  copy_to_queue(context, queue_index, frame_class, is_in_stream ? slot : kNoSlot, Path);
+  return XDP_DROP;
+}
+
+}  // namespace
+
+// Forwards steady RTP, moves other UDP for the port's addresses to the owning queue by the rule of steering.hpp, and
+// copies ARP to queue 0. The kernel's stack receives every frame that is not forwarded or moved.
+extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
+  const void* const frame_end = get_frame_end(context);
+  const auto* const ethernet = reinterpret_cast<ethhdr*>(get_frame(context));
+  const auto* payload = reinterpret_cast<const uint8_t*>(ethernet + 1);
+  if (payload + kVlanTagSize > frame_end) return XDP_PASS;
+  uint16_t ether_type = swap_bytes(ethernet->h_proto);
+  uint16_t vlan_id = 0;
+  const bool is_tagged = ether_type == ETH_P_8021Q;
+  if (is_tagged) {
+    vlan_id = (payload[0] & 0x0f) << 8 | payload[1];
+    ether_type = payload[2] << 8 | payload[3];
+    payload += kVlanTagSize;
+  }
+  if (ether_type == ETH_P_ARP) copy_to_queue(context, 0, FrameClass::arp);
+
+  const auto* const ipv4 = reinterpret_cast<const iphdr*>(payload);
+  if (ether_type != ETH_P_IP || ipv4 + 1 > frame_end) return XDP_PASS;
+  if (ipv4->protocol != IPPROTO_UDP || !is_local_address(swap_bytes(ipv4->daddr))) return XDP_PASS;
+
+  const auto* const udp = reinterpret_cast<const udphdr*>(payload + ipv4->ihl * 4);
+  const bool has_port = (swap_bytes(ipv4->frag_off) & kFragmentMask) == 0 && udp + 1 <= frame_end;
+  const uint32_t port = has_port ? swap_bytes(udp->dest) : 0;
+  const uint32_t queue_index = port / 2 % kBucketCount % queue_count;
+  if (port == 0 || forwarding.address_count == 0 || vlan_id != forwarding.vlan_id || is_tagged != (vlan_id != 0)) {
+    copy_to_queue(context, queue_index, FrameClass::other);
+    return XDP_DROP;
+  }
+  return port < forwarding.first_port ? forward_or_move<Direction::to_remote>(context, queue_index)
+                                      : forward_or_move<Direction::to_engine>(context, queue_index);
+}
+
+// The transmit hook. It runs on the port's TAP device, inside the write() of a queue, and the kernel passes the frame
+// to the interface's driver before that thread can be stopped or preempted.
+extern "C" [[gnu::section("xdp")]] int transmit_frame(xdp_md* context) {
+  FrameTrailer trailer{};
+  if (call_helper<BPF_FUNC_xdp_load_bytes>(context, get_frame_size(context) - sizeof(trailer), &trailer,
+                                           sizeof(trailer)) != 0) {
+    return XDP_DROP;
+  }
+  const uint64_t now_ns = read_clock_ns();
+  if (now_ns >= trailer.expiry_time_ns || (trailer.needs_lease != 0 && !is_lease_valid(lease, trailer.epoch, now_ns))) {
+    increment_counter(&KernelCounters::fenced_frame_count);
+    return XDP_DROP;
+  }
+  if (get_frame_size(context) == 1 + sizeof(trailer)) {
+    return call_helper<BPF_FUNC_redirect_map>(&copies, 0UL, uint64_t{BPF_F_BROADCAST});
+  }
+  if (call_helper<BPF_FUNC_xdp_adjust_tail>(context, -static_cast<long>(sizeof(trailer))) != 0) return XDP_DROP;
+  return call_helper<BPF_FUNC_redirect>(uint64_t{interface_index}, 0UL);
+}
+
+// Runs between transmit_frame and the driver. See FrameBatch.
+extern "C" [[gnu::section("xdp/devmap")]] int fill_frame(xdp_md* context) {
+  auto* const batch = find_batch<TransmitBatch>(context, &batches);
+  return batch == nullptr ? XDP_DROP : fill_copy(context, *batch);
+}

@@ -1,0 +1,57 @@
+#include "relay/control_links.hpp"
+
+namespace pomona::relay {
+namespace {
+
+// Longer than the interval between two Demands, which then carry the acknowledgments.
+constexpr std::chrono::milliseconds kEngineAcknowledgmentDelay = 70ms;
+
+}  // namespace
+
+ControlLinks::ControlLinks(const control::Config& config, control::Controller& controller, ControlIo& io)
+    : controller_(controller),
+      io_(io),
+      local_{config.media_address, dataplane::kLinkPort},
+      transport_(local_, config.secret,
+                 {.send_frame = std::bind_front(&ControlIo::send_frame, &io),
+                  .send_datagram =
+                      [this](net::ConnectionId, Endpoint remote, std::string datagram) {
+                        io_.send_to_dataplane(dataplane::ControlDatagram{local_, remote, std::move(datagram)});
+                      },
+                  .handle_message = std::bind_front(&ControlLinks::handle_message, this),
+                  .handle_close = [this](net::ConnectionId id, std::string_view) { handle_link_close(id); }}) {}
+
+void ControlLinks::handle_peer_open(net::ConnectionId id, std::optional<RelayId> dialed_peer) {
+  transport_.handle_open(id, {.is_dialer = dialed_peer.has_value()});
+  if (!dialed_peer) return;
+  transport_.close_link(std::exchange(peer_links_[*dialed_peer], id), "replaced");
+  controller_.handle_peer_connection(*dialed_peer);
+}
+
+void ControlLinks::handle_engine_open(net::ConnectionId id) {
+  transport_.handle_open(id, {.acknowledgment_delay = kEngineAcknowledgmentDelay});
+  engine_links_.insert(id);
+}
+
+bool ControlLinks::handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now) {
+  if (datagram.local != local_) return false;
+  transport_.handle_datagram(datagram.payload, now);
+  return true;
+}
+
+void ControlLinks::handle_message(net::ConnectionId id, std::string_view message) {
+  const TimePoint now = io_.read_clock();
+  const Result<> result = engine_links_.contains(id)
+                              ? controller_.handle_engine_message(static_cast<control::ConnectionId>(id), message, now)
+                              : controller_.handle_peer_message(message, now);
+  if (result) return;
+  io_.report_invalid_message(result.error());
+  transport_.close_link(id, result.error());
+}
+
+void ControlLinks::handle_link_close(net::ConnectionId id) {
+  io_.close_connection(id);
+  if (engine_links_.erase(id) > 0) controller_.handle_engine_disconnection(static_cast<control::ConnectionId>(id));
+}
+
+}  // namespace pomona::relay

@@ -1,0 +1,31 @@
+#include "witness/config.hpp"
+
+#include <set>
+
+#include "witness/state_file.hpp"
+
+namespace pomona::witness {
+
+ServerConfig read_server_config(const config::Table& root) {
+  const config::Table table = root.get_table("witness");
+  const std::vector<Endpoint> endpoints = table.get_parsed_list("listen", parse_endpoint);
+  if (endpoints.empty() || std::set(endpoints.begin(), endpoints.end()).size() != endpoints.size()) {
+    table.report_error("listen", "expected at least one ADDRESS:PORT, and each only once");
+  }
+  return {read_runtime_directory(root), endpoints};
+}
+
+Config read_config(const config::Table& root) {
+  Config result{.secret = config::read_cluster_secret(root), .server = read_server_config(root)};
+  result.log_level = root.get_parsed("log_level", result.log_level, net::parse_log_level);
+  if (root.contains("port")) {
+    ServerConfig& server = result.server;
+    server.port_endpoint = root.get_table("witness").get_parsed("media_address", config::kRequired, parse_endpoint);
+    server.port = port::read_port_config(root.get_table("port"));
+    server.port->name = "witness";
+    server.port->local_addresses = {{server.port_endpoint.address}};
+  }
+  return result;
+}
+
+}  // namespace pomona::witness

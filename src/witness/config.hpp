@@ -1,0 +1,29 @@
+// The witness's configuration file, and the same keys in an agent's (docs/configuration.md).
+#pragma once
+
+#include "common/cluster_secret.hpp"
+#include "net/logging.hpp"
+#include "port/port_config.hpp"
+
+namespace pomona::witness {
+
+struct ServerConfig {
+  std::filesystem::path runtime_directory;
+  // The kernel's sockets, usually one on each network.
+  std::vector<Endpoint> listen_endpoints;
+  // For a media network on which the kernel has no address, such as the lab's segment.
+  std::optional<port::PortConfig> port;
+  Endpoint port_endpoint;
+};
+
+struct Config {
+  ClusterSecret secret;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+  ServerConfig server;
+};
+
+// Reads `runtime_directory` and `witness.listen`.
+ServerConfig read_server_config(const config::Table& root);
+Config read_config(const config::Table& root);
+
+}  // namespace pomona::witness

@@ -1,0 +1,84 @@
+#include "agent/input_queue.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/engine/relay_messages.hpp"
+
+namespace pomona::test {
+namespace {
+
+using testing::ElementsAre;
+
+// Sends one packet every 10 ms toward a transcoder, and returns the original numbers of those that it gets.
+std::vector<int> transcode_packets(const std::vector<int>& numbers) {
+  Route route{.parties = {{.closes_gaps = 1}}};
+  agent::InputQueue queue;
+  std::vector<int> received;
+  const auto receive_packet = [&](std::size_t /*party_index*/, Bytes bytes) {
+    const packet::RtpHeader header = packet::parse_rtp(bytes).value().header;
+    EXPECT_EQ(header.sequence_number, static_cast<std::uint16_t>(numbers[0] + received.size()));
+    received.push_back(static_cast<int>(header.timestamp));
+  };
+  TimePoint now;
+  for (const int number : numbers) {
+    const packet::RtpHeader header{.sequence_number = static_cast<std::uint16_t>(number),
+                                   .timestamp = static_cast<std::uint32_t>(number)};
+    queue.add_packet({{.epoch = Epoch{1}}, make_rtp(header, Buffer(160))}, now += 10ms);
+    queue.release_packets(route, now, receive_packet);
+  }
+  queue.release_packets(route, now + 1s, receive_packet);
+  EXPECT_TRUE(queue.is_empty());
+  return received;
+}
+
+TEST(InputQueue, RestoresTheOrderAcrossTheWraparound) {
+  EXPECT_THAT(transcode_packets({65534, 1, 0, 65535, 2}), ElementsAre(65534, 65535, 0, 1, 2));
+}
+
+TEST(InputQueue, AcceptsAMissingPacketThatArrivesAtTheTimeout) {
+  EXPECT_THAT(transcode_packets({50, 52, 53, 54, 51}), ElementsAre(50, 51, 52, 53, 54));
+}
+
+TEST(InputQueue, ClosesGapsAndDropsLateAndRepeatedPackets) {
+  EXPECT_THAT(transcode_packets({50, 52, 53, 54, 55, 51, 55, 20, 56, 58}), ElementsAre(50, 52, 53, 54, 55, 56, 58));
+}
+
+TEST(InputQueue, KeepsEveryPacketOfARestartedStream) {
+  EXPECT_THAT(transcode_packets({50, 51, 6, 7, 8, 9000, 9001}), ElementsAre(50, 51, 6, 7, 8, 9000, 9001));
+}
+
+TEST(InputQueue, LatePacketsWithConsecutiveNumbersAreNoRestart) {
+  EXPECT_THAT(transcode_packets({50, 21, 51, 52, 20, 53}), ElementsAre(50, 51, 52, 53));
+  EXPECT_THAT(transcode_packets({50, 20, 21, 22, 23, 51, 52}), ElementsAre(50, 51, 52));
+  EXPECT_THAT(transcode_packets({50, 23, 22, 21, 20}), ElementsAre(50));
+}
+
+// SIPp replays a recorded digit with its recorded counters.
+TEST(InputQueue, KeepsARestartThatStepsBackByAFewPackets) {
+  EXPECT_THAT(transcode_packets({50, 51, 52, 53, 50, 51, 52, 53}), ElementsAre(50, 51, 52, 53, 50, 51, 52, 53));
+}
+
+TEST(InputQueue, DropsALatePacketFromBeforeARestart) {
+  EXPECT_THAT(transcode_packets({50, 51, 9000, 52, 9001, 49, 9002}), ElementsAre(50, 51, 9000, 9001, 9002));
+}
+
+TEST(InputQueue, KeepsTheNumbersOfTwoInterleavedSourcesConsecutive) {
+  Route route{.parties = {{.closes_gaps = 1}}};
+  agent::InputQueue queue;
+  std::vector<int> numbers;
+  for (const auto& [ssrc, number] : {std::pair<Ssrc, std::uint16_t>{Ssrc{1}, 50},
+                                     {Ssrc{2}, 7},
+                                     {Ssrc{1}, 51},
+                                     {Ssrc{2}, 8},
+                                     {Ssrc{1}, 50},
+                                     {Ssrc{1}, 52}}) {
+    queue.add_packet({{.epoch = Epoch{1}}, make_rtp({.sequence_number = number, .ssrc = ssrc}, Buffer(160))}, {});
+    queue.release_packets(route, {}, [&](std::size_t /*party_index*/, Bytes bytes) {
+      numbers.push_back(packet::parse_rtp(bytes).value().header.sequence_number);
+    });
+  }
+  EXPECT_THAT(numbers, ElementsAre(50, 51, 51, 52, 52));
+}
+
+}  // namespace
+}  // namespace pomona::test

@@ -1,0 +1,61 @@
+#include <boost/json/serialize.hpp>
+
+#include "agent/payload_mapping.hpp"
+#include "agent/rtpengine_commands.hpp"
+#include "tests/agent/rtpengine_fixture.hpp"
+
+namespace pomona::test {
+namespace {
+
+using testing::HasSubstr;
+
+agent::CallRequest make_request(const proto::Codec& first, const proto::Codec& second) {
+  return {.name = "call", .parties = {{{{first}, {first}}, {{second}, {second}}}}};
+}
+
+boost::json::object make_reply(const std::string& formats) {
+  return {{"sdp",
+           "v=0\r\no=- 1 1 IN IP4 127.0.0.1\r\ns=-\r\nc=IN IP4 127.0.0.1\r\nt=0 0\r\nm=audio 4000 RTP/AVP " + formats}};
+}
+
+TEST(Negotiation, TranscodesToThePackingOfTheParty) {
+  for (const auto& [parameters, expected] :
+       {std::pair{"", "octet-align=0"}, {"mode-set=0,1,2", "mode-set=0,1,2"}, {"octet-align=1", "octet-align=1"}}) {
+    agent::Negotiation negotiation(make_request(make_codec("PCMU", 0), make_codec("AMR-WB", 104, 16000, parameters)));
+    EXPECT_THAT(serialize(negotiation.make_command()), HasSubstr(fmt::format("\"AMR-WB/16000/1/0//{}\"", expected)));
+    ASSERT_TRUE(negotiation.handle_reply(
+        make_reply(fmt::format("96 0\r\na=rtpmap:96 AMR-WB/16000\r\na=fmtp:96 {}\r\n", expected))));
+    const std::string fmtp = *parameters != 0 ? fmt::format("a=fmtp:96 {}\r\n", parameters) : "";
+    EXPECT_THAT(std::string(negotiation.make_command().at("sdp").as_string()),
+                HasSubstr("AMR-WB/16000\r\n" + fmtp + "a=rtcp-mux"));
+  }
+}
+
+TEST(Negotiation, TranscodesBetweenPackingsButNotForAnotherPtimeOfACodecWithoutAnEncoder) {
+  const proto::Codec amr = make_codec("AMR", 96);
+  EXPECT_TRUE(needs_transcoding(make_request(amr, make_codec("AMR", 96, 8000, "octet-align=1"))));
+  agent::CallRequest request = make_request(amr, make_codec("AMR", 97, 8000, "mode-set=7"));
+  request.parties[0].ptime_ms = 20;
+  request.parties[1].ptime_ms = 40;
+  request.has_unequal_ptimes = true;
+  EXPECT_FALSE(needs_transcoding(request));
+}
+
+TEST(Negotiation, NeverLetsTheEngineLearnASource) {
+  const agent::Negotiation negotiation(agent::make_pcmu_request("call"));
+  EXPECT_THAT(serialize(negotiation.make_command().at("flags")),
+              testing::AllOf(HasSubstr("endpoint-learning-off"), HasSubstr("strict source"),
+                             testing::Not(HasSubstr("asymmetric"))));
+}
+
+TEST(Negotiation, ReportsAnEngineThatIgnoresTheRequestToRecord) {
+  agent::CallRequest request = agent::make_pcmu_request("call");
+  request.is_recorded = true;
+  agent::Negotiation negotiation(request);
+  ASSERT_TRUE(negotiation.handle_reply(make_reply("0\r\n")));
+  ASSERT_FALSE(negotiation.get_binding().recording_status);
+  EXPECT_THAT(negotiation.get_binding().recording_status.error(), HasSubstr("recording-dir"));
+}
+
+}  // namespace
+}  // namespace pomona::test

@@ -1,0 +1,100 @@
+#include <sys/mount.h>
+
+#include "agent/recording_spool.hpp"
+#include "tests/agent/rtpengine_fixture.hpp"
+
+namespace pomona::test {
+namespace {
+
+using testing::HasSubstr;
+
+proto::Call make_recorded_call(const std::string& codec_name = "PCMU") {
+  proto::Call call = make_call({make_leg(codec_name)});
+  call.mutable_service()->set_record(true);
+  return call;
+}
+
+bool is_complete_pcap(const std::string& path) {
+  std::ifstream file(path);
+  return agent::measure_complete_records(file) == static_cast<std::int64_t>(std::filesystem::file_size(path));
+}
+
+class RecordingTest : public RtpengineTest {
+ protected:
+  RecordingTest() { engine_config.capacity = 10; }
+
+  std::string wait_for_refusal() {
+    relay.session_failures.clear();
+    run_until(
+        loop, [&] { return !relay.session_failures.empty(); }, 5s);
+    return relay.session_failures.at(0).reason();
+  }
+};
+
+TEST_F(RecordingTest, RecordsUnderASafeName) {
+  proto::Call call = make_recorded_call();
+  call.set_id("../voicemail");
+  relay.send_message(make_session(1, call));
+  const Buffer payload = exchange_tone(1, "PCMU", 0, 0).at(0).payload;
+  relay.send_message(make_deletion(1));
+  EXPECT_TRUE(run_until(loop, [&] {
+    return std::ranges::any_of(
+        std::filesystem::directory_iterator(directory.get_path() / "pcaps"), [&](const auto& file) {
+          return file.path().filename().string().find("voicemail") != std::string::npos &&
+                 config::load_file(file).value().find(to_string_view(payload)) != std::string::npos;
+        });
+  }));
+}
+
+TEST_F(RecordingTest, NamesEveryPartAndMakesThemReadableAfterTheEngineCrashes) {
+  for (const char* codec_name : {"PCMU", "PCMA"}) {
+    relay.send_message(make_session(1, make_recorded_call(codec_name)));
+    exchange_tone(1, codec_name, 0, 0);
+  }
+  // With this, rtpengine has written its first block.
+  exchange_tone(1, "PCMA", 0, 0);
+  std::vector<std::string> paths = relay.recording_paths;
+  ASSERT_THAT(paths, testing::SizeIs(2));
+  relay.send_message(make_session(2, make_recorded_call()));
+  ASSERT_TRUE(run_until(loop, [&] { return relay.recording_paths.size() == 1; }));
+  paths.push_back(relay.recording_paths[0]);
+  EXPECT_EQ(std::ranges::count_if(paths, is_complete_pcap), 1) << "files in progress are left alone";
+
+  rtpengine.reset();
+  EXPECT_TRUE(run_until(
+      loop, [&] { return is_empty(directory.get_path() / "tmp"); }, 5s));
+  EXPECT_THAT(paths, testing::Each(testing::Truly(is_complete_pcap)));
+  EXPECT_GT(std::filesystem::file_size(paths[1]), 3800U);
+}
+
+TEST_F(RecordingTest, RefusesACallIfTheEngineCannotCreateItsFile) {
+  remove(directory.get_path() / "pcaps");
+  relay.send_message(make_session(1, make_recorded_call()));
+  EXPECT_THAT(wait_for_refusal(), HasSubstr("rtpengine cannot create a file"));
+  EXPECT_THAT(relay.recording_paths, testing::IsEmpty());
+}
+
+TEST_F(RecordingTest, FullDiskRefusesRunningAndNewRecordingsButKeepsTheirAudio) {
+  // The threads and processes that start from here on share a new mount namespace.
+  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "mounting a small disk needs root";
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  ASSERT_EQ(mount("disk", directory.get_path().c_str(), "tmpfs", 0, "size=1m"), 0);
+  const auto unmount = [](const char* path) { umount2(path, MNT_DETACH); };
+  const std::unique_ptr<const char, decltype(unmount)> mount_point(directory.get_path().c_str());
+  ASSERT_TRUE(start_agent());
+  relay.send_message(make_session(1, make_recorded_call()));
+  exchange_tone(1, "PCMU", 0, 0);
+  EXPECT_THAT(relay.session_failures, testing::IsEmpty());
+
+  std::ofstream(directory.get_path() / "filler") << std::string(1 << 20, 'x');
+  EXPECT_THAT(wait_for_refusal(), HasSubstr("the recording disk is full"));
+  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
+  relay.send_message(make_deletion(1));
+  relay.send_message(make_session(2, make_recorded_call()));
+  EXPECT_THAT(wait_for_refusal(), HasSubstr("the recording disk is full"));
+  EXPECT_TRUE(run_until(
+      loop, [&] { return relay.session_failures.back().pin_token() == 2; }, 5s));
+}
+
+}  // namespace
+}  // namespace pomona::test

@@ -1,0 +1,246 @@
+// Reported positions, which make the step small when relay and source change together.
+#include <gtest/gtest.h>
+
+#include "continuity/position_message.hpp"
+#include "tests/continuity/stream_harness.hpp"
+
+namespace pomona::continuity {
+namespace {
+
+class ReportingHarness : public StreamHarness {
+ public:
+  ReportingHarness() { context.reports_positions = true; }
+
+  // Returns the index of the first packet after the failure.
+  std::size_t fail_relay_and_engine(StreamTime takeover_delay = 30ms) {
+    const std::size_t index = output.size();
+    context.now += takeover_delay;
+    take_over();
+    repin_call();
+    source = {Ssrc{to_underlying(source.ssrc) + 1}, 7, source.timestamp_origin + 123'456'789};
+    send_packet(source.make_audio(context.now));
+    return index;
+  }
+
+  StreamTime get_timestamp_lead(std::size_t index) const {
+    return to_stream_time(get_timestamp_step(index), 8000) - (output.at(index).time - output.at(index - 1).time);
+  }
+
+  Source source{Ssrc{1}, 65500, 1000};
+};
+
+class PositionTest : public testing::Test, protected ReportingHarness {
+ protected:
+  void TearDown() override { EXPECT_EQ(find_violation(), ""); }
+};
+
+TEST(JointFailure, StepIsSmallAtAnyInstant) {
+  for (const std::uint16_t ptime_ms : {10, 20, 60}) {
+    for (int packet_count = 1; packet_count < 30; ++packet_count) {
+      for (const StreamTime silence : {0ms, 70ms, 1000ms, 60'000ms}) {
+        SCOPED_TRACE(fmt::format("ptime_ms={} packet_count={} silence={}", ptime_ms, packet_count, silence.count()));
+        ReportingHarness harness;
+        harness.parameters.ptime_ms = ptime_ms;
+        harness.repin_call();
+        for (int round = 0; round < 3; ++round) {
+          harness.send_audio(harness.source, packet_count);
+          harness.advance_time(silence);
+          const std::size_t index = harness.fail_relay_and_engine(15ms + round * 20ms);
+          ASSERT_LE(harness.get_sequence_step(index), 25);
+          ASSERT_LE(harness.get_timestamp_lead(index), 12ms);
+        }
+        ASSERT_EQ(harness.find_violation(), "");
+      }
+    }
+  }
+}
+
+TEST_F(PositionTest, LeadStaysSmallWithADriftingClock) {
+  for (const int drift_ticks : {-1, 1}) {
+    // 125 ppm for 50 minutes.
+    for (int index = 0; index < 3000; ++index, source.timestamp_origin += drift_ticks) send_audio(source, 50);
+    EXPECT_LE(get_timestamp_lead(fail_relay_and_engine()), 20ms);
+  }
+  EXPECT_LT(commit_count, 20);
+}
+
+TEST_F(PositionTest, ExpiredPositionIsNotUsed) {
+  send_audio(source, 50);
+  delivers_reports = false;
+  send_audio(source, 100, 10ms);
+  EXPECT_GT(get_sequence_step(fail_relay_and_engine()), 25);
+}
+
+TEST_F(PositionTest, PositionOfAnEpochBeforeThePreviousOneIsNotUsed) {
+  send_audio(source, 50);
+  take_over();
+  context.reports_positions = false;
+  source.sequence_number += 100;
+  send_audio(source, 1);
+  EXPECT_GT(get_sequence_step(fail_relay_and_engine()), 25);
+}
+
+TEST_F(PositionTest, PacketBeyondAPositionWaitsForACommit) {
+  send_audio(source, 50);
+  advance_time(2s);
+  source.sequence_number += 100;
+  commits_at_once = false;
+  send_audio(source, 2);
+  EXPECT_EQ(output.size(), 50U);
+  EXPECT_TRUE(stream.is_proposal_awaited());
+  commits_at_once = true;
+  advance_time(0ms);
+  EXPECT_EQ(output.size(), 52U);
+  EXPECT_LE(get_sequence_step(fail_relay_and_engine()), 25);
+}
+
+TEST_F(PositionTest, WithoutCommitsAStreamResumesWhenItsPositionsExpire) {
+  send_audio(source, 50);
+  advance_time(2s);
+  source.sequence_number += 100;
+  commits_at_once = false;
+  send_audio(source, kPositionLifetime / 20ms + 2);
+  EXPECT_EQ(output.back().time, context.now);
+}
+
+TEST_F(PositionTest, StepBackDuringAnOutageIsNotForwarded) {
+  for (const int lost_count : {0, 2, 10, 40, 43, 45}) {
+    for (const int step : {-45, -4}) {
+      const std::size_t packet_count = output.size();
+      send_audio(source, 103);
+      context.now += lost_count * 20ms;
+      source.sequence_number += lost_count + step;
+      take_over();
+      send_audio(source, 10);
+      EXPECT_GE(output.size(), packet_count + 112);
+    }
+  }
+}
+
+TEST_F(PositionTest, StepBackDuringAnOutageOfTwoEpochsIsNotForwarded) {
+  send_audio(source, 104);
+  take_over();
+  advance_time(41 * 20ms);
+  take_over();
+  source.sequence_number += 41 - 45;
+  send_audio(source, 10);
+  EXPECT_EQ(output.size(), 114U);
+}
+
+TEST_F(PositionTest, OvertakenPacketDoesNotResumeAStream) {
+  for (int round = 0; round < 10; ++round) {
+    send_audio(source, 20);
+    const TestPacket late_packet = source.make_audio(context.now + 20ms);
+    send_audio(source, 1, 40ms);
+    advance_time(20ms);
+    round % 2 == 0 ? take_over() : switch_over();
+    send_packet(late_packet);
+    send_audio(source, 1, 0ms);
+  }
+  EXPECT_EQ(output.size(), 220U);
+  EXPECT_EQ(commit_count, 1);
+}
+
+TEST_F(PositionTest, ClockThatStopsAtATakeoverRepeatsNoTimestamp) {
+  send_audio(source, 23);
+  context.now += 20ms;
+  take_over();
+  for (int index = 0; index < 10; ++index) {
+    source.timestamp_origin -= 160;
+    send_audio(source, 1, index == 0 ? 0ms : 20ms);
+  }
+  EXPECT_EQ(output.size(), 33U);
+}
+
+TEST_F(PositionTest, SwitchoverHandsOverTheExactPosition) {
+  send_audio(source, 23);
+  const TestPacket late_packet = source.make_audio(context.now + 20ms);
+  send_audio(source, 1, 40ms);
+  switch_over();
+  send_packet(late_packet);
+  send_audio(source, 5);
+  switch_over();
+  source = {Ssrc{2}, 7, 8};
+  send_audio(source, 2);
+  ASSERT_EQ(output.size(), 32U);
+  for (std::size_t index = 1; index < output.size(); ++index) {
+    EXPECT_EQ(get_sequence_step(index), 1);
+    EXPECT_NEAR(get_timestamp_step(index), 160, 16);
+  }
+}
+
+TEST_F(PositionTest, SwitchoverNeedsNoEarlierReport) {
+  context.reports_positions = false;
+  send_audio(source, 4);
+  const TestPacket late_packet = source.make_audio(context.now + 20ms);
+  switch_over();
+  send_audio(source, 1, 40ms);
+  send_packet(late_packet);
+  EXPECT_EQ(output.size(), 6U);
+}
+
+TEST_F(PositionTest, SilenceIsCommittedDespiteFrequentTakeovers) {
+  for (const bool reports_positions : {true, false}) {
+    context.reports_positions = reports_positions;
+    send_audio(source, 3000);
+    for (int round = 0; round < 90; ++round) {
+      advance_time(reports_positions ? 1s : 2s);
+      take_over();
+    }
+    EXPECT_LT(get_sequence_step(fail_relay_and_engine()), 1500);
+  }
+}
+
+TEST_F(PositionTest, OnePacketPerSecondSurvivesRepeatedFailovers) {
+  for (const bool reports_positions : {true, false}) {
+    context.reports_positions = reports_positions;
+    for (int round = 0; round < 60; ++round) {
+      const std::size_t packet_count = output.size();
+      round % 3 == 2 ? repin_call() : take_over();
+      send_audio(source, 1 + round % 2, 1s);
+      ASSERT_EQ(output.size(), packet_count + 1 + round % 2) << round;
+    }
+  }
+}
+
+TEST_F(PositionTest, ExportedStateOfAStandbyResumesTheStream) {
+  send_audio(source, 100);
+  take_over();
+  SteadyState state = stream.export_steady_state({context.now}).value();
+  const auto translate_packet = [&](int sequence_change) {
+    source.sequence_number += sequence_change;
+    const packet::RtpHeader header = source.make_audio(context.now).header;
+    SteadyPacket packet{to_underlying(header.ssrc), header.timestamp, header.sequence_number, 160};
+    return translate_steady_packet(state, packet, context.now.count(), context.predecessor_end_time.count());
+  };
+  context.now += 60ms;
+  EXPECT_FALSE(translate_packet(-20));
+  EXPECT_TRUE(translate_packet(21));
+  stream.import_steady_state(state, context);
+  send_audio(source, 1);
+  EXPECT_EQ(get_sequence_step(100), 4);
+  EXPECT_NEAR(stream.find_source(context)->octet_count, 102 * 160, 160);
+  EXPECT_EQ(commit_count, 1);
+}
+
+TEST(PositionMessage, IsValidOnlyUnchangedAndFromItsSource) {
+  const Authenticator key("secret", kPositionKeyPurpose);
+  constexpr Ipv4Address kSource{7};
+  const PositionReply reply{{Incarnation{5}, TimePoint{3s}, 1, 2}, 9s, Epoch{4}, 3};
+  const EncodedPositionMessage encoded_reply = encode_position_message(reply, kSource, key);
+  EXPECT_EQ(decode_position_message({encoded_reply.data(), encoded_reply.size()}, kSource, key),
+            PositionMessage(reply));
+  PositionBatch batch{Epoch{4}};
+  batch.positions.assign(batch.positions.capacity(),
+                         {LegSlot{77}, {{5ms, 6, 7}, 8, ReportKind::final_packet, 9}, true});
+  EncodedPositionMessage encoded = encode_position_message(batch, kSource, key);
+  const Bytes payload{encoded.data(), encoded.size()};
+  EXPECT_EQ(decode_position_message(payload, kSource, key), PositionMessage(batch));
+  EXPECT_FALSE(decode_position_message(payload, Ipv4Address{8}, key));
+  EXPECT_FALSE(decode_position_message(payload, kSource, Authenticator("other", kPositionKeyPurpose)));
+  ++encoded[100];
+  EXPECT_FALSE(decode_position_message(payload, kSource, key));
+}
+
+}  // namespace
+}  // namespace pomona::continuity

@@ -1,0 +1,38 @@
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class ControlOutageTest : public ClusterTest {
+ protected:
+  void start_outage(Duration duration) {
+    for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
+    scheduler.advance_time(100ms);
+    faults.cut_link({Plane::control, Network::kAnyHost, Network::kAnyHost}, duration);
+  }
+};
+
+// The engines change their sources about every 2 s, and each change needs a commit and a receipt.
+TEST_F(ControlOutageTest, MinuteWithoutTheControlNetworkLosesNoPacket) {
+  start_outage(60s);
+  const failover::View view = environment.stored_views[0].latest_view;
+  environment.checker.set_expectations({.max_gap = 40ms, .forbids_loss = true});
+  scheduler.advance_time(62s);
+  environment.checker.check_running_gaps();
+  EXPECT_EQ(environment.stored_views[0].latest_view, view);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+}
+
+TEST_F(ControlOutageTest, CallsSurviveTheLossOfTheActiveAndAnEngineDuringIt) {
+  start_outage(10s);
+  scheduler.advance_time(3s);
+  environment.checker.set_expectations({.max_gap = 200ms});
+  cluster.kill_process(cluster.get_active_host());
+  cluster.kill_process(environment.topology.get_engine_host(0));
+  scheduler.advance_time(2s);
+  environment.checker.check_running_gaps();
+  EXPECT_GT(get_status().counters.repinned_call_count, 0U);
+}
+
+}  // namespace
+}  // namespace pomona::simulation

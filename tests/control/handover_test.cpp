@@ -1,0 +1,41 @@
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class HandoverTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    ClusterTest::SetUp();
+    start_call(border.describe_call(1));
+    scheduler.advance_time(100ms);
+    active = cluster.get_active_host();
+  }
+
+  HostIndex active = 0;
+};
+
+TEST_F(HandoverTest, ActiveThatAloneCannotReachTheEnginesHandsOver) {
+  for (const std::size_t index : {0, 1}) {
+    faults.cut_link({Plane::media, active, environment.topology.get_engine_host(index)}, 2s);
+  }
+  scheduler.advance_time(85ms);
+  const HostIndex successor = cluster.get_active_host();
+  EXPECT_NE(successor, active);
+  scheduler.advance_time(1s);
+  EXPECT_EQ(cluster.get_active_host(), successor);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_F(HandoverTest, ActiveStaysWhileNoRelayReachesTheEngines) {
+  for (const Duration duration : {40ms, 70ms, 130ms, 400ms}) {
+    for (const std::size_t index : {0, 1}) {
+      faults.isolate_host(environment.topology.get_engine_host(index), Plane::media, duration);
+    }
+    scheduler.advance_time(1s);
+    EXPECT_EQ(cluster.get_active_host(), active);
+  }
+}
+
+}  // namespace
+}  // namespace pomona::simulation

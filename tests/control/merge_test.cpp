@@ -1,0 +1,462 @@
+#include "continuity/mapping.hpp"
+#include "tests/control/scripted_group.hpp"
+
+namespace pomona::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Calls "a", "b" and "c" are on engines 0, 1 and 2.
+class MergeTest : public ScriptedGroupTest {
+ protected:
+  explicit MergeTest(bool shares_hosts = false) : ScriptedGroupTest(shares_hosts) {
+    for (std::uint16_t index = 0; index < kNodeCount; ++index) {
+      create_call(describe_call(std::string(1, static_cast<char>('a' + index)), 1000 + 2 * index), index);
+    }
+  }
+
+  void update_call(const std::string& id, std::uint16_t port) {
+    ASSERT_EQ(execute_request(UpdateCall{describe_call(id, port), get_rule(id).version}).outcome, Outcome::ok);
+  }
+
+  Duration replace_active(std::size_t successor) {
+    get_active().is_running = false;
+    start_epoch(successor, /*needs_merge=*/true);
+    return wait_until_serving();
+  }
+
+  static proto::Call describe_emergency_call(const std::string& id, std::uint16_t port) {
+    proto::Call call = describe_call(id, port);
+    call.set_is_emergency(true);
+    return call;
+  }
+
+  void restart_relays_without_engines() {
+    for (const auto& engine : engines) engine->is_running = false;
+    restart_relays();
+  }
+
+  void resume_engine(std::size_t index) {
+    engines[index]->is_running = true;
+    advance_time(200ms);
+  }
+
+  // The engine never learns that it is down and that its calls have moved.
+  void isolate_engine(std::size_t index) {
+    engines[index]->is_running = false;
+    advance_time(500ms);
+    get_active().engine_messages[index].clear();
+  }
+};
+
+TEST_F(MergeTest, RestartOfAllRelaysRestoresEveryCallAsItWas) {
+  propose_mapping("b", 7);
+  advance_time(5s);
+  const CallRecord previous = execute_request(GetCall{"b"}).calls.at(0);
+  const dataplane::SetLeg previous_leg = get_leg("b");
+  const GroupClock previous_clock = get_active().clock;
+
+  EXPECT_LT(restart_relays(), 10ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  const CallRecord call = execute_request(GetCall{"b"}).calls.at(0);
+  EXPECT_EQ(call.description, previous.description);
+  EXPECT_EQ(call.legs[0].local, previous.legs[0].local);
+  EXPECT_EQ(call.legs[0].ssrc, previous.legs[0].ssrc);
+  EXPECT_EQ(get_leg("b").pin_token, previous_leg.pin_token);
+  EXPECT_FALSE(get_leg("b").awaits_source);
+  EXPECT_THAT(get_mapping("b"), ElementsAre(7));
+  EXPECT_LE(std::chrono::abs(get_active().clock.origin - previous_clock.origin), 2ms);
+}
+
+TEST_F(MergeTest, StaleRelayReplacesOnlyTheRulesThatChanged) {
+  propose_mapping("a", 6);
+  advance_time(5s);
+  const GroupClock previous_clock = get_active().clock;
+  set_standbys({2});
+  propose_mapping("b", 7);
+  advance_time(10ms);
+  relays[1]->legs.clear();
+  EXPECT_LT(replace_active(1), 10ms);
+  EXPECT_THAT(get_active().legs, ElementsAre(testing::Key(get_rule("b").get_first_slot())));
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(get_mapping("a"), ElementsAre(6));
+  EXPECT_THAT(get_mapping("b"), ElementsAre(7));
+  EXPECT_LE(std::chrono::abs(get_active().clock.origin - previous_clock.origin), 2ms);
+}
+
+TEST_F(MergeTest, TombstonesAndTheQuarantineSurviveTheRestart) {
+  const LegSlot released_slot = get_rule("b").get_first_slot();
+  execute_request(DeleteCall{"b"});
+  execute_request(DeleteCall{"unknown"});
+  execute_request(CreateCall{describe_call("ng", 2000), Fingerprint{1}});
+  execute_request(DeleteCall{"ng", Fingerprint{2}, /*waits_for_drain=*/false});
+  restart_relays();
+  set_standbys({1});
+  EXPECT_EQ(execute_request(CreateCall{describe_call("b", 2000)}).outcome, Outcome::deleted);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("unknown", 2000)}).outcome, Outcome::deleted);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("ng", 2000), Fingerprint{1}}).outcome, Outcome::duplicate);
+  create_call(describe_call("d", 2000), 0);
+  EXPECT_NE(get_rule("d").get_first_slot(), released_slot);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "c", "d"));
+}
+
+TEST_F(MergeTest, TombstonesOfAFailedEngineMoveToAnother) {
+  execute_request(DeleteCall{"b"});
+  start_engine(1);
+  advance_time(500ms);
+  restart_relays();
+  EXPECT_EQ(execute_request(CreateCall{describe_call("b", 2000)}).outcome, Outcome::deleted);
+}
+
+TEST_F(MergeTest, EngineFailuresAndMergesNeitherMultiplyNorProlongTombstones) {
+  execute_request(DeleteCall{"b"});
+  const rules::QueueDeadline deadline = get_table().get_tombstones().get_deadline(0);
+  for (std::size_t round = 0; round < 6; ++round) {
+    start_engine(round % kNodeCount);
+    advance_time(2s);
+    restart_relays();
+    ASSERT_EQ(get_table().get_tombstones().get_size(), 1U);
+    ASSERT_EQ(get_table().get_tombstones().get_deadline(0), deadline);
+  }
+}
+
+TEST_F(MergeTest, StaleStandbyLearnsOfLaterChangesEvenAfterTheTombstonesExpired) {
+  set_standbys({1});
+  create_call(describe_call("d", 2000), 0);
+  update_call("a", 3000);
+  execute_request(DeleteCall{"b"});
+  advance_time(40s);
+  relays[1]->is_running = false;
+  EXPECT_LT(replace_active(2), 10ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "c", "d"));
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(MergeTest, SessionsOfAVacatedEngineAreNotAdopted) {
+  create_call(describe_call("d", 2000), 0);
+  isolate_engine(0);
+  execute_request(DeleteCall{"a"});
+  advance_time(40s);
+  const PinToken pin_token = get_rule("d").pin.token;
+  engines[0]->is_running = true;
+  restart_relays();
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c", "d"));
+  EXPECT_EQ(get_rule("d").pin.token, pin_token);
+}
+
+TEST_F(MergeTest, MoveThatReachedOnlyTheOldEngineLosesNoCall) {
+  engines[1]->reads_messages = engines[2]->reads_messages = false;
+  submit_request(SetEngineDraining{"0"});
+  wait_until([&] { return engines[0]->sessions.empty(); });
+  engines[1]->reads_messages = engines[2]->reads_messages = true;
+  restart_relays();
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(engines[1]->sessions.size() + engines[2]->sessions.size(), 3U);
+}
+
+TEST_F(MergeTest, UnpinnedCallSurvivesTheRestartAndCostsNothing) {
+  proto::Call call = describe_call("large", 2000);
+  call.set_cost(9);
+  call.set_is_emergency(true);
+  create_call(describe_call("d", 2002), 1);
+  create_call(describe_call("e", 2004), 2);
+  create_call(call, 0);
+  engines[0]->is_running = false;
+  advance_time(2s);
+  EXPECT_EQ(engines[1]->sessions.size() + engines[2]->sessions.size(), 5U);
+  EXPECT_LT(restart_relays(), 10ms);
+  EXPECT_FALSE(get_rule("large").pin.is_set());
+}
+
+TEST_F(MergeTest, NewerCallKeepsAnEndpointWhoseOldHolderWasNotTold) {
+  engines[0]->reads_messages = false;
+  submit_request(UpdateCall{describe_call("b", 1000), 1});
+  advance_time(10ms);
+  engines[0]->reads_messages = true;
+  restart_relays();
+  EXPECT_EQ(get_leg("b").remote.port, 1000);
+  EXPECT_FALSE(get_leg("a").remote.is_specified());
+  execute_request(DeleteCall{"b"});
+  restart_relays();
+  EXPECT_FALSE(get_leg("a").remote.is_specified());
+}
+
+TEST_F(MergeTest, DeletionThatOnlyARelayHasIsKept) {
+  engines[0]->reads_messages = false;
+  submit_request(DeleteCall{"a", Fingerprint{1}});
+  advance_time(10ms);
+  get_active().engine_messages[0].clear();
+  engines[0]->reads_messages = true;
+  replace_active(1);
+  EXPECT_EQ(execute_request(DeleteCall{"a", Fingerprint{1}}).outcome, Outcome::not_found);
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+}
+
+TEST_F(MergeTest, RetryOfAChangeThatTheMergeDiscardedIsNoDuplicate) {
+  engines[0]->reads_messages = false;
+  submit_request(DeleteCall{"a", Fingerprint{1}});
+  advance_time(10ms);
+  // A snapshot has the fingerprint, but not the key of the ended call.
+  start_relay(1);
+  set_standbys({2}, /*joining_relay=*/1);
+  advance_time(10ms);
+  get_active().engine_messages[0].clear();
+  engines[0]->reads_messages = true;
+  replace_active(1);
+  EXPECT_NE(execute_request(DeleteCall{"a", Fingerprint{1}}).outcome, Outcome::duplicate);
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+}
+
+TEST_F(MergeTest, EmptyRelayTakesTheCallsOfADeadEngineFromAStaleOne) {
+  set_standbys({});
+  engines[0]->is_running = false;
+  start_relay(1);
+  advance_time(1ms);
+  get_active().is_running = false;
+  advance_time(1s);
+  EXPECT_LT(replace_active(1), 300ms);
+  advance_time(100ms);
+  ASSERT_TRUE(get_rule("a").pin.is_set());
+  EXPECT_NE(get_table().get_engine(get_rule("a").pin.engine).record.name(), "0");
+  ASSERT_TRUE(get_leg("a").awaits_source);
+  get_active().events.emplace_back(dataplane::SourceConfirmed{get_leg("a").slot, get_leg("a").ssrc});
+  advance_time(10ms);
+  EXPECT_FALSE(get_leg("a").awaits_source);
+}
+
+TEST_F(MergeTest, LateRelayGivesItsCopyBeforeASnapshotReplacesIt) {
+  relays[2]->is_running = engines[0]->is_running = false;
+  start_relay(1);
+  replace_active(1);
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+  relays[2]->is_running = true;
+  set_standbys({2});
+  advance_time(200ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(MergeTest, InterruptedSnapshotDoesNotEraseTheOldCopy) {
+  replace_active(1);
+  set_standbys({2});
+  wait_until([&] { return relays[2]->controller.get_table().get_call_count() == 0; });
+  get_active().peer_messages[2].clear();
+  engines[0]->is_running = false;
+  replace_active(2);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(MergeTest, SuccessorStoresATeardownThatASilentEngineMissed) {
+  engines[0]->is_running = false;
+  submit_request(DeleteCall{"a", Fingerprint{1}});
+  advance_time(10ms);
+  get_active().engine_messages[0].clear();
+  get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/false, {2});
+  wait_until_serving();
+  ASSERT_EQ(execute_request(DeleteCall{"a", Fingerprint{1}, /*waits_for_drain=*/false}).outcome, Outcome::duplicate);
+  get_active().engine_messages[0].clear();
+  engines[0]->is_running = true;
+  restart_relays();
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+}
+
+TEST_F(MergeTest, LateRelayRestoresACallWhoseRepinReachedNoEngine) {
+  set_standbys({});
+  for (const auto& engine : engines) engine->reads_messages = false;
+  engines[0]->is_running = false;
+  const rules::Pin pin = get_rule("a").pin;
+  wait_until([&] { return get_rule("a").pin != pin; });
+  for (auto& messages : get_active().engine_messages) messages.clear();
+  for (const auto& engine : engines) engine->reads_messages = true;
+  start_relay(1);
+  start_relay(2);
+  replace_active(1);
+  ASSERT_THAT(list_calls(), ElementsAre("b", "c"));
+  relays[0]->is_running = true;
+  advance_time(200ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(MergeTest, LateEngineIsAdoptedEvenAfterAnotherTakeover) {
+  create_call(describe_call("deleted", 2000), 0);
+  create_call(describe_call("displaced", 2002), 0);
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"a"}).outcome));
+  execute_request(DeleteCall{"deleted", Fingerprint{1}});
+  EXPECT_TRUE(is_refusal(execute_request(CreateCall{describe_call("a", 1000)}).outcome));
+  advance_time(32s);
+  create_call(describe_call("new", 2002), 1);
+  get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/false);
+
+  engines[0]->is_running = true;
+  advance_time(200ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c", "displaced", "new"));
+  EXPECT_FALSE(get_leg("displaced").remote.is_specified());
+  EXPECT_EQ(execute_request(GetCall{"unknown"}).outcome, Outcome::not_found);
+  EXPECT_EQ(get_table().get_slots().get_free_count(), get_table().get_slots().slot_count - 5);
+}
+
+TEST_F(MergeTest, LateEngineCorrectsWhatAStaleCopySupplied) {
+  create_call(describe_call("deleted", 2000), 0);
+  set_standbys({});
+  update_call("a", 3000);
+  execute_request(DeleteCall{"deleted"});
+  engines[0]->is_running = false;
+  replace_active(1);
+  advance_time(500ms);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  engines[0]->is_running = true;
+  advance_time(200ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(MergeTest, GroupThatFoundNoCopyConvertsTheTimesOfLateEngines) {
+  advance_time(50s);
+  const auto get_stream_time = [&] {
+    return std::chrono::floor<continuity::StreamTime>(get_active().clock.to_group_time(now));
+  };
+  continuity::Mapping mapping;
+  mapping.checkpoint.time = mapping.anchor.time = get_stream_time();
+  mapping.checkpoint.clock_rate = 8000;
+  propose_mapping("b", continuity::encode_mapping(mapping));
+  const TimePoint anchor_time = now;
+  const Duration age = execute_request(GetCall{"b"}).calls.at(0).age;
+  execute_request(DeleteCall{"deleted"});
+  restart_relays_without_engines();
+  EXPECT_THAT(list_calls(), IsEmpty());
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"b"}).outcome));
+  resume_engine(0);
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"b"}).outcome));
+  resume_engine(1);
+  resume_engine(2);
+  for (int merge_count = 0; merge_count < 2; ++merge_count, restart_relays()) {
+    EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+    const Duration checkpoint_age =
+        get_stream_time() - continuity::decode_mapping(get_mapping("b")).value().checkpoint.time;
+    EXPECT_LE(std::chrono::abs(checkpoint_age - (now - anchor_time)), 5ms);
+    const Duration expected_age = age + (now - anchor_time);
+    EXPECT_LE(std::chrono::abs(execute_request(GetCall{"b"}).calls.at(0).age - expected_age), 5ms);
+    EXPECT_EQ(execute_request(CreateCall{describe_call("deleted", 2000)}).outcome, Outcome::deleted);
+    EXPECT_EQ(execute_request(GetCall{"unknown"}).outcome, Outcome::not_found);
+  }
+}
+
+TEST_F(MergeTest, NoCallIsAdmittedWhileTheFirstLateCopyWaitsForOthers) {
+  restart_relays_without_engines();
+  set_standbys({1});
+  advance_time(100ms);
+  engines[0]->is_running = true;
+  wait_until([&] { return get_table().has_live_engine(); });
+  ASSERT_EQ(get_table().get_call_count(), 0U);
+  EXPECT_EQ(execute_request(CreateCall{describe_emergency_call("new", 2000)}).outcome, Outcome::overloaded);
+}
+
+TEST_F(MergeTest, LateCopyOfAVacatedEngineRevivesNoCall) {
+  isolate_engine(0);
+  execute_request(DeleteCall{"a", Fingerprint{1}});
+  advance_time(40s);
+  restart_relays_without_engines();
+  for (const std::size_t index : {1, 2, 0}) resume_engine(index);
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+}
+
+TEST_F(MergeTest, EngineThatIsSilentBeyondTheTombstoneLifetimeReturnsOnlyItsLiveCalls) {
+  create_call(describe_call("deleted", 2000), 0);
+  engines[0]->is_running = false;
+  restart_relays();
+  execute_request(DeleteCall{"deleted", Fingerprint{1}});
+  advance_time(40s);
+  restart_relays();
+  advance_time(40s);
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"a"}).outcome));
+  EXPECT_EQ(execute_request(GetCall{"deleted"}).outcome, Outcome::not_found);
+  resume_engine(0);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(MergeTest, StaleCallGivesNoAnswerUntilItsEngineReports) {
+  set_standbys({});
+  update_call("a", 3000);
+  engines[0]->is_running = false;
+  replace_active(1);
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"a"}).outcome));
+  EXPECT_TRUE(is_refusal(execute_request(UpdateCall{describe_call("a", 4000), 1}).outcome));
+  // This detaches the stale leg, which gives it a later revision than the engine's update has.
+  update_call("b", 1000);
+  resume_engine(0);
+  EXPECT_EQ(execute_request(GetCall{"a"}).calls.at(0).version, 2U);
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+  restart_relays();
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(MergeTest, OnlyNewEmergencyCallsAreAdmittedWhileAMissingEngineMayKnowASetup) {
+  create_call(describe_emergency_call("deleted", 2000), 0);
+  execute_request(DeleteCall{"deleted"});
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(30s);
+  EXPECT_TRUE(is_refusal(execute_request(CreateCall{describe_call("a", 1000)}).outcome));
+  EXPECT_TRUE(is_refusal(execute_request(CreateCall{describe_emergency_call("deleted", 2000)}).outcome));
+  EXPECT_EQ(execute_request(CreateCall{describe_emergency_call("new", 2002)}).outcome, Outcome::ok);
+  advance_time(2s);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("ordinary", 2004)}).outcome, Outcome::ok);
+}
+
+TEST_F(MergeTest, TeardownTakesEffectButIsNotAcknowledgedWhileAllEnginesAreSilent) {
+  for (const auto& engine : engines) engine->is_running = false;
+  advance_time(500ms);
+  EXPECT_TRUE(is_refusal(execute_request(UpdateCall{describe_call("b", 2000), get_rule("b").version}).outcome));
+  EXPECT_TRUE(is_refusal(execute_request(DeleteCall{"a"}).outcome));
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+  engines[1]->is_running = true;
+  advance_time(500ms);
+  EXPECT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::not_found);
+}
+
+TEST_F(MergeTest, TimeForLateCopiesStartsWithTheFirstEngine) {
+  for (const auto& engine : engines) engine->is_running = false;
+  restart_relays();
+  advance_time(40s);
+  for (const auto& engine : engines) engine->is_running = true;
+  advance_time(200ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+class SharedHostMergeTest : public MergeTest {
+ protected:
+  SharedHostMergeTest() : MergeTest(/*shares_hosts=*/true) {}
+};
+
+TEST_F(SharedHostMergeTest, ActiveWithoutAStandbyKeepsItsOwnHostsCallsOnAnotherHost) {
+  create_call(describe_call("deleted", 2000), 0);
+  create_call(describe_call("unchanged", 2002), 0);
+  set_standbys({});
+  execute_request(DeleteCall{"deleted"});
+  update_call("a", 3000);
+  propose_mapping("a", 7);
+  wait_until([&] { return !get_mapping("a").empty(); });
+  start_engine(0);
+  restart_relays();
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c", "unchanged"));
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+  EXPECT_THAT(get_mapping("a"), ElementsAre(7));
+}
+
+TEST_F(SharedHostMergeTest, LossOfOnlyTheActivesHostCausesNoRefusal) {
+  engines[0]->is_running = false;
+  replace_active(1);
+  set_standbys({2});
+  advance_time(200ms);
+  update_call("a", 3000);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("new", 2000)}).outcome, Outcome::ok);
+}
+
+}  // namespace
+}  // namespace pomona::control

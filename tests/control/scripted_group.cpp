@@ -1,0 +1,235 @@
+#include "tests/control/scripted_group.hpp"
+
+namespace pomona::control {
+namespace {
+
+engine::RelayAddress get_relay_address(std::size_t index) {
+  return {GroupId{0}, {Ipv4Address{1}, static_cast<std::uint16_t>(index)}};
+}
+
+Ipv4Address get_engine_address(std::size_t index) { return Ipv4Address{100} + index; }
+
+}  // namespace
+
+void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
+  if (const auto* body = std::get_if<dataplane::SetLeg>(&command)) legs[body->slot] = *body;
+  if (const auto* body = std::get_if<dataplane::ClearLeg>(&command)) legs.erase(body->slot);
+  if (const auto* body = std::get_if<dataplane::SetMapping>(&command)) mappings[body->slot] = body->mapping;
+  if (const auto* body = std::get_if<dataplane::SetRole>(&command)) role = *body;
+  if (const auto* body = std::get_if<dataplane::SetGroupClock>(&command)) clock = body->clock;
+  if (const auto* body = std::get_if<dataplane::SendProbes>(&command)) probe_number = body->sequence_number;
+  if (const auto* body = std::get_if<dataplane::Barrier>(&command)) {
+    events.emplace_back(dataplane::BarrierReached{body->sequence_number});
+  }
+  if (std::holds_alternative<dataplane::ClearAll>(command)) {
+    legs.clear();
+    mappings.clear();
+  }
+}
+
+ScriptedGroupTest::ScriptedGroupTest(bool shares_hosts) : shares_hosts_(shares_hosts) {
+  for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
+  restart_relays();
+  set_standbys({1, 2});
+  advance_time(200ms);
+}
+
+void ScriptedGroupTest::start_relay(std::size_t index) {
+  Config config{.replication = {.self = {static_cast<RelayId>(index), Incarnation{++last_id_}}},
+                .virtual_endpoints = {.first_address = Ipv4Address{200}, .address_count = 1, .port_count = 8192},
+                .group_prefixes = {{}}};
+  config.peers = {static_cast<RelayId>((index + 1) % kNodeCount), static_cast<RelayId>((index + 2) % kNodeCount)};
+  if (shares_hosts_) config.host_addresses = {get_engine_address(index)};
+  relays[index] = std::make_unique<ScriptedRelay>(config);
+  for (std::size_t other = 0; other < kNodeCount; ++other) {
+    connect_engine(other, index);
+    if (other == index || !relays[other]) continue;
+    relays[other]->peer_messages[index].clear();
+    relays[other]->controller.handle_peer_connection(static_cast<RelayId>(index));
+    relays[index]->controller.handle_peer_connection(static_cast<RelayId>(other));
+  }
+}
+
+void ScriptedGroupTest::start_engine(std::size_t index) {
+  engine::Config config{.name = std::to_string(index),
+                        .media_address = get_engine_address(index),
+                        .capacity = 10,
+                        .can_refuse = [](const proto::Call& call) { return call.service().record(); }};
+  for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
+    config.groups[GroupId{0}].push_back(get_relay_address(relay).endpoint);
+  }
+  engines[index] = std::make_unique<ScriptedEngine>(ScriptedEngine{{config, ++last_id_}});
+  engines[index]->plane.handle_tick(now, engines[index]->effects);
+  for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
+    if (relays[relay]) connect_engine(index, relay);
+  }
+}
+
+void ScriptedGroupTest::connect_engine(std::size_t engine, std::size_t relay) {
+  const ConnectionId id{++last_id_ * kNodeCount + engine};
+  relays[relay]->controller.handle_engine_disconnection(std::exchange(relays[relay]->engine_connections[engine], id));
+  relays[relay]->engine_messages[engine].clear();
+  engines[engine]->relay_messages[relay].clear();
+  engines[engine]->plane.handle_disconnected(get_relay_address(relay));
+  engine::Effects effects;
+  engines[engine]->plane.handle_connected(get_relay_address(relay), effects);
+  engines[engine]->relay_messages[relay].push_back(
+      std::get<proto::EngineMessage>(effects.relay_effects.at(0).body).SerializeAsString());
+}
+
+void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
+                                     std::optional<std::size_t> joining_relay) {
+  ++assignment_.version;
+  for (std::size_t index = 0; index < kNodeCount; ++index) {
+    failover::Assignment assignment = assignment_;
+    assignment.role = std::ranges::count(standbys, index) > 0 ? failover::Role::standby : failover::Role::joining;
+    if (relays[index]->member == assignment.active) {
+      assignment.role = failover::Role::active;
+      for (const std::size_t standby : standbys) {
+        assignment.followers.push_back({relays[standby]->member, failover::FollowerStage::listed});
+      }
+      if (joining_relay) assignment.followers.push_back({relays[*joining_relay]->member});
+    }
+    if (relays[index]->is_running) relays[index]->controller.handle_assignment(assignment, now);
+  }
+}
+
+void ScriptedGroupTest::start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys) {
+  assignment_.epoch = Epoch{to_underlying(assignment_.epoch) + 1};
+  assignment_.active = relays[relay]->member;
+  assignment_.needs_merge = needs_merge;
+  if (needs_merge) assignment_.clock = {now};
+  set_standbys(standbys);
+}
+
+Duration ScriptedGroupTest::restart_relays() {
+  for (std::size_t index = 0; index < kNodeCount; ++index) start_relay(index);
+  start_epoch(0, /*needs_merge=*/true);
+  return wait_until_serving();
+}
+
+void ScriptedGroupTest::advance_time(Duration duration) {
+  for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+    for (std::size_t index = 0; index < kNodeCount; ++index) {
+      if (relays[index]->is_running) run_relay(index);
+    }
+    for (std::size_t index = 0; index < kNodeCount; ++index) {
+      if (engines[index]->is_running) run_engine(index);
+    }
+  }
+}
+
+Duration ScriptedGroupTest::wait_until(const std::function<bool()>& condition) {
+  const TimePoint start_time = now;
+  for (; !condition(); advance_time(1ms)) {
+    if (now > start_time + 10s) throw std::runtime_error("the condition is false after 10 s");
+  }
+  return now - start_time;
+}
+
+void ScriptedGroupTest::run_relay(std::size_t index) {
+  ScriptedRelay& relay = *relays[index];
+  for (std::size_t source = 0; source < kNodeCount; ++source) {
+    for (const std::string& message : std::exchange(relays[source]->peer_messages[index], {})) {
+      get_value_or_throw(relay.controller.handle_peer_message(message, now));
+    }
+    ScriptedEngine& engine = *engines[source];
+    if (!engine.is_running) continue;
+    for (const std::string& message : std::exchange(engine.relay_messages[index], {})) {
+      get_value_or_throw(relay.controller.handle_engine_message(relay.engine_connections[source], message, now));
+    }
+    if (const rules::Engine* entry = relay.controller.get_table().find_engine(to_underlying(engine.incarnation))) {
+      relay.events.emplace_back(dataplane::ProbeReply{entry->get_index(), engine.incarnation, relay.probe_number,
+                                                      relay.role.epoch, relay.probe_number, true});
+    }
+  }
+  for (const dataplane::Event& event : std::exchange(relay.events, {})) {
+    relay.controller.handle_dataplane_event(event, now);
+  }
+  relay.controller.poll(now);
+}
+
+void ScriptedGroupTest::run_engine(std::size_t index) {
+  ScriptedEngine& engine = *engines[index];
+  for (std::size_t source = 0; source < kNodeCount && engine.reads_messages; ++source) {
+    for (const std::string& payload : std::exchange(relays[source]->engine_messages[index], {})) {
+      proto::RelayMessage message;
+      check_invariant(message.ParseFromString(payload), "payload is a RelayMessage");
+      engine.plane.handle_message(get_relay_address(source), message, now, engine.effects);
+    }
+  }
+  for (const auto& [group, command] : std::exchange(engine.effects.media_commands, {})) {
+    if (const auto* body = std::get_if<engine::AttachGroup>(&command)) engine.incarnation = body->incarnation;
+    if (const auto* body = std::get_if<engine::DeleteSession>(&command)) engine.sessions.erase(body->pin_token);
+    if (const auto* body = std::get_if<engine::SetSession>(&command)) {
+      const engine::SessionDescription& session = *body->description;
+      engine.sessions[session.address.pin_token] = session.call;
+      if (session.call.service().record()) engine.results.push_back({session.address, session.version});
+    }
+  }
+  for (; !engine.is_deciding && !engine.results.empty(); engine.results.pop_back()) {
+    engine.results.back().error = engine.recording_error;
+    engine.plane.handle_session_result(engine.results.back(), engine.effects);
+  }
+  for (const auto& [relay, body] : std::exchange(engine.effects.relay_effects, {})) {
+    if (const auto* message = std::get_if<proto::EngineMessage>(&body)) {
+      engine.relay_messages[relay.endpoint.port].push_back(message->SerializeAsString());
+    }
+  }
+}
+
+proto::Call ScriptedGroupTest::describe_call(const std::string& id, std::uint16_t port) {
+  proto::Call call;
+  call.set_id(id);
+  call.set_cost(1);
+  call.set_signaling_state("dialog of " + id);
+  proto::Leg& leg = *call.add_legs();
+  set_endpoint(*leg.mutable_remote(), {Ipv4Address{300}, port});
+  leg.mutable_codec()->set_clock_rate(8000);
+  leg.set_ptime_ms(20);
+  return call;
+}
+
+RequestId ScriptedGroupTest::submit_request(Request request) {
+  const RequestId id{++last_id_};
+  get_active().controller.handle_request(id, std::move(request), now);
+  return id;
+}
+
+Response ScriptedGroupTest::wait_for_response(RequestId id) {
+  wait_until([&] { return is_answered(id); });
+  return get_active().responses.at(id);
+}
+
+CallRecord ScriptedGroupTest::create_call(const proto::Call& call, std::size_t engine) {
+  const auto drain_others = [&](bool is_draining) {
+    for (std::size_t other = 0; other < kNodeCount; ++other) {
+      if (other != engine) submit_request(SetEngineDraining{std::to_string(other), is_draining});
+    }
+  };
+  drain_others(true);
+  const RequestId id = submit_request(CreateCall{call});
+  drain_others(false);
+  return wait_for_response(id).calls.at(0);
+}
+
+void ScriptedGroupTest::propose_mapping(const std::string& id, const EncodedMapping& mapping) {
+  const dataplane::SetLeg& leg = get_leg(id);
+  get_active().events.emplace_back(
+      dataplane::MappingProposal{assignment_.epoch, leg.slot, leg.ssrc, leg.pin_token, mapping});
+}
+
+const rules::Rule& ScriptedGroupTest::get_rule(const std::string& id) {
+  const rules::Rule* rule = get_table().find_rule(id);
+  if (rule == nullptr) throw std::runtime_error("the table lacks call " + id);
+  return *rule;
+}
+
+std::set<std::string> ScriptedGroupTest::list_calls() {
+  std::set<std::string> ids;
+  const Response response = execute_request(ListCalls{});
+  for (const CallRecord& call : response.calls) ids.insert(call.id);
+  return ids;
+}
+
+}  // namespace pomona::control

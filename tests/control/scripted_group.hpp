@@ -1,0 +1,114 @@
+// Three controllers and three engine control planes under virtual time. The test assigns the roles, so it can reach the
+// rare states of a merge directly. Engine N is on the host of relay N if the test says so.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "control/controller.hpp"
+#include "engine/control_plane.hpp"
+#include "tests/control/discarded_effects.hpp"
+
+namespace pomona::control {
+
+inline constexpr std::size_t kNodeCount = 3;
+
+// Its data plane only records what it is told.
+struct ScriptedRelay final : DiscardedEffects {
+  explicit ScriptedRelay(const Config& config) : member(config.replication.self), controller(config, *this) {}
+
+  void send_to_peer(RelayId peer, std::string message) override {
+    peer_messages[to_underlying(peer)].push_back(std::move(message));
+  }
+  void send_to_engine(ConnectionId id, std::string message) override {
+    engine_messages[to_underlying(id) % kNodeCount].push_back(std::move(message));
+  }
+  void send_to_dataplane(dataplane::Command command) override;
+  bool has_lease(Epoch /*epoch*/) override { return holds_lease; }
+  void send_response(RequestId id, Response response) override { responses[id] = std::move(response); }
+  void report_progress(failover::Progress value) override { progress = std::move(value); }
+
+  failover::Member member;
+  Controller controller;
+  bool is_running = true;
+  bool holds_lease = true;
+  std::array<std::vector<std::string>, kNodeCount> peer_messages;
+  std::array<std::vector<std::string>, kNodeCount> engine_messages;
+  std::array<ConnectionId, kNodeCount> engine_connections{};
+  std::vector<dataplane::Event> events;
+  std::uint64_t probe_number = 0;
+  dataplane::SetRole role;
+  GroupClock clock;
+  std::map<LegSlot, dataplane::SetLeg> legs;
+  std::map<LegSlot, EncodedMapping> mappings;
+  std::map<RequestId, Response> responses;
+  failover::Progress progress;
+};
+
+struct ScriptedEngine {
+  engine::ControlPlane plane;
+  engine::Effects effects;
+  Incarnation incarnation{};
+  bool is_running = true;
+  // While false, it still answers probes.
+  bool reads_messages = true;
+  // What it answers to a call that records. No answer comes while `is_deciding`.
+  std::optional<std::string> recording_error;
+  bool is_deciding = false;
+  std::vector<engine::SessionResult> results;
+  std::map<PinToken, proto::Call> sessions;
+  std::array<std::vector<std::string>, kNodeCount> relay_messages;
+};
+
+class ScriptedGroupTest : public testing::Test {
+ protected:
+  // Relay 0 is the active, and the others are listed.
+  explicit ScriptedGroupTest(bool shares_hosts = false);
+
+  // Both replace the previous process.
+  void start_relay(std::size_t index);
+  void start_engine(std::size_t index);
+  // The relays that are neither `standbys` nor `joining_relay` receive nothing.
+  void set_standbys(const std::vector<std::size_t>& standbys, std::optional<std::size_t> joining_relay = {});
+  void start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys = {});
+  // Replaces every relay, and returns how long relay 0 then takes to serve.
+  Duration restart_relays();
+  void advance_time(Duration duration);
+  Duration wait_until(const std::function<bool()>& condition);
+  Duration wait_until_serving() {
+    return wait_until([&] { return get_active().role.is_active && get_active().role.epoch == assignment_.epoch; });
+  }
+
+  static proto::Call describe_call(const std::string& id, std::uint16_t port);
+  RequestId submit_request(Request request);
+  bool is_answered(RequestId id) { return get_active().responses.contains(id); }
+  Response wait_for_response(RequestId id);
+  Response execute_request(Request request) { return wait_for_response(submit_request(std::move(request))); }
+  // Drains the other engines meanwhile, whose calls stay because no time passes before the setup.
+  CallRecord create_call(const proto::Call& call, std::size_t engine);
+  void propose_mapping(const std::string& id, const EncodedMapping& mapping);
+  void propose_mapping(const std::string& id, std::uint8_t value) { propose_mapping(id, EncodedMapping{value}); }
+
+  ScriptedRelay& get_active() { return *relays[to_underlying(assignment_.active->relay)]; }
+  const rules::RuleTable& get_table() { return get_active().controller.get_table(); }
+  const rules::Rule& get_rule(const std::string& id);
+  const dataplane::SetLeg& get_leg(const std::string& id) {
+    return get_active().legs.at(get_rule(id).get_first_slot());
+  }
+  EncodedMapping get_mapping(const std::string& id) { return get_active().mappings[get_rule(id).get_first_slot()]; }
+  std::set<std::string> list_calls();
+
+  TimePoint now{1h};
+  std::array<std::unique_ptr<ScriptedRelay>, kNodeCount> relays;
+  std::array<std::unique_ptr<ScriptedEngine>, kNodeCount> engines;
+
+ private:
+  void connect_engine(std::size_t engine, std::size_t relay);
+  void run_relay(std::size_t index);
+  void run_engine(std::size_t index);
+
+  bool shares_hosts_;
+  failover::Assignment assignment_;
+  std::uint64_t last_id_ = 0;
+};
+
+}  // namespace pomona::control

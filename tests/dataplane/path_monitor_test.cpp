@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "tests/dataplane/relay_harness.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+TEST(PathMonitor, CountsNeitherAStallNorABacklogAsSilence) {
+  PathMonitor monitor;
+  const TimePoint start(1h);
+  monitor.record_request(start, start);
+  monitor.record_request(start + 1s, start);
+  EXPECT_EQ(monitor.get_unanswered_duration(), 12ms);
+  monitor.record_request(start + 1003ms, start);
+  EXPECT_EQ(monitor.get_unanswered_duration(), 12ms);
+  monitor.record_request(start + 1006ms, start + 1005ms);
+  EXPECT_EQ(monitor.get_unanswered_duration(), 15ms);
+}
+
+TEST(PathMonitor, NoticesASilentGatewayWhileThePeersAnswer) {
+  DataplaneConfig config = make_config();
+  config.gateway = kBorder.address;
+  RelayHarness relay(config);
+  const PathMonitor& gateway = relay.dataplane.get_media_paths().gateway;
+  relay.advance_time(1s);
+  EXPECT_EQ(gateway.get_unanswered_duration(), 0ms);
+  relay.hosts = {kPeer, kEngine};
+  relay.advance_time(360ms);
+  EXPECT_GE(gateway.get_unanswered_duration(), 36ms);
+  EXPECT_TRUE(relay.dataplane.is_media_link_up());
+  relay.hosts.push_back(kBorder);
+  relay.advance_time(200ms);
+  EXPECT_EQ(gateway.get_unanswered_duration(), 0ms);
+}
+
+}  // namespace
+}  // namespace pomona::dataplane

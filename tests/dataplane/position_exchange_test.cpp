@@ -1,0 +1,192 @@
+// Two relays that exchange stream positions, and a failure of the active together with the engine.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "dataplane/dataplane.hpp"
+#include "tests/dataplane/test_network.hpp"
+#include "tests/support/memory_port.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+constexpr Epoch kPreviousEpoch{to_underlying(kEpoch) - 1};
+// More than fit in one batch per pair of workers.
+constexpr std::uint32_t kLegCount = 3000;
+
+class PositionExchangeTest : public testing::Test {
+ protected:
+  struct Relay {
+    Relay(const Host& host, const Host& peer, std::size_t worker_count, const TimePoint& now)
+        : port(host.mac, worker_count),
+          dataplane(
+              make_relay_config(host, peer), port, [&now] { return now; }, [] {}) {}
+
+    port::MemoryPort port;
+    Dataplane dataplane;
+  };
+
+  static DataplaneConfig make_relay_config(const Host& host, const Host& peer) {
+    DataplaneConfig config = make_config();
+    config.media_address = host.address;
+    config.peer_media_addresses = {peer.address};
+    return config;
+  }
+
+  PositionExchangeTest() {
+    submit_to_both(SetEngine{EngineIndex{0}, kEngine.address});
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) submit_to_both(make_leg(slot));
+    active.dataplane.set_lease(kPreviousEpoch, now + 1h);
+    active.dataplane.submit_command(SetRole{true, kPreviousEpoch});
+    advance_time(50ms);
+  }
+
+  // Sends 600 ms of audio. The next packet, 40 ms later, comes from another source and reaches the standby.
+  void run_joint_failure(bool is_recovery = false, Duration merge_duration = {}) {
+    for (std::uint16_t index = 0; index < 30; ++index) send_audio(active, make_rtp(index));
+    is_active_running_ = false;
+    advance_time(20ms);
+    const TimePoint election_time = now;
+    advance_time(merge_duration);
+    standby.dataplane.set_lease(kEpoch, now + 1h);
+    standby.dataplane.submit_command(
+        SetRole{.is_active = true, .epoch = kEpoch, .is_recovery = is_recovery, .election_time = election_time});
+    steps_.clear();
+    send_audio(standby, make_rtp(0, Ssrc{10}));
+  }
+
+  // The active learns the sources of recovered legs, and hands over before it has logged that.
+  void run_switchover_after_recovery() {
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) {
+      SetLeg leg = make_leg(slot);
+      leg.awaits_source = true;
+      submit_to_both(leg);
+    }
+    advance_time(10ms);
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) {
+      inject_frame(active, make_remote_frame(make_leg(slot), make_rtp(0)));
+    }
+    for (std::uint16_t index = 0; index < 3; ++index) send_audio(active, make_rtp(index));
+    active.dataplane.submit_command(SetRole{.epoch = kPreviousEpoch, .successor = kRelay.mac});
+    advance_time(2ms);
+    standby.dataplane.set_lease(kEpoch, now + 1h);
+    standby.dataplane.submit_command(SetRole{.is_active = true, .epoch = kEpoch, .follows_switchover = true});
+    steps_.clear();
+    send_audio(standby, make_rtp(3));
+  }
+
+  void expect_steps(std::pair<int, int> sequence_range, std::pair<Duration, Duration> timestamp_range) const {
+    ASSERT_EQ(steps_.size(), kLegCount);
+    for (const auto& [sequence_step, timestamp_step] : steps_) {
+      ASSERT_EQ(sequence_step, std::clamp(sequence_step, sequence_range.first, sequence_range.second));
+      ASSERT_EQ(timestamp_step / 1us, std::clamp(timestamp_step, timestamp_range.first, timestamp_range.second) / 1us);
+    }
+  }
+
+  TimePoint now{100s};
+  Relay active{kPeer, kRelay, 2, now};
+  Relay standby{kRelay, kPeer, 3, now};
+  // Between the relays.
+  Duration link_delay{};
+
+ private:
+  void submit_to_both(const Command& command) {
+    for (Relay* relay : {&active, &standby}) relay->dataplane.submit_command(command);
+  }
+
+  static void inject_frame(Relay& relay, Frame frame) {
+    packet::store_mac_address(frame.data(), relay.port.get_mac_address());
+    relay.port.inject_frame(frame);
+  }
+
+  void send_audio(Relay& relay, Bytes rtp) {
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) inject_frame(relay, make_engine_frame(make_leg(slot), rtp));
+    advance_time(20ms);
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 250us) {
+      for (auto entry = in_flight_.begin(); entry != in_flight_.upper_bound(now); entry = in_flight_.erase(entry)) {
+        entry->second.first->port.inject_frame(entry->second.second);
+      }
+      if (is_active_running_) poll_relay(active, standby);
+      poll_relay(standby, active);
+    }
+  }
+
+  void poll_relay(Relay& relay, Relay& peer) {
+    relay.dataplane.flush_commands();
+    for (std::size_t index = 0; index < relay.dataplane.get_worker_count(); ++index) relay.dataplane.poll_worker(index);
+    std::vector<Event> events;
+    relay.dataplane.poll_events(events);
+    for (const Event& event : events) {
+      if (const auto* proposal = std::get_if<MappingProposal>(&event))
+        submit_to_both(SetMapping{proposal->slot, proposal->mapping});
+    }
+    for (const Frame& frame : relay.port.take_transmitted_frames()) {
+      const auto udp = packet::parse_udp_frame(frame);
+      if (!udp) {
+        for (const Host& host : {kBorder, kEngine, &relay == &active ? kRelay : kPeer})
+          relay.port.inject_frame(make_arp_reply(host));
+      } else if (udp->header.ethernet.destination == peer.port.get_mac_address()) {
+        in_flight_.emplace(now + link_delay, std::pair(&peer, frame));
+      } else if (udp->header.destination.address == kBorder.address) {
+        record_output(packet::parse_rtp(udp->payload).value().header);
+      }
+    }
+  }
+
+  void record_output(const packet::RtpHeader& header) {
+    const packet::RtpHeader previous = std::exchange(latest_headers_[header.ssrc], header);
+    steps_.emplace_back(static_cast<std::int16_t>(header.sequence_number - previous.sequence_number),
+                        static_cast<std::int32_t>(header.timestamp - previous.timestamp) * 125us);
+  }
+
+  bool is_active_running_ = true;
+  std::multimap<TimePoint, std::pair<Relay*, Frame>> in_flight_;
+  std::map<Ssrc, packet::RtpHeader> latest_headers_;
+  std::vector<std::pair<int, Duration>> steps_;
+};
+
+TEST_F(PositionExchangeTest, StepIsSmallBetweenRelaysWithDifferentWorkerCounts) {
+  run_joint_failure();
+  expect_steps({1, 25}, {40ms, 60ms});
+}
+
+TEST_F(PositionExchangeTest, SwitchoverHandsOverConfirmedSources) {
+  run_switchover_after_recovery();
+  expect_steps({1, 1}, {20ms, 20ms});
+}
+
+TEST_F(PositionExchangeTest, StepIsSmallIfTheStandbysGroupClockIsBehind) {
+  standby.dataplane.submit_command(SetGroupClock{{TimePoint{100s + 45ms}}});
+  run_joint_failure();
+  expect_steps({1, 25}, {40ms, 60ms});
+}
+
+TEST_F(PositionExchangeTest, DelayBetweenTheRelaysAddsToTheStep) {
+  link_delay = 30ms;
+  // This step of the clock invalidates the bound from before the delay.
+  active.dataplane.submit_command(SetGroupClock{{TimePoint{100s - 40ms}}});
+  run_joint_failure();
+  expect_steps({1, 25}, {70ms, 90ms});
+}
+
+TEST_F(PositionExchangeTest, WithoutReportsTheStreamStartsAboveTheCommittedWindow) {
+  link_delay = 1h;
+  run_joint_failure();
+  expect_steps({512, 600}, {200ms, 220ms});
+}
+
+TEST_F(PositionExchangeTest, RelayWhoseTableMayBeStaleIgnoresReports) {
+  run_joint_failure(/*is_recovery=*/true);
+  expect_steps({512, 600}, {200ms, 220ms});
+}
+
+TEST_F(PositionExchangeTest, TimeBetweenElectionAndActivationAddsNoLead) {
+  run_joint_failure(/*is_recovery=*/true, 300ms);
+  expect_steps({512, 600}, {339ms, 341ms});
+}
+
+}  // namespace
+}  // namespace pomona::dataplane

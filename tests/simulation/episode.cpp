@@ -1,0 +1,196 @@
+#include "tests/simulation/episode.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+constexpr Duration kRelayDeadline = 500ms;
+constexpr Duration kEngineDeadline = 300ms;
+constexpr Duration kRestartDeadline = 1s;
+constexpr Duration kUnaffectedGap = 100ms;
+constexpr Duration kNoDeadline = Duration::max();
+// Outlasts the deadlines, so that the cluster has to recover without the failed node.
+constexpr Duration kLongFaultDuration = 900ms;
+
+}  // namespace
+
+std::span<const Episode::Kind> Episode::list_kinds() {
+  static constexpr auto kKinds = std::to_array<Kind>({
+      {"chaotic", &Episode::inject_random_faults},
+      {"chaotic_restart", &Episode::restart_all_relays_among_random_faults},
+      {"active_crash", &Episode::crash_active},
+      {"standby_crash", &Episode::crash_standby},
+      {"two_relay_crash", &Episode::crash_two_relays},
+      {"engine_crash", &Episode::crash_engine, true},
+      {"active_and_engine_crash", &Episode::crash_active_and_engine, true},
+      {"active_and_etcd_crash", &Episode::crash_active_and_store},
+      {"two_voter_crash", &Episode::crash_two_voters},
+      {"machine_crash", &Episode::crash_machine, true},
+      {"etcd_outage", &Episode::isolate_store},
+      {"etcd_restore", &Episode::restore_store},
+      {"switchover", &Episode::switch_over},
+      {"drain", &Episode::drain_engine, true},
+      {"control_outage", &Episode::cut_control_network},
+      {"crash_after_loss", &Episode::degrade_and_kill_active},
+      {"crash_after_control_outage", &Episode::cut_control_network_and_kill_active},
+      {"crash_after_standby_pause", &Episode::pause_standbys_and_kill_active},
+      {"crash_after_standby_restart", &Episode::restart_standbys_and_kill_active},
+      {"all_relay_restart", &Episode::restart_all_relays},
+  });
+  return kKinds;
+}
+
+Episode::Episode(Cluster& cluster, FaultInjector& faults)
+    : cluster_(cluster),
+      faults_(faults),
+      group_(scheduler_.draw_index(topology_.group_count)),
+      active_(cluster.get_active_host(group_)),
+      standbys_(cluster.list_standby_hosts(group_)),
+      standby_(standbys_.at(scheduler_.draw_index(standbys_.size()))),
+      engine_index_(scheduler_.draw_index(topology_.engine_capacities.size())),
+      duration_(scheduler_.draw_event(0.5) ? kLongFaultDuration : scheduler_.draw_duration(60ms)) {}
+
+void Episode::inject_random_faults() {
+  expect_service(kNoDeadline);
+  // As tasks, the faults also begin while a thread is preempted.
+  Duration delay{};
+  for (std::size_t count = 2 + scheduler_.draw_index(7); count > 0; --count) {
+    scheduler_.schedule_task(delay, [this] { faults_.inject_random_fault(); });
+    delay += scheduler_.draw_event(0.5) ? scheduler_.draw_duration(50ms) : scheduler_.draw_scaled_duration(500ms);
+  }
+  scheduler_.advance_time(delay);
+}
+
+void Episode::restart_all_relays_among_random_faults() {
+  inject_random_faults();
+  for (std::size_t relay = 0; relay < topology_.relay_count; ++relay) {
+    faults_.restart_host(topology_.get_relay_host(group_, relay), scheduler_.draw_scaled_duration(1s));
+  }
+  inject_random_faults();
+}
+
+void Episode::crash_active() {
+  expect_service(kRelayDeadline, /*forbids_refusals=*/standbys_.size() > 1);
+  faults_.crash_host(active_, duration_);
+}
+
+void Episode::crash_standby() {
+  expect_service(kUnaffectedGap, /*forbids_refusals=*/standbys_.size() > 1);
+  faults_.crash_host(standby_, duration_);
+}
+
+void Episode::crash_two_relays() { standbys_.size() > 1 ? crash_both(active_, standby_) : crash_active(); }
+
+void Episode::crash_engine() {
+  expect_service(kEngineDeadline, /*forbids_refusals=*/true);
+  if (duration_ > control::Config{}.admission_timeout) crashed_engine_index = engine_index_;
+  faults_.crash_host(topology_.get_engine_host(engine_index_), duration_);
+}
+
+void Episode::crash_active_and_engine() { crash_both(active_, topology_.get_engine_host(engine_index_)); }
+
+void Episode::crash_active_and_store() {
+  // Without witnesses, a lease needs either etcd or every relay.
+  if (topology_.witness_count > 0) isolate_store();
+  crash_active();
+}
+
+void Episode::crash_two_voters() {
+  if (topology_.witness_count < 2) return crash_standby();
+  const HostIndex witness = topology_.get_witness_host(0);
+  if (scheduler_.draw_event(0.5)) return crash_both(active_, witness);
+  expect_service(kUnaffectedGap);
+  faults_.crash_host(witness, duration_);
+  faults_.crash_host(scheduler_.draw_event(0.5) ? standby_ : topology_.get_witness_host(1), duration_);
+}
+
+void Episode::crash_machine() {
+  const Duration loss_duration = scheduler_.draw_scaled_duration(2s);
+  expect_service(kRelayDeadline);
+  for (const HostIndex host : topology_.list_machine_hosts(active_))
+    faults_.lose_packets(Plane::control, host, loss_duration);
+  scheduler_.advance_time(loss_duration);
+  expect_service(kRelayDeadline);
+  faults_.reboot_machine(active_, kLongFaultDuration);
+}
+
+void Episode::isolate_store() { faults_.isolate_host(topology_.get_store_host(), Plane::control, duration_); }
+
+void Episode::restore_store() { faults_.restore_store(group_); }
+
+void Episode::switch_over() {
+  cluster_.environment.checker.set_expectations({kPtime, /*forbids_loss=*/true, /*forbids_refusals=*/true});
+  // If both relay and source change during a digit, its rest is dropped so that it is heard once.
+  cluster_.environment.changes_source_during_digits = false;
+  cluster_.get_relay(active_).request_switchover();
+}
+
+void Episode::drain_engine() {
+  // One packet may be lost, and the next waits for a commit.
+  expect_service(kPtime + 1ms, /*forbids_refusals=*/true);
+  faults_.drain_engine(group_, engine_index_, duration_);
+}
+
+void Episode::degrade_and_kill_active() {
+  const Duration loss_duration = scheduler_.draw_duration(2s);
+  const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
+  expect_service(plane == Plane::control ? kRelayDeadline : kNoDeadline);
+  faults_.lose_packets(plane, active_, loss_duration);
+  kill_active(loss_duration);
+}
+
+void Episode::cut_control_network() {
+  expect_service(kUnaffectedGap);
+  faults_.cut_network(Plane::control, scheduler_.draw_duration(3s));
+}
+
+void Episode::cut_control_network_and_kill_active() {
+  const Duration outage_duration = scheduler_.draw_duration(scheduler_.draw_event(0.5) ? 200ms : 1500ms);
+  expect_service(kRelayDeadline);
+  faults_.cut_network(Plane::control, outage_duration);
+  kill_active(outage_duration + scheduler_.draw_scaled_duration(100ms));
+}
+
+void Episode::pause_standbys_and_kill_active() {
+  constexpr Duration kPauseDuration = 100ms;
+  expect_service(kRelayDeadline);
+  for (const HostIndex standby : standbys_) faults_.pause_host(standby, kPauseDuration);
+  kill_active(scheduler_.draw_duration(kPauseDuration + 20ms));
+}
+
+void Episode::restart_standbys_and_kill_active() {
+  const Duration restart_delay = scheduler_.draw_duration(200ms);
+  expect_service(kRelayDeadline);
+  for (const HostIndex standby : standbys_) faults_.restart_host(standby, restart_delay);
+  kill_active(scheduler_.draw_duration(450ms), restart_delay);
+}
+
+void Episode::restart_all_relays() {
+  expect_service(kNoDeadline);
+  for (std::size_t relay = 0; relay < topology_.relay_count; ++relay) {
+    faults_.restart_host(topology_.get_relay_host(group_, relay), duration_, /*is_reboot=*/scheduler_.draw_event(0.5));
+  }
+  scheduler_.advance_time(duration_);
+  expect_service(kRestartDeadline);
+}
+
+void Episode::crash_both(HostIndex first, HostIndex second) {
+  const Duration interval = scheduler_.draw_scaled_duration(100ms);
+  if (scheduler_.draw_event(0.5)) std::swap(first, second);
+  expect_service(interval + kRelayDeadline);
+  faults_.crash_host(first, duration_);
+  scheduler_.advance_time(interval);
+  faults_.crash_host(second, duration_);
+}
+
+void Episode::kill_active(Duration delay, Duration standby_delay) {
+  scheduler_.advance_time(delay);
+  faults_.restart_host(active_, kLongFaultDuration);
+  scheduler_.advance_time(std::max(delay, standby_delay) - delay);
+  expect_service(kRelayDeadline);
+}
+
+void Episode::expect_service(Duration max_gap, bool forbids_refusals) {
+  cluster_.environment.checker.set_expectations({.max_gap = max_gap, .forbids_refusals = forbids_refusals});
+}
+
+}  // namespace pomona::simulation

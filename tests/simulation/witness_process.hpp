@@ -1,0 +1,28 @@
+#pragma once
+
+#include "failover/witness.hpp"
+#include "tests/simulation/environment.hpp"
+#include "tests/support/memory_port.hpp"
+
+namespace pomona::simulation {
+
+// A witness of every group, on both networks.
+class WitnessProcess final : public Process, private failover::Witness::Storage {
+ public:
+  WitnessProcess(Environment& environment, HostIndex witness_host);
+
+  Thread& get_thread() { return thread_; }
+
+ private:
+  Duration poll_port();
+  Result<std::string> answer_request(Bytes request);
+  std::string load_state(GroupId group, failover::VoterId voter) override;
+  void store_state(GroupId group, failover::VoterId voter, const std::string& state) override;
+
+  Environment& environment_;
+  port::MemoryPort port_{get_host_mac(host), 1};
+  failover::Witness witness_{kClusterSecret, Incarnation{scheduler.draw_number() | 1}, *this};
+  Thread thread_{*this, [this] { return poll_port(); }};
+};
+
+}  // namespace pomona::simulation

@@ -1,0 +1,104 @@
+"""The example Kamailio configuration leaves no call connected whose media the relay has refused."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from kamailio import run_kamailio
+from lab import Cluster
+from phone import Phone
+from sip_calls import accept_invite, check_audio, connect_call, end_call, start_forked_call
+
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
+    with run_kamailio(shared_cluster):
+        yield shared_cluster
+
+
+def make_refused_sdp(phone: Phone) -> str:
+    return phone.make_sdp().replace("RTP/AVP", "RTP/SAVP")
+
+
+def start_call(cluster: Cluster, sdp: str | None = None) -> tuple[Phone, Phone]:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.expects_declined_media = callee.expects_declined_media = True
+    caller.start_call(callee.make_uri(), sdp)
+    callee.receive_request("INVITE")
+    return caller, callee
+
+
+def check_call_ends(cluster: Cluster, *phones: Phone) -> None:
+    for phone in phones:
+        phone.receive_request("BYE")
+        phone.send_response(200)
+    assert phones[0].call_id not in [call["id"] for call in cluster.call_api("GET", "/v1/calls")["calls"]]
+
+
+def test_refused_answer_in_a_final_response(cluster: Cluster) -> None:
+    caller, callee = start_call(cluster)
+    callee.send_response(200, make_refused_sdp(callee))
+    assert "m=audio 0 " in caller.receive_response(200).text
+    caller.send_request("ACK")
+    check_call_ends(cluster, caller, callee)
+
+
+def test_refused_early_answer_and_a_final_response_without_sdp(cluster: Cluster) -> None:
+    caller, callee = start_call(cluster)
+    callee.send_response(183, make_refused_sdp(callee))
+    callee.send_response(180)
+    assert caller.receive_message("SIP/2.0 18").text.startswith("SIP/2.0 180")
+    callee.send_response(200)
+    response = caller.receive_message("SIP/2.0 (183|200)")
+    assert response.text.startswith("SIP/2.0 200")
+    caller.store_dialog(response, "To")
+    caller.send_request("ACK")
+    check_call_ends(cluster, caller, callee)
+
+
+def test_refused_late_offer(cluster: Cluster) -> None:
+    caller, callee = start_call(cluster, sdp="")
+    callee.send_response(200, make_refused_sdp(callee))
+    assert "m=audio 0 " in caller.receive_response(200).text
+    caller.send_request("ACK")
+    check_call_ends(cluster, caller, callee)
+
+
+def test_refused_answer_in_an_ack(cluster: Cluster) -> None:
+    caller, callee = start_call(cluster, sdp="")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", make_refused_sdp(caller))
+    assert "m=audio 0 " in callee.receive_request("ACK").text
+    check_call_ends(cluster, caller, callee)
+
+
+@pytest.mark.parametrize("method", ["INVITE", "UPDATE"])
+def test_refused_answer_within_a_call(cluster: Cluster, method: str) -> None:
+    for step in (1, -1):
+        phones = connect_call(Phone(cluster), Phone(cluster))
+        phones[1].receive_request("ACK")
+        offerer, answerer = phones[::step]
+        offerer.expects_declined_media = True
+        offerer.send_request(method, offerer.make_sdp())
+        answerer.receive_request(method)
+        answerer.send_response(200, make_refused_sdp(answerer))
+        assert "m=audio 0 " in offerer.receive_response(200, method).text
+        if method == "INVITE":
+            offerer.send_request("ACK")
+        check_call_ends(cluster, *phones)
+
+
+def test_refused_answer_of_a_second_fork_keeps_the_first(cluster: Cluster) -> None:
+    caller, winner, loser = start_forked_call(cluster)
+    winning_response = accept_invite(caller, winner)
+    caller.expects_declined_media = True
+    loser.send_response(200, make_refused_sdp(loser))
+    assert "m=audio 0 " in caller.receive_response(200).text
+    caller.send_request("ACK")
+    loser.receive_request("ACK")
+    check_audio(caller, winner)
+    caller.store_dialog(winning_response, "To")
+    end_call(cluster, caller, winner)

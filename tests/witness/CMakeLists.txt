@@ -1,0 +1,1 @@
+pomona_add_test(witness_test pomona_witness pomona_test_support)
