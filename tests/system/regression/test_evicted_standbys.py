@@ -1,0 +1,27 @@
+"""An active that loses its standbys and then crashes loses no call."""
+
+import signal
+import time
+
+from echo_client import EchoClient, count_violations, get_worst_gap_ms, list_violations
+from namespace_groups import Scenario
+
+
+def test_calls_survive_a_crash_while_both_standbys_are_paused():
+    with Scenario() as cluster:
+        active_index, *standby_indexes = cluster.list_indexes_by_role()
+        with EchoClient(cluster, slot_count=20) as client:
+            assert client.create_calls() == 0
+            time.sleep(0.5)
+            for index in standby_indexes:
+                cluster.send_signal(index, signal.SIGSTOP)
+            time.sleep(0.08)
+            cluster.kill_relay(active_index)
+            time.sleep(0.02)
+            for index in standby_indexes:
+                cluster.send_signal(index, signal.SIGCONT)
+            time.sleep(2)
+            assert len(client.read_calls()) == 20
+        streams = client.read_streams()
+        assert count_violations(list_violations(client, streams)) == {}
+        assert get_worst_gap_ms(client.list_gaps(streams), client.end_time - 0.5, client.end_time) < 500
