@@ -16,6 +16,7 @@ from typing import Any
 import pytest
 
 from lab import Cluster, parse_endpoint, wait_until
+from ng_client import NgCall, describe_formats
 from rtp import Format, Packet, RtpEndpoint, RtpSource, decode_digits, exchange_packets
 from test_operations import run_ctl
 
@@ -65,16 +66,27 @@ def fill_recording_disk(cluster: Cluster) -> Iterator[None]:
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
-def test_client_gets_the_reason_for_a_call_that_no_engine_can_serve(cluster: Cluster) -> None:
+def test_client_gets_the_reason_for_a_call_that_no_engine_can_serve(
+        cluster: Cluster, request: pytest.FixtureRequest) -> None:
     call_count = cluster.get_status()["call_count"]
     (Path(cluster.description["prompt_directory"]) / "text.wav").write_text("This is not audio.")
     for name, reason in {"missing.wav": "no such file", "text.wav": "Format not recognised"}.items():
         with pytest.raises(AssertionError, match=f"{name}.*{reason}"):
             create_call(cluster, {"type": "prompt", "prompt": name}, "PCMU")
-    # Debian's rtpengine cannot encode AMR-WB.
-    for codecs in (("PCMU", "AMR-WB"), ("AMR-WB", "PCMU")):
-        with pytest.raises(AssertionError, match="cannot transcode.*AMR-WB"):
-            create_call(cluster, {"type": "bridge"}, *codecs)
+    if request.node.callspec.params["shared_cluster"] == "reference":
+        for codecs in (("PCMU", "AMR-WB"), ("AMR-WB", "PCMU")):
+            with pytest.raises(AssertionError, match="cannot transcode.*AMR-WB"):
+                create_call(cluster, {"type": "bridge"}, *codecs)
+    else:
+        # rtpengine encodes every codec of the HTTP API, but only decodes iLBC.
+        ilbc = Format(96, "iLBC")
+        for offered_formats, flag, answered_format in (([PCMU, ilbc], "codec-accept-PCMU", ilbc),
+                                                       ([ilbc], "codec-transcode-PCMU", PCMU)):
+            call = NgCall(cluster)
+            call.send_sdp("offer", "ab", describe_formats(*offered_formats), flag)
+            with pytest.raises(AssertionError, match="(?i)cannot transcode.*iLBC"):
+                call.send_sdp("answer", "ab", describe_formats(answered_format))
+            call.send_command("delete", {"from-tag": "a"})
     with fill_recording_disk(cluster), pytest.raises(AssertionError, match="the recording disk is full"):
         create_call(cluster, {"type": "echo", "record": True}, "PCMU")
     assert cluster.get_status()["call_count"] == call_count
