@@ -329,7 +329,7 @@ void Controller::append_repin_batch(TimePoint now) {
     }
   }
   // Pins go first: a call has no audio without one, while an anchor is needed only by the second packet.
-  std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize);
+  std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize, now);
   if (size == 0) size = executor_->repin_anchors.take_proposals(RepinWindow::kBatchSize, executor_->deferred_proposals);
   commit_deferred_mappings(now);
   // Every move and anchor may have become obsolete.

@@ -45,7 +45,7 @@ void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
     plan_repin(now);
   }
   move_refused_calls(now);
-  drain_engines();
+  drain_engines(now);
 }
 
 bool EngineSupervisor::request_capacity(TimePoint now) {
@@ -66,7 +66,8 @@ bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
   if (!table.get_unpinned_calls().rules.empty()) health_.record_capacity_shortage();
   const std::vector<placement::HealthChange> changes = health_.finish_round(table.get_engines(), probe_interval, now);
   for (const placement::HealthChange& change : changes) {
-    proto::EngineRecord record = table.get_engine(change.engine).record;
+    const rules::Engine& engine = table.get_engine(change.engine);
+    proto::EngineRecord record = engine.record;
     record.set_is_up(change.is_up);
     record.set_is_vacated(false);
     state_.put_engine(record);
@@ -74,6 +75,12 @@ bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
         {{.type = change.is_up ? Event::Type::engine_up : Event::Type::engine_down,
           .subject = record.name(),
           .cause = std::string(change.cause)}});
+    if (change.is_up) continue;
+    const TimePoint suspicion_time =
+        health_.get_last_progress_time(engine) + config_.engine_health.get_suspicion_threshold();
+    if (const rules::Rule* rule = isolator_.record_engine_failure(engine, suspicion_time, now)) {
+      report_call_event(Event::Type::call_failed, *rule, "engines fail while they run this call");
+    }
   }
   publish_health(!std::ranges::all_of(changes, &placement::HealthChange::is_up), now);
   return !changes.empty();
@@ -83,15 +90,33 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   bool has_down_engine = false;
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
     if (!engine.is_present()) continue;
-    links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine), health_.is_unstable(engine, now));
+    links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine),
+                      health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()));
     has_down_engine |= !engine.record.is_up();
     if (has_new_failure || health_.is_recovering(engine)) return_deadline_ = now + config_.admission_timeout;
   }
   if (!has_down_engine) return_deadline_ = TimePoint::min();
 }
 
+std::vector<placement::Move> EngineSupervisor::assign_engines(std::vector<const rules::Rule*> calls,
+                                                              placement::CapacityPlan& plan, TimePoint now) {
+  std::erase_if(calls, [&](const rules::Rule* rule) { return isolator_.is_isolated(*rule); });
+  const std::vector<bool> is_target =
+      placement::select_repin_targets(state_.get_table().get_engines(), plan.get_displaced_cost(),
+                                      [&](const rules::Engine& engine) { return links_.is_reconciled(engine); });
+  std::vector<placement::Move> moves = placement::plan_moves(calls, plan, [&](EngineIndex engine) {
+    return is_target[to_underlying(engine)] && !isolator_.has_cohort(engine);
+  });
+  for (const placement::Move& move :
+       isolator_.plan_moves(plan, std::bind_front(&EngineSupervisor::needs_repin, this), now)) {
+    moves.insert(move.rule->is_emergency ? moves.begin() : moves.end(), move);
+  }
+  return moves;
+}
+
 void EngineSupervisor::plan_repin(TimePoint now) {
   finish_repin();
+  isolator_.release_calls(now);
   const rules::RuleTable& table = state_.get_table();
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> calls;
@@ -100,23 +125,21 @@ void EngineSupervisor::plan_repin(TimePoint now) {
   std::vector<std::string> engine_names;
   TimePoint failure_time = now;
   for (const rules::Engine& engine : table.get_engines()) {
-    if (engine.record.is_up() || engine.calls.rules.empty() || health_.is_recovering(engine)) continue;
+    if (engine.calls.rules.empty() || !needs_repin(engine)) continue;
     calls.insert(calls.end(), engine.calls.rules.begin(), engine.calls.rules.end());
     engine_names.push_back(engine.record.name());
     failure_time = std::min(failure_time, health_.get_last_progress_time(engine));
   }
   if (calls.empty()) return;
 
-  const std::vector<bool> is_target =
-      placement::select_repin_targets(table.get_engines(), plan.get_displaced_cost(),
-                                      [&](const rules::Engine& engine) { return links_.is_reconciled(engine); });
-  std::vector<placement::Move> moves =
-      placement::plan_moves(calls, plan, [&](EngineIndex engine) { return is_target[to_underlying(engine)]; });
+  std::vector<placement::Move> moves = assign_engines(std::move(calls), plan, now);
   std::erase_if(moves, [&](const placement::Move& move) {
     const rules::Pin pin = move.rule->pin;
     const Duration silence =
         pin.is_set() ? now - health_.get_last_progress_time(table.get_engine(pin.engine)) : Duration::max();
-    if (!move.engine && (!pin.is_set() || silence < kUnpinDelay)) return true;
+    // An engine that a call has stalled recovers only without that call.
+    const bool keeps_pin = silence < kUnpinDelay && !isolator_.is_isolated(*move.rule);
+    if (!move.engine && (!pin.is_set() || keeps_pin)) return true;
     if (silence <= kRepinDeadline) return false;
     if (overdue_leg_count_ >= kMaxOverdueLegsPerInterval) return true;
     overdue_leg_count_ += move.rule->legs.size();
@@ -137,7 +160,7 @@ void EngineSupervisor::plan_repin(TimePoint now) {
   });
 }
 
-std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count) {
+std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count, TimePoint now) {
   if (planned_moves_.empty()) return 0;
   const rules::RuleTable& table = state_.get_table();
   std::vector<std::uint64_t> added_loads(table.get_engines().size());
@@ -166,7 +189,7 @@ std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count) {
     moves.push_back({rule, index});
     leg_count += rule->legs.size();
   }
-  repin_event_.event.call_count += execute_moves(moves);
+  repin_event_.event.call_count += execute_moves(moves, now);
   if (planned_moves_.empty()) finish_repin();
   return leg_count;
 }
@@ -195,14 +218,11 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     if (allocation) {
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
     } else if (!std::exchange(history.is_reported, true)) {
-      state_.get_transaction().events.push_back({{.type = Event::Type::call_failed,
-                                                  .subject = std::string(rule->get_id()),
-                                                  .cause = failure.reason,
-                                                  .call_count = 1}});
+      report_call_event(Event::Type::call_failed, *rule, failure.reason);
     }
   }
   for (const auto& [name, moves] : moves_by_engine_name) {
-    const std::size_t call_count = execute_moves(moves);
+    const std::size_t call_count = execute_moves(moves, now);
     state_.get_transaction().events.push_back(
         {{.type = Event::Type::repin, .subject = name, .cause = "session_failure", .call_count = call_count}});
   }
@@ -213,7 +233,7 @@ void EngineSupervisor::add_engine_errors(std::span<CallRecord> calls, TimePoint 
   for (CallRecord& call : calls) call.engine_error = refusals_.find_reason(*state_.get_table().find_rule(call.id), now);
 }
 
-void EngineSupervisor::drain_engines() {
+void EngineSupervisor::drain_engines(TimePoint now) {
   const auto engines = state_.get_table().get_engines();
   for (const rules::Engine& engine : engines) {
     const std::vector<rules::Rule*>& rules = engine.calls.rules;
@@ -225,7 +245,7 @@ void EngineSupervisor::drain_engines() {
         std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size), plan);
     std::erase_if(moves, [](const placement::Move& move) { return !move.engine; });
     std::size_t& call_count = drained_call_counts_[engine.get_index()];
-    call_count += execute_moves(moves);
+    call_count += execute_moves(moves, now);
     if (!rules.empty()) continue;
     state_.get_transaction().events.push_back({{.type = Event::Type::repin,
                                                 .subject = engine.record.name(),
@@ -253,26 +273,30 @@ void EngineSupervisor::erase_unused_engines(TimePoint now) {
   }
 }
 
-std::size_t EngineSupervisor::execute_moves(std::span<const placement::Move> moves) {
+std::size_t EngineSupervisor::execute_moves(std::span<const placement::Move> moves, TimePoint now) {
   if (moves.empty()) return 0;
   std::size_t pinned_count = 0;
   state_.execute_command([&](proto::Command& command) {
     proto::SetPins& pins = *command.mutable_set_pins();
     for (const placement::Move& move : moves) {
+      isolator_.record_move(move, now);
       pins.add_slots(to_underlying(move.rule->get_first_slot()));
       pins.add_engines(to_underlying(move.engine.value_or(EngineIndex{})));
       pins.add_pin_tokens(to_underlying(move.engine ? tokens_.generate_pin_token() : PinToken::none));
       if (move.engine) {
         ++pinned_count;
       } else {
-        state_.get_transaction().events.push_back({{.type = Event::Type::call_unpinned,
-                                                    .subject = std::string(move.rule->get_id()),
-                                                    .cause = "no_capacity",
-                                                    .call_count = 1}});
+        report_call_event(Event::Type::call_unpinned, *move.rule,
+                          isolator_.is_isolated(*move.rule) ? "isolated" : "no_capacity");
       }
     }
   });
   return pinned_count;
+}
+
+void EngineSupervisor::report_call_event(Event::Type type, const rules::Rule& rule, std::string cause) {
+  state_.get_transaction().events.push_back(
+      {{.type = type, .subject = std::string(rule.get_id()), .cause = std::move(cause), .call_count = 1}});
 }
 
 }  // namespace pomona::control

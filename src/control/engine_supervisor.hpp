@@ -5,6 +5,7 @@
 #include "control/engine_replicator.hpp"
 #include "control/refusal_history.hpp"
 #include "control/token_generator.hpp"
+#include "placement/call_isolator.hpp"
 
 namespace pomona::control {
 
@@ -41,7 +42,7 @@ class EngineSupervisor {
     return !engine.calls.rules.empty() && !engine.record.is_up() && health_.is_suspect(engine);
   }
   // Executes the next moves of a re-pin until they have `max_leg_count` legs. Returns their number of legs.
-  std::size_t execute_planned_moves(std::size_t max_leg_count);
+  std::size_t execute_planned_moves(std::size_t max_leg_count, TimePoint now);
 
  private:
   // It names no Rule, because the call may end before its turn.
@@ -56,14 +57,21 @@ class EngineSupervisor {
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
   void move_refused_calls(TimePoint now);
+  bool needs_repin(const rules::Engine& engine) const {
+    return !engine.record.is_up() && !health_.is_recovering(engine);
+  }
+  // Returns the moves of `calls`, which need an engine, with emergency calls first.
+  std::vector<placement::Move> assign_engines(std::vector<const rules::Rule*> calls, placement::CapacityPlan& plan,
+                                              TimePoint now);
   // Replaces planned_moves_.
   void plan_repin(TimePoint now);
   // Drops the remaining moves, and reports those that were executed.
   void finish_repin();
-  void drain_engines();
+  void drain_engines(TimePoint now);
   void erase_unused_engines(TimePoint now);
   // Returns the number of calls that got an engine.
-  std::size_t execute_moves(std::span<const placement::Move> moves);
+  std::size_t execute_moves(std::span<const placement::Move> moves, TimePoint now);
+  void report_call_event(Event::Type type, const rules::Rule& rule, std::string cause);
 
   const Config& config_;
   ReplicatedTable& state_;
@@ -71,6 +79,7 @@ class EngineSupervisor {
   EngineReplicator& replicator_;
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
+  placement::CallIsolator isolator_{state_.get_table()};
   RefusalHistory refusals_;
   // Until then an engine that is down may be about to return.
   TimePoint return_deadline_ = TimePoint::min();

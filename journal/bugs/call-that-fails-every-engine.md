@@ -1,0 +1,19 @@
+# One call took down every engine in turn
+
+**Found by** independent tests with rtpengine: an AMR call that made it abort, a transcoded call with oversized payloads, and a
+recorded call on a frozen disk.
+
+**Symptom.** The engines went down one after another, and again after each restart. The other calls lost most of their audio.
+
+**Cause.** `EngineSupervisor` re-pinned every call of a failed engine without any limit, including the call that had made it fail.
+
+**Fix.** `CallIsolator` isolates the calls whose new engine fails within 2 s of their re-pin. They run together, preferably on an
+engine that has already failed, never on the last unaffected one, and each further failure halves them. The call that remains is
+unpinned, with `call_failed`. `docs/architecture.md` has the rules.
+
+**Cost.** The relay cannot tell this from unrelated failures in quick succession. If two of three engines fail within 2 s, the calls
+that were on both have no audio until one returns. In a larger pool that takes three failures, and lasts at most 10 s unless a
+single call is left. Identifying one call among n takes about log2(n) further failures, of engines that have been restarted.
+A takeover forgets the history.
+
+**Test.** `tests/control/call_isolation_test.cpp`.

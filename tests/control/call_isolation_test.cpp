@@ -1,0 +1,92 @@
+// A call that makes every engine that runs it fail, and calls that only meet several failures.
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class CallIsolationTest : public ClusterTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  static constexpr std::size_t kCallCount = 45;
+
+  CallIsolationTest() : ClusterTest({.engine_capacities = std::vector<std::uint32_t>(GetParam(), 100)}) {}
+
+  void SetUp() override {
+    ClusterTest::SetUp();
+    for (std::size_t count = 0; count < kCallCount; ++count) start_call(border.describe_call(1));
+    target_call = border.describe_call(1);
+    ASSERT_EQ(start_call(target_call).outcome, Outcome::ok);
+  }
+
+  // For `duration`, calls `inject_fault` with the index of each engine that has run target_call for fault_delay.
+  void follow_target_call(Duration duration, const std::function<void(std::size_t)>& inject_fault) {
+    for (const TimePoint end_time = scheduler.get_time() + duration; scheduler.get_time() < end_time;) {
+      std::vector<std::size_t> indexes;
+      for (std::size_t index = 0; index < GetParam(); ++index) {
+        const EngineProcess& engine = cluster.get_engine(index);
+        if (engine.is_running() && engine.find_session(get_number(target_call)) != nullptr) indexes.push_back(index);
+      }
+      scheduler.advance_time(indexes.empty() ? 1ms : fault_delay);
+      std::ranges::for_each(indexes, inject_fault);
+    }
+  }
+
+  HostIndex get_host(std::size_t engine_index) { return environment.topology.get_engine_host(engine_index); }
+
+  void expect_only_target_call_to_fail() {
+    EXPECT_EQ(get_status().unpinned_call_count, 1U);
+    EXPECT_EQ(get_call(target_call).engine_name, "");
+    EXPECT_EQ(get_status().counters.failed_call_count, 1U);
+    // Two before the isolation, one per cohort of 23, 12, 6, 3, 2 and 1 calls, and one retry.
+    EXPECT_LE(get_status().counters.engine_failure_count, 9U);
+  }
+
+  proto::Call target_call;
+  Duration fault_delay = 20ms;
+};
+
+TEST_P(CallIsolationTest, CallThatCrashesEnginesIsIdentified) {
+  follow_target_call(30s, [&](std::size_t index) { faults.restart_host(get_host(index), 1s); });
+  expect_only_target_call_to_fail();
+}
+
+TEST_P(CallIsolationTest, CallWhoseSessionCrashesEnginesAtOnceIsIdentified) {
+  fault_delay = 0s;
+  follow_target_call(30s, [&](std::size_t index) { faults.restart_host(get_host(index), 1s); });
+  expect_only_target_call_to_fail();
+}
+
+TEST_P(CallIsolationTest, CallThatStallsEnginesIsIdentified) {
+  follow_target_call(30s, [&](std::size_t index) { faults.stall_media(index, 100ms); });
+  expect_only_target_call_to_fail();
+}
+
+TEST_P(CallIsolationTest, PoolWithoutRestartsKeepsAnEngine) {
+  follow_target_call(5s, [&](std::size_t index) { cluster.kill_process(get_host(index)); });
+  EXPECT_EQ(get_status().counters.engine_failure_count, std::min(GetParam() - 1, 3UL));
+  EXPECT_LE(get_status().unpinned_call_count, 8U);
+}
+
+INSTANTIATE_TEST_SUITE_P(EngineCounts, CallIsolationTest, testing::Values(3, 6));
+
+class UnrelatedFailureTest : public CallIsolationTest {
+ protected:
+  void crash_engines_of_target_call(std::size_t crash_count) {
+    for (std::size_t count = 0; count < crash_count; ++count) {
+      cluster.kill_process(get_host(get_engine_index(target_call)));
+      scheduler.advance_time(500ms);
+    }
+  }
+};
+
+TEST_P(UnrelatedFailureTest, TwoCrashesKeepTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 100ms});
+  crash_engines_of_target_call(2);
+  scheduler.advance_time(placement::CallIsolator::kProbationTime);
+  crash_engines_of_target_call(2);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(EngineCounts, UnrelatedFailureTest, testing::Values(6));
+
+}  // namespace
+}  // namespace pomona::simulation
