@@ -19,6 +19,8 @@ foreach(service relay agent witness guard)
   configure_file(systemd/service.in pomona-${service}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pomona-${service}.service DESTINATION lib/systemd/system COMPONENT pomona)
 endforeach()
+install(FILES systemd/rtpengine.conf DESTINATION lib/systemd/system/rtpengine-daemon.service.d RENAME pomona.conf
+  COMPONENT pomona)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)

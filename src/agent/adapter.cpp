@@ -33,6 +33,7 @@ void Adapter::update_session(engine::SessionIndex index, const engine::SessionDe
 }
 
 void Adapter::handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now, engine::MediaOutput&) {
+  if (health_check_.is_input_blocked()) return;
   for (const auto& [index, tunnel] : packets) sessions_[index]->handle_relay_packet(tunnel, now);
 }
 
@@ -46,7 +47,8 @@ void Adapter::handle_tick(TimePoint now, engine::MediaOutput& output) {
   update_health(now);
   tick_sessions(now);
   if (health_check_.is_alive()) pool_.handle_tick(now);
-  if (const std::uint32_t capacity = pool_.get_usable_capacity();
+  const bool refuses_setups = is_logged_as_healthy_ && !driver_.get_setup_status(/*is_recorded=*/false);
+  if (const std::uint32_t capacity = refuses_setups ? context_.load.held : pool_.get_usable_capacity();
       std::exchange(reported_capacity_, capacity) != capacity) {
     handlers_.handle_capacity_change(capacity);
   }
@@ -62,7 +64,8 @@ void Adapter::handle_restart() {
 void Adapter::update_health(TimePoint now) {
   bool has_output = driver_.take_output_flag();
   if (KernelForwarder* forwarder = context_.kernel_forwarder) {
-    forwarder->renew_deadline(now);
+    // After their deadline, the filters leave all packets to handle_packets.
+    forwarder->renew_deadline(health_check_.is_input_blocked() ? TimePoint{} : now);
     has_output |= forwarder->take_output_flag();
   }
   health_check_.handle_tick(has_output, now);

@@ -26,7 +26,7 @@ struct Party {
 
 // The engine bridges the parties, and transcodes what one sends and the other does not accept.
 struct CallRequest {
-  // Never reused, and safe in a file name.
+  // Never reused, and short enough for a file name after percent-encoding.
   std::string name;
   std::array<Party, kPartyCount> parties;
   bool is_recorded = false;
@@ -64,6 +64,10 @@ class Backend {
   // Calls `handle_result` once, unless the call is deleted first. delete_call follows, also after an error.
   virtual void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) = 0;
   virtual void delete_call(const std::string& name) = 0;
+  // Calls `handle_completion` once the engine has executed all requests, or has stopped answering.
+  virtual void flush_requests(std::function<void()> handle_completion) = 0;
+  // Fails while an overdue request holds up the setup of such a call. Any thread may call it.
+  virtual Result<> get_setup_status(bool is_recorded) const = 0;
   // Returns whether the recordings in progress can continue. Any thread may call it.
   virtual Result<> get_recording_status() const = 0;
 };

@@ -1,6 +1,9 @@
 #include "agent/backend_call.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <future>
 
 #include "agent/route.h"
 #include "common/random.hpp"
@@ -24,6 +27,13 @@ BackendDriver::BackendDriver(const BackendFactory& make_backend, Ipv4Address loc
       next_call_number_(generate_random_integer()),
       backend_(make_backend(backend_loop_)),
       backend_thread_(backend_loop_.start_thread("backend")) {}
+
+BackendDriver::~BackendDriver() {
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> future = completion->get_future();
+  backend_loop_.post_task([this, completion] { backend_->flush_requests([completion] { completion->set_value(); }); });
+  future.wait();
+}
 
 void BackendDriver::dispatch_events() {
   result_loop_.run_ready_handlers(Duration::zero());
@@ -107,6 +117,8 @@ Result<> BackendCall::connect_sockets(const CallBinding& binding) {
   try {
     for (std::size_t index = 0; index < kPartyCount; ++index) {
       sockets_[index]->connect_to(binding.parties[index].endpoint, [this] { mark_lost(); });
+      // A deleted call that had both ports may have sent to the socket during the setup.
+      while (recv(sockets_[index]->get_descriptor(), nullptr, 0, MSG_DONTWAIT) >= 0) continue;
     }
   } catch (const std::system_error& error) {
     return make_error("{}", error.what());

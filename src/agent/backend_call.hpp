@@ -22,11 +22,14 @@ class BackendDriver {
  public:
   // `local_address` is the agent's address toward the engine.
   BackendDriver(const BackendFactory& make_backend, Ipv4Address local_address);
+  // Waits for the deletions, which make the engine finish its recordings.
+  ~BackendDriver();
 
   // Delivers the backend's results and the engine's packets to the calls, for a bounded time.
   void dispatch_events();
   // Returns whether the engine has sent a packet to any call since the last time.
   bool take_output_flag() { return std::exchange(has_output_, false); }
+  Result<> get_setup_status(bool is_recorded) const { return backend_->get_setup_status(is_recorded); }
   Result<> get_recording_status() const { return backend_->get_recording_status(); }
 
  private:
@@ -54,9 +57,9 @@ class BackendDriver {
 
 // One call in the engine, with the agent's sockets for its parties. The destructor deletes the call.
 //
-// Each party has a socket of its own and accepts only its engine endpoint. A late packet of a deleted call therefore
-// reaches no other call, even if the engine reuses the port at once. The sockets are connected, so the first packet for
-// a call that the engine has lost reports that, by its ICMP error.
+// Each party has a socket of its own and accepts only its engine endpoint, from the end of the setup on. A late packet
+// of a deleted call therefore reaches no other call, even if the engine reuses the port at once. The sockets are
+// connected, so the first packet for a call that the engine has lost reports that, by its ICMP error.
 //
 // The engine may give the ports of such a call to a new one before that, and forward the old call's packets. So a call
 // is created again if another could send to one of its endpoints during its setup.

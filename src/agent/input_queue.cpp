@@ -36,8 +36,8 @@ void InputQueue::release_packets(Route& route, TimePoint now,
     update_party(entry->header.leg_index, entry);
     route.has_input = 1;
     PartyRoute& party = route.parties[entry->header.leg_index];
-    InputAction action =
-        translate_input(&party, entry->payload.data(), entry->ssrc, to_underlying(entry->header.epoch));
+    InputAction action = translate_input(&party, entry->payload.data(), entry->payload.size(), entry->ssrc,
+                                         to_underlying(entry->header.epoch), now.time_since_epoch() / 1ns);
     if (action == kInputForward) send_packet(entry->header.leg_index, entry->payload);
     action = action == kInputWait ? resolve_wait(*entry, party, now) : kInputDrop;
     if (action == kInputDrop) entries_.erase(entry);

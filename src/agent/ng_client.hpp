@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/json/value.hpp>
 #include <map>
@@ -17,23 +18,43 @@ class NgClient {
   // Queued commands are sent in this order, and first-in first-out within each priority.
   enum class Priority : std::uint8_t { high, normal };
 
+  // A command that is unanswered for this long is overdue.
+  static constexpr Duration kReplyTimeout = 500ms;
+
   NgClient(net::EventLoop& loop, Endpoint server, std::size_t window_size);
 
   // The caller bounds the number of unanswered commands.
-  void send_command(const boost::json::object& command, Priority priority, ReplyHandler handle_reply);
+  //
+  // `may_block` marks a command that can wait for a disk. Each copy of it would occupy another of the server's threads,
+  // so it is retransmitted only if the server's port was closed meanwhile, or after 30 s.
+  void send_command(const boost::json::object& command, Priority priority, ReplyHandler handle_reply,
+                    bool may_block = false);
+  // Calls `handle_completion` once all commands are answered, or none has been for 2 s.
+  void flush_commands(std::function<void()> handle_completion);
   std::size_t get_queued_command_count() const { return queued_requests_.size(); }
+
+  // Any thread may call these two.
+  bool has_overdue_command() const { return has_overdue_command_; }
+  // Returns whether a command without `may_block` is overdue, or overdue commands fill the window.
+  bool is_stalled() const { return is_stalled_; }
 
  private:
   struct Request {
     std::string cookie;
     std::string datagram;
     ReplyHandler handle_reply;
-    TimePoint send_time;
+    bool may_block = false;
+    TimePoint reply_deadline;
+    TimePoint retransmit_time;
   };
 
+  std::string allocate_cookie();
   void fill_window();
   void transmit_request(Request& request);
+  void send_datagram(std::string_view datagram);
+  void handle_socket_error(boost::system::error_code error);
   void retransmit_requests();
+  void update_status();
   void receive_reply();
   void handle_datagram(std::string_view datagram);
 
@@ -44,6 +65,10 @@ class NgClient {
   std::multimap<Priority, Request> queued_requests_;
   std::vector<Request> sent_requests_;
   std::vector<char> receive_buffer_;
+  std::atomic<bool> has_overdue_command_ = false;
+  std::atomic<bool> is_stalled_ = false;
+  std::function<void()> handle_flush_completion_;
+  TimePoint flush_deadline_;
   net::Timer timer_;
 };
 

@@ -3,15 +3,49 @@
 #include <numeric>
 #include <ranges>
 
+#include "sdp/codecs.hpp"
+
 namespace pomona::agent {
 namespace {
 
-// rtpengine changes a ptime by decoding and encoding, which Debian's package can do only for these.
-constexpr std::array kRepacketizedCodecs{"PCMU", "PCMA", "G722", "G723", "G729", "GSM", "opus", "speex"};
+bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
+}
 
+// rtpengine changes a ptime by decoding and encoding, which is lossless only for G.711.
 bool can_repacketize(const PayloadFormat& format) {
-  return !is_voice_codec(format) ||
-         std::ranges::any_of(kRepacketizedCodecs, [&](auto name) { return equals_ignoring_case(format.name, name); });
+  return !is_voice_codec(format) || has_name(format, {"PCMU", "PCMA"});
+}
+
+// rtpengine passes one ptime of samples to the encoder as one frame. At an unsupported size it sends nothing, or
+// aborts.
+bool can_encode_ptime(const PayloadFormat& format, std::uint32_t ptime_ms) {
+  if (has_name(format, {"PCMU", "PCMA"})) return true;
+  if (has_name(format, {"G729", "G729a"})) return ptime_ms % 10 == 0;
+  if (has_name(format, {"G722"})) return ptime_ms <= 40;
+  if (has_name(format, {"opus"})) return ptime_ms == 10 || (ptime_ms % 20 == 0 && ptime_ms <= 60);
+  if (has_name(format, {"G723"})) return ptime_ms == 30;
+  if (has_name(format, {"iLBC"})) return ptime_ms == (get_format_parameter(format, "mode", "30") == "20" ? 20 : 30);
+  return ptime_ms == 20;
+}
+
+// Returns the payload bytes per 10 ms at the codec's highest bit rate, or 0 if the size does not bound the duration.
+std::uint8_t get_byte_rate(const PayloadFormat& format) {
+  constexpr auto kByteRates = std::to_array<std::pair<std::string_view, std::uint8_t>>({{"PCMU", 80},
+                                                                                        {"PCMA", 80},
+                                                                                        {"G722", 80},
+                                                                                        {"G723", 8},
+                                                                                        {"G729", 10},
+                                                                                        {"G729a", 10},
+                                                                                        {"GSM", 17},
+                                                                                        {"iLBC", 19},
+                                                                                        {"AMR", 17},
+                                                                                        {"AMR-WB", 31},
+                                                                                        {"speex", 56}});
+  for (const auto& [name, byte_rate] : kByteRates) {
+    if (has_name(format, {name})) return byte_rate;
+  }
+  return 0;
 }
 
 // Prefers the entry that also has the payload type of `format`.
@@ -73,6 +107,23 @@ bool needs_transcoding(const CallRequest& request) {
   return has_unaccepted_codec(first, second) || has_unaccepted_codec(second, first) || changes_ptime(request);
 }
 
+std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
+  // The engine encodes to the first codec, and also to a common one if the parties' ptimes differ.
+  Codecs codecs;
+  for (const proto::Codec& codec : receiver.accepted_codecs.empty() ? receiver.sent_codecs : receiver.accepted_codecs) {
+    if (is_voice_codec(codec) &&
+        (codecs.empty() ||
+         std::ranges::any_of(sender.sent_codecs, std::bind_front(is_same_codec, PayloadFormat(codec)))))
+      codecs.push_back(codec);
+  }
+  const std::int64_t requested_ms = receiver.ptime_ms != 0 ? receiver.ptime_ms : sdp::kDefaultPtimeMs;
+  return std::ranges::min(std::views::iota(sdp::kMinPtimeMs, sdp::kMaxPtimeMs + 1), {}, [&](std::uint32_t ptime_ms) {
+    const auto unsupported =
+        std::ranges::find_if(codecs, [&](const proto::Codec& codec) { return !can_encode_ptime(codec, ptime_ms); });
+    return std::pair(codecs.end() - unsupported, std::abs(requested_ms - ptime_ms));
+  });
+}
+
 EngineFormats list_party_formats(const Party& party) {
   EngineFormats formats;
   for (const Codecs* codecs : {&party.accepted_codecs, &party.sent_codecs}) {
@@ -111,6 +162,7 @@ void map_payload_types(const Party& party, const EngineFormats& formats, PartyRo
     const EngineFormat* format = find_destination(formats, codec, &EngineFormat::codec);
     to_engine[codec.payload_type() % kPayloadTypeCount] =
         format != nullptr ? format->engine_payload_type : std::uint8_t{kNoPayloadType};
+    std::span(route.byte_rates)[codec.payload_type() % kPayloadTypeCount] = get_byte_rate(codec);
   }
 }
 

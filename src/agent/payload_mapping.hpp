@@ -12,6 +12,8 @@ bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
 bool changes_ptime(const CallRequest& request);
 // Returns false if the engine can forward every payload of the call unchanged.
 bool needs_transcoding(const CallRequest& request);
+// Returns the ptime in ms nearest to `receiver.ptime_ms` at which the engine can encode for `receiver`.
+std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender);
 
 // Both list each format once, and keep its payload type unless an earlier format has that.
 // For a transcoded call: the encodings that `party` accepts or sends.

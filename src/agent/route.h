@@ -13,11 +13,18 @@ enum {
   // The translate functions access this many bytes of a packet.
   kMinRoutedPacketSize = 4,
   kSsrcOffset = 8,
+  kFixedRtpHeaderSize = 12,
   kMaxRoutedPacketSize = 1452,
   // A larger step of the sequence number, forward or back, is a restart of the stream.
   kMaxSequenceGap = 100,
   // A restart can overtake this many packets.
   kMaxOvertakenCount = 16,
+  // A transcoder gets audio at up to kMaxInputSpeed times real time, in bursts of up to kMaxBurstDurationMs.
+  kMaxInputSpeed = 4,
+  kMaxBurstDurationMs = 1000,
+  // A shorter packet counts as the minimum, and a longer one is dropped.
+  kMinPacketDurationMs = 10,
+  kMaxPacketDurationMs = 250,
 };
 
 // An RTCP APP packet (RFC 3550, section 6.7) that keeps the engine from timing out a call. It never reaches a relay.
@@ -67,10 +74,14 @@ struct PartyRoute {
   __u32 has_waiting_packets;
   struct Numbering latest_numbering;
   struct Numbering previous_numbering;
+  // When the transcoder's input so far would end at kMaxInputSpeed, on CLOCK_MONOTONIC.
+  __s64 input_end_time_ns;
 
   // Indexed by payload type. kNoPayloadType drops the packet.
   __u8 types_to_engine[kPayloadTypeCount];
   __u8 types_from_engine[kPayloadTypeCount];
+  // The most bytes that the party sends per 10 ms of audio, or 0 if unknown.
+  __u8 byte_rates[kPayloadTypeCount];
 };
 
 struct Route {
@@ -116,10 +127,26 @@ static inline __attribute__((always_inline)) void skip_to_number(struct Numberin
   numbering->highest_number = number - 1;
 }
 
-// Rewrites RTP or RTCP that the relay sent under `epoch`, unless it must wait. What a takeover has lost never arrives,
-// so the first packet of an epoch does not wait for it.
+// Returns whether the transcoder may get the RTP packet of `size` bytes. The work for one call must not occupy the
+// engine's threads, and rtpengine stops reading a socket for good once 250 packets are queued on it.
+static inline __attribute__((always_inline)) int admit_input(struct PartyRoute* party, const __u8* packet, __u32 size,
+                                                             __s64 now_ns) {
+  const __u32 byte_rate = party->byte_rates[packet[1] & 0x7f];
+  __u32 duration_ms = byte_rate != 0 && size > kFixedRtpHeaderSize ? (size - kFixedRtpHeaderSize) * 10 / byte_rate : 0;
+  if (duration_ms < kMinPacketDurationMs) duration_ms = kMinPacketDurationMs;
+  const __s64 ns_per_audio_ms = 1000000 / kMaxInputSpeed;
+  const __s64 end_time_ns =
+      (party->input_end_time_ns > now_ns ? party->input_end_time_ns : now_ns) + duration_ms * ns_per_audio_ms;
+  if (duration_ms > kMaxPacketDurationMs || end_time_ns > now_ns + kMaxBurstDurationMs * ns_per_audio_ms) return 0;
+  party->input_end_time_ns = end_time_ns;
+  return 1;
+}
+
+// Rewrites RTP or RTCP of `size` bytes that the relay sent under `epoch`, unless it must wait. What a takeover has lost
+// never arrives, so the first packet of an epoch does not wait for it.
 static inline __attribute__((always_inline)) enum InputAction translate_input(struct PartyRoute* party, __u8* packet,
-                                                                              __u32 ssrc, __u32 epoch) {
+                                                                              __u32 size, __u32 ssrc, __u32 epoch,
+                                                                              __s64 now_ns) {
   if (has_rtcp_type(packet)) return kInputForward;
   if (party->closes_gaps) {
     const __u16 number = packet[2] << 8 | packet[3];
@@ -133,6 +160,10 @@ static inline __attribute__((always_inline)) enum InputAction translate_input(st
     numbering->highest_number = number;
     numbering->ssrc = ssrc;
     party->epoch = epoch;
+    if (party->types_to_engine[packet[1] & 0x7f] == kNoPayloadType || !admit_input(party, packet, size, now_ns)) {
+      --numbering->offset;
+      return kInputDrop;
+    }
     const __u16 translated_number = number + numbering->offset;
     packet[2] = translated_number >> 8;
     packet[3] = translated_number & 0xff;

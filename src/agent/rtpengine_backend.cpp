@@ -12,7 +12,7 @@ using Reply = Result<boost::json::object>;
 
 constexpr std::size_t kMaxQueuedCommandCount = 65536;
 // That many of the longest names fit in one datagram.
-constexpr int kMaxListedCallCount = 300;
+constexpr int kMaxListedCallCount = 250;
 
 // Each call has at most one unanswered command, because rtpengine's threads may execute two in either order.
 class RtpengineBackend final : public Backend {
@@ -29,6 +29,10 @@ class RtpengineBackend final : public Backend {
     if (client_.get_queued_command_count() >= kMaxQueuedCommandCount) {
       return handle_result(make_error("{} ng commands are waiting", kMaxQueuedCommandCount));
     }
+    // A further recorded call would block another of rtpengine's threads.
+    if (const Result<> status = request.is_recorded ? get_setup_status(true) : Result<>{}; !status) {
+      return handle_result(tl::make_unexpected(status.error()));
+    }
     const std::string name = request.name += name_suffix_;
     Call& call = calls_.emplace(name, Call{Negotiation(std::move(request)), std::move(handle_result)}).first->second;
     if (is_started_) continue_setup(call, Priority::normal);
@@ -39,7 +43,20 @@ class RtpengineBackend final : public Backend {
     if (entry == calls_.end()) return;
     Call& call = entry->second;
     call.is_deleted = true;
-    if (!call.handle_result) send_deletion(entry->first);
+    if (!call.handle_result) send_deletion(entry->first, call.negotiation.get_request().is_recorded);
+  }
+
+  void flush_requests(std::function<void()> handle_completion) override {
+    client_.flush_commands(std::move(handle_completion));
+  }
+
+  Result<> get_setup_status(bool is_recorded) const override {
+    constexpr auto kTimeoutMs = NgClient::kReplyTimeout / 1ms;
+    if (client_.is_stalled()) return make_error("rtpengine has not answered an ng command for {} ms", kTimeoutMs);
+    if (!is_recorded || !client_.has_overdue_command()) return {};
+    return make_error(
+        "service.record: rtpengine has not answered for a recorded call for {} ms; check its recording disk",
+        kTimeoutMs);
   }
 
   Result<> get_recording_status() const override { return spool_.get_status(); }
@@ -60,7 +77,7 @@ class RtpengineBackend final : public Backend {
       if (const boost::json::array* names = reply ? (*reply)["calls"].if_array() : nullptr) {
         for (const boost::json::value& name : *names) {
           if (!name.is_string() || !name.get_string().ends_with(name_suffix_)) continue;
-          send_deletion(std::string(name.get_string()));
+          send_deletion(std::string(name.get_string()), /*is_recorded=*/false);
           has_found_call = true;
         }
       }
@@ -72,7 +89,7 @@ class RtpengineBackend final : public Backend {
 
   // The later commands of a call go before the offers of others, so that in a burst each call resumes when it can.
   void continue_setup(Call& call, Priority priority) {
-    client_.send_command(call.negotiation.make_command(), priority, [this, &call](const Reply& reply) {
+    const auto handle_reply = [this, &call](const Reply& reply) {
       if (!reply) return finish_setup(call, make_error("rtpengine refuses the call: {}", reply.error()));
       if (const Result<> result = call.negotiation.handle_reply(*reply); !result) {
         return finish_setup(call, tl::make_unexpected(result.error()));
@@ -83,18 +100,22 @@ class RtpengineBackend final : public Backend {
       spool_.check_recording(binding, [this, &call](const CallBinding& checked_binding) {
         loop_.post_task([this, &call, checked_binding] { finish_setup(call, checked_binding); });
       });
-    });
+    };
+    client_.send_command(call.negotiation.make_command(), priority, handle_reply,
+                         call.negotiation.get_request().is_recorded);
   }
 
   void finish_setup(Call& call, Result<CallBinding> result) {
     const auto handle_result = std::exchange(call.handle_result, nullptr);
-    if (call.is_deleted) return send_deletion(call.negotiation.get_request().name);
+    const CallRequest& request = call.negotiation.get_request();
+    if (call.is_deleted) return send_deletion(request.name, request.is_recorded);
     handle_result(std::move(result));
   }
 
-  void send_deletion(const std::string& name) {
-    client_.send_command({{"command", "delete"}, {"call-id", name}, {"delete-delay", 0}}, Priority::normal,
-                         [this, name](const Reply&) { calls_.erase(name); });
+  void send_deletion(const std::string& name, bool is_recorded) {
+    client_.send_command(
+        {{"command", "delete"}, {"call-id", name}, {"delete-delay", 0}}, Priority::normal,
+        [this, name](const Reply&) { calls_.erase(name); }, is_recorded);
   }
 
   net::EventLoop& loop_;

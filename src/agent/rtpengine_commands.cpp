@@ -73,8 +73,9 @@ Result<proto::Media> parse_reply_media(const object& reply) {
 Negotiation::Negotiation(CallRequest request)
     : request_(std::move(request)), is_transcoded_(needs_transcoding(request_)) {
   for (std::size_t index = 0; index < kPartyCount; ++index) {
-    binding_.parties[index].formats =
-        is_transcoded_ ? list_party_formats(request_.parties[index]) : list_sent_formats(request_);
+    Party& party = request_.parties[index];
+    party.ptime_ms = is_transcoded_ ? select_encoder_ptime(party, request_.parties[1 - index]) : 0;
+    binding_.parties[index].formats = is_transcoded_ ? list_party_formats(party) : list_sent_formats(request_);
   }
 }
 
@@ -119,7 +120,8 @@ void Negotiation::add_transcoding_options(object& command) const {
     if (step_ == Step::offer) added.emplace_back(format_transcoding_target(codec));
   }
   command["codec"] = object{{"mask", masked}, {"transcode", added}};
-  if (changes_ptime(request_)) {
+  // Otherwise rtpengine applies the latest a=ptime to both parties.
+  if (request_.parties[0].ptime_ms != request_.parties[1].ptime_ms) {
     command["ptime"] = request_.parties[1 - offerer_index].ptime_ms;
     command["ptime-reverse"] = request_.parties[offerer_index].ptime_ms;
   }

@@ -27,7 +27,7 @@ Party make_party(const proto::Leg& leg) {
 }
 
 CallRequest make_request(const proto::Call& call) {
-  CallRequest request{.name = engine::encode_call_id(call.id()),
+  CallRequest request{.name = engine::shorten_call_id(call.id()),
                       .parties = {make_party(call.legs(0))},
                       .is_recorded = call.service().record()};
   auto& [first, second] = request.parties;
@@ -184,6 +184,9 @@ void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet)
 void Session::handle_tick(TimePoint now) {
   switch (call_->get_status()) {
     case Status::pending:
+      if (const Result<> status = context_.driver.get_setup_status(request_->is_recorded); !status) {
+        reporter_.report_status(status, now, *context_.output);
+      }
       return;
     case Status::ready:
       return serve_ready_call(now);

@@ -145,8 +145,9 @@ int remove_tunnel_header(struct __sk_buff* frame) {
   struct Route* route = route_index ? bpf_map_lookup_elem(&routes, route_index) : 0;
   const struct FilterGroup* group = &state.groups[key.group & 0xffff];
   const __u32 epoch = bpf_ntohl(input.tunnel.epoch);
+  const __s64 now_ns = bpf_ktime_get_coarse_ns();
   if (!route || epoch < group->epoch || bpf_ntohl(input.headers.ipv4.saddr) != group->relay_address ||
-      (__s64)bpf_ktime_get_coarse_ns() > state.deadline_ns || compute_ipv4_checksum(&input.headers.ipv4) != 0) {
+      now_ns > state.deadline_ns || compute_ipv4_checksum(&input.headers.ipv4) != 0) {
     return TC_ACT_UNSPEC;
   }
 
@@ -159,14 +160,14 @@ int remove_tunnel_header(struct __sk_buff* frame) {
       expected->version_and_type != (input.tunnel.version_and_type & ~kRtcpTypeBit)) {
     return TC_ACT_UNSPEC;
   }
+  const __u32 size = bpf_ntohs(input.headers.udp.len) - sizeof(struct udphdr) - sizeof(struct TunnelHeader);
   struct PlainPacket output;
-  write_headers(&output.headers, state.party_address, party_port, party->engine_address, party->engine_port,
-                bpf_ntohs(input.headers.udp.len) - sizeof(struct udphdr) - sizeof(struct TunnelHeader));
+  write_headers(&output.headers, state.party_address, party_port, party->engine_address, party->engine_port, size);
   __builtin_memcpy(output.payload, input.payload, sizeof(input.payload));
   route->has_input = 1;
   __u32 ssrc = 0;
   bpf_skb_load_bytes(frame, kPayloadOffset + kRouteHeaderSize + kSsrcOffset, &ssrc, sizeof(ssrc));
-  const enum InputAction action = translate_input(party, output.payload, ssrc, epoch);
+  const enum InputAction action = translate_input(party, output.payload, size, ssrc, epoch, now_ns);
   if (action == kInputWait) return TC_ACT_UNSPEC;
   output.headers.udp.check = update_udp_checksum(&input, &output);
   if (action == kInputDrop || read_generation(route) != generation ||

@@ -120,5 +120,46 @@ TEST_F(PortReuseTest, EngineDoesNotLatchOntoAnotherSocketThatSendsFirst) {
   expect_only_new_packets();
 }
 
+// Sends a packet from each endpoint of a new call before the setup ends, as a deleted call with the same ports can.
+class LatePacketBackend final : public agent::Backend {
+  void create_call(agent::CallRequest request, std::function<void(Result<agent::CallBinding>)> handle_result) override {
+    agent::CallBinding binding;
+    for (std::size_t index = 0; index < agent::kPartyCount; ++index) {
+      port::DatagramSocket& socket = sockets_.emplace_back(0);
+      socket.connect_to(request.parties[index].endpoint);
+      socket.send_datagram(make_rtp({}, Buffer(160)));
+      binding.parties[index].endpoint = socket.get_local_endpoint();
+    }
+    std::this_thread::sleep_for(50ms);
+    handle_result(binding);
+    has_answered_ = true;
+  }
+  void delete_call(const std::string& /*name*/) override {}
+  void flush_requests(std::function<void()> handle_completion) override { handle_completion(); }
+  Result<> get_setup_status(bool /*is_recorded*/) const override { return {}; }
+  Result<> get_recording_status() const override { return {}; }
+
+  std::deque<port::DatagramSocket> sockets_;
+  std::atomic<bool>& has_answered_;
+
+ public:
+  explicit LatePacketBackend(std::atomic<bool>& has_answered) : has_answered_(has_answered) {}
+};
+
+TEST(BackendCall, DiscardsPacketsThatArrivedDuringItsSetup) {
+  std::atomic<bool> has_answered = false;
+  agent::BackendDriver driver(
+      [&](net::EventLoop& /*loop*/) { return std::make_unique<LatePacketBackend>(has_answered); },
+      Ipv4Address{0x7f000001});
+  agent::BackendCall call(driver, std::make_shared<agent::CallRequest>(agent::make_pcmu_request("call")));
+  net::EventLoop loop;
+  ASSERT_TRUE(run_until(loop, [&] { return has_answered.load(); }));
+  ASSERT_TRUE(run_until(loop, [&] {
+    driver.dispatch_events();
+    return call.get_status() == Status::ready;
+  }));
+  EXPECT_FALSE(driver.take_output_flag());
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -80,5 +80,19 @@ TEST(InputQueue, KeepsTheNumbersOfTwoInterleavedSourcesConsecutive) {
   EXPECT_THAT(numbers, ElementsAre(50, 51, 51, 52, 52));
 }
 
+TEST(InputQueue, LimitsABurstAndLeavesNoGapInTheNumbers) {
+  Route route{.parties = {{.closes_gaps = 1}}};
+  agent::InputQueue queue;
+  int received_count = 0;
+  for (std::uint16_t number = 0; number <= 400; ++number) {
+    const TimePoint now(number < 400 ? 0ms : 20ms);
+    queue.add_packet({{.epoch = Epoch{1}}, make_rtp({.sequence_number = number}, Buffer(160))}, now);
+    queue.release_packets(route, now, [&](std::size_t /*party_index*/, Bytes bytes) {
+      EXPECT_EQ(packet::parse_rtp(bytes).value().header.sequence_number, received_count++);
+    });
+  }
+  EXPECT_EQ(received_count, 101);
+}
+
 }  // namespace
 }  // namespace pomona::test

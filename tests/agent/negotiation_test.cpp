@@ -27,7 +27,7 @@ TEST(Negotiation, TranscodesToThePackingOfTheParty) {
         make_reply(fmt::format("96 0\r\na=rtpmap:96 AMR-WB/16000\r\na=fmtp:96 {}\r\n", expected))));
     const std::string fmtp = *parameters != 0 ? fmt::format("a=fmtp:96 {}\r\n", parameters) : "";
     EXPECT_THAT(std::string(negotiation.make_command().at("sdp").as_string()),
-                HasSubstr("AMR-WB/16000\r\n" + fmtp + "a=rtcp-mux"));
+                HasSubstr("AMR-WB/16000\r\n" + fmtp + "a=ptime:20\r\na=rtcp-mux"));
   }
 }
 

@@ -96,5 +96,41 @@ TEST_F(RecordingTest, FullDiskRefusesRunningAndNewRecordingsButKeepsTheirAudio) 
       loop, [&] { return relay.session_failures.back().pin_token() == 2; }, 5s));
 }
 
+TEST_F(RecordingTest, NameStartsWithTheCallIdEncodedOnce) {
+  // The digits are the start of the identifier's SHA-256 digest.
+  const std::map<std::string, std::string> prefixes{
+      {"a84b@example.com", "a84b%40example.com."},
+      {std::string(200, 'a'), std::string(200, 'a') + "."},
+      {std::string(256, 'a'), std::string(183, 'a') + "-02d7160d77e18c64."}};
+  for (std::uint64_t pin_token = 0; const auto& [call_id, prefix] : prefixes) {
+    proto::Call call = make_recorded_call();
+    call.set_id(call_id);
+    relay.recording_paths.clear();
+    relay.send_message(make_session(++pin_token, call));
+    ASSERT_TRUE(run_until(loop, [&] { return !relay.recording_paths.empty(); }));
+    const std::filesystem::path path = relay.recording_paths[0];
+    EXPECT_THAT(path.filename(), testing::StartsWith(prefix));
+    EXPECT_TRUE(exists(directory.get_path() / "tmp" / ("rtpengine-meta-" + path.stem().string() + ".tmp")));
+  }
+}
+
+TEST_F(RtpengineTest, FinishesAllRecordingsBeforeTheAgentExits) {
+  // With the fixture's timeout, rtpengine itself would end the calls.
+  ASSERT_TRUE(start_agent());
+  constexpr int kCallCount = 50;
+  for (int pin_token = 1; pin_token <= kCallCount; ++pin_token) {
+    relay.send_message(make_session(pin_token, make_recorded_call()));
+  }
+  exchange_tone(kCallCount, "PCMU", 0, 0);
+  rtpengine->send_signal(SIGSTOP);
+  const std::jthread resume_thread([this] {
+    std::this_thread::sleep_for(300ms);
+    rtpengine->send_signal(SIGCONT);
+  });
+  stop_agent();
+  EXPECT_TRUE(wait_for_engine_calls("", 0));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path() / "metadata"), {}), kCallCount);
+}
+
 }  // namespace
 }  // namespace pomona::test

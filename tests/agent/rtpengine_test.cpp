@@ -228,5 +228,56 @@ TEST_F(RtpengineTest, RegistersANewIncarnationAsSoonAsTheEngineHasEnded) {
   expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
 }
 
+TEST_F(RtpengineTest, ResumesHealthAndMediaAfterALongPauseOfTheEngine) {
+  ASSERT_TRUE(start_agent());
+  const std::uint64_t incarnation = relay.registration.incarnation();
+  relay.send_message(make_session(1));
+  exchange_tone(1, "PCMU", 0, 0);
+  rtpengine->send_signal(SIGSTOP);
+  for (int count = 0; count < 300; ++count) {
+    send_payload(1, 0, 0, Buffer(80));
+    run_for(10ms);
+  }
+  rtpengine->send_signal(SIGCONT);
+  for (int count = 0; count < 20; ++count) {
+    send_payload(1, 0, 0, Buffer(80));
+    run_for(20ms);
+  }
+  EXPECT_TRUE(wait_until_healthy());
+  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
+  EXPECT_EQ(relay.registration.incarnation(), incarnation);
+}
+
+TEST_F(RtpengineTest, NoticesARestartAfterALongHang) {
+  relay.inventory.reset();
+  rtpengine->send_signal(SIGSTOP);
+  run_for(1s);
+  rtpengine.reset();
+  start_rtpengine();
+  EXPECT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(PreparedCallsTest, FinalTimeoutOfTheEngineIsNoRestart) {
+  ASSERT_TRUE(start_agent({"--final-timeout=8"}));
+  const std::uint64_t incarnation = relay.registration.incarnation();
+  run_for(10s);
+  EXPECT_EQ(relay.registration.incarnation(), incarnation);
+}
+
+TEST_F(RtpengineTest, RefusesCallsAndOffersNoQuotaWhileCommandsAreUnanswered) {
+  if (!network) GTEST_SKIP() << "a firewall rule needs root";
+  network->run_command(
+      fmt::format("nft 'add table ip agent; add chain ip agent input {{ type filter hook input priority 0; }}; "
+                  "add rule ip agent input ip daddr {} udp dport {} drop'",
+                  to_string(ng_endpoint.address), ng_endpoint.port));
+  relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("PCMA")})));
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.session_failures.empty() && relay.offer.quota() == 0; }));
+  EXPECT_THAT(relay.session_failures[0].reason(), testing::HasSubstr("has not answered"));
+  network->run_command("nft delete table ip agent");
+  EXPECT_TRUE(run_until(loop, [&] { return relay.offer.quota() == engine_config.capacity; }));
+  expect_tone(exchange_tone(1, "PCMU", 0, 1), "PCMA");
+}
+
 }  // namespace
 }  // namespace pomona::test
