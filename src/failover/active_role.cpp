@@ -1,5 +1,7 @@
 #include "failover/active_role.hpp"
 
+#include "failover/quorum.hpp"
+
 namespace pomona::failover {
 namespace {
 
@@ -13,7 +15,24 @@ ActiveRole::ActiveRole(GroupState& state, TimePoint previous_heartbeat_time)
     : state_(state),
       followers_(state),
       start_time_(state.get_running_time()),
-      previous_heartbeat_time_(previous_heartbeat_time) {}
+      previous_heartbeat_time_(previous_heartbeat_time),
+      exclusion_time_(state.now) {}
+
+std::size_t ActiveRole::handle_view_change() {
+  const std::size_t eviction_count = followers_.handle_view_change();
+  if (eviction_count > 0) exclusion_time_ = state_.now;
+  return eviction_count;
+}
+
+// A majority that reaches the store clears any challenge. One that does not may be the losing side of a partition.
+void ActiveRole::verify_exclusion() {
+  if (!exclusion_time_) return;
+  if (find_unchallenged_time(state_, state_.get_record()->sets.back()) >= *exclusion_time_) {
+    exclusion_time_.reset();
+  } else {
+    state_.tracker.request_verification(*exclusion_time_);
+  }
+}
 
 Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   if (switchover_) {
@@ -62,6 +81,7 @@ const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const 
 }
 
 void ActiveRole::make_decisions(bool has_lease) {
+  verify_exclusion();
   followers_.update_unlisted_followers();
   // Each step may propose a view, and only one proposal can be pending.
   if (has_lease && !state_.proposal && has_spare_epoch()) consider_handover();
@@ -158,6 +178,7 @@ void ActiveRole::fill_assignment(Assignment& assignment) const {
   assignment.role = Role::active;
   assignment.followers = followers_.get_followers();
   assignment.needs_merge = needs_merge(state_.view->cause);
+  assignment.is_commit_suspended = exclusion_time_.has_value();
   assignment.last_heartbeat_time = previous_heartbeat_time_;
   if (switchover_ && switchover_->is_draining) {
     assignment.switchover_phase = SwitchoverPhase::draining;

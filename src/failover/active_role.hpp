@@ -15,7 +15,7 @@ class ActiveRole {
   ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);
 
   // Returns the number of standbys that the new view has evicted.
-  std::size_t handle_view_change() { return followers_.handle_view_change(); }
+  std::size_t handle_view_change();
   Result<> start_switchover(std::optional<RelayId> successor);
   // Without a lease it proposes nothing: the trouble may be its own, and a proposal cannot be withdrawn.
   void make_decisions(bool has_lease);
@@ -39,6 +39,7 @@ class ActiveRole {
   // Returns the healthiest reachable standby that is not leaving; only `relay` is considered, if it is given.
   const VoterLink* find_successor(std::optional<RelayId> relay) const;
   bool has_spare_epoch() const { return state_.view->epoch < state_.get_record()->epoch_limit; }
+  void verify_exclusion();
   void advance_switchover(bool has_lease);
   void consider_handover();
   // Returns whether `standby` has had an answer on a path after that path fell silent here. Otherwise the engines or
@@ -51,6 +52,8 @@ class ActiveRole {
   FollowerSet followers_;
   RunningTime start_time_;
   TimePoint previous_heartbeat_time_;
+  // When the epoch began, or the view last lost a standby. Empty once no challenge can have begun before that time.
+  std::optional<TimePoint> exclusion_time_;
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;
   TimePoint earliest_switchover_time_ = TimePoint::min();

@@ -52,8 +52,9 @@ std::optional<StoreRequest> RecordTracker::take_request(const std::optional<Reco
   const bool is_new_write = record && !was_write_sent_;
   const bool is_outdated = known_record && std::exchange(known_record_id_, known_record->id) != known_record->id &&
                            value_ && value_->record != known_record;
-  if (!is_new_write && !is_outdated && now < (record || is_retry ? retry_time_ : send_time_ + kPollInterval))
-    return std::nullopt;
+  const bool is_due =
+      send_time_ < min_send_time_ || now >= (record || is_retry ? retry_time_ : send_time_ + kPollInterval);
+  if (!is_new_write && !is_outdated && !is_due) return std::nullopt;
   was_write_sent_ = record.has_value();
   send_time_ = std::max(now, send_time_ + 1ns);
   retry_time_ = now + kRequestTimeout;

@@ -28,6 +28,8 @@ class RecordTracker {
   void request_write(Record record) { requested_record_ = std::move(record); }
   // Makes the next call of take_request retry a failed read soon.
   void request_retry() { is_retry_requested_ = true; }
+  // Makes a read due at once, unless a request has been sent since `time`.
+  void request_verification(TimePoint time) { min_send_time_ = time; }
   // Returns the request that is due. A `known_record` that has come from a voter makes a read due at once.
   std::optional<StoreRequest> take_request(const std::optional<Record>& known_record, TimePoint now);
 
@@ -50,6 +52,7 @@ class RecordTracker {
   bool is_retry_requested_ = false;
   bool was_write_sent_ = false;
   TimePoint send_time_ = TimePoint::min();
+  TimePoint min_send_time_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();
   TimePoint answered_request_time_ = TimePoint::min();
   RunningTime answer_time_;

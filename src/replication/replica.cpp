@@ -61,8 +61,8 @@ void Replica::update_senders() {
 }
 
 void Replica::advance_commit() {
-  LogIndex confirmed_index = state_.log.get_last_index();
-  LogIndex retention_index = confirmed_index;
+  LogIndex retention_index = state_.log.get_last_index();
+  LogIndex confirmed_index = assignment_.is_commit_suspended ? epoch_start_index_ : retention_index;
   for (const auto& [member, sender] : senders_) {
     if (sender.is_required()) {
       confirmed_index = std::min(confirmed_index, sender.get_match_index());

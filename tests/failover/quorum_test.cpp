@@ -150,6 +150,31 @@ TEST_F(GroupTest, MajorityWithoutTheStoreStopsBeforeTwoVotersWithItTakeOver) {
   EXPECT_EQ(get_active_index(), 2);
 }
 
+// The parameter is the relay that has both witnesses on its side, but not the store.
+class LosingMajorityTest : public GroupTest, public testing::WithParamInterface<int> {};
+
+TEST_P(LosingMajorityTest, ForwardsButCommitsNothing) {
+  const int relay = GetParam();
+  for (const int majority_node : {relay, 3, 4}) {
+    for (const int minority_node : {(relay + 1) % 3, (relay + 2) % 3}) {
+      set_cut(majority_node, minority_node, true);
+      set_cut(minority_node, majority_node, true);
+    }
+  }
+  store.is_reachable.at(relay) = false;
+  advance_time(5ms);
+  const std::size_t value_count = get_relay(0).machine.values.size();
+  advance_time(150ms);
+  EXPECT_TRUE(is_serving(relay));
+  EXPECT_GT(get_relay(relay).machine.values.size(), value_count);
+  EXPECT_LE(acknowledged.size(), value_count);
+  advance_time(kMaxLeaseDuration);
+  EXPECT_NE(get_active_index(), relay);
+  EXPECT_TRUE(is_serving(get_active_index()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, LosingMajorityTest, testing::Values(0, 1));
+
 class RebootTest : public AnySizeTest {};
 
 TEST_P(RebootTest, EveryVoterCanRebootTwiceWhileTheStoreIsDown) {
