@@ -35,6 +35,13 @@ void add_tombstone(const RecordChange& change, proto::SessionBatch& fields) {
 
 void EngineReplicator::set_has_standby(bool has_standby) {
   if (std::exchange(has_standby_, has_standby) == has_standby) return;
+  const auto is_local = [&](const rules::Engine& engine) {
+    return engine.record.is_up() && is_on_this_host(config_, engine);
+  };
+  // The standbys had the only other copies of a local engine's tombstones.
+  if (!has_standby && std::ranges::any_of(table_.get_engines(), is_local)) {
+    repeated_tombstones_ = table_.get_tombstones();
+  }
   state_.advance_revision();
   state_.get_transaction().changes_roster = true;
   encode_changes();

@@ -19,6 +19,8 @@ constexpr GroupTime kMaxReportDelay = 50ms;
 // The newest calls of a missing engine have the slots just after those of the newest known call.
 constexpr std::uint32_t kUnknownSlotCount = 1024;
 constexpr std::size_t kMaxEntrySize = std::size_t{4} << 20;
+// After an outage of this length, a client may have stopped repeating a teardown.
+constexpr std::uint64_t kMaxRecordAgeMs = 2000;
 
 absl::flat_hash_set<CallKey> list_reported_calls(std::span<const TableCopy> copies) {
   absl::flat_hash_set<CallKey> keys;
@@ -76,6 +78,27 @@ std::vector<bool> select_unchanged_rules(std::span<TableCopy> copies, const rule
   return is_unchanged;
 }
 
+void mark_unconfirmed(const rules::Rule& rule, ReplicatedTable& state) {
+  for (const rules::Leg& leg : rule.legs) {
+    state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
+  }
+}
+
+// The SBCs may have ended calls during a long outage, and have given their endpoints to calls of other groups.
+void mark_outdated_rules(std::span<const TableCopy> copies, ReplicatedTable& state,
+                         absl::FunctionRef<void()> finish_step) {
+  const auto is_recent = [](const TableCopy& copy) {
+    return copy.engine_incarnation != 0 && copy.revision != 0 && copy.pages.front().record_age_ms() < kMaxRecordAgeMs;
+  };
+  if (std::ranges::any_of(copies, is_recent)) return;
+  for (std::uint32_t slot = 0; slot < state.get_table().get_slots().slot_count; ++slot) {
+    const rules::Rule* rule = state.get_table().find_rule(LegSlot{slot});
+    if (rule == nullptr || rule->get_leg(LegSlot{slot}).is_unconfirmed) continue;
+    mark_unconfirmed(*rule, state);
+    finish_step();
+  }
+}
+
 // Leaves in the table only the rules and engines that the merge would put back as they are, so that its cost depends on
 // how stale the table is.
 void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, ReplicatedTable& state,
@@ -90,10 +113,7 @@ void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, Repli
       if (!is_unchanged[first_slot]) {
         state.execute_command([&](proto::Command& command) { command.set_withdraw_rule(first_slot); });
       } else if (!is_complete) {
-        for (const rules::Leg& leg : rule->legs) {
-          state.execute_command(
-              [&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
-        }
+        mark_unconfirmed(*rule, state);
       }
       finish_step();
     });
@@ -261,6 +281,7 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
     if (missing_engines.empty()) discard_relay_tombstones(copies, state);
     const MergeCoverage coverage = merge.may_lack_changes() ? MergeCoverage::partial : MergeCoverage::all_changes;
     merge_calls(copies, missing_engines.empty() ? MergeCoverage::all_engines : coverage, state, finish_step);
+    mark_outdated_rules(copies, state, finish_step);
 
     for (const rules::Engine& engine : table.get_engines()) {
       if (!engine.is_present()) continue;

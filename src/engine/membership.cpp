@@ -88,7 +88,10 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   last_contact_time_ = now;
   const Duration delay = measure_delay(message, now);
   is_reconciled_ |= message.session_batch().revision() != 0;
-  if (is_reconciled_) record_clock_ = clock_tracker_.get_clock();
+  if (is_reconciled_) {
+    record_clock_ = clock_tracker_.get_clock();
+    record_time_ = now;
+  }
   if (message.has_session_batch()) handle_sessions(message.session_batch(), delay, now, effects);
   if (message.has_inventory_request()) send_inventory(effects);
   if (message.has_report_request()) send_report(message.report_request(), now, effects);
@@ -130,7 +133,10 @@ void Membership::send_inventory(Effects& effects) const {
 
 void Membership::send_report(const proto::ReportRequest& request, TimePoint now, Effects& effects) const {
   std::vector<proto::Report> pages = records_.create_report(request.known_revision());
-  if (record_clock_) pages.front().set_group_time_us(record_clock_->to_group_time(now).count());
+  if (record_clock_) {
+    pages.front().set_group_time_us(record_clock_->to_group_time(now).count());
+    pages.front().set_record_age_ms((now - record_time_) / 1ms);
+  }
   pages.front().set_quota(get_held_quota());
   for (proto::Report& page : pages) *add_message(*active_relay_, effects).mutable_report() = std::move(page);
 }

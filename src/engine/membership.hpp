@@ -71,6 +71,8 @@ class Membership {
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
   TimePoint last_contact_time_;
+  // When record_clock_ was last set.
+  TimePoint record_time_;
   ClockTracker clock_tracker_;
   // Whether the present active has reconciled the records, and the clock of the last one that did.
   bool is_reconciled_ = false;

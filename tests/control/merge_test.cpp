@@ -69,6 +69,14 @@ TEST_F(MergeTest, RestartOfAllRelaysRestoresEveryCallAsItWas) {
   EXPECT_LE(std::chrono::abs(get_active().clock.origin - previous_clock.origin), 2ms);
 }
 
+TEST_F(MergeTest, LegsWaitForTheirSourcesAfterALongOutage) {
+  for (const auto& relay : relays) relay->is_running = false;
+  advance_time(2100ms);
+  restart_relays();
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
+}
+
 TEST_F(MergeTest, StaleRelayReplacesOnlyTheRulesThatChanged) {
   propose_mapping("a", 6);
   advance_time(5s);
@@ -447,6 +455,17 @@ TEST_F(SharedHostMergeTest, ActiveWithoutAStandbyKeepsItsOwnHostsCallsOnAnotherH
   EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c", "unchanged"));
   EXPECT_EQ(get_leg("a").remote.port, 3000);
   EXPECT_THAT(get_mapping("a"), ElementsAre(7));
+}
+
+TEST_F(SharedHostMergeTest, ActiveWithoutAStandbyKeepsItsOwnHostsTombstonesOnAnotherHost) {
+  ASSERT_EQ(execute_request(UpdateCall{describe_call("a", 3000), 1, {}, Fingerprint{1}}).outcome, Outcome::ok);
+  set_standbys({});
+  advance_time(100ms);
+  start_engine(0);
+  restart_relays();
+  advance_time(500ms);
+  EXPECT_EQ(execute_request(DeleteCall{"a", Fingerprint{1}}).outcome, Outcome::duplicate);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
 }
 
 TEST_F(SharedHostMergeTest, LossOfOnlyTheActivesHostCausesNoRefusal) {
