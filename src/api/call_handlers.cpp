@@ -64,11 +64,10 @@ void apply_patch(Patch patch, const control::Response& current, PendingResponse 
   if (!call) return pending.send_response(make_invalid_response(call.error()));
 
   // A retry whose first attempt took effect succeeds (RFC 9110, section 13.1.1).
-  const bool is_retry = record.version > 1 &&
-                        patch.expected_version.value_or(record.version - 1) == record.version - 1 &&
-                        call->SerializeAsString() == record.description;
+  const bool may_be_retry = record.version > 1 && patch.expected_version == record.version - 1;
+  const bool has_current_version = patch.expected_version.value_or(record.version) == record.version;
   const HandlerContext& context = pending.get_context();
-  if (is_retry) {
+  if ((has_current_version || may_be_retry) && call->SerializeAsString() == record.description) {
     auto handler = [pending = std::move(pending), current](const control::Response& result) {
       if (result.outcome != control::Outcome::ok) return pending.send_failure(result);
       pending.send_response(format_call_response<format_call>(current));
@@ -76,7 +75,7 @@ void apply_patch(Patch patch, const control::Response& current, PendingResponse 
     return context.backend.submit_request(control::GetCall{.id = record.id, .waits_for_drain = true},
                                           context.loop.bind_handler(std::move(handler)));
   }
-  if (patch.expected_version.value_or(record.version) != record.version) {
+  if (!has_current_version) {
     return pending.send_failure(
         {control::Outcome::version_mismatch,
          fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, record.version)});

@@ -1,5 +1,6 @@
 #include "api/call_json.hpp"
 
+#include <absl/strings/match.h>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
@@ -102,7 +103,10 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
       set_endpoint(*leg.mutable_remote_rtcp(), read_remote(*field));
     }
   }
-  if (const auto field = object.find_member("codec", is_new)) *leg.mutable_codec() = sdp::to_proto(read_codec(*field));
+  if (const auto field = object.find_member("codec", is_new)) {
+    proto::Codec codec = sdp::to_proto(read_codec(*field));
+    if (!absl::EqualsIgnoreCase(codec.name(), leg.codec().name())) *leg.mutable_codec() = std::move(codec);
+  }
   if (const auto field = object.find_member("payload_type")) {
     leg.mutable_codec()->set_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
   }

@@ -43,6 +43,18 @@ TEST_F(Operations, PatchIsConditionalAndSafeToRetry) {
   EXPECT_EQ(send_request("PATCH /v1/calls/b", R"({"cost": 3})", make_if_match("*")).result_int(), 404);
 }
 
+TEST_F(Operations, PatchWithoutAChangeKeepsTheVersionAndThePayloadType) {
+  const auto send_patch = [&](const char* body, const char* version) {
+    return std::string(send_request("PATCH /v1/calls/a", body, make_if_match(version))["ETag"]);
+  };
+  send_request("PUT /v1/calls/a", make_echo_call_body());
+  EXPECT_EQ(send_patch("{}", "*"), R"("1")");
+  EXPECT_EQ(send_patch("{}", "1"), R"("1")");
+  EXPECT_EQ(send_patch(R"({"legs": [{"codec": "opus", "payload_type": 96}]})", "*"), R"("2")");
+  EXPECT_EQ(send_patch(R"({"legs": [{"codec": "opus"}]})", "*"), R"("2")");
+  EXPECT_EQ(backend.get_call("a").legs(0).codec().payload_type(), 96);
+}
+
 TEST_F(Operations, OverlappingCopiesOfAPatchBothSucceed) {
   send_request("PUT /v1/calls/a", make_echo_call_body());
   for (const auto& [version, body] : {std::pair{R"("1")", R"({"cost": 2})"}, {"*", R"({"cost": 3})"}}) {
