@@ -306,6 +306,7 @@ void Controller::supervise_engines(TimePoint now) {
   std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
   for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
   demand.set_load(load);
+  demand.set_waiting_load(waiting_requests_.size());
   demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
   demand.set_quota(plan.get_total_quota());
   demand.set_engine_count(plan.get_engine_count());

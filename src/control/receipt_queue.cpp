@@ -8,6 +8,12 @@ namespace {
 // Long enough for an engine to load a prompt.
 constexpr std::chrono::seconds kAcceptanceTimeout = 5s;
 
+// Returns whether `pending` would acknowledge a new call that no engine runs.
+bool is_setup_without_engine(const PendingResponse& pending, const rules::Rule& rule, const rules::RuleTable& table) {
+  return pending.waits_for_acceptance && rule.version == 1 &&
+         !(rule.pin.is_set() && table.get_engine(rule.pin.engine).record.is_up());
+}
+
 }  // namespace
 
 void ReceiptQueue::add_transaction(Transaction& transaction, bool has_standby, TimePoint now) {
@@ -66,10 +72,13 @@ void ReceiptQueue::release_effects(bool has_lease) {
 void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHandler roll_back, TimePoint now) {
   std::erase_if(refusals_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
   for (auto& [pending, pin, revision, acceptance_deadline] : call_responses_) {
-    if (!pending.waits_for_acceptance || !replicator_.is_pending(pin)) continue;
+    if (!pending.waits_for_acceptance) continue;
     const rules::Rule* rule = table_.find_rule(*pending.call_key);
     if (rule == nullptr || rule->pin != pin) continue;
-    std::optional<std::string> reason = find_refusal(*rule);
+    const bool lacks_engine = is_setup_without_engine(pending, *rule, table_);
+    if (!lacks_engine && !replicator_.is_pending(pin)) continue;
+    std::optional<std::string> reason =
+        pin.is_set() ? find_refusal(*rule) : "its engine failed, and no other could take it";
     if (!reason && now >= acceptance_deadline) {
       reason = fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count());
     }
@@ -79,7 +88,8 @@ void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHan
     call.engine_error = reason;
     // A repeated request has no rollback: the original may have been acknowledged.
     if (!pending.rollback || rule->version != call.version) continue;
-    refusals_[{rule->get_key(), rule->version}] = {*reason, now + kAcceptanceTimeout};
+    refusals_[{rule->get_key(), rule->version}] = {lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
+                                                   *reason, now + kAcceptanceTimeout};
     roll_back(*rule, *pending.rollback);
   }
 }
@@ -182,7 +192,7 @@ bool ReceiptQueue::try_release_response(CallResponse& response) {
   const rules::Rule* rule = table_.find_rule(*pending.call_key);
   if (const auto refusal = refusals_.find({*pending.call_key, call.version});
       refusal != refusals_.end() && (pending.waits_for_acceptance || pending.rollback)) {
-    pending.response = {.outcome = Outcome::engine_refused,
+    pending.response = {.outcome = refusal->second.outcome,
                         .message = fmt::format("the engines refuse call {:?}: {}", call.id, refusal->second.reason)};
     rule = nullptr;
   }
@@ -197,7 +207,7 @@ bool ReceiptQueue::try_release_response(CallResponse& response) {
     if (engine_name != call.engine_name) call.engine_error.reset();
     call.engine_name = std::move(engine_name);
   }
-  if (!replicator_.is_stored(*rule, response.revision) ||
+  if (!replicator_.is_stored(*rule, response.revision) || is_setup_without_engine(pending, *rule, table_) ||
       (pending.waits_for_acceptance && replicator_.is_pending(rule->pin))) {
     return false;
   }

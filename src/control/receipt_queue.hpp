@@ -68,6 +68,7 @@ class ReceiptQueue {
   };
 
   struct Refusal {
+    Outcome outcome{};
     std::string reason;
     TimePoint expiry_time;
   };

@@ -206,7 +206,7 @@ void ControlPlane::update_offers(Effects& effects) {
   const std::vector<std::uint32_t> targets =
       divide_capacity(usable_capacity_ - std::min<std::uint64_t>(unavailable, usable_capacity_), served.demands);
   for (std::size_t index = 0; index < targets.size(); ++index) {
-    const double unused = std::abs(targets[index] - served.demands[index].get_own_requirement());
+    const double unused = std::max(targets[index] - served.demands[index].get_own_requirement(), 0.0);
     update_offer(*served.groups[index], targets[index], targets.size() > 1 ? kOfferTolerance * unused : 0, effects);
   }
   for (auto& [id, group] : groups_) {

@@ -109,7 +109,9 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
     demand_ = {.required_quota = static_cast<double>(demand.load() + demand.reserve()),
                .total_quota = static_cast<double>(demand.quota()),
                .own_quota = static_cast<double>(own_quota),
-               .engine_count = demand.engine_count()};
+               .engine_count = demand.engine_count(),
+               .reserve = static_cast<double>(demand.reserve()),
+               .waiting_load = static_cast<double>(demand.waiting_load())};
     add_message(relay, effects).mutable_demand_receipt();
   }
 }

@@ -1,6 +1,10 @@
 #include "engine/quota_policy.hpp"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 namespace pomona::engine {
 namespace {
@@ -27,6 +31,25 @@ double rank_candidate(const GroupDemand& candidate, std::span<const GroupDemand>
   return has_too_few_engines ? 0 : std::max(candidate.get_headroom(), 0.0);
 }
 
+// Raises each of `quotas` to its target, rounded up. If `capacity` is too small, each gets the same fraction of its
+// increase.
+void raise_quotas(std::uint32_t capacity, std::vector<std::uint32_t>& quotas,
+                  absl::FunctionRef<double(std::size_t)> get_target) {
+  constexpr double kRoundingError = 1e-6;
+  std::vector<double> increases(quotas.size());
+  for (std::size_t index = 0; index < quotas.size(); ++index) {
+    increases[index] = std::max(std::ceil(get_target(index) - kRoundingError) - quotas[index], 0.0);
+  }
+  double requested = std::reduce(increases.begin(), increases.end());
+  double available = capacity - std::reduce(quotas.begin(), quotas.end());
+  for (std::size_t index = 0; requested > 0; ++index) {
+    const double increase = std::min(increases[index], std::round(increases[index] / requested * available));
+    quotas[index] += static_cast<std::uint32_t>(increase);
+    available -= increase;
+    requested -= increases[index];
+  }
+}
+
 }  // namespace
 
 double GroupDemand::get_headroom() const {
@@ -35,18 +58,21 @@ double GroupDemand::get_headroom() const {
 }
 
 std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<const GroupDemand> groups) {
-  const double requirement = sum_requirements(groups);
-  // A requirement is proportional to the present quota, so a quota that was rounded down to 0 could never grow again.
-  const double min_remainder = std::min<double>(groups.size(), capacity);
-  const double remainder = std::max(capacity - requirement, min_remainder);
-  const double scale = requirement > capacity - min_remainder ? (capacity - min_remainder) / requirement : 1;
-  std::vector<std::uint32_t> quotas;
-  std::uint32_t unassigned = capacity;
-  for (const GroupDemand& group : groups) {
-    const auto quota = static_cast<std::uint32_t>(group.get_own_requirement() * scale + remainder / groups.size());
-    quotas.push_back(&group == &groups.back() ? unassigned : std::min(quota, unassigned));
-    unassigned -= quotas.back();
-  }
+  std::vector<std::uint32_t> quotas(groups.size());
+  // A requirement is proportional to the present quota, so a quota of 0 could never grow again.
+  raise_quotas(capacity, quotas, [](std::size_t) { return 1.0; });
+  const auto get_requirement_without = [&](std::size_t index, double excluded_cost) {
+    GroupDemand group = groups[index];
+    group.required_quota -= excluded_cost;
+    return group.get_own_requirement();
+  };
+  raise_quotas(capacity, quotas, [&](std::size_t index) {
+    return get_requirement_without(index, groups[index].reserve + groups[index].waiting_load);
+  });
+  raise_quotas(capacity, quotas,
+               [&](std::size_t index) { return get_requirement_without(index, groups[index].waiting_load); });
+  raise_quotas(capacity, quotas, [&](std::size_t index) { return groups[index].get_own_requirement(); });
+  raise_quotas(capacity, quotas, [&](std::size_t index) { return static_cast<double>(quotas[index]) + capacity; });
   return quotas;
 }
 

@@ -16,6 +16,9 @@ struct GroupDemand {
   double total_quota = 0;
   double own_quota = 0;
   std::uint32_t engine_count = 0;
+  // The parts of `required_quota` that no admitted call uses.
+  double reserve = 0;
+  double waiting_load = 0;
 
   // Returns the fraction of the group's quota that it does not require. It is negative if the group is short.
   double get_headroom() const;
@@ -24,7 +27,8 @@ struct GroupDemand {
 };
 
 // Returns a quota for each of `groups`; their sum is at most `capacity`. Each group gets its own requirement and an
-// equal part of the remainder, or, if `capacity` is too small, one unit and the same fraction of its own requirement.
+// equal part of the remainder. If `capacity` is too small, each gets one unit; then come all admitted calls, then all
+// reserves, and then waiting setups.
 std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<const GroupDemand> groups);
 
 // Returns whether `candidate` has so much less headroom, or so many fewer engines, than the `served` groups that the

@@ -140,6 +140,40 @@ TEST_F(SharedPoolTest, RequestToTheWrongGroupNamesTheRightOne) {
   EXPECT_EQ(response.owner_group, GroupId{1});
 }
 
+class ContendedPoolTest : public CapacityTest {
+ protected:
+  ContendedPoolTest()
+      : CapacityTest({.group_count = 2, .engine_capacities = {300, 300, 300}, .virtual_port_count = 8192}) {}
+
+  // Sets up calls in `group` until it has `max_count` or has refused 8. Returns their number.
+  std::size_t add_calls(std::size_t group, std::size_t max_count) {
+    std::size_t count = 0;
+    for (std::size_t refusal_count = 0; count < max_count && refusal_count < 8;) {
+      Border& client = cluster.get_border(group);
+      std::optional<Outcome> outcome;
+      client.send_request(control::CreateCall{client.describe_call(1)},
+                          [&](const Response& response) { outcome = response.outcome; });
+      scheduler.wait_until([&] { return outcome.has_value(); }, 5s);
+      ++(outcome.value() == Outcome::ok ? count : refusal_count);
+      if (outcome != Outcome::ok) scheduler.advance_time(control::Config{}.admission_timeout);
+    }
+    return count;
+  }
+
+  std::uint64_t count_unpinned_calls_after_crash() {
+    cluster.kill_process(environment.topology.get_engine_host(0));
+    scheduler.advance_time(3s);
+    return get_status().unpinned_call_count +
+           cluster.get_relay(cluster.get_active_host(1)).get_status().unpinned_call_count;
+  }
+};
+
+TEST_F(ContendedPoolTest, NewCallsDoNotTakeAnotherGroupsReserve) {
+  ASSERT_EQ(add_calls(0, 550), 550U);
+  EXPECT_THAT(add_calls(1, 200), testing::AllOf(testing::Ge(40U), testing::Le(50U)));
+  EXPECT_EQ(count_unpinned_calls_after_crash(), 0U);
+}
+
 class LargePoolTest : public CapacityTest {
  protected:
   static constexpr std::size_t kGroupCount = 6;

@@ -90,6 +90,26 @@ TEST_F(EngineHealthTest, ShortOutageOfTheMediaPathMovesNoCall) {
   EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
 }
 
+TEST_F(ManyEnginesTest, SuspectEngineGetsNoRepinnedCall) {
+  // Among equally loaded engines, placement takes the first.
+  const std::vector<control::EngineStatus> engines = get_status().engines;
+  ASSERT_EQ(start_call(border.describe_call(1)).calls.at(0).engine_name, engines[0].name);
+  scheduler.advance_time(100ms);
+  for (const control::EngineStatus& engine : {engines[0], engines[1]}) {
+    cluster.kill_process(to_underlying(engine.media_address) - to_underlying(kFirstHostAddress));
+    scheduler.advance_time(8ms);
+  }
+  scheduler.advance_time(300ms);
+  EXPECT_EQ(get_status().counters.repinned_call_count, 1U);
+}
+
+TEST_F(EngineHealthTest, SetupThatReachesNoEngineIsRefused) {
+  for (const char* name : {"engine-1", "engine-2"}) execute_request(control::SetEngineDraining{name});
+  faults.pause_host(engine_host, 10s);
+  EXPECT_EQ(execute_request(control::CreateCall{border.describe_call(1)}).outcome, Outcome::no_capacity);
+  EXPECT_EQ(get_status().call_count, 0U);
+}
+
 TEST_F(EngineHealthTest, SuspectEngineGetsNoNewCall) {
   load_other_engines();
   cluster.kill_process(engine_host);

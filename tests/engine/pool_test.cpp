@@ -101,6 +101,11 @@ TEST(QuotaPolicy, GroupWithoutQuotaGetsSomeWhileAnotherIsShort) {
   EXPECT_GT(engine::divide_capacity(24, groups).at(1), 0U);
 }
 
+TEST(QuotaPolicy, AdmittedCallsPrecedeAnotherGroupsReserve) {
+  const std::vector<engine::GroupDemand> groups{{.required_quota = 590, .total_quota = 460, .own_quota = 200, .reserve = 260}, {.required_quota = 150, .total_quota = 100, .own_quota = 100}};
+  EXPECT_EQ(engine::divide_capacity(300, groups).at(1), 150U);
+}
+
 RC_GTEST_PROP(QuotaPolicy, DividesExactlyTheCapacity, (std::uint32_t capacity)) {
   std::vector<engine::GroupDemand> groups(*rc::gen::inRange(1, 9));
   for (engine::GroupDemand& group : groups) {
