@@ -102,7 +102,9 @@ TEST(QuotaPolicy, GroupWithoutQuotaGetsSomeWhileAnotherIsShort) {
 }
 
 TEST(QuotaPolicy, AdmittedCallsPrecedeAnotherGroupsReserve) {
-  const std::vector<engine::GroupDemand> groups{{.required_quota = 590, .total_quota = 460, .own_quota = 200, .reserve = 260}, {.required_quota = 150, .total_quota = 100, .own_quota = 100}};
+  const std::vector<engine::GroupDemand> groups{
+      {.required_quota = 590, .total_quota = 460, .own_quota = 200, .reserve = 260},
+      {.required_quota = 150, .total_quota = 100, .own_quota = 100}};
   EXPECT_EQ(engine::divide_capacity(300, groups).at(1), 150U);
 }
 
