@@ -106,7 +106,7 @@ void CallService::roll_back(const rules::Rule& rule, const Rollback& rollback) {
     return state_.erase_rule(rule);
   }
   const UpdateCall update{.call = rules::parse_call_description(rollback.previous_call),
-                          .claims = {.yields_to_holders = true}};
+                          .claims = {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free}};
   update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}));
 }
 
@@ -122,6 +122,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (request.fingerprint == Fingerprint::none && has_tombstone(rules::compute_tombstone_key(call.get_id()))) {
     return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.get_id(),
                                      config_.tombstone_lifetime.count())};
+  }
+  if (is_late_setup(request)) {
+    return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (!has_standby_) return {.response = make_failure(Outcome::no_standby, "the group has no confirmed standby")};
@@ -152,7 +155,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   if (is_duplicate(request.fingerprint)) {
     // The original may have changed an endpoint, and may still be draining.
     PendingResponse result = repeat_result(call.get_id(), rule, request.fingerprint);
-    result.waits_for_drain = true;
+    result.waits_for_drain |= request.waits_for_drain;
     return result;
   }
   if (rule == nullptr) return {.response = describe_missing_call(call.get_id())};
@@ -170,6 +173,9 @@ PendingResponse CallService::execute(const UpdateCall& request) {
                                      rule->legs.size(), call.legs.size())};
   }
   if (auto failure = check_endpoints(call, rule)) return {.response = std::move(*failure)};
+  if (auto failure = request.offered_call ? check_endpoints(*request.offered_call, rule) : std::nullopt) {
+    return {.response = std::move(*failure)};
+  }
   const std::optional<rules::Pin> pin = admit_call(call, rule);
   if (!pin) return {.response = make_no_capacity(call)};
   return update_rule(*rule, request, *pin);
@@ -183,29 +189,16 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::Leg& leg = rule.legs[index];
     const rules::LegDescription& description = call.legs[index];
-    proto::LegState& leg_state = *state.mutable_legs(index);
-    if (request.claims.renewed_leg_index == index) {
-      leg_state.set_is_detached(false);
-      leg_state.set_is_rtcp_detached(false);
-    }
-    const bool keeps_remote = description.remote == leg.remote;
-    if (keeps_remote && description.remote_rtcp == leg.remote_rtcp) continue;
-    const auto yields_endpoint = [&](Endpoint endpoint) {
-      return request.claims.yields_to_holders && find_displaced_call(table_, &rule, description, endpoint) != nullptr;
-    };
-    if (!keeps_remote) {
-      leg_state.set_is_detached(yields_endpoint(description.remote));
-      leg_state.set_is_unconfirmed(leg.is_unconfirmed && request.claims.yields_to_holders);
-    }
-    leg_state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp));
-    releases_endpoint |= leg.holds_endpoint();
+    apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
+    releases_endpoint |=
+        leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }
   if (restarts_service(rule, call)) state.set_service_start_time_us(state_.get_time().count());
   std::string previous_call(rule.call.get_bytes());
   PendingResponse result = put_rule(std::move(state), call, pin, request.fingerprint);
   result.rollback->previous_call = std::move(previous_call);
   result.response.calls.front().description = call.serialized.get_bytes();
-  result.waits_for_drain |= releases_endpoint;
+  result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
   return result;
 }
 
@@ -231,6 +224,7 @@ PendingResponse CallService::execute(const DeleteCall& request) {
   }
   // Also for a duplicate: the previous active may have failed before an engine had the tombstone.
   if (request.fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(request.fingerprint), pin);
+  for (const std::uint64_t key : request.tombstone_keys) state_.add_tombstone(key, pin);
   // Also for an unknown call: this may be a retry while the first attempt is still draining.
   result.waits_for_drain = request.waits_for_drain;
   return result;
@@ -299,6 +293,11 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
            entry->second.expiry_time <= report.check_time;
   };
   if (!std::ranges::all_of(rule->legs, is_idle_simultaneously)) return;
+  const auto has_received = [&](const rules::Leg& leg) { return idle_legs_.at({leg.slot, leg.ssrc}).has_received; };
+  if (rule->liveness == proto::LIVENESS_MAY_BE_RINGING && std::ranges::none_of(rule->legs, has_received) &&
+      report.check_time < report.expiry_time - config_.idle_timeout + config_.get_answer_timeout()) {
+    return;
+  }
   state_.get_transaction().events.push_back({{.type = Event::Type::call_reaped,
                                               .subject = std::string(rule->get_id()),
                                               .cause = "idle_timeout",
@@ -415,6 +414,15 @@ Response CallService::describe_missing_call(std::string_view id) const {
     return make_not_found(id);
   }
   return make_failure(Outcome::overloaded, "call {:?} is unknown, but an engine has not reported its calls yet", id);
+}
+
+bool CallService::is_late_setup(const CreateCall& request) const {
+  const auto was_deleted = [this](std::uint64_t key) { return key != 0 && has_tombstone(key); };
+  const auto displaces_call = [this](const rules::LegDescription& leg) {
+    return leg.remote.is_specified() && find_displaced_call(table_, nullptr, leg, leg.remote) != nullptr;
+  };
+  return was_deleted(request.dialog_key) ||
+         (was_deleted(request.predecessor_key) && std::ranges::any_of(request.call.legs, displaces_call));
 }
 
 bool CallService::was_refused(Fingerprint fingerprint) const {

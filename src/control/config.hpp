@@ -42,6 +42,9 @@ struct Config {
 
   placement::ReservePolicy reserve_policy = placement::ReservePolicy::largest_engine;
   placement::HealthConfig engine_health;
+
+  // For a silent call that awaits its answer. The default of 240 s exceeds the 180 s of RFC 3261's Timer C.
+  std::chrono::seconds get_answer_timeout() const { return std::min(4 * idle_timeout, hold_timeout); }
 };
 
 }  // namespace pomona::control

@@ -42,6 +42,27 @@ const rules::Rule* find_displaced_call(const rules::RuleTable& table, const rule
   return nullptr;
 }
 
+void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule, const rules::Leg& leg,
+                          const rules::LegDescription& description, EndpointClaim claim, proto::LegState& state) {
+  using enum EndpointClaim;
+  const bool renews_leg = claim == if_changed_or_free || claim == always || claim == if_free;
+  const bool changes_remote = description.remote != leg.remote;
+  const bool changes_rtcp = changes_remote || description.remote_rtcp != leg.remote_rtcp;
+  const auto yields_endpoint = [&](Endpoint endpoint, bool is_changed) {
+    if (claim == always || (is_changed && (claim == if_changed || claim == if_changed_or_free))) return false;
+    const rules::Rule* holder = find_displaced_call(table, &rule, description, endpoint);
+    if (holder == nullptr) return false;
+    return claim == after_first_packet || std::ranges::none_of(holder->legs, [&](const rules::Leg& other) {
+             return other.is_unconfirmed && (other.remote == endpoint || other.remote_rtcp == endpoint);
+           });
+  };
+  if (changes_remote || renews_leg) {
+    state.set_is_detached(yields_endpoint(description.remote, changes_remote));
+    state.set_is_unconfirmed(claim == after_first_packet || (claim == if_changed_and_free && leg.is_unconfirmed));
+  }
+  if (changes_rtcp || renews_leg) state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp, changes_rtcp));
+}
+
 void claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) claim_endpoint(state, rule, leg, endpoint);

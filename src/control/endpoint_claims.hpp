@@ -9,6 +9,10 @@ namespace pomona::control {
 const rules::Rule* find_displaced_call(const rules::RuleTable& table, const rules::Rule* rule,
                                        const rules::LegDescription& leg, Endpoint endpoint);
 
+// Sets in `state` whether `leg` of `rule` is detached and confirmed once it has `description`.
+void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule, const rules::Leg& leg,
+                          const rules::LegDescription& description, EndpointClaim claim, proto::LegState& state);
+
 // Takes the endpoints of `rule`, which has just been put, from the legs of other calls.
 void claim_endpoints(ReplicatedTable& state, const rules::Rule& rule);
 

@@ -22,6 +22,14 @@ std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
       rules::TableConfig{config.virtual_endpoints.get_slot_count(), config.port_quarantine, config.tombstone_lifetime});
 }
 
+std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& rule) {
+  if (rule.liveness == proto::LIVENESS_UNANSWERED) return config.get_answer_timeout();
+  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.legs, [](const rules::Leg& leg) {
+    return leg.direction == proto::SENDRECV && leg.remote.is_specified();
+  });
+  return expects_media || rule.liveness == proto::LIVENESS_MAY_HAVE_ENDED ? config.idle_timeout : config.hold_timeout;
+}
+
 }  // namespace
 
 ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
@@ -138,10 +146,7 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
 }
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
-  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.legs, [](const rules::Leg& leg) {
-    return leg.direction == proto::SENDRECV && leg.remote.is_specified();
-  });
-  const std::chrono::seconds idle_timeout = expects_media ? config_.idle_timeout : config_.hold_timeout;
+  const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
   for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
     transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
         .slot = leg.slot,

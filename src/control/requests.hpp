@@ -1,7 +1,9 @@
 // Requests that the HTTP and ng front ends make of the control state machine, and their responses.
 #pragma once
 
+#include <array>
 #include <boost/container/static_vector.hpp>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -21,22 +23,41 @@ enum class Fingerprint : std::uint64_t { none = 0 };
 struct CreateCall {
   rules::CallDescription call;
   Fingerprint fingerprint = Fingerprint::none;
+  // These two are looked up among the DeleteCall::tombstone_keys of the tombstone time, unless they are 0. A match of
+  // the first yields Outcome::deleted. So does one of the second, if another call holds an endpoint of `call`.
+  std::uint64_t dialog_key = 0;
+  std::uint64_t predecessor_key = 0;
 };
 
-// By default, an update takes each endpoint that it changes from its holder, and a detached leg stays detached.
-struct EndpointClaims {
-  // The changed endpoints are from earlier signaling. A leg is detached if another call holds its endpoint by now.
-  bool yields_to_holders = false;
-  // This leg's endpoint has been signaled anew, so the leg takes it even if it is unchanged.
-  std::optional<std::uint8_t> renewed_leg_index;
+// How a leg of an update competes with other calls for its endpoints.
+enum class EndpointClaim : std::uint8_t {
+  // Takes a changed endpoint from its holder. With an unchanged one, a detached leg stays detached.
+  if_changed,
+  // Likewise, but a detached leg is also reattached if no other call holds its endpoint.
+  if_changed_or_free,
+  // Takes the endpoint from its holder, even if it is unchanged.
+  always,
+  // The remaining ones are for an endpoint from earlier signaling. The leg is detached if a confirmed leg of another
+  // call holds it by now, and is attached otherwise.
+  if_free,
+  // Likewise, but with an unchanged endpoint, a detached leg stays detached.
+  if_changed_and_free,
+  // Yields a changed endpoint to any holder. The leg is unconfirmed: it gets no media until its SBC has sent some.
+  after_first_packet,
 };
+
+using EndpointClaims = std::array<EndpointClaim, kMaxLegCount>;
 
 // Replaces the description of a call. Its leg count, virtual endpoints and SSRCs do not change.
 struct UpdateCall {
   rules::CallDescription call;
   std::uint32_t expected_version = 0;
-  EndpointClaims claims;
+  EndpointClaims claims{};
   Fingerprint fingerprint = Fingerprint::none;
+  // As in DeleteCall, for the endpoints that the update releases.
+  bool waits_for_drain = true;
+  // A description that a later update may apply. The request fails if the call could not have its endpoints.
+  std::shared_ptr<const rules::CallDescription> offered_call;
 };
 
 // Without a fingerprint, leaves a tombstone for `id` even if the call is unknown (Outcome::not_found).
@@ -45,6 +66,8 @@ struct DeleteCall {
   Fingerprint fingerprint = Fingerprint::none;
   // If false, the response may overtake the call's last packets. A setup that names one of its endpoints still waits.
   bool waits_for_drain = true;
+  // See CreateCall::dialog_key.
+  std::vector<std::uint64_t> tombstone_keys;
 };
 
 struct GetCall {

@@ -197,7 +197,8 @@ void LegManager::sweep_leg(Leg& leg) {
   const TimePoint expiry_time =
       std::max(leg.activity_time, reception_start_time_) + std::chrono::seconds{leg.idle_timeout_s};
   if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
-    context_.emit_event(LegIdle{*leg.slot, leg.outbound.ssrc, expiry_time, context_.now});
+    context_.emit_event(
+        LegIdle{*leg.slot, leg.outbound.ssrc, expiry_time, context_.now, leg.inbound.statistics.packet_count > 0});
   }
 }
 

@@ -124,7 +124,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
   Result<proto::Media> forwarded = update_legs(*match, description.audio, command.options);
   if (!forwarded) return tl::make_unexpected(forwarded.error());
   // The first answer of a dialog cannot be a repeat.
-  if (!is_answered(*dialog)) claims_.renewed_leg_index = 1 - offerer_index;
+  if (!is_answered(*dialog)) claims_[1 - offerer_index] = control::EndpointClaim::always;
   record_answer(*dialog);
   complete_offer(transaction, *match->get_to_party().mutable_transaction());
   connect_dialog(dialog);
@@ -154,7 +154,7 @@ void CallSession::connect_dialog(const proto::Dialog* dialog) {
 }
 
 void CallSession::restore_dialog(const proto::Dialog* dialog) {
-  claims_.yields_to_holders = true;
+  claims_.fill(control::EndpointClaim::if_changed_and_free);
   connect_dialog(dialog);
 }
 

@@ -67,7 +67,7 @@ class CallSession {
   proto::Call call_;
   proto::SignalingState state_;
   DialogSet dialogs_{state_};
-  control::EndpointClaims claims_;
+  control::EndpointClaims claims_{};
   Duration age_{};
 };
 

@@ -59,6 +59,7 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
     : cost(call.cost()),
       is_emergency(call.is_emergency()),
       is_ringing(call.is_ringing()),
+      liveness(call.liveness()),
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));

@@ -59,6 +59,7 @@ struct CallDescription {
   std::uint32_t cost = 0;
   bool is_emergency = false;
   bool is_ringing = false;
+  proto::Liveness liveness = proto::LIVENESS_KNOWN;
   std::optional<std::uint64_t> request_order;
   boost::container::static_vector<LegDescription, kMaxLegCount> legs;
   SerializedCall serialized;

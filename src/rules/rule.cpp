@@ -42,6 +42,7 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
   rule.cost = call.cost;
   rule.is_emergency = call.is_emergency;
   rule.is_ringing = call.is_ringing;
+  rule.liveness = static_cast<std::uint8_t>(call.liveness);
   rule.version = command.version();
   rule.creation_time = GroupTime(command.creation_time_us());
   rule.service_start_time = GroupTime(command.service_start_time_us());

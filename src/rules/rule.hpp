@@ -65,6 +65,8 @@ struct Rule {
   std::uint32_t cost = 0;
   bool is_emergency = false;
   bool is_ringing = false;
+  // A proto::Liveness.
+  std::uint8_t liveness = proto::LIVENESS_KNOWN;
   bool has_request_order = false;
   // Position in the CallSet of its engine, or in that of the unpinned calls.
   std::uint32_t call_set_index = 0;
