@@ -1,7 +1,7 @@
 #include "ng/dialog_set.hpp"
 
 #include "ng/offer_transaction.hpp"
-#include "sdp/proto_conversion.hpp"
+#include "ng/session_version.hpp"
 
 namespace pomona::ng {
 namespace {
@@ -31,6 +31,23 @@ void record_answer(Dialog& dialog) { dialog.set_state(is_accepted(dialog) ? Dial
 
 void record_acceptance(Dialog& dialog) { dialog.set_state(is_answered(dialog) ? Dialog::CONFIRMED : Dialog::ACCEPTED); }
 
+DialogMatch resolve_equal_tags(DialogMatch match, const Command& command, const sdp::Description& description) {
+  const Dialog& dialog = *match.dialog;
+  if (dialog.parties(0).tag() != dialog.parties(1).tag() || !is_answered(dialog)) return match;
+  const bool is_answer = command.type == Command::Type::answer;
+  const std::string& via_branch = command.keys.via_branch;
+  // In order of significance.
+  const auto list_evidence = [&](int from_index) {
+    const proto::OfferTransaction& transaction = dialog.parties(from_index).transaction();
+    const int sender_index = is_answer ? 1 - from_index : from_index;
+    return std::array{!via_branch.empty() && via_branch == transaction.via_branch(),
+                      to_endpoint(dialog.legs(sender_index).remote()) == to_endpoint(description.audio.endpoint()),
+                      has_same_origin(dialog.parties(sender_index).forwarded_version(), description),
+                      is_answer && transaction.state() == proto::OfferTransaction::PENDING};
+  };
+  return {match.dialog, list_evidence(1) > list_evidence(0) ? 1 : 0};
+}
+
 std::optional<DialogMatch> DialogSet::find_dialog(const DialogKeys& keys) const {
   return find_match([&](DialogMatch match) {
     return match.get_from_party().tag() == keys.from_tag &&
@@ -43,6 +60,7 @@ std::optional<DialogMatch> DialogSet::find_offer(const DialogKeys& keys) const {
     return match.get_from_party().tag() == keys.from_tag && get_initial_offerer(match).transaction().has_offer();
   };
   if (const auto match = find_dialog(keys)) {
+    if (const auto reoffer = find_untagged_reoffer(keys)) return reoffer;
     return is_answered(*match->dialog) || has_offer(*match) ? match : std::nullopt;
   }
   const auto fork =
@@ -50,13 +68,16 @@ std::optional<DialogMatch> DialogSet::find_offer(const DialogKeys& keys) const {
   return fork || has_fork_ended(keys.via_branch) ? fork : find_match(has_offer);
 }
 
-Result<DialogMatch> DialogSet::select_offer_dialog(const DialogKeys& keys) {
-  if (keys.to_tag.empty()) {
-    auto& ended_dialogs = *state_.mutable_ended_dialogs();
-    sdp::erase_elements(ended_dialogs, [&](const proto::EndedDialog& ended) {
-      return !ended.has_fork_ended() || ended.via_branch() == keys.via_branch;
-    });
-    std::ranges::for_each(ended_dialogs, &proto::EndedDialog::clear_tags);
+std::optional<DialogMatch> DialogSet::find_untagged_reoffer(const DialogKeys& keys) const {
+  return find_match([&](DialogMatch match) {
+    return match.dialog->may_be_reoffer() && match.dialog->via_branch() == keys.via_branch &&
+           match.get_from_party().tag() == keys.from_tag && match.get_to_party().tag().empty();
+  });
+}
+
+Result<DialogMatch> DialogSet::select_offer_dialog(const DialogKeys& keys, bool may_be_in_response) {
+  for (proto::EndedDialog& ended : *state_.mutable_ended_dialogs()) {
+    if (keys.to_tag.empty() && ended.via_branch() == keys.via_branch) ended.set_is_reusable(true);
   }
   const auto existing = find_match([&](DialogMatch match) {
     if (match.get_from_party().tag() != keys.from_tag) return false;
@@ -65,7 +86,7 @@ Result<DialogMatch> DialogSet::select_offer_dialog(const DialogKeys& keys) {
   });
   if (existing) return *existing;
   const bool names_new_fork =
-      !keys.via_branch.empty() && !has_fork(keys.via_branch) && !has_fork_ended(keys.via_branch);
+      may_be_in_response && !keys.via_branch.empty() && !has_fork(keys.via_branch) && !has_fork_ended(keys.via_branch);
   if (find_ended_dialog(keys) != nullptr && !names_new_fork) return make_ended_error(keys);
 
   // A fork shares one tag with an earlier dialog, and that side keeps its leg.
@@ -112,8 +133,15 @@ DialogMatch DialogSet::add_sibling(DialogMatch sibling) {
   match.get_from_party() = get_initial_offerer(sibling);
   if (proto::OfferTransaction& transaction = *match.get_from_party().mutable_transaction(); transaction.has_offer()) {
     start_initial_offer(transaction, transaction.offer());
+    transaction.mutable_offer()->clear_is_new();
   }
   return match;
+}
+
+void DialogSet::keep_offer(Dialog& dialog) {
+  if (std::ranges::count(state_.dialogs(), dialog.via_branch(), &Dialog::via_branch) == 1) {
+    add_sibling({&dialog, get_caller_index()});
+  }
 }
 
 bool DialogSet::has_fork(const std::string& via_branch) const {
@@ -127,10 +155,11 @@ bool DialogSet::has_fork_ended(const std::string& via_branch) const {
          });
 }
 
-const proto::EndedDialog* DialogSet::find_ended_dialog(const DialogKeys& keys) const {
+const proto::EndedDialog* DialogSet::find_ended_dialog(const DialogKeys& keys, bool is_reusable) const {
   for (int index = state_.ended_dialogs_size() - 1; index >= 0; --index) {
     const proto::EndedDialog& ended = state_.ended_dialogs(index);
-    if (std::ranges::count(ended.tags(), keys.from_tag) > 0 && std::ranges::count(ended.tags(), keys.to_tag) > 0) {
+    if (ended.is_reusable() == is_reusable && std::ranges::count(ended.tags(), keys.from_tag) > 0 &&
+        std::ranges::count(ended.tags(), keys.to_tag) > 0) {
       return &ended;
     }
   }
@@ -142,6 +171,40 @@ void DialogSet::end_dialog(const Dialog* dialog, bool ends_fork) {
   for (const proto::Party& party : dialog->parties()) ended.add_tags(party.tag());
   ended.set_via_branch(dialog->via_branch());
   ended.set_has_fork_ended(ends_fork);
+  remove_dialog(dialog);
+}
+
+void DialogSet::record_ended_tags(const DialogKeys& keys) {
+  proto::EndedDialog& ended = *state_.add_ended_dialogs();
+  ended.add_tags(keys.from_tag);
+  ended.add_tags(keys.to_tag);
+  ended.set_via_branch(state_.dialogs(0).via_branch());
+}
+
+bool DialogSet::evict_dialog(bool may_end_fork) {
+  const auto& dialogs = state_.dialogs();
+  const auto is_evictable = [&](const Dialog& dialog) {
+    return !dialog.is_connected() && !is_accepted(dialog) && &dialog != &*dialogs.rbegin() &&
+           !dialog.parties(1 - get_caller_index()).tag().empty();
+  };
+  auto evicted = std::ranges::find_if(dialogs, [&](const Dialog& dialog) {
+    return is_evictable(dialog) && std::ranges::count(dialogs, dialog.via_branch(), &Dialog::via_branch) > 1;
+  });
+  if (evicted == dialogs.end() && !state_.ended_dialogs().empty()) {
+    state_.mutable_ended_dialogs()->DeleteSubrange(0, 1);
+    return true;
+  }
+  if (evicted == dialogs.end() && may_end_fork) evicted = std::ranges::find_if(dialogs, is_evictable);
+  // Once a fork has accepted the call, the others need no offer.
+  if (evicted == dialogs.end() && is_accepted(*dialogs.rbegin())) {
+    evicted = std::ranges::find_if(dialogs, [](const Dialog& dialog) { return dialog.state() == Dialog::OFFERED; });
+  }
+  if (evicted == dialogs.end()) return false;
+  remove_dialog(&*evicted);
+  return true;
+}
+
+void DialogSet::remove_dialog(const Dialog* dialog) {
   move_to_end(dialog);
   state_.mutable_dialogs()->RemoveLast();
 }

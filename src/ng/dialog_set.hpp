@@ -5,6 +5,7 @@
 
 #include "ng/command.hpp"
 #include "proto/signaling.pb.h"
+#include "sdp/description.hpp"
 
 namespace pomona::ng {
 
@@ -23,6 +24,9 @@ struct DialogMatch {
   int from_index = 0;
 };
 
+// If both sides have chosen the same tag, tells them apart by `description`, which is the SDP of `command`.
+DialogMatch resolve_equal_tags(DialogMatch match, const Command& command, const sdp::Description& description);
+
 // The SIP dialogs of one call. It matches a command's tags and via-branch to one of them. Party 0 of every dialog is on
 // the side that sent the first offer: the caller, or a fork if that offer was in a response.
 class DialogSet {
@@ -32,7 +36,7 @@ class DialogSet {
 
   int get_caller_index() const { return static_cast<int>(state_.caller_index()); }
 
-  // Prefers the dialog that answered last.
+  // Prefers the dialog that was added or connected last.
   std::optional<DialogMatch> find_match(const auto& predicate) const {
     for (int index = state_.dialogs_size() - 1; index >= 0; --index) {
       for (const int from_index : {0, 1}) {
@@ -46,20 +50,31 @@ class DialogSet {
   std::optional<DialogMatch> find_dialog(const DialogKeys& keys) const;
   // Returns the dialog of an answer, or another one that has its offer.
   std::optional<DialogMatch> find_offer(const DialogKeys& keys) const;
+  // Returns the fork with the via-branch of `keys`, if its offer may be a re-offer that lacks the to-tag.
+  std::optional<DialogMatch> find_untagged_reoffer(const DialogKeys& keys) const;
 
-  // These two add a dialog if `keys` name a new one.
-  Result<DialogMatch> select_offer_dialog(const DialogKeys& keys);
+  // These two add a dialog if `keys` name a new one. Only an offer that `may_be_in_response` to the first INVITE can
+  // reuse the tags of an ended dialog.
+  Result<DialogMatch> select_offer_dialog(const DialogKeys& keys, bool may_be_in_response);
   Result<DialogMatch> select_answer_dialog(const DialogKeys& keys);
   // Adds a dialog for a further answerer to the request that started `sibling`.
   DialogMatch add_sibling(DialogMatch sibling);
+  // Makes sure that the request that started `dialog` can be answered after that dialog has ended.
+  void keep_offer(proto::Dialog& dialog);
 
   bool has_fork(const std::string& via_branch) const;
   bool has_fork_ended(const std::string& via_branch) const;
   // Returns the newest one with the tags of `keys`, or nullptr.
-  const proto::EndedDialog* find_ended_dialog(const DialogKeys& keys) const;
+  const proto::EndedDialog* find_ended_dialog(const DialogKeys& keys, bool is_reusable = false) const;
 
   // Removes `dialog`. With `ends_fork`, later commands with its via-branch are taken as retransmissions.
   void end_dialog(const proto::Dialog* dialog, bool ends_fork);
+  // Records the end of a dialog that has sent no SDP.
+  void record_ended_tags(const DialogKeys& keys);
+  // Forgets the oldest early dialog that is not connected, or else the oldest ended one. The last dialog of a fork has
+  // that fork's offer, and is kept unless `may_end_fork`. Returns false if there is nothing to forget.
+  bool evict_dialog(bool may_end_fork);
+  void remove_dialog(const proto::Dialog* dialog);
   void move_to_end(const proto::Dialog* dialog);
 
  private:

@@ -7,11 +7,23 @@ namespace {
 
 using sdp::Codecs;
 
+bool is_sending(proto::Direction direction) { return direction == proto::SENDRECV || direction == proto::SENDONLY; }
+
+bool is_receiving(proto::Direction direction) { return direction == proto::SENDRECV || direction == proto::RECVONLY; }
+
 // Converts the address 0.0.0.0, which asks the peer not to send (RFC 3264, section 8.4), to a direction.
 proto::Direction get_effective_direction(const proto::Media& media) {
   if (media.endpoint().address() != 0) return media.direction();
-  const bool sends = media.direction() == proto::SENDRECV || media.direction() == proto::SENDONLY;
-  return sends ? proto::SENDONLY : proto::INACTIVE;
+  return is_sending(media.direction()) ? proto::SENDONLY : proto::INACTIVE;
+}
+
+// An answerer sends only if the offerer receives, and the reverse (RFC 3264, section 6.1).
+proto::Direction get_answered_direction(const proto::Media& offer, const proto::Media& answer) {
+  const proto::Direction offered = get_effective_direction(offer);
+  const proto::Direction answered = get_effective_direction(answer);
+  const bool receives = is_receiving(answered) && is_sending(offered);
+  if (is_sending(answered) && is_receiving(offered)) return receives ? proto::SENDRECV : proto::SENDONLY;
+  return receives ? proto::RECVONLY : proto::INACTIVE;
 }
 
 std::uint32_t get_ptime_ms(const proto::Media& media) {
@@ -209,7 +221,7 @@ Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer
     *forwarded.add_codecs() = to_proto(format);
   }
   forwarded.set_rtcp_mux(offer.media().rtcp_mux() && (offer.accepts_rtcp_mux() || answerer_multiplexes));
-  forwarded.set_direction(get_effective_direction(answer));
+  forwarded.set_direction(get_answered_direction(offer.media(), answer));
   forwarded.set_is_avpf(options.is_avpf.value_or(offer.media().is_avpf()));
   forwarded.set_ptime_ms(offer.offerer_ptime_ms());
 
@@ -221,16 +233,21 @@ Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer
   return agreement;
 }
 
-proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, const proto::Media& answer,
-                                      const Options& options) {
+Agreement negotiate_repeated_answer(const CurrentLegs& legs, const proto::Media& answer, const Options& options) {
   if (sdp::is_disabled(answer)) return {};
   proto::Offer offer;
   proto::Media& offered = *offer.mutable_media();
-  *offered.mutable_codecs() = sdp::to_proto(PayloadFormats(offerer_leg, LegDirection::from_sbc));
-  offered.set_rtcp_mux(offerer_leg.rtcp_mux());
+  *offered.mutable_codecs() = sdp::to_proto(PayloadFormats(legs.offerer, LegDirection::from_sbc));
+  offered.set_rtcp_mux(legs.offerer.rtcp_mux());
+  // Any address but 0.0.0.0, which would restrict the direction.
+  offered.mutable_endpoint()->set_address(1);
   offered.set_is_avpf(answer.is_avpf());
   offer.set_accepts_rtcp_mux(true);
-  return negotiate_answer(offer, answer, options).forwarded_answer;
+  offer.set_forwards_rtcp_mux(legs.answerer.rtcp_mux());
+  // A leg lacks sent_ptime_ms if its ptime is from the proxy's options.
+  if (legs.offerer.sent_ptime_ms() == 0) offer.set_offerer_ptime_ms(legs.offerer.ptime_ms());
+  if (legs.answerer.sent_ptime_ms() == 0) offer.set_answerer_ptime_ms(legs.answerer.ptime_ms());
+  return negotiate_answer(offer, answer, options);
 }
 
 }  // namespace pomona::ng

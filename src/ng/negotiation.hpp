@@ -31,8 +31,7 @@ struct Agreement {
 // `offer` and `answer` must not be disabled.
 Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer, const Options& options);
 
-// Returns the stream to forward for an `answer` whose offer is no longer stored. It agrees with `offerer_leg`.
-proto::Media describe_repeated_answer(const proto::Leg& offerer_leg, const proto::Media& answer,
-                                      const Options& options);
+// Handles an `answer` whose offer is no longer stored. The forwarded answer agrees with the offerer's present leg.
+Agreement negotiate_repeated_answer(const CurrentLegs& legs, const proto::Media& answer, const Options& options);
 
 }  // namespace pomona::ng

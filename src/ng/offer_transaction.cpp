@@ -5,16 +5,21 @@ namespace {
 
 using proto::OfferTransaction;
 
-// SIP's transaction timeout (RFC 3261, Timer B). A later delete cannot be the rejection of a re-INVITE.
+// SIP's transaction timeout (RFC 3261, Timer B). It bounds the wait for a rejection, ACK or PRACK.
 constexpr Duration kReofferTimeout = 32s;
 
 bool awaits_response(const OfferTransaction& transaction) {
   return transaction.state() == OfferTransaction::PENDING || transaction.state() == OfferTransaction::REFUSED;
 }
 
+bool has_timed_out(const OfferTransaction& transaction, Duration call_age) {
+  return call_age - std::chrono::milliseconds(transaction.start_time_ms()) >= kReofferTimeout;
+}
+
 void close_transaction(OfferTransaction& transaction) {
   transaction.set_state(OfferTransaction::CLOSED);
   transaction.clear_offer();
+  transaction.clear_previous_legs();
 }
 
 }  // namespace
@@ -27,24 +32,35 @@ void start_initial_offer(OfferTransaction& transaction, proto::Offer offer) {
 
 void start_reoffer(OfferTransaction& transaction, std::optional<proto::Offer> offer, const std::string& via_branch,
                    Duration call_age) {
-  transaction.set_state(offer ? OfferTransaction::PENDING : OfferTransaction::REFUSED);
+  if (via_branch.empty() || !is_open_request(transaction, via_branch)) transaction.Clear();
+  const bool is_canceled = transaction.state() == OfferTransaction::CANCELED;
   transaction.clear_offer();
-  if (offer) *transaction.mutable_offer() = std::move(*offer);
+  transaction.set_state(OfferTransaction::REFUSED);
+  if (offer) {
+    transaction.set_state(is_canceled ? OfferTransaction::CANCELED : OfferTransaction::PENDING);
+    *transaction.mutable_offer() = std::move(*offer);
+  }
   transaction.set_start_time_ms(call_age / 1ms);
-  if (via_branch != transaction.via_branch()) transaction.set_previous_via_branch(transaction.via_branch());
   transaction.set_via_branch(via_branch);
 }
 
-bool accepts_answer(const OfferTransaction& transaction, const std::string& via_branch,
-                    const std::string& initial_via_branch) {
+bool is_open_request(const OfferTransaction& transaction, const std::string& via_branch) {
+  return transaction.via_branch() == via_branch &&
+         (awaits_response(transaction) || transaction.state() == OfferTransaction::CANCELED);
+}
+
+bool accepts_answer(const OfferTransaction& transaction, const std::string& via_branch, bool is_known_branch,
+                    Duration call_age) {
+  const bool may_be_own_branch = via_branch.empty() || via_branch == transaction.via_branch();
+  // An answer in an ACK or PRACK has a via-branch of its own, so only a known earlier one excludes it.
   switch (transaction.state()) {
     case OfferTransaction::INITIAL:
-      return true;
+      return !is_known_branch;
     case OfferTransaction::PENDING:
+      return may_be_own_branch ||
+             (!is_known_branch && (transaction.via_branch().empty() || !has_timed_out(transaction, call_age)));
     case OfferTransaction::ANSWERED:
-      // An answer in an ACK or PRACK has a via-branch of its own, so only a known earlier one excludes it.
-      return via_branch.empty() || transaction.via_branch().empty() ||
-             (via_branch != initial_via_branch && via_branch != transaction.previous_via_branch());
+      return may_be_own_branch || !is_known_branch || via_branch == transaction.answer_via_branch();
     case OfferTransaction::CANCELED:
       return via_branch == transaction.via_branch();
     default:
@@ -52,24 +68,35 @@ bool accepts_answer(const OfferTransaction& transaction, const std::string& via_
   }
 }
 
-void complete_offer(OfferTransaction& transaction, OfferTransaction& reverse_transaction) {
+void complete_offer(OfferTransaction& transaction, OfferTransaction& reverse_transaction,
+                    const std::string& via_branch) {
+  const bool is_first_answer = transaction.state() != OfferTransaction::ANSWERED;
   transaction.set_state(OfferTransaction::ANSWERED);
-  // A retransmitted answer to the other side's earlier offer must not restore the earlier endpoints.
-  if (!awaits_response(reverse_transaction)) close_transaction(reverse_transaction);
+  transaction.set_answer_via_branch(via_branch);
+  if (!is_first_answer) return;
+  close_completed_offer(reverse_transaction);
+  // A side does not answer while its own offer is open, so the proxy has not reported how that one ended.
+  if (reverse_transaction.is_overtaken() && !reverse_transaction.via_branch().empty())
+    close_transaction(reverse_transaction);
+}
+
+void close_completed_offer(OfferTransaction& transaction) {
+  if (!awaits_response(transaction)) close_transaction(transaction);
 }
 
 // Kamailio's rtpengine_manage() sends delete for a rejected re-INVITE too. Without a via-branch, that looks like a BYE
 // from the offerer. It is taken as the rejection: if that is wrong, the idle timeout removes the call.
 bool is_rejection(const OfferTransaction& transaction, const std::string& via_branch, Duration call_age) {
   if (!transaction.via_branch().empty()) return transaction.via_branch() == via_branch;
-  return awaits_response(transaction) &&
-         call_age - std::chrono::milliseconds(transaction.start_time_ms()) < kReofferTimeout;
+  return awaits_response(transaction) && !has_timed_out(transaction, call_age);
 }
 
 void cancel_offer(OfferTransaction& transaction) {
   // The delete may be for a CANCEL that crosses the 200. Only a via-branch tells that answer from a repeated one.
   if (transaction.via_branch().empty() || !transaction.has_offer()) return close_transaction(transaction);
+  if (transaction.state() == OfferTransaction::ANSWERED && transaction.previous_legs().empty()) return;
   transaction.set_state(OfferTransaction::CANCELED);
+  transaction.clear_previous_legs();
 }
 
 }  // namespace pomona::ng

@@ -15,12 +15,20 @@ void start_initial_offer(proto::OfferTransaction& transaction, proto::Offer offe
 void start_reoffer(proto::OfferTransaction& transaction, std::optional<proto::Offer> offer,
                    const std::string& via_branch, Duration call_age);
 
-// False for an answer that belongs to an earlier offer.
-bool accepts_answer(const proto::OfferTransaction& transaction, const std::string& via_branch,
-                    const std::string& initial_via_branch);
+// Whether `via_branch` is that of this re-offer, which may still get its first answer.
+bool is_open_request(const proto::OfferTransaction& transaction, const std::string& via_branch);
 
-// Applies an answer to `transaction`. `reverse_transaction` is the answerer's own.
-void complete_offer(proto::OfferTransaction& transaction, proto::OfferTransaction& reverse_transaction);
+// False for an answer that belongs to another offer, or to none. `is_known_branch` is true if an earlier request of
+// the dialog had `via_branch`.
+bool accepts_answer(const proto::OfferTransaction& transaction, const std::string& via_branch, bool is_known_branch,
+                    Duration call_age);
+
+// Applies an answer with `via_branch` to `transaction`. `reverse_transaction` is the answerer's own.
+void complete_offer(proto::OfferTransaction& transaction, proto::OfferTransaction& reverse_transaction,
+                    const std::string& via_branch);
+
+// Keeps a retransmitted answer to an offer that a later SDP has replaced from restoring the earlier endpoints.
+void close_completed_offer(proto::OfferTransaction& transaction);
 
 // Whether a delete with `via_branch` reports the failure of this re-offer, and not the end of the dialog.
 bool is_rejection(const proto::OfferTransaction& transaction, const std::string& via_branch, Duration call_age);

@@ -11,31 +11,61 @@ std::uint64_t hash_text(std::string_view text) {
   return hash.compute_tag(to_bytes(text));
 }
 
+std::optional<sdp::Origin> find_origin(const sdp::Description& description) {
+  const auto line = std::ranges::find(description.lines, 'o', &sdp::Line::type);
+  return line != description.lines.end() ? std::optional(sdp::parse_origin(line->value)) : std::nullopt;
+}
+
+std::uint64_t hash_origin(const sdp::Origin& origin) { return hash_text(origin.session) ^ hash_text(origin.address); }
+
+std::uint64_t parse_version(const sdp::Origin& origin) {
+  return parse_integer<std::uint64_t>(origin.version).value_or(0);
+}
+
 }  // namespace
 
 sdp::OriginChanges update_session_version(proto::ForwardedVersion& last, const sdp::Description& description,
                                           const proto::Media& media, const Options& options) {
   sdp::OriginChanges changes{.replaces_address = options.replaces_origin};
-  const auto line = std::ranges::find(description.lines, 'o', &sdp::Line::type);
-  if (line == description.lines.end()) return changes;
-  const sdp::Origin origin = sdp::parse_origin(line->value);
-  const std::uint64_t origin_hash =
-      hash_text(origin.session) ^ hash_text(options.replaces_origin ? "" : origin.address);
+  last.set_received_hash(hash_description(description));
+  const std::optional<sdp::Origin> origin = find_origin(description);
+  if (!origin) return changes;
+  const std::uint64_t origin_hash = hash_origin(options.replaces_origin ? sdp::Origin{origin->session} : *origin);
   // `media` has no endpoint yet, but that never changes.
   const std::uint64_t content_hash =
       hash_text(sdp::rewrite_description(description, media, {options.replaces_origin, 0}));
-  const std::uint64_t own_version = parse_integer<std::uint64_t>(origin.version).value_or(0);
+  const std::uint64_t own_version = parse_version(*origin);
   std::uint64_t version = own_version;
   if (origin_hash == last.origin_hash()) {
     version = last.version() + (content_hash == last.content_hash() ? 0 : 1);
     if (!options.replaces_version) version = std::max(version, own_version + last.offset());
   }
+  last.set_received_origin_hash(hash_origin(*origin));
+  last.set_received_version(own_version);
   last.set_origin_hash(origin_hash);
   last.set_content_hash(content_hash);
   last.set_version(version);
   last.set_offset(version - std::min(version, own_version));
   if (version != own_version) changes.version = version;
   return changes;
+}
+
+sdp::OriginChanges repeat_session_version(proto::ForwardedVersion last, const sdp::Description& description,
+                                          const proto::Media& media, const Options& options) {
+  if (last.received_hash() != hash_description(description)) last.Clear();
+  return update_session_version(last, description, media, options);
+}
+
+std::uint64_t hash_description(const sdp::Description& description) { return hash_text(description.text); }
+
+bool has_same_origin(const proto::ForwardedVersion& last, const sdp::Description& description) {
+  const std::optional<sdp::Origin> origin = find_origin(description);
+  return origin && hash_origin(*origin) == last.received_origin_hash();
+}
+
+bool is_earlier_version(const proto::ForwardedVersion& last, const sdp::Description& description) {
+  const std::optional<sdp::Origin> origin = find_origin(description);
+  return origin && parse_version(*origin) < last.received_version() && has_same_origin(last, description);
 }
 
 }  // namespace pomona::ng

@@ -11,4 +11,14 @@ namespace pomona::ng {
 sdp::OriginChanges update_session_version(proto::ForwardedVersion& last, const sdp::Description& description,
                                           const proto::Media& media, const Options& options);
 
+// Returns the changes for a retransmitted `description`: those that it got before, if it is the latest.
+sdp::OriginChanges repeat_session_version(proto::ForwardedVersion last, const sdp::Description& description,
+                                          const proto::Media& media, const Options& options);
+
+std::uint64_t hash_description(const sdp::Description& description);
+
+// These compare `description` with the SDP that `last` was recorded for.
+bool has_same_origin(const proto::ForwardedVersion& last, const sdp::Description& description);
+bool is_earlier_version(const proto::ForwardedVersion& last, const sdp::Description& description);
+
 }  // namespace pomona::ng

@@ -12,6 +12,8 @@ using Type = Command::Type;
 // A write is retried if another client changed the call after the read, which is rare.
 constexpr int kMaxAttemptCount = 3;
 constexpr std::uint32_t kDefaultListLimit = 32;
+// A proxy's worker blocks until the reply. The next call on a released endpoint waits for the drain interval instead.
+constexpr bool kWaitsForDrain = false;
 
 Result<> validate_endpoints(const proto::Media& media) {
   for (const proto::Endpoint* endpoint : {&media.endpoint(), &media.rtcp_endpoint()}) {
@@ -63,7 +65,7 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
 Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   if (record == nullptr && command_.type == Type::delete_call) {
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
-    return delete_call(make_unknown_delete_reply(command_));
+    return delete_call(make_unknown_delete_reply(command_), {});
   }
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
   // Only a committed read tells whether a merge may still bring the dialog back.
@@ -96,7 +98,8 @@ Transaction::Step Transaction::execute_delete(CallSession&& session, const contr
   Reply statistics = make_statistics_reply(session, record);
   const CallSession::DeleteEffect effect = session.apply_delete(command_.keys, command_.options.is_final);
   if (effect == CallSession::DeleteEffect::none) return make_unknown_delete_reply(command_);
-  if (effect == CallSession::DeleteEffect::deletes_call) return delete_call(std::move(statistics));
+  if (effect == CallSession::DeleteEffect::deletes_call)
+    return delete_call(std::move(statistics), session.list_dialog_keys());
   reply_ = std::move(statistics);
   return write_call(std::move(session), &record);
 }
@@ -114,18 +117,32 @@ Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
   const control::EndpointClaims claims = session.get_endpoint_claims();
+  std::shared_ptr<const rules::CallDescription> offered_call;
+  if (const auto& offered = session.get_offered_call())
+    offered_call = std::make_shared<rules::CallDescription>(*offered);
   Result<proto::Call> call = std::move(session).build_call(command_.options);
-  if (!call) return make_error_reply(call.error());
+  if (!call) return handle_failed_write(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
-  if (record == nullptr) return control::CreateCall{*call, fingerprint_};
-  return control::UpdateCall{*call, record->version, claims, write_fingerprint_};
+  if (record == nullptr)
+    return control::CreateCall{*call, fingerprint_, get_dialog_key(), compute_call_key(command_.call_id)};
+  return control::UpdateCall{*call,          record->version,        claims, write_fingerprint_,
+                             kWaitsForDrain, std::move(offered_call)};
 }
 
-Transaction::Step Transaction::delete_call(Reply reply) {
+std::uint64_t Transaction::get_dialog_key() const {
+  const DialogKeys& keys = command_.keys;
+  if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
+  return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
+}
+
+Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_t> dialog_keys) {
   reply_ = std::move(reply);
   phase_ = Phase::deleting;
-  // A proxy's worker blocks until the reply, so it must not wait for the drain interval.
-  return control::DeleteCall{.id = command_.call_id, .fingerprint = fingerprint_, .waits_for_drain = false};
+  control::DeleteCall request{command_.call_id, fingerprint_, kWaitsForDrain, std::move(dialog_keys)};
+  std::vector<std::uint64_t>& keys = request.tombstone_keys;
+  if (const std::uint64_t key = get_dialog_key(); key != 0 && std::ranges::count(keys, key) == 0) keys.push_back(key);
+  keys.push_back(compute_call_key(command_.call_id));
+  return request;
 }
 
 Transaction::Step Transaction::handle_write(const control::Response& response) {

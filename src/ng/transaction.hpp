@@ -34,7 +34,9 @@ class Transaction {
   Step execute_delete(CallSession&& session, const control::CallRecord& record);
   Result<ForwardedMedia> apply_description(CallSession& session);
   Step write_call(CallSession&& session, const control::CallRecord* record);
-  Step delete_call(Reply reply);
+  // Returns 0 unless the command has both tags.
+  std::uint64_t get_dialog_key() const;
+  Step delete_call(Reply reply, std::vector<std::uint64_t> dialog_keys);
   Step handle_write(const control::Response& response);
   Step handle_failed_write(const std::string& cause);
   Reply make_description_reply(const control::CallRecord& record);

@@ -116,6 +116,8 @@ Result<> read_rtpmap(const Line& line, proto::Media& media) {
   std::string_view text = line.value;
   proto::Codec* codec = find_format(media, parse_integer<std::uint8_t>(take_word(text)));
   if (codec == nullptr) return {};
+  // A static payload type keeps its definition when a device writes "G729a/8000", "G722/16000" or "PCMU/0".
+  if (!make_codec(codec->payload_type()).name().empty()) return {};
   const std::string_view name = take_field(text, '/');
   const std::string_view rate_text = take_field(text, '/');
   // Some devices omit the clock rate.
@@ -130,12 +132,6 @@ Result<> read_rtpmap(const Line& line, proto::Media& media) {
   codec->set_name(name.data(), name.size());
   codec->set_clock_rate(clock_rate);
   codec->set_channel_count(parse_integer<std::uint8_t>(take_field(text, '/')).value_or(0));
-  // A static payload type keeps its definition when a device writes "G729a/8000" or "G722/16000".
-  const auto definition = std::ranges::find(kCodecs, codec->payload_type(), &CodecInfo::payload_type);
-  if (definition != kCodecs.end() && definition->payload_type < kFirstDynamicPayloadType) {
-    codec->set_name(definition->name.data(), definition->name.size());
-    codec->set_clock_rate(definition->clock_rate);
-  }
   return {};
 }
 
@@ -207,8 +203,12 @@ Result<> read_media(Lines session, Lines section, const Codecs& offer, proto::Me
     }
   }
   resolve_unmapped_codecs(offer, media);
+  // With the marker bit, these look like RTCP (RFC 5761, section 4).
+  erase_elements(*media.mutable_codecs(), [](const proto::Codec& codec) {
+    return codec.payload_type() >= 64 && codec.payload_type() < kFirstDynamicPayloadType;
+  });
   if (std::ranges::none_of(media.codecs(), is_voice_codec))
-    return reject_line(section.front(), "a list with a voice codec");
+    return reject_line(section.front(), "a list with a voice codec outside the payload types 64 to 95");
   return {};
 }
 
@@ -218,7 +218,7 @@ Result<Description> parse_description(std::string_view text, const Codecs& offer
   if (text.size() > kMaxDescriptionSize) {
     return make_error("its size of {} bytes is above the limit of {}", text.size(), kMaxDescriptionSize);
   }
-  Description description{.lines = split_lines(text)};
+  Description description{.text = text, .lines = split_lines(text)};
   const std::uint32_t section_count = description.lines.empty() ? 0 : description.lines.back().section_index;
   if (section_count == 0) return make_error("{:?} has no m= line", text.substr(0, 40));
   std::optional<std::string> first_error;

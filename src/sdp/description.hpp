@@ -25,6 +25,7 @@ struct Line {
 
 // Refers to the parsed text.
 struct Description {
+  std::string_view text;
   std::vector<Line> lines;
   // The section that Pomona carries: the first audio stream on plain RTP over IPv4. 0 if every stream is disabled.
   std::uint32_t audio_section_index = 0;

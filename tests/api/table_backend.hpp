@@ -117,6 +117,25 @@ class TableBackend : public api::Backend, private control::Effects {
 
   proto::Call get_call(const std::string& id) { return api::parse_description(find_record(id).value()); }
 
+  std::vector<rules::Leg> get_rule_legs(const std::string& id) {
+    const std::lock_guard lock(mutex_);
+    const auto& legs = state_.get_table().find_rule(id)->legs;
+    return {legs.begin(), legs.end()};
+  }
+
+  bool is_leg_unconfirmed(const std::string& id, int leg_index) { return get_rule_legs(id)[leg_index].is_unconfirmed; }
+
+  // Returns the timeout of the leg that was last sent to the data plane.
+  std::chrono::seconds get_last_idle_timeout() {
+    const std::lock_guard lock(mutex_);
+    return last_idle_timeout_;
+  }
+
+  bool did_last_request_wait_for_drain() {
+    const std::lock_guard lock(mutex_);
+    return did_wait_for_drain_;
+  }
+
   bool is_engine_draining() {
     const std::lock_guard lock(mutex_);
     return state_.get_table().get_engine(EngineIndex{0}).record.is_draining();
@@ -144,7 +163,11 @@ class TableBackend : public api::Backend, private control::Effects {
   control::Response execute_request(const control::Request& request) {
     control::PendingResponse result = calls_.execute_request(request);
     state_.take_entry();
+    for (const dataplane::Command& command : state_.get_transaction().dataplane_commands) {
+      if (const auto* leg = std::get_if<dataplane::SetLeg>(&command)) last_idle_timeout_ = leg->idle_timeout_s * 1s;
+    }
     state_.get_transaction() = {};
+    did_wait_for_drain_ = result.waits_for_drain;
     if (result.includes_statistics) {
       for (control::LegRecord& leg : result.response.calls.front().legs) leg.statistics = kStatistics;
     }
@@ -171,6 +194,8 @@ class TableBackend : public api::Backend, private control::Effects {
   api::RelayStatus status_{"relay-0", GroupId{0}, api::Role::active, Epoch{3}, "relay-0", {"relay-2", "relay-1"},
                            {},        true};
   std::optional<control::Response> forced_response_;
+  std::chrono::seconds last_idle_timeout_{};
+  bool did_wait_for_drain_ = false;
   bool is_holding_ = false;
   std::vector<std::pair<api::ResponseHandler, control::Response>> held_responses_;
 };

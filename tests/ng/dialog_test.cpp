@@ -28,6 +28,15 @@ TEST_F(Dialog, FinalAnswerReplacesEarlyMedia) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5002));
 }
 
+TEST_F(Dialog, UpdateDoesNotWaitForTheDrainOfItsOldPort) {
+  establish_call();
+  const std::string answer = encode_command("answer", {"a", "b"}, make_sdp(5002));
+  for (int count = 0; count < 2; ++count) {
+    send_datagram(answer);
+    EXPECT_FALSE(backend.did_last_request_wait_for_drain());
+  }
+}
+
 TEST_F(Dialog, ReinviteFromEitherSideKeepsVirtualEndpoints) {
   establish_call();
   EXPECT_EQ(find_leg(send_offer({"b", "a"}, make_sdp(5002, "8"))), 0);
@@ -69,6 +78,7 @@ TEST_F(Dialog, RepeatedOldAnswerDoesNotAnswerTheSameSidesReinvite) {
 TEST_F(Dialog, LateOfferOfADeletedForkNeedsANewViaBranch) {
   for (const char* to_tag : {"", "b"}) {
     SCOPED_TRACE(to_tag);
+    call_id += 'x';
     send_offer({"b", "a", "via-1"}, make_sdp(5000));
     send_offer({"c", "a", "via-2"}, make_sdp(6000));
     send_command("delete", {"a", to_tag, "via-1"});
@@ -200,6 +210,23 @@ TEST_F(Dialog, HoldsAndResumes) {
     establish_call();
     EXPECT_EQ(get_leg(0).direction(), proto::SENDRECV);
   }
+}
+
+TEST_F(Dialog, ZeroAddressAnswerToAHoldIsInactive) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4000, "0\na=sendonly"));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "0", "0.0.0.0")), HasSubstr("a=inactive"));
+}
+
+TEST_F(Dialog, PayloadTypeThatConflictsWithRtcpIsRemoved) {
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000, "0 95\na=rtpmap:95 telephone-event/8000")), HasSubstr("RTP/AVP 0\r\n"));
+}
+
+TEST_F(Dialog, StaticPayloadTypeIgnoresAWrongRtpmap) {
+  send_offer({"a"}, make_sdp(4000, "4 0"));
+  const std::string formats = "4 0\na=rtpmap:4 G723.1/8000\na=rtpmap:0 G711 u-law/0";
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, formats)), HasSubstr("RTP/AVP 4 0\r\n"));
+  EXPECT_EQ(get_leg(1).codec().name(), "G723");
 }
 
 TEST_F(Dialog, AnswerWithPortZeroDisconnectsBothSides) {

@@ -35,12 +35,25 @@ TEST_F(Dialog, NewOfferReusesDeletedViaBranch) {
   EXPECT_THAT(get_remote_ports(), IsEmpty());
 }
 
-TEST_F(Dialog, ByeDoesNotRestoreForkThatWasNeverDeleted) {
+TEST_F(Dialog, ForkThatWasNeverDeletedGetsNoMediaUntilItSends) {
   establish_call();
   send_answer({"a", "c"}, make_sdp(6000));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
   send_command("delete", {"a", "c"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_TRUE(backend.is_leg_unconfirmed(call_id, 1));
+}
+
+TEST_F(Dialog, EarlyDialogsDoNotCrowdOutTheWinner) {
+  for (const std::size_t parameter_size : {1, 2000}) {
+    call_id += 'x';
+    send_offer({"a", "", "invite"}, make_sdp(4000, "0 8\na=fmtp:8 " + std::string(parameter_size, 'x')));
+    for (int index = 0; index < 50; ++index) {
+      send_answer({"a", std::to_string(index), "invite"}, make_sdp(5000 + 2 * index), {"provisional"});
+    }
+    send_answer({"a", "winner", "invite"}, make_sdp(6000), {"final"});
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+  }
 }
 
 TEST_F(Dialog, ByeEndsOnlyItsDialogWhileAnotherIsConfirmed) {

@@ -17,6 +17,11 @@ inline std::string make_sdp(std::uint32_t port, std::string_view formats = "0",
                      address, port, formats);
 }
 
+inline std::string make_versioned_sdp(std::uint32_t port, int version) {
+  std::string text = make_sdp(port);
+  return text.replace(text.find("1 IN"), 1, std::to_string(version));
+}
+
 using ng::DialogKeys;
 
 // Drives a front end on a TableBackend as a SIP proxy would.

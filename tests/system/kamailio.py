@@ -40,9 +40,9 @@ def wait_until_bound(cluster: Cluster, port: int) -> None:
 
 
 @contextmanager
-def run_kamailio(cluster: Cluster) -> Iterator[None]:
+def run_kamailio(cluster: Cluster, *options: str) -> Iterator[None]:
     # Kamailio signals its whole process group when it exits, so it gets its own.
     with run_client_process(cluster, "kamailio", "setsid", "kamailio", "-DD", "-E", "-m", "256", "-f", CONFIG_PATH,
-                            "-Y", cluster.state_directory):
+                            "-Y", cluster.state_directory, *options):
         wait_until_bound(cluster, PROXY_PORT)
         yield

@@ -1,0 +1,24 @@
+# Unusual re-offers left a call silent
+
+**Found by** an independent test of the ng protocol and the example proxy.
+
+**Symptom.** See the table.
+
+**Cause.** Each flow broke an assumption of the dialog matching.
+
+**Fix.**
+
+| Flow | Before | Now |
+|---|---|---|
+| Re-INVITE to a foreign address | Only its answer was refused, which ends the call | The offer is checked as its leg would be |
+| Resume from `0.0.0.0` after another call used the port | Stayed detached | Takes the port; any re-INVITE takes a free one |
+| 200 with a new port after an early UPDATE | Taken for a repeat | Applied, if its SDP is new and not of a lower version |
+| Re-offer without `to-tag` | Became a fork that was never answered | Moves to the dialog that its answer names |
+| Both sides have one tag | The legs were swapped | Told apart by via-branch, endpoint and `o=` |
+
+**Still open.** Media from a re-offer's new port is dropped until the answer, because a leg has one source in the workers and in the kernel.
+`Reoffer.KnownIssueMediaFromItsNewPortIsDroppedUntilTheAnswer` shows it.
+
+**Cost.** None.
+
+**Tests.** `tests/ng/reoffer_test.cpp`.

@@ -1,0 +1,171 @@
+// The part of CallSession that applies answers.
+#include "ng/call_session.hpp"
+#include "ng/negotiation.hpp"
+#include "ng/offer_transaction.hpp"
+#include "ng/session_version.hpp"
+
+namespace pomona::ng {
+namespace {
+
+using control::EndpointClaim;
+using proto::OfferTransaction;
+
+// A side that holds with address 0.0.0.0 may use its port for another call, so its resume signals the port anew.
+void apply_zero_address(proto::Party& party, const proto::Media& media, EndpointClaim& claim) {
+  const bool has_zero_address = media.endpoint().address() == 0;
+  if (has_zero_address) {
+    claim = EndpointClaim::if_changed_and_free;
+  } else if (party.has_zero_address() && claim == EndpointClaim::if_changed_or_free) {
+    claim = EndpointClaim::always;
+  }
+  party.set_has_zero_address(has_zero_address);
+}
+
+}  // namespace
+
+Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const sdp::Description& description) {
+  const std::string& via_branch = command.keys.via_branch;
+  adopt_untagged_reoffer(command.keys);
+  const Result<DialogMatch> selected = dialogs_.select_answer_dialog(command.keys);
+  if (!selected) return tl::make_unexpected(selected.error());
+  const DialogMatch match = resolve_equal_tags(*selected, command, description);
+  proto::Dialog& dialog = *match.dialog;
+  OfferTransaction& transaction = *match.get_from_party().mutable_transaction();
+  AnswerFacts facts{.has_new_description = history_.add_description(command),
+                    .is_acceptance = command.options.is_final && !is_accepted(dialog),
+                    .is_in_dialog = history_.has_request(via_branch)};
+  if (!facts.is_acceptance && !facts.is_in_dialog &&
+      dialogs_.find_ended_dialog(command.keys, /*is_reusable=*/true) != nullptr) {
+    // It may be a delayed response of the earlier dialog with these tags.
+    facts.has_new_description = false;
+  }
+  if (!is_current_answer(match, command, description, facts)) {
+    if (!is_answered(dialog)) return make_error("via-branch: {:?} is not that of the dialog's offer", via_branch);
+    return apply_superseded_answer(match, command, description, facts);
+  }
+
+  facts.is_first_answer = transaction.state() != OfferTransaction::ANSWERED;
+  if (facts.is_first_answer && transaction.state() != OfferTransaction::INITIAL && is_answered(dialog)) {
+    facts.is_in_dialog = true;
+    *transaction.mutable_previous_legs() = dialog.legs();
+  }
+  control::EndpointClaims claims = select_claims(match, facts, !via_branch.empty());
+  apply_zero_address(match.get_from_party(), transaction.offer().media(), claims[match.from_index]);
+  apply_zero_address(match.get_to_party(), description.audio, claims[1 - match.from_index]);
+  Result<proto::Media> forwarded = update_legs(match, description.audio, command.options);
+  if (!forwarded) return tl::make_unexpected(forwarded.error());
+
+  // An ACK or PRACK is a request of its own.
+  const bool may_be_in_request = facts.is_in_dialog || match.from_index != dialogs_.get_caller_index();
+  if (may_be_in_request && !dialogs_.has_fork(via_branch)) history_.add_request(via_branch);
+  record_answer(dialog);
+  complete_offer(transaction, *match.get_to_party().mutable_transaction(), via_branch);
+  transaction.set_answer_hash(hash_description(description));
+  if (!command.options.is_provisional) {
+    transaction.clear_previous_legs();
+    transaction.set_has_final_answer(command.options.is_final || is_accepted(dialog));
+  }
+  connect_answered_dialog(dialog, facts, command.options.is_provisional, claims);
+  return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
+}
+
+// A re-offer without a to-tag looks like a new fork, until its answer names an existing dialog.
+void CallSession::adopt_untagged_reoffer(const DialogKeys& keys) {
+  const auto fork = dialogs_.find_untagged_reoffer(keys);
+  const auto match = dialogs_.find_dialog(keys);
+  if (!fork || !match) return;
+  record_reoffer(*match, fork->get_from_party().transaction().offer(), keys.via_branch);
+  *match->get_from_party().mutable_forwarded_version() = fork->get_from_party().forwarded_version();
+  dialogs_.remove_dialog(fork->dialog);
+}
+
+bool CallSession::is_current_answer(DialogMatch match, const Command& command, const sdp::Description& description,
+                                    const AnswerFacts& facts) const {
+  const OfferTransaction& transaction = match.get_from_party().transaction();
+  const std::string& via_branch = command.keys.via_branch;
+  const bool has_fork_branch = via_branch == match.dialog->via_branch();
+  const bool is_known_branch = facts.is_in_dialog || (has_fork_branch && !transaction.via_branch().empty());
+  if (!accepts_answer(transaction, via_branch, is_known_branch, age_)) return false;
+  if (transaction.state() == OfferTransaction::CANCELED) return !command.options.is_provisional;
+  if (transaction.state() != OfferTransaction::ANSWERED || facts.is_acceptance) return true;
+  // A further answer replaces the previous one, unless the flags or the SDP's version show that it was sent earlier.
+  const bool is_complete = transaction.has_final_answer() || (has_fork_branch && is_accepted(*match.dialog));
+  if (facts.has_new_description) return !is_complete || !command.options.is_provisional;
+  const proto::ForwardedVersion& version = match.get_to_party().forwarded_version();
+  return transaction.answer_hash() == hash_description(description) ||
+         (!is_complete && !command.options.is_provisional && !is_earlier_version(version, description));
+}
+
+// A later exchange has replaced this one. For example, a 200 repeats the SDP of its 183 after an UPDATE.
+ForwardedMedia CallSession::apply_superseded_answer(DialogMatch match, const Command& command,
+                                                    const sdp::Description& description, AnswerFacts facts) {
+  proto::Dialog& dialog = *match.dialog;
+  const int answerer_index = 1 - match.from_index;
+  const proto::ForwardedVersion& version = match.get_to_party().forwarded_version();
+  proto::Leg& leg = *dialog.mutable_legs(answerer_index);
+  Agreement agreement =
+      negotiate_repeated_answer({dialog.legs(match.from_index), leg}, description.audio, command.options);
+  // Contrary to RFC 6337, many gateways send early media from one port, and name another in the 2xx.
+  facts.has_new_description = facts.has_new_description && !facts.is_in_dialog && !is_accepted(dialog) &&
+                              !sdp::is_disabled(description.audio) && !is_earlier_version(version, description) &&
+                              (to_endpoint(leg.remote()) != to_endpoint(agreement.answerer_leg.remote()) ||
+                               leg.direction() != agreement.answerer_leg.direction());
+  if (facts.has_new_description) {
+    replace_leg(leg, std::move(agreement.answerer_leg), description.audio.endpoint().port());
+    for (proto::Party& party : *dialog.mutable_parties()) close_completed_offer(*party.mutable_transaction());
+  }
+  connect_answered_dialog(dialog, facts, command.options.is_provisional,
+                          select_claims(match, facts, /*has_via_branch=*/false));
+  proto::Media& media = agreement.forwarded_answer;
+  if (facts.has_new_description)
+    return forward_media(std::move(media), description, command.options, dialog, answerer_index);
+  return {media, match.from_index, repeat_session_version(version, description, media, command.options)};
+}
+
+control::EndpointClaims CallSession::select_claims(DialogMatch match, const AnswerFacts& facts, bool has_via_branch) {
+  const OfferTransaction& transaction = match.get_from_party().transaction();
+  // An acceptance or a completed re-offer shows that the dialog is alive, but not that its endpoints are the newest.
+  const bool completes_reoffer = facts.is_first_answer && facts.is_in_dialog;
+  control::EndpointClaims claims;
+  claims.fill(facts.is_acceptance || completes_reoffer ? EndpointClaim::if_free : EndpointClaim::if_changed_and_free);
+  if (facts.is_first_answer && transaction.offer().is_new())
+    claims[match.from_index] = EndpointClaim::if_changed_or_free;
+  if (facts.has_new_description || (completes_reoffer && has_via_branch && !transaction.via_branch().empty())) {
+    claims[1 - match.from_index] =
+        is_answered(*match.dialog) ? EndpointClaim::if_changed_or_free : EndpointClaim::always;
+  }
+  return claims;
+}
+
+Result<proto::Media> CallSession::update_legs(DialogMatch match, const proto::Media& answer, const Options& options) {
+  auto& legs = *match.dialog->mutable_legs();
+  if (sdp::is_disabled(answer)) {
+    legs = call_.legs();
+    std::ranges::for_each(legs, disconnect_leg);
+    return proto::Media();
+  }
+  const proto::Offer& offer = match.get_from_party().transaction().offer();
+  const std::uint32_t answer_port = answer.endpoint().port();
+  if (sdp::is_disabled(offer.media())) return make_error("sdp: port {} answers an offer with port 0", answer_port);
+  Agreement agreement = negotiate_answer(offer, answer, options);
+  while (legs.size() < call_.legs_size()) legs.Add();
+  replace_leg(legs[match.from_index], std::move(agreement.offerer_leg), offer.media().endpoint().port());
+  replace_leg(legs[1 - match.from_index], std::move(agreement.answerer_leg), answer_port);
+  return std::move(agreement.forwarded_answer);
+}
+
+void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
+                                          control::EndpointClaims claims) {
+  if (dialog.is_connected() || facts.is_acceptance) return connect_dialog(dialog, claims);
+  if (!is_accepted(dialog) && has_accepted_dialog()) return;
+  if (facts.is_in_dialog || is_accepted(dialog)) {
+    if (facts.is_first_answer && !(facts.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, claims);
+  } else if (facts.has_new_description || !is_provisional) {
+    // Without flags, a repeated SDP may be in the 2xx.
+    connect_dialog(dialog, claims);
+  } else if (!get_connected_dialog()->is_connected()) {
+    connect_dialog(dialog, {EndpointClaim::after_first_packet, EndpointClaim::after_first_packet});
+  }
+}
+
+}  // namespace pomona::ng

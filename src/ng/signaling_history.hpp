@@ -1,0 +1,33 @@
+// A SIP retransmission reaches the relay as a new ng command, with a cookie of its own. A call therefore remembers the
+// SDPs and via-branches that it has seen, and the group remembers the calls and dialogs that have ended.
+#pragma once
+
+#include <string_view>
+
+#include "ng/command.hpp"
+#include "proto/signaling.pb.h"
+
+namespace pomona::ng {
+
+class SignalingHistory {
+ public:
+  // `state` must outlive this object.
+  explicit SignalingHistory(proto::SignalingState& state) : state_(state) {}
+
+  // Records the SDP of an offer or answer. Returns false if its sender has sent it in that dialog before.
+  bool add_description(const Command& command);
+
+  // These are about requests within a dialog, not about the first INVITE. An empty `via_branch` is never recorded.
+  void add_request(std::string_view via_branch);
+  bool has_request(std::string_view via_branch) const;
+  bool has_any_request() const { return !state_.request_hashes().empty(); }
+
+ private:
+  proto::SignalingState& state_;
+};
+
+// For control::DeleteCall::tombstone_keys. The order of the tags does not matter.
+std::uint64_t compute_call_key(std::string_view call_id);
+std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view first_tag, std::string_view second_tag);
+
+}  // namespace pomona::ng

@@ -1,0 +1,127 @@
+// SIP messages that are repeated, late, or from a fork that has lost.
+#include "tests/ng/dialog_fixture.hpp"
+
+namespace pomona::test {
+namespace {
+
+using LateMessage = Dialog;
+
+TEST_F(LateMessage, LosingForksAnswerToAnUpdateConnectsNothing) {
+  for (const char* flag : {"final", ""}) {
+    call_id += 'x';
+    establish_call("invite");
+    send_offer({"a", "b", "update"}, make_versioned_sdp(4000, 2));
+    send_answer({"a", "c", "invite"}, make_sdp(6000), {flag});
+    start_newer_call(5000);
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_EQ(find_leg(send_answer({"a", "b", "update"}, make_versioned_sdp(5000, 2))), 0);
+      EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+    }
+  }
+}
+
+TEST_F(LateMessage, EarlyMediaDoesNotTakeTheCallFromAnAcceptedFork) {
+  send_offer({"a"}, make_sdp(4000));
+  send_answer({"a", "b"}, make_sdp(5000), {"final"});
+  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
+  send_answer({"a", "b"}, make_sdp(5002), {"provisional"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(LateMessage, AnswerIsRepeatedAfterSeveralReinvites) {
+  for (const bool has_via_branch : {true, false}) {
+    call_id += 'x';
+    establish_call();
+    const auto make_keys = [&](int version) {
+      return DialogKeys{"a", "b", has_via_branch ? std::to_string(version) : ""};
+    };
+    for (const int version : {2, 4, 6}) {
+      send_offer(make_keys(version), make_versioned_sdp(4000, version));
+      send_answer(make_keys(version), make_versioned_sdp(5000 + version, version));
+    }
+    send_answer(make_keys(2), make_versioned_sdp(5002, 2));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5006));
+  }
+}
+
+TEST_F(LateMessage, RepeatedAnswerTakesNoEndpointEvenIfNothingShowsItsOrder) {
+  establish_call();
+  send_answer({"a", "b"}, make_sdp(5002));
+  start_newer_call(5000);
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_FALSE(is_detached("newer", 0));
+}
+
+TEST_F(LateMessage, LateOfferAndItsAckAreRepeatedDuringAReinvite) {
+  const std::string inactive_sdp = make_sdp(4000, "0\na=inactive");
+  const std::string forwarded = send_offer({"b", "a", "invite"}, make_sdp(5000));
+  send_answer({"b", "a", "ack"}, inactive_sdp);
+  send_offer({"a", "b", "reinvite"}, make_sdp(4000));
+  EXPECT_EQ(send_offer({"b", "a", "invite"}, make_sdp(5000)), forwarded);
+  send_answer({"a", "b", "reinvite"}, make_sdp(5000));
+  send_answer({"b", "a", "ack"}, inactive_sdp);
+  EXPECT_EQ(get_leg(1).direction(), proto::SENDRECV);
+  send_offer({"b", "a", "rejected"}, make_sdp(5002));
+  send_answer({"b", "a", "ack"}, inactive_sdp);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+}
+
+TEST_F(LateMessage, OfferWhoseRejectionWasNotReportedIsNotAnsweredLater) {
+  establish_call("invite");
+  send_offer({"a", "b", "rejected"}, make_sdp(4002));
+  send_offer({"b", "a", "accepted"}, make_sdp(5000));
+  send_answer({"b", "a", "accepted"}, make_sdp(4000));
+  send_answer({"a", "b", "ack"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  send_offer({"a", "b", "also-rejected"}, make_sdp(4004));
+  backend.advance_time(33s);
+  send_answer({"a", "b", "refresh"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(LateMessage, RejectionIsRepeatedAfterTheNextReinvite) {
+  establish_call("invite");
+  for (const char* via_branch : {"first", "second", "third"}) {
+    send_offer({"a", "b", via_branch}, make_sdp(4002));
+    send_command("delete", {"a", "", "first"});
+  }
+  send_answer({"a", "b", "third"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5000));
+}
+
+TEST_F(LateMessage, ReinviteThatCrossesTheByeCreatesNoCall) {
+  establish_call();
+  send_command("delete", {"a"});
+  restart_front_end();
+  EXPECT_THAT(send_offer({"b", "a"}, make_sdp(5000)), HasSubstr("has ended"));
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(LateMessage, OfferThatItsDeleteHasOvertakenTakesNoEndpoint) {
+  send_command("delete", {"a"});
+  start_newer_call(4000);
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000)), HasSubstr("has ended"));
+  EXPECT_FALSE(is_detached("newer", 0));
+  EXPECT_EQ(find_leg(send_offer({"a"}, make_sdp(4002))), 1) << "an INVITE may follow a 407";
+}
+
+TEST_F(LateMessage, AcceptedForkTakesItsEndpointFromARestoredOne) {
+  const auto ring_forks = [this](const std::string& id, std::uint32_t first_port) {
+    call_id = id;
+    for (const char* via_branch : {"via-1", "via-2"}) send_offer({"a", "", via_branch}, make_sdp(first_port));
+    send_answer({"a", "b", "via-1"}, make_sdp(5000), {"provisional"});
+    send_answer({"a", "c", "via-2"}, make_sdp(first_port + 2), {"provisional"});
+  };
+  ring_forks("older", 4000);
+  ring_forks("newer", 6000);
+  call_id = "older";
+  send_command("delete", {"a", "", "via-2"});
+  EXPECT_TRUE(backend.is_leg_unconfirmed("older", 1));
+  call_id = "newer";
+  send_final_command("query", {"a", "b"});
+  EXPECT_FALSE(is_detached("newer", 1));
+  EXPECT_TRUE(is_detached("older", 1));
+}
+
+}  // namespace
+}  // namespace pomona::test
