@@ -83,13 +83,21 @@ void CallSession::connect_dialog(proto::Dialog& dialog, control::EndpointClaims 
   dialogs_.move_to_end(&dialog);
 }
 
-Result<> CallSession::check_answered(const DialogKeys& keys) const {
-  // Some gateways change their tag between the provisional and the final response.
-  const auto match = dialogs_.find_dialog(keys);
-  if (match ? is_answered(*match->dialog)
-            : get_connected_dialog()->is_connected() && dialogs_.find_ended_dialog(keys) == nullptr) {
-    return {};
+Result<> CallSession::adopt_early_answer(const DialogKeys& keys) {
+  const int caller_index = dialogs_.get_caller_index();
+  auto match = dialogs_.find_dialog(keys);
+  if (!match && dialogs_.find_ended_dialog(keys) == nullptr) {
+    // Some gateways change their tag between the provisional and the final response.
+    match = dialogs_.find_match([&](DialogMatch other) {
+      const std::string& tag = other.get_from_party().tag();
+      return other.dialog->is_connected() && other.from_index == caller_index &&
+             (keys.from_tag.empty() || tag == keys.from_tag || tag == keys.to_tag);
+    });
+    if (match && !keys.from_tag.empty() && !has_accepted_dialog()) {
+      match->get_to_party().set_tag(match->get_from_party().tag() == keys.from_tag ? keys.to_tag : keys.from_tag);
+    }
   }
+  if (match && is_answered(*match->dialog)) return {};
   return make_error("the dialog with from-tag {:?} and to-tag {:?} has no answer", keys.from_tag, keys.to_tag);
 }
 

@@ -45,8 +45,8 @@ class CallSession {
   // Returns true if the offer was within an answered dialog. The delete for its rejection then keeps the call.
   bool record_refused_offer(const DialogKeys& keys);
   Result<ForwardedMedia> apply_answer(const Command& command, const sdp::Description& description);
-  // Fails if a 2xx without SDP would leave its dialog without media.
-  Result<> check_answered(const DialogKeys& keys) const;
+  // Gives the dialog of a 2xx without SDP its early answer, and fails if there is none.
+  Result<> adopt_early_answer(const DialogKeys& keys);
   // Applies the flags "provisional" and "final" of a command other than delete.
   void record_response(const Command& command);
   DeleteEffect apply_delete(DialogKeys keys, bool is_bye);

@@ -79,7 +79,8 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   }
   if (command_.type == Type::delete_call) return execute_delete(std::move(session), *record);
   if (command_.type == Type::query) {
-    if (const Result<> result = session.check_answered(command_.keys); !result) return make_error_reply(result.error());
+    if (const Result<> result = session.adopt_early_answer(command_.keys); !result)
+      return make_error_reply(result.error());
     reply_ = make_statistics_reply(session, *record);
   } else if (command_.type != Type::offer && command_.type != Type::answer) {
     reply_ = make_reply("ok");

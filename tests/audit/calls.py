@@ -267,6 +267,8 @@ class HttpDialog(Dialog):
 
 
 class NgDialog(Dialog):
+    _is_answered = False
+
     async def _send_setup(self) -> bool:
         self._ports.append(self._allocate_ports())
         if not await self._send_request("create", self._format_description(0)):
@@ -274,7 +276,8 @@ class NgDialog(Dialog):
         if self.answer_event:
             await self.answer_event.wait()
         self._ports.append(self._allocate_ports())
-        return await self._send_answer()
+        self._is_answered = await self._send_answer()
+        return self._is_answered
 
     async def _send_update(self) -> bool:
         return await self._send_request("reoffer", self._format_description(0)) and await self._send_answer()
@@ -286,7 +289,8 @@ class NgDialog(Dialog):
         return self._format_command("query")
 
     def _format_teardown(self) -> str:
-        return self._format_command("delete")
+        # Before an answer, a to-tag would name only one fork of the offer.
+        return self._format_command("delete", **({} if self._is_answered else {"to-tag": ""}))
 
     def _format_description(self, leg_index: int) -> str:
         address, (rtp_port, rtcp_port) = self._client.media.address, self._ports[leg_index]

@@ -202,6 +202,15 @@ TEST_F(Dialog, RefusedOfferInAFinalResponseDoesNotConnectItsFork) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
 }
 
+TEST_F(Dialog, ByeEndsACallWhoseCalleeChangedItsTag) {
+  for (const DialogKeys& keys : {DialogKeys{"a", "changed-tag"}, DialogKeys{"changed-tag", "a"}}) {
+    establish_call();
+    send_final_command("query", keys);
+    send_final_command("delete", keys);
+    EXPECT_THAT(get_remote_ports(), IsEmpty());
+  }
+}
+
 TEST_F(Dialog, FinalResponseWithoutAnyAnswerIsAnError) {
   send_offer({"a"}, make_sdp(4000));
   EXPECT_THAT(get_sdp(send_final_command("query", {"a", "b"})), HasSubstr("has no answer"));

@@ -102,3 +102,16 @@ def test_refused_answer_of_a_second_fork_keeps_the_first(cluster: Cluster) -> No
     check_audio(caller, winner)
     caller.store_dialog(winning_response, "To")
     end_call(cluster, caller, winner)
+
+
+def test_refused_late_offer_of_a_second_fork_keeps_the_first(cluster: Cluster) -> None:
+    caller, winner = start_call(cluster, sdp="")
+    loser = Phone(cluster)
+    loser.request = winner.request
+    for fork, sdp in ((winner, winner.make_sdp()), (loser, make_refused_sdp(loser))):
+        caller.expects_declined_media = fork.expects_declined_media = fork is loser
+        fork.send_response(200, sdp)
+        caller.receive_response(200)
+        caller.send_request("ACK", caller.make_sdp())
+        fork.receive_request("ACK")
+    check_audio(caller, winner)
