@@ -72,7 +72,10 @@ void EngineReplicator::apply_roster_change() {
     const bool is_replaced = state.incarnation != engine.record.incarnation();
     const bool needs_backups = !is_sufficient(engine);
     if (is_replaced || needs_backups) repeat_unconfirmed_changes(state);
+    // An engine that leaves while it is up is never vacated.
+    if (is_replaced && state.was_up) repeated_tombstones_ = table_.get_tombstones();
     if (is_replaced) state = {.incarnation = engine.record.incarnation()};
+    state.was_up = engine.record.is_up();
     if (!engine.record.is_up()) {
       state.unconfirmed_changes.clear();
     } else if (needs_backups) {

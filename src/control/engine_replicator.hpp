@@ -57,6 +57,8 @@ class EngineReplicator {
     std::uint64_t incarnation = 0;
     rules::Revision revision = 0;
     rules::Revision media_revision = 0;
+    // As of the last roster.
+    bool was_up = false;
     // Another engine gets these if this one goes down.
     std::deque<UnconfirmedChange> unconfirmed_changes;
     absl::flat_hash_set<std::uint64_t> pending_pin_tokens;
@@ -99,7 +101,7 @@ class EngineReplicator {
   absl::btree_map<rules::CallKey, Backup> backups_;
   // Collect while no engine is up.
   std::deque<RecordChange> unsent_tombstones_;
-  // The rest of the table's tombstones, which are sent again because an engine that had some is down.
+  // The rest of the table's tombstones, which are sent again because an engine that had some no longer suffices.
   rules::TimedQueue<std::uint64_t> repeated_tombstones_;
   // The highest stored revision at a time when every change had a second host.
   rules::Revision redundant_revision_ = 0;

@@ -117,6 +117,16 @@ TEST_F(MergeTest, TombstonesOfAFailedEngineMoveToAnother) {
   EXPECT_EQ(execute_request(CreateCall{describe_call("b", 2000)}).outcome, Outcome::deleted);
 }
 
+TEST_F(MergeTest, TombstonesOfAnEngineThatLeavesMoveToAnother) {
+  execute_request(DeleteCall{"b"});
+  engines[1]->plane.set_groups({}, now, engines[1]->effects);
+  advance_time(500ms);
+  start_engine(1);
+  advance_time(500ms);
+  restart_relays();
+  EXPECT_EQ(execute_request(CreateCall{describe_call("b", 2000)}).outcome, Outcome::deleted);
+}
+
 TEST_F(MergeTest, EngineFailuresAndMergesNeitherMultiplyNorProlongTombstones) {
   execute_request(DeleteCall{"b"});
   const rules::QueueDeadline deadline = get_table().get_tombstones().get_deadline(0);

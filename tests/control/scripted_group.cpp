@@ -151,13 +151,19 @@ void ScriptedGroupTest::run_relay(std::size_t index) {
 
 void ScriptedGroupTest::run_engine(std::size_t index) {
   ScriptedEngine& engine = *engines[index];
+  const auto has_detached = [&] {
+    return std::ranges::any_of(engine.effects.relay_effects, [](const auto& effect) {
+      return std::holds_alternative<engine::Disconnect>(effect.body);
+    });
+  };
   for (std::size_t source = 0; source < kNodeCount && engine.reads_messages; ++source) {
     for (const std::string& payload : std::exchange(relays[source]->engine_messages[index], {})) {
       proto::RelayMessage message;
       check_invariant(message.ParseFromString(payload), "payload is a RelayMessage");
-      engine.plane.handle_message(get_relay_address(source), message, now, engine.effects);
+      if (!has_detached()) engine.plane.handle_message(get_relay_address(source), message, now, engine.effects);
     }
   }
+  if (has_detached()) engine.is_running = false;
   for (const auto& [group, command] : std::exchange(engine.effects.media_commands, {})) {
     if (const auto* body = std::get_if<engine::AttachGroup>(&command)) engine.incarnation = body->incarnation;
     if (const auto* body = std::get_if<engine::DeleteSession>(&command)) engine.sessions.erase(body->pin_token);
