@@ -30,6 +30,13 @@ bool DigitMapper::Digit::lacks_start(const DigitPacket& packet) const {
          (!has_start_ssrc || packet.header.ssrc == start_ssrc || packet.arrival_time - first_time < kMaxSourceOverlap);
 }
 
+// A source that stops within a digit may end its own part.
+bool DigitMapper::Digit::ends_missing_start(const DigitPacket& packet) const {
+  return packet.event.is_end && !packet.header.marker && !has_late_start && packet.event.duration <= missing_duration &&
+         has_start_ssrc && packet.header.ssrc == start_ssrc && start_ssrc != first_key.source_ssrc &&
+         packet.arrival_time - first_time < kMaxReorderDelay;
+}
+
 void DigitMapper::Digit::set_start_ssrc(Ssrc ssrc) {
   if (!has_start_ssrc) start_ssrc = ssrc;
   has_start_ssrc = true;
@@ -57,7 +64,7 @@ std::optional<DigitMatch> DigitMapper::Digit::match_missing_part(const DigitPack
   const packet::TelephoneEvent event = packet.event;
   if (event.code != first_key.code) return std::nullopt;
   // A new digit can start with the same packets. Its later ones make them redundant, and are classified by themselves.
-  if (lacks_start(packet)) return DigitMatch::late;
+  if (lacks_start(packet) || ends_missing_start(packet)) return DigitMatch::late;
 
   const bool is_next_part = has_end ? event.is_end && event.duration == duration && !packet.header.marker
                                     : event.is_end || event.duration > duration;
@@ -157,7 +164,11 @@ void DigitMapper::record_packet(const DigitPacket& packet, DigitMatch match,
                                 std::optional<std::uint32_t> output_timestamp) {
   auto& [latest, previous] = digits_;
   if (match == DigitMatch::late) {
-    if (latest && latest->lacks_start(packet)) latest->set_start_ssrc(packet.header.ssrc);
+    for (auto& digit : digits_) {
+      if (!digit || !digit->lacks_start(packet)) continue;
+      digit->set_start_ssrc(packet.header.ssrc);
+      digit->has_late_start = true;
+    }
     return;
   }
   const bool continues_dropped_digit = match == DigitMatch::unknown_timestamp && latest && !latest->is_sent &&
@@ -165,7 +176,11 @@ void DigitMapper::record_packet(const DigitPacket& packet, DigitMatch match,
   if (match != DigitMatch::latest_digit && !continues_dropped_digit) {
     const bool owns_start = packet.claims_start() || packet.has_known_start || is_from_latest_source(packet);
     previous = latest;
-    if (previous) previous->set_start_ssrc(previous->first_key.source_ssrc);
+    // The missing start can still arrive after a digit that follows at once from the same source.
+    if (previous && (previous->first_key.source_ssrc != packet.header.ssrc ||
+                     packet.arrival_time - previous->first_time > kMaxReorderDelay)) {
+      previous->set_start_ssrc(previous->first_key.source_ssrc);
+    }
     latest = Digit{.first_key = packet.get_key(),
                    .first_time = packet.arrival_time,
                    .output_timestamp = output_timestamp.value_or(0),
@@ -188,7 +203,9 @@ std::int32_t DigitMapper::get_sequence_step(const DigitPacket& packet, DigitMatc
   if (digits_[0] && digits_[0]->latest_key == packet.get_key()) {
     return static_cast<std::int16_t>(packet.header.sequence_number - digits_[0]->input_sequence);
   }
-  return match == DigitMatch::latest_digit || packet.claims_start() || packet.has_known_start ? 1 : 2;
+  // A new active does not know which packets of a digit its predecessor has sent.
+  const bool has_known_predecessor = packet.has_known_start && !is_history_inherited();
+  return match == DigitMatch::latest_digit || packet.claims_start() || has_known_predecessor ? 1 : 2;
 }
 
 bool DigitMapper::may_have_passed(const DigitPacket& packet) const {

@@ -90,9 +90,12 @@ class DigitMapper {
     bool has_start_ssrc : 1 = false;
     bool has_start : 1 = false;
     bool has_end : 1 = false;
+    // A packet has been taken for part of the missing start. It may have been that of a new digit.
+    bool has_late_start : 1 = false;
 
     bool is_ahead_of(const DigitPacket& packet, std::int32_t max_distance = kMaxMisorder) const;
     bool lacks_start(const DigitPacket& packet) const;
+    bool ends_missing_start(const DigitPacket& packet) const;
     void set_start_ssrc(Ssrc ssrc);
     std::optional<DigitMatch> match_own_packet(const DigitPacket& packet) const;
     std::optional<DigitMatch> match_missing_part(const DigitPacket& packet) const;

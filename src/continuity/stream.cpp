@@ -5,7 +5,7 @@
 namespace pomona::continuity {
 namespace {
 
-// After a source change, packets of the previous source are taken for reordered ones for this long.
+// After a source change, packets of the previous source can be reordered ones for this long.
 constexpr StreamTime kSourceOverlap = 200ms;
 
 // A reservation for inserted events changes the sequence offset, but not the anchor.
@@ -100,9 +100,7 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   enter_epoch(context);
   if (local_.is_blocked) return Verdict::hold;
   const auto [clock_rate, is_event] = parameters_.payload_types.get_class(header.payload_type);
-  if (!is_event && is_previous_source(header.ssrc) && arrival_time - mapping_->anchor.time < kSourceOverlap) {
-    return Verdict::late_or_duplicate;
-  }
+  if (!is_event && precedes_source_change(header, arrival_time)) return Verdict::late_or_duplicate;
   if (!mapping_) {
     // The output starts with the first source's own values.
     hot_.highest_sequence = header.sequence_number - 1U;
@@ -146,13 +144,30 @@ RtpCounters Stream::map_counters(const packet::RtpHeader& header) const {
           header.timestamp + hot_.timestamp_offset};
 }
 
+// Returns whether audio is a late packet of the previous source. With a later timestamp, that source may be resuming.
+bool Stream::precedes_source_change(const packet::RtpHeader& header, StreamTime arrival_time) const {
+  return is_previous_source(header.ssrc) && abs(arrival_time - mapping_->anchor.time) < kSourceOverlap &&
+         (!local_.has_replaced_source ||
+          subtract_serial(header.timestamp + local_.previous_timestamp_offset, mapping_->anchor.first_timestamp) < 0);
+}
+
+// For a `sequence` that is not above the highest one.
+bool Stream::precedes_recent_gap(std::uint32_t sequence) const {
+  const std::uint32_t distance = hot_.highest_sequence - sequence;
+  const std::uint16_t gap_distance = hot_.highest_sequence - local_.gap_sequence;
+  return distance < kMaxNeighborDistance && (local_.is_anchor_unused || gap_distance < distance);
+}
+
+bool Stream::is_whole_packet_count(std::uint32_t tick_count) const {
+  return tick_count % std::max(to_ticks(get_ptime(), get_clock_rate()), 1U) == 0;
+}
+
 // Returns whether a packet is whole ptimes behind the stream, as a late one nearly always is.
 bool Stream::is_aligned(RtpCounters counters, StreamTime now) const {
   const auto [sequence, timestamp] = counters;
   if (mapping_->timing == Timing::relay && hot_.highest_sequence - sequence >= kMaxNeighborDistance) return false;
-  const std::uint32_t interval = std::max(to_ticks(get_ptime(), get_clock_rate()), 1U);
-  return (hot_.highest_timestamp - timestamp) % interval == 0 ||
-         (get_highest_timestamp(now) - timestamp) % interval == 0;
+  return is_whole_packet_count(hot_.highest_timestamp - timestamp) ||
+         is_whole_packet_count(get_highest_timestamp(now) - timestamp);
 }
 
 // A backlog arrives in a burst, so a short delay puts one of its packets far behind. Restarted counters can look the
@@ -184,6 +199,7 @@ std::optional<Verdict> Stream::wait_for_predecessors(const InputPacket& packet, 
 void Stream::emit_packet(InputPacket& packet, RtpCounters counters) {
   local_.sequencer.record_late_packet(packet.get_arrival());
   local_.sequencer.finish_wait(packet.header);
+  if (counters.sequence != hot_.highest_sequence + 1) local_.gap_sequence = counters.sequence;
   local_.has_sent_packet = true;
   local_.lacks_octet_count = false;
   hot_.highest_sequence = counters.sequence;

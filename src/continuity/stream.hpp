@@ -171,6 +171,8 @@ class Stream {
     // This relay has proposed a DigitAnchor for a new digit, and sent no event since.
     bool is_digit_anchor_unused : 1 = false;
     bool has_proposed_digit : 1 = false;
+    // This relay has proposed an anchor whose SSRC differs from that of an earlier one.
+    bool has_replaced_source : 1 = false;
     // Rises with each correction of the source's clock, and falls by one per check_window().
     std::uint8_t correction_score = 0;
     // The lead over the checkpoint of the recent audio packet that was delayed least.
@@ -183,7 +185,11 @@ class Stream {
     // The audio time at the previous check_window(), if the timestamps were then behind the window.
     std::optional<ShortTime> lagging_audio_time;
     PacketSequencer sequencer;
-    DigitMapper digits;
+    [[no_unique_address]] DigitMapper digits;
+    // The low bits of the latest output sequence number whose predecessor in the source may not have been sent.
+    std::uint16_t gap_sequence = 0;
+    // That of the anchor which the latest source replaced, if has_replaced_source.
+    std::uint32_t previous_timestamp_offset = 0;
     std::optional<Mapping> proposal;
   };
 
@@ -212,6 +218,9 @@ class Stream {
   bool is_previous_source(Ssrc ssrc) const;
   std::uint32_t get_clock_rate() const;
   RtpCounters map_counters(const packet::RtpHeader& header) const;
+  bool precedes_source_change(const packet::RtpHeader& header, StreamTime arrival_time) const;
+  bool precedes_recent_gap(std::uint32_t sequence) const;
+  bool is_whole_packet_count(std::uint32_t tick_count) const;
   bool is_aligned(RtpCounters counters, StreamTime now) const;
   bool is_overtaken_by_backlog(RtpCounters counters, StreamTime now) const;
   Verdict wait_until(StreamTime time);

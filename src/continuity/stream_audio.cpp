@@ -109,10 +109,18 @@ Verdict Stream::send_anchored_audio(InputPacket& packet, RtpCounters counters, c
 // Restarted counters can step back too. A late packet differs from them in that its timestamp has just been passed. In
 // case of doubt, restart_if_confirmed() decides.
 bool Stream::is_late_audio(RtpCounters counters, StreamTime now) const {
+  const std::uint32_t max_delay = to_ticks(kMaxReorderDelay, get_clock_rate());
+  if (local_.is_position_inherited) {
+    const std::uint32_t delay = passed_.timestamp - counters.timestamp;
+    return passed_.sequence - counters.sequence < kMaxMisorder && delay <= max_delay && is_whole_packet_count(delay);
+  }
   const std::int32_t step = subtract_serial(counters.sequence, hot_.highest_sequence);
-  if (local_.is_position_inherited || step > 0) return false;
-  const std::uint32_t delay = get_highest_timestamp(now) - counters.timestamp;
-  return (step > -kMaxMisorder && delay <= to_ticks(kMaxReorderDelay, get_clock_rate()) && is_aligned(counters, now)) ||
+  if (step > 0) return false;
+  const std::uint32_t delay =
+      (local_.is_anchor_unused ? mapping_->anchor.first_timestamp : get_highest_timestamp(now)) - counters.timestamp;
+  // A packet that may have been skipped needs no regular clock to count as late.
+  return (precedes_recent_gap(counters.sequence) && delay <= to_ticks(kMaxTimestampAge, get_clock_rate())) ||
+         (step > -kMaxMisorder && delay <= max_delay && is_aligned(counters, now)) ||
          is_overtaken_by_backlog(counters, now);
 }
 
@@ -240,6 +248,11 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
     const StreamTime due_time = time + std::min<StreamTime>(local_.peak_lead, 0ms);
     start.timestamp = get_later_serial(start.timestamp, mapping_->checkpoint.predict_timestamp(due_time));
   }
+  if (mapping_ && header.ssrc != mapping_->anchor.source_ssrc) {
+    local_.has_replaced_source = true;
+    local_.previous_timestamp_offset = hot_.timestamp_offset;
+  }
+  local_.gap_sequence = start.sequence;
   Mapping mapping = copy_mapping();
   mapping.anchor = {.pin_token = parameters_.pin_token,
                     .time = time,

@@ -65,7 +65,10 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
                               : anchored_timestamp.value_or(mapped_timestamp.value_or(get_insertion_timestamp(now)))};
   if (!is_derivable(digit, is_inserted)) {
     // The wait for missing audio is over. Sending it during the commit would overtake the digit's timestamp.
-    if (!is_inserted && step < kMaxNeighborDistance && !local_.is_anchor_unused) hot_.highest_sequence = sequence - 1;
+    if (!is_inserted && step > 1 && step < kMaxNeighborDistance && !local_.is_anchor_unused) {
+      hot_.highest_sequence = sequence - 1;
+      local_.gap_sequence = sequence;
+    }
     return propose_digit(digit, match == DigitMatch::new_digit && !digit_packet.has_known_start, is_inserted, context);
   }
   if (const auto verdict = wait_for_window(packet, {sequence, digit.output_timestamp}, context)) return *verdict;
@@ -105,13 +108,12 @@ bool Stream::is_late_event(const DigitPacket& packet, RtpCounters counters, Stre
 
 // Returns whether an event of the anchored source can keep its mapped sequence number.
 bool Stream::can_map_event(RtpCounters counters, StreamTime now) const {
-  if (local_.lacks_offsets) return false;
   if (!local_.is_position_inherited) {
     const std::int32_t step = subtract_serial(counters.sequence, hot_.highest_sequence);
     return step > 0 && step <= kMaxSequenceStep;
   }
   const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(counters.timestamp, now);
-  return can_resume_sequence(counters.sequence) && lead >= -kMaxTimestampAge && lead <= kMaxTimestampLead;
+  return !local_.lacks_offsets && can_resume_sequence(counters.sequence) && lead >= -kMaxTimestampAge && lead <= kMaxTimestampLead;
 }
 
 // Returns the highest of `timestamp` and those of the digits. A digit so old that the timestamps have wrapped does not
@@ -147,7 +149,7 @@ bool Stream::is_inherited_digit_overtaken(const DigitPacket& packet) const {
   }
   const std::uint32_t timestamp = mapping_->digit->output_timestamp;
   const StreamTime age = -mapping_->checkpoint.get_timestamp_lead(timestamp, packet.estimate_start_time());
-  const bool follows_audio = is_current_source(packet.header.ssrc) &&
+  const bool follows_audio = is_current_source(packet.header.ssrc) && !local_.lacks_offsets &&
                              subtract_serial(map_counters(packet.header).timestamp, hot_.highest_timestamp) > 0;
   // A start that follows the audio has not been sent, and audio that follows the start may be interleaved.
   return subtract_serial(timestamp, hot_.highest_timestamp) < 0 && age < kMinReplayInterval &&

@@ -158,6 +158,39 @@ TEST_F(IrregularStreamTest, LongerReorderingCostsOnlyItsFirstPacket) {
   EXPECT_EQ(output.size(), 99U);
 }
 
+TEST_F(IrregularStreamTest, SkippedPacketIsNoRestartIfItArrivesAfterALongPause) {
+  const TestPacket late_packet = source.make_audio(context.now + 20ms);
+  send_audio(source, 1, 700ms);
+  advance_time(20ms);
+  const std::size_t packet_count = output.size();
+  send_packet(late_packet);
+  advance_time(100ms);
+  EXPECT_EQ(output.size(), packet_count);
+}
+
+TEST_F(IrregularStreamTest, SkippedPacketsDoNotReplaceAnUnusedAnchor) {
+  const std::array late_packets{source.make_audio(context.now + 20ms), source.make_audio(context.now + 40ms)};
+  send_audio(source, 1, 60ms);
+  commits_at_once = false;
+  source.timestamp_origin += 2400;
+  send_audio(source, 1, 23ms);
+  const std::size_t packet_count = output.size();
+  advance_time(1ms);
+  for (const TestPacket& packet : late_packets) send_packet(packet);
+  commits_at_once = true;
+  advance_time(100ms);
+  EXPECT_EQ(output.size(), packet_count + 1);
+}
+
+TEST_F(IrregularStreamTest, OnePacketWithAnotherSsrcCostsNoAudio) {
+  const std::size_t packet_count = output.size();
+  Source keepalive_source{Ssrc{77}, 7};
+  send_audio(keepalive_source, 1, 10ms);
+  send_audio(source, 1, 10ms);
+  send_audio(source, 20);
+  EXPECT_EQ(output.size(), packet_count + 22);
+}
+
 TEST_F(IrregularStreamTest, SequenceNumbersStepBackWhileTheClockRunsOn) {
   for (int round = 0; round < 3; ++round) {
     send_audio(source, 50);

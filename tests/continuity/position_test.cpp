@@ -141,6 +141,46 @@ TEST_F(PositionTest, OvertakenPacketDoesNotResumeAStream) {
   EXPECT_EQ(commit_count, 1);
 }
 
+TEST_F(PositionTest, PacketsBehindTheReportedOneAreNoRestart) {
+  send_audio(source, 20);
+  const std::array late_packets{source.make_audio(context.now + 20ms), source.make_audio(context.now + 40ms)};
+  advance_time(40ms);
+  send_audio(source, 6);
+  take_over();
+  for (const TestPacket& packet : late_packets) send_packet(packet);
+  advance_time(100ms);
+  EXPECT_EQ(output.size(), 26U);
+}
+
+TEST_F(PositionTest, SwitchoverWithinADigitLosesNoPacketOfASourceWithAFastClock) {
+  source.clock_rate = 16000;
+  send_audio(source, 50);
+  const StreamTime start_time = context.now + 20ms;
+  for (int index = 0; index < 12; ++index) {
+    advance_time(20ms);
+    if (index == 4) switch_over();
+    send_packet(source.make_event(1, start_time, index));
+    send_packet(source.make_audio(context.now));
+  }
+  advance_time(100ms);
+  EXPECT_EQ(output.size(), 74U);
+  EXPECT_EQ(list_digits(), "1");
+}
+
+TEST_F(PositionTest, SwitchoverLosesNoReorderedPacketOfAnInsertedDigit) {
+  send_audio(source, 50);
+  Source event_source{Ssrc{2}};
+  const StreamTime start_time = context.now + 20ms;
+  send_digit(event_source, 1, 0, 3);
+  const TestPacket late_packet = event_source.make_event(1, start_time, 4);
+  switch_over();
+  advance_time(40ms);
+  send_packet(event_source.make_event(1, start_time, 5));
+  send_packet(late_packet);
+  advance_time(100ms);
+  EXPECT_EQ(output.size(), 56U);
+}
+
 TEST_F(PositionTest, ClockThatStopsAtATakeoverRepeatsNoTimestamp) {
   send_audio(source, 23);
   context.now += 20ms;

@@ -200,5 +200,30 @@ TEST_F(SplitDigitTest, DigitThatStartsWithTheAnchorOfANewRelayAndEngineIsHeardOn
   EXPECT_EQ(count_digits(), 1);
 }
 
+TEST_F(SplitDigitTest, LateStartFromAnUnknownSourceRepeatsNoDigitAfterTheNextOne) {
+  send_events(second_source, start_time, 2, 9);
+  send_events(second_source, context.now + 60ms, 0, 4, kCode + 1);
+  send_events(first_source, start_time, 0, 1);
+  advance_time(100ms);
+  EXPECT_EQ(list_digits(), "56");
+}
+
+TEST_F(SplitDigitTest, LateEndFromThePreviousAudioSourceRepeatsNoDigit) {
+  TestPacket end_packet = audio_source.make_event(kCode, start_time, 1);
+  end_packet.event->is_end = true;
+  send_events(second_source, start_time, 2, 9);
+  send_audio(second_source, 10);
+  send_packet(end_packet);
+  send_audio(second_source, 10);
+  EXPECT_EQ(list_digits(), "5");
+}
+
+TEST_F(SplitDigitTest, ShortDigitFromThePreviousAudioSourceIsHeard) {
+  send_events(second_source, start_time, 9, 11);
+  send_audio(second_source, 10);
+  send_events(audio_source, context.now + 20ms, 0, 11);
+  EXPECT_EQ(list_digits(), "55");
+}
+
 }  // namespace
 }  // namespace pomona::continuity

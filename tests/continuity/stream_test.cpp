@@ -107,7 +107,8 @@ TEST_F(StreamTest, DropsLateAndDuplicatePackets) {
 TEST_F(StreamTest, DistinguishesALatePacketOfThePreviousSourceFromItsReturn) {
   send_audio(first, 5);
   send_audio(second, 1);
-  EXPECT_EQ(send_packet(first.make_audio(context.now)), Verdict::late_or_duplicate);
+  EXPECT_EQ(send_packet(first.make_audio(context.now - 20ms)), Verdict::late_or_duplicate);
+  send_packet(first.make_audio(context.now));
   send_audio(second, 50);
   send_audio(first, 5);
   EXPECT_EQ(output.size(), 61U);

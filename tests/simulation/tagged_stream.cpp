@@ -30,6 +30,7 @@ void TaggedStream::restart_source(Scheduler& scheduler) {
   const std::uint64_t packets_to_wrap = scheduler.draw_event(0.5) ? scheduler.draw_index(50) : scheduler.draw_number();
   ssrc_ = static_cast<Ssrc>(scheduler.draw_number());
   digit_number_ = 0;
+  ++tag_.source_number;
   sequence_number_ = -packets_to_wrap;
   timestamp_offset_ -= packets_to_wrap * (kPtime * audio_format_.clock_rate / 1s) + get_timestamp(scheduler.get_time());
 }

@@ -40,7 +40,9 @@ struct Tag {
   std::uint32_t packet_number = 0;
   // Counts the leg's digits from 1, over all senders. 0 in audio and RTCP.
   std::uint32_t digit_number = 0;
-  std::uint32_t digit_code = 0;
+  std::uint16_t digit_code = 0;
+  // Changes whenever the sender restarts its sequence numbers.
+  std::uint16_t source_number = 0;
   // Nonzero if the leg's audio continues during the digit.
   std::uint32_t is_interleaved = 0;
   // Counts the sender's audio packets from 1.
@@ -78,7 +80,10 @@ class TaggedStream {
   void pause_clock(Duration duration) { timestamp_offset_ -= count_ticks(duration); }
   // From `media_time` on, the timestamps advance at `clock_speed` times the clock rate of `format`.
   void set_audio_format(RtpFormat format, double clock_speed, TimePoint media_time);
-  void step_sequence_number(int step) { sequence_number_ += step; }
+  void step_sequence_number(int step) {
+    sequence_number_ += step;
+    ++tag_.source_number;
+  }
 
   Packet create_audio(TimePoint media_time);
   Packet create_event(DigitUpdate update, RtpFormat format);
