@@ -13,14 +13,14 @@ constexpr StreamTime kMaxTime = std::chrono::years{100};
 constexpr std::uint32_t kMaxRate = 1'000'000;
 
 auto tie_mapping(auto& mapping) {
-  auto& [anchor, window, timing, revision, max_packets_per_second, initial_sequence, passed, position_epoch, position,
-         digit, checkpoint] = mapping;
+  auto& [anchor, window, timing, payload_size_units, revision, max_packets_per_second, octet_count_origin,
+         initial_sequence, passed, position_epoch, position, digit, checkpoint] = mapping;
   return std::tie(anchor.pin_token, anchor.time, anchor.source_ssrc, anchor.previous_ssrc, anchor.first_sequence,
-                  anchor.first_timestamp, anchor.timestamp_offset, anchor.sequence_offset, anchor.first_input_sequence,
-                  anchor.payload_type, checkpoint.time, checkpoint.sequence, checkpoint.timestamp,
-                  checkpoint.packets_per_kilosecond, checkpoint.clock_rate, initial_sequence, passed.sequence,
-                  passed.timestamp, window, timing, revision, max_packets_per_second, position_epoch, position.time,
-                  position.sequence, position.timestamp);
+                  anchor.first_timestamp, anchor.timestamp_offset, anchor.sequence_offset, anchor.payload_type,
+                  checkpoint.time, checkpoint.sequence, checkpoint.timestamp, checkpoint.packets_per_kilosecond,
+                  checkpoint.clock_rate, initial_sequence, passed.sequence, passed.timestamp, window, timing, revision,
+                  max_packets_per_second, position_epoch, position.time, position.sequence, position.timestamp,
+                  payload_size_units, octet_count_origin);
 }
 
 auto tie_digit(auto& digit) {
@@ -29,10 +29,9 @@ auto tie_digit(auto& digit) {
 
 bool is_in_range(const Mapping& mapping) {
   const Checkpoint& checkpoint = mapping.checkpoint;
-  const auto [earliest, latest] = std::minmax(checkpoint.time, mapping.anchor.time);
-  return earliest > -kMaxTime && latest < kMaxTime && checkpoint.clock_rate != 0 && checkpoint.clock_rate <= kMaxRate &&
-         checkpoint.packets_per_kilosecond <= kMaxRate && mapping.window <= Window::provisional &&
-         mapping.timing <= Timing::relay;
+  return checkpoint.time > -kMaxTime && checkpoint.time < kMaxTime && checkpoint.clock_rate != 0 &&
+         checkpoint.clock_rate <= kMaxRate && checkpoint.packets_per_kilosecond <= kMaxRate &&
+         mapping.window <= Window::provisional && mapping.timing <= Timing::relay;
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace pomona::continuity {
 struct Anchor {
   // PinToken::none if no source is mapped.
   PinToken pin_token = PinToken::none;
-  StreamTime time{};
+  ShortTime time;
   Ssrc source_ssrc{};
   // The source that this one replaced under the same pin; equal to `source_ssrc` if there was none.
   Ssrc previous_ssrc{};
@@ -22,14 +22,14 @@ struct Anchor {
   std::uint32_t first_timestamp = 0;
   std::uint32_t timestamp_offset = 0;
   // An upper bound: the active that reserved sequence numbers for inserted events uses less until they are spent.
-  std::uint16_t sequence_offset = 0;
+  // It applies to extended sequence numbers. Those of the input count cycles for as long as its SSRC stays the same.
+  std::uint32_t sequence_offset = 0;
   // Of the first packet.
-  std::uint16_t first_input_sequence = 0;
   std::uint8_t payload_type = 0;
 
   // After hours, first_timestamp is too far behind to compare.
   bool starts_after(std::uint32_t timestamp, StreamTime now) const {
-    return now - time < 1h && subtract_serial(timestamp, first_timestamp) < 0;
+    return abs(now - time) < 1h && subtract_serial(timestamp, first_timestamp) < 0;
   }
 
   bool operator==(const Anchor&) const = default;
@@ -68,15 +68,25 @@ enum class Timing : std::uint8_t {
   relay,
 };
 
+// Bytes per unit of Mapping::payload_size_units.
+inline constexpr std::uint32_t kPayloadSizeUnit = 10;
+
+constexpr std::uint8_t to_payload_size_units(std::size_t payload_size) {
+  return std::min<std::size_t>((payload_size + kPayloadSizeUnit - 1) / kPayloadSizeUnit, UINT8_MAX);
+}
+
 struct Mapping {
   // The attribute lets the next members use the anchor's padding.
   [[no_unique_address]] Anchor anchor;
   Window window = Window::full;
   Timing timing = Timing::source;
+  // See get_max_octet_count().
+  std::uint8_t payload_size_units = 0;
   // Differs between successive mappings of a slot.
   std::uint16_t revision = 0;
   // The rate at which the sequence limit of a Position grows.
   std::uint16_t max_packets_per_second = 0;
+  std::uint32_t octet_count_origin = 0;
   // Output sequence number of the stream's first packet.
   std::uint32_t initial_sequence = 0;
   // Later packets must have higher values, apart from the timestamps of events.
@@ -100,8 +110,9 @@ struct Mapping {
            permits_timestamp(counters.timestamp, now);
   }
 
-  std::uint32_t estimate_packet_count(StreamTime now) const {
-    return checkpoint.predict_sequence(now) - initial_sequence;
+  // No sender report up to the packet with `sequence` has a higher octet count, so a new active starts from this one.
+  std::uint32_t get_max_octet_count(std::uint32_t sequence) const {
+    return octet_count_origin + sequence * payload_size_units * kPayloadSizeUnit;
   }
 
   // For a position that was reported under this mapping.

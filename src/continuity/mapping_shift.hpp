@@ -9,7 +9,7 @@ inline EncodedMapping shift_mapping_times(const EncodedMapping& encoded, StreamT
   std::optional<Mapping> mapping = decode_mapping(encoded);
   if (!mapping) return encoded;
   mapping->position.time = mapping->position.time.extend_near(mapping->checkpoint.time) + offset;
-  mapping->anchor.time += offset;
+  mapping->anchor.time = mapping->anchor.time.extend_near(mapping->checkpoint.time) + offset;
   mapping->checkpoint.time += offset;
   return encode_mapping(*mapping);
 }

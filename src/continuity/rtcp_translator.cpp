@@ -119,9 +119,9 @@ std::size_t RtcpTranslator::translate_to_engine(const packet::RtcpCompound& comp
 }
 
 void RtcpTranslator::select_source(const std::optional<SourceView>& source) {
-  if (!source || source->first_sequence == first_sequence_) return;
+  if (!source || source->ssrc == source_ssrc_) return;
   *this = {};
-  first_sequence_ = source->first_sequence;
+  source_ssrc_ = source->ssrc;
 }
 
 // A sender report that cannot be mapped becomes a receiver report. The blocks describe the SBC's stream, which the
@@ -159,9 +159,7 @@ std::uint8_t* RtcpTranslator::write_report_to_engine(const RtcpPacket& report, S
     const std::int32_t packet_index = subtract_serial(sequence, source->first_sequence);
     if (load_big_endian<Ssrc>(block.data()) != ssrc || packet_index < 0) continue;
     std::ranges::copy(block, cursor);
-    // Sequence cycles count from the source's first packet.
-    const std::uint16_t first_input_sequence = source->first_sequence - source->sequence_offset;
-    store_big_endian(cursor + 8, std::uint32_t{first_input_sequence} + packet_index);
+    store_big_endian(cursor + 8, get_later_serial(sequence - source->sequence_offset, 0));
     translate_report_block(cursor, *source);
     cursor += kRtcpReportBlockSize;
     ++block_count;
@@ -176,7 +174,10 @@ void RtcpTranslator::translate_report_block(std::uint8_t* block, const SourceVie
   store_big_endian(block, source.ssrc);
 
   auto loss = load_big_endian<std::uint32_t>(block + 4);
-  if (!has_loss_baseline_ && !source.is_first_source) {
+  if (source.is_first_source) {
+    // An earlier active's baseline is not known, and any other than 0 could lower the total that it has reported.
+    loss_baseline_ = 0;
+  } else if (!has_loss_baseline_) {
     // This report spans the source change, so none of its loss is attributed to the new source.
     loss &= kCumulativeLossMask;
     loss_baseline_ = loss;

@@ -27,7 +27,7 @@ class RtcpTranslator {
   void translate_report_block(std::uint8_t* block, const SourceView& source);
 
   // Identifies the source that the other members describe.
-  std::uint32_t first_sequence_ = 0;
+  Ssrc source_ssrc_{};
   // LSR values of the first and the latest sender report forwarded; 0 if there was none.
   std::uint32_t first_report_time_ = 0;
   std::uint32_t latest_report_time_ = 0;

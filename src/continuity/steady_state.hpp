@@ -31,7 +31,6 @@ struct SteadyState {
   // kUnknownPacketInterval, and other members change their meaning:
   // - highest_sequence and highest_timestamp are lower bounds on what the previous active has sent.
   // - audio_time is the highest timestamp whose successor that relay could send, at group time 0.
-  // - octet_count is the estimated number of earlier packets.
   uint8_t resume_interval_ms;
 };
 
@@ -86,7 +85,6 @@ struct SteadyPacket {
       return false;
     }
     state.resume_interval_ms = 0;
-    state.octet_count *= packet.payload_size;
   }
   state.highest_sequence += sequence_step;
   state.highest_timestamp = timestamp;

@@ -80,21 +80,6 @@ bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, const Context
          is_behind(local_.proposal->anchor.sequence_offset);
 }
 
-std::optional<SourceView> Stream::find_source(const Context& context) {
-  enter_epoch(context);
-  if (!is_anchored()) return std::nullopt;
-  const Anchor& anchor = mapping_->anchor;
-  const bool has_counts = !local_.lacks_octet_count;
-  return SourceView{.ssrc = anchor.source_ssrc,
-                    .sequence_offset = hot_.sequence_offset,
-                    .timestamp_offset = hot_.timestamp_offset,
-                    .first_sequence = anchor.first_sequence,
-                    .highest_sequence = hot_.highest_sequence,
-                    .is_first_source = anchor.first_sequence == mapping_->initial_sequence,
-                    .packet_count = has_counts ? hot_.highest_sequence + 1 - mapping_->initial_sequence : 0,
-                    .octet_count = has_counts ? hot_.octet_count : 0};
-}
-
 Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payload, StreamTime arrival_time,
                                            const Context& context) {
   enter_epoch(context);
@@ -105,10 +90,8 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
     // The output starts with the first source's own values.
     hot_.highest_sequence = header.sequence_number - 1U;
     set_audio_position(header.timestamp - to_ticks(get_ptime(), get_clock_rate()), arrival_time - get_ptime());
-  } else if (local_.lacks_octet_count) {
-    // Earlier actives' octet count is not replicated, so estimate it.
-    hot_.octet_count = mapping_->estimate_packet_count(context.now) * payload.size();
   }
+  if (!is_event) local_.payload_size_units = to_payload_size_units(payload.size());
   InputPacket packet{header, payload, arrival_time, clock_rate};
   const Verdict verdict = is_event ? translate_event(packet, context) : translate_audio(packet, context);
   if (verdict == Verdict::hold) {
@@ -137,6 +120,11 @@ bool Stream::is_previous_source(Ssrc ssrc) const {
 
 std::uint32_t Stream::get_clock_rate() const {
   return mapping_ ? mapping_->checkpoint.clock_rate : parameters_.payload_types.get_default_clock_rate();
+}
+
+// Returns the offset in use, extended like that of the anchor.
+std::uint32_t Stream::get_sequence_offset() const {
+  return extend_sequence(hot_.sequence_offset, mapping_ ? mapping_->anchor.sequence_offset : 0);
 }
 
 RtpCounters Stream::map_counters(const packet::RtpHeader& header) const {
@@ -201,7 +189,7 @@ void Stream::emit_packet(InputPacket& packet, RtpCounters counters) {
   local_.sequencer.finish_wait(packet.header);
   if (counters.sequence != hot_.highest_sequence + 1) local_.gap_sequence = counters.sequence;
   local_.has_sent_packet = true;
-  local_.lacks_octet_count = false;
+  inherit_octet_count(counters.sequence - 1);
   hot_.highest_sequence = counters.sequence;
   hot_.octet_count += packet.payload.size();
   packet.header.sequence_number = counters.sequence;
@@ -234,6 +222,7 @@ void Stream::propose_mapping(Mapping mapping, const Context& context, std::optio
   if (local_.correction_score == kMaxCorrectionScore) mapping.timing = Timing::relay;
   const Anchor& anchor = mapping.anchor;
   const bool is_new_anchor = !mapping_ || !is_same_anchor(mapping_->anchor, anchor);
+  update_octet_limit(mapping, is_new_anchor);
   mapping.passed = is_new_anchor            ? RtpCounters{anchor.first_sequence - 1, anchor.first_timestamp - 1}
                    : local_.has_sent_packet ? get_passed_counters(context.now)
                                             : passed_;

@@ -53,10 +53,11 @@ enum class Verdict : std::uint8_t {
 // The current source, as RTCP translation needs it. Sequence numbers are those of the output.
 struct SourceView {
   Ssrc ssrc{};
-  std::uint16_t sequence_offset = 0;
+  std::uint32_t sequence_offset = 0;
   std::uint32_t timestamp_offset = 0;
   std::uint32_t first_sequence = 0;
   std::uint32_t highest_sequence = 0;
+  // Its SSRC has not changed since this relay became active.
   bool is_first_source = false;
   // Totals over all sources. Both are 0 until this relay has forwarded a packet.
   std::uint32_t packet_count = 0;
@@ -175,6 +176,8 @@ class Stream {
     bool has_replaced_source : 1 = false;
     // Rises with each correction of the source's clock, and falls by one per check_window().
     std::uint8_t correction_score = 0;
+    // Of the latest audio packet that did not take the fast path.
+    std::uint8_t payload_size_units = 0;
     // The lead over the checkpoint of the recent audio packet that was delayed least.
     ShortLead peak_lead{};
     std::uint16_t proposal_count = 0;
@@ -217,6 +220,7 @@ class Stream {
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
   std::uint32_t get_clock_rate() const;
+  std::uint32_t get_sequence_offset() const;
   RtpCounters map_counters(const packet::RtpHeader& header) const;
   bool precedes_source_change(const packet::RtpHeader& header, StreamTime arrival_time) const;
   bool precedes_recent_gap(std::uint32_t sequence) const;
@@ -264,6 +268,11 @@ class Stream {
   void update_fast_path(StreamTime now);
   void expect_timestamp_step(std::uint32_t step) { hot_.short_step = std::min(step * 7 / 8, kMaxShortStep); }
   void disable_fast_path();
+
+  // stream_source.cpp: the source and the totals, for RTCP.
+  void inherit_octet_count(std::uint32_t sequence);
+  std::int32_t get_octet_surplus(const Mapping& mapping) const;
+  void update_octet_limit(Mapping& mapping, bool is_new_anchor) const;
 
   // stream_position.cpp: reported positions, and the position after a takeover.
   void enter_epoch(const Context& context);

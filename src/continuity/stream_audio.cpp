@@ -252,6 +252,11 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
     local_.has_replaced_source = true;
     local_.previous_timestamp_offset = hot_.timestamp_offset;
   }
+  std::uint32_t input_sequence = header.sequence_number;
+  if (mapping_ && header.ssrc == mapping_->anchor.source_ssrc) {
+    input_sequence = get_later_serial(
+        input_sequence, extend_sequence(header.sequence_number, hot_.highest_sequence - get_sequence_offset()));
+  }
   local_.gap_sequence = start.sequence;
   Mapping mapping = copy_mapping();
   mapping.anchor = {.pin_token = parameters_.pin_token,
@@ -263,9 +268,10 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
                     .first_sequence = start.sequence,
                     .first_timestamp = start.timestamp,
                     .timestamp_offset = start.timestamp - header.timestamp,
-                    .sequence_offset = static_cast<std::uint16_t>(start.sequence - header.sequence_number),
-                    .first_input_sequence = header.sequence_number,
+                    .sequence_offset = start.sequence - input_sequence,
                     .payload_type = header.payload_type};
+  // An anchor that differed from the unused one only in sequence_offset would be taken for a reservation.
+  if (local_.is_anchor_unused && mapping_ && mapping_->anchor.time == time) mapping.anchor.time = time + 1ms;
   mapping.checkpoint = make_checkpoint(start, time);
   mapping.checkpoint.clock_rate = clock_rate;
   if (mapping_ && clock_rate != get_clock_rate()) mapping.window = Window::provisional;

@@ -25,7 +25,7 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   if (is_anchored_source) {
     digit_packet.start_ssrc = mapping_->anchor.previous_ssrc;
   } else if (is_anchored() && digit_packet.estimate_start_time() - kStartTimeTolerance <
-                                  std::max(mapping_->anchor.time, context.predecessor_end_time)) {
+                                  std::max(mapping_->anchor.time.extend_near(now), context.predecessor_end_time)) {
     digit_packet.start_ssrc = packet.header.ssrc;
   }
   // A digit that audio has overtaken as a whole is inserted at its end.
@@ -113,7 +113,8 @@ bool Stream::can_map_event(RtpCounters counters, StreamTime now) const {
     return step > 0 && step <= kMaxSequenceStep;
   }
   const StreamTime lead = mapping_->checkpoint.get_timestamp_lead(counters.timestamp, now);
-  return !local_.lacks_offsets && can_resume_sequence(counters.sequence) && lead >= -kMaxTimestampAge && lead <= kMaxTimestampLead;
+  return !local_.lacks_offsets && can_resume_sequence(counters.sequence) && lead >= -kMaxTimestampAge &&
+         lead <= kMaxTimestampLead;
 }
 
 // Returns the highest of `timestamp` and those of the digits. A digit so old that the timestamps have wrapped does not
@@ -194,7 +195,7 @@ std::optional<std::uint32_t> Stream::map_digit_timestamp(const DigitPacket& pack
 // Each inserted packet raises the anchored source's sequence offset by one, up to the committed offset. A new active
 // uses the committed offset, so it steps forward by at most the unused reservation.
 bool Stream::has_reserved_sequence() const {
-  return !is_anchored() || hot_.sequence_offset != mapping_->anchor.sequence_offset;
+  return !is_anchored() || hot_.sequence_offset != static_cast<std::uint16_t>(mapping_->anchor.sequence_offset);
 }
 
 Verdict Stream::propose_digit(const DigitAnchor& digit, bool is_new, bool is_inserted, const Context& context) {
@@ -209,7 +210,7 @@ Verdict Stream::propose_digit(const DigitAnchor& digit, bool is_new, bool is_ins
   }
   mapping.digit = digit;
   local_.has_proposed_digit = true;
-  if (is_inserted) mapping.anchor.sequence_offset = hot_.sequence_offset + kSequenceReservation;
+  if (is_inserted) mapping.anchor.sequence_offset = get_sequence_offset() + kSequenceReservation;
   const std::uint32_t sequence = hot_.highest_sequence + 1;
   if (!mapping_ || local_.is_position_inherited) {
     mapping.checkpoint = make_checkpoint({sequence, get_next_timestamp(context.now)}, context.now);

@@ -70,8 +70,7 @@ SteadyState Stream::make_resume_state(StreamTime takeover_time) const {
                         passed_.sequence, checkpoint.predict_sequence(takeover_time) - 2 * kSequenceWindow),
                     .highest_timestamp = checkpoint.predict_timestamp(takeover_time - kMaxTimestampAge),
                     .audio_time = checkpoint.predict_timestamp(-kMaxTimestampAge),
-                    .octet_count = mapping_->estimate_packet_count(takeover_time),
-                    .sequence_offset = mapping_->anchor.sequence_offset,
+                    .sequence_offset = static_cast<std::uint16_t>(mapping_->anchor.sequence_offset),
                     .payload_type = mapping_->anchor.payload_type,
                     .resume_interval_ms = kUnknownPacketInterval};
   if (abs(checkpoint.get_timestamp_lead(passed_.timestamp, takeover_time)) < kMaxTimestampAge) {

@@ -91,7 +91,7 @@ void Stream::check_window(const Context& context) {
   // The lowered window must still cover a digit that is ahead of the audio.
   const bool lowers_clock = has_lag && get_highest_timestamp(now) == hot_.highest_timestamp;
   if (lowers_clock) count_correction();
-  if (lowers_clock || has_event_surplus() ||
+  if (lowers_clock || has_event_surplus() || get_octet_surplus(*mapping_) > 0 ||
       checkpoint.get_sequence_lead(hot_.highest_sequence, now) < -get_sequence_threshold()) {
     const std::uint32_t timestamp = checkpoint.predict_timestamp(lowers_clock ? now + lead : now);
     propose_checkpoint(make_checkpoint({hot_.highest_sequence, timestamp}, now), context);
@@ -204,7 +204,7 @@ void Stream::import_steady_state(const SteadyState& state, const Context& contex
   hot_ = state;
   hot_.epoch = static_cast<std::uint16_t>(context.epoch);
   local_.is_steady = local_.has_sent_packet = true;
-  local_.lacks_octet_count = false;
+  inherit_octet_count(state.highest_sequence);
 }
 
 }  // namespace pomona::continuity

@@ -259,7 +259,8 @@ TEST_F(PositionTest, ExportedStateOfAStandbyResumesTheStream) {
   stream.import_steady_state(state, context);
   send_audio(source, 1);
   EXPECT_EQ(get_sequence_step(100), 4);
-  EXPECT_NEAR(stream.find_source(context)->octet_count, 102 * 160, 160);
+  // Like the packet count, it includes the three packets that the outage has lost.
+  EXPECT_EQ(stream.find_source(context)->octet_count, 104U * 160);
   EXPECT_EQ(commit_count, 1);
 }
 

@@ -18,7 +18,7 @@ class RtcpTranslatorTest : public testing::Test {
 
   // The source's first packet had sequence number 65,000 and left as 1,000.
   std::optional<SourceView> source = SourceView{.ssrc = Ssrc{kEngineSsrc},
-                                                .sequence_offset = 1536,
+                                                .sequence_offset = 1000U - 65000,
                                                 .timestamp_offset = 70,
                                                 .first_sequence = 1000,
                                                 .highest_sequence = 2000,

@@ -20,6 +20,7 @@ struct TestPacket {
   packet::RtpHeader header;
   std::optional<packet::TelephoneEvent> event;
   StreamTime time{};
+  std::size_t payload_size = 160;
 };
 
 // An engine's RTP source, whose timestamp follows real time.
@@ -28,9 +29,10 @@ struct Source {
   std::uint16_t sequence_number = 0;
   std::uint32_t timestamp_origin = 0;
   std::uint32_t clock_rate = 8000;
+  std::size_t payload_size = 160;
 
   TestPacket make_audio(StreamTime time) {
-    return {{false, 0, sequence_number++, timestamp_origin + to_ticks(time, clock_rate), ssrc}};
+    return {{false, 0, sequence_number++, timestamp_origin + to_ticks(time, clock_rate), ssrc}, {}, {}, payload_size};
   }
 
   // Returns packet `index` of a 12-packet digit, whose last three packets have the end bit.
@@ -49,7 +51,7 @@ class StreamHarness {
   StreamHarness() { stream.set_parameters(parameters); }
 
   Verdict send_packet(const TestPacket& packet) {
-    const Verdict verdict = offer_packet({packet.header, packet.event, context.now});
+    const Verdict verdict = offer_packet({packet.header, packet.event, context.now, packet.payload_size});
     if (verdict == Verdict::forward) release_held_packets();
     collect_proposals();
     return verdict;
@@ -184,7 +186,8 @@ class StreamHarness {
 
  private:
   Verdict offer_packet(const TestPacket& packet) {
-    std::array<std::uint8_t, 160> payload{};
+    std::array<std::uint8_t, 160> buffer{};
+    const MutableBytes payload = std::span(buffer).first(packet.payload_size);
     if (packet.event) packet::write_telephone_event(payload.data(), *packet.event);
     packet::RtpHeader header = packet.header;
     const Verdict verdict = stream.translate_steady_packet(header, payload.size(), context)

@@ -339,7 +339,7 @@ TEST_F(MergeTest, GroupThatFoundNoCopyConvertsTheTimesOfLateEngines) {
     return std::chrono::floor<continuity::StreamTime>(get_active().clock.to_group_time(now));
   };
   continuity::Mapping mapping;
-  mapping.checkpoint.time = mapping.anchor.time = get_stream_time();
+  mapping.anchor.time = mapping.checkpoint.time = get_stream_time();
   mapping.checkpoint.clock_rate = 8000;
   propose_mapping("b", continuity::encode_mapping(mapping));
   const TimePoint anchor_time = now;
