@@ -139,23 +139,13 @@ bool Stream::precedes_source_change(const packet::RtpHeader& header, StreamTime 
           subtract_serial(header.timestamp + local_.previous_timestamp_offset, mapping_->anchor.first_timestamp) < 0);
 }
 
-// For a `sequence` that is not above the highest one.
-bool Stream::precedes_recent_gap(std::uint32_t sequence) const {
-  const std::uint32_t distance = hot_.highest_sequence - sequence;
-  const std::uint16_t gap_distance = hot_.highest_sequence - local_.gap_sequence;
-  return distance < kMaxNeighborDistance && (local_.is_anchor_unused || gap_distance < distance);
-}
-
-bool Stream::is_whole_packet_count(std::uint32_t tick_count) const {
-  return tick_count % std::max(to_ticks(get_ptime(), get_clock_rate()), 1U) == 0;
-}
-
 // Returns whether a packet is whole ptimes behind the stream, as a late one nearly always is.
 bool Stream::is_aligned(RtpCounters counters, StreamTime now) const {
   const auto [sequence, timestamp] = counters;
   if (mapping_->timing == Timing::relay && hot_.highest_sequence - sequence >= kMaxNeighborDistance) return false;
-  return is_whole_packet_count(hot_.highest_timestamp - timestamp) ||
-         is_whole_packet_count(get_highest_timestamp(now) - timestamp);
+  const std::uint32_t interval = std::max(to_ticks(get_ptime(), get_clock_rate()), 1U);
+  return (hot_.highest_timestamp - timestamp) % interval == 0 ||
+         (get_highest_timestamp(now) - timestamp) % interval == 0;
 }
 
 // A backlog arrives in a burst, so a short delay puts one of its packets far behind. Restarted counters can look the
@@ -187,7 +177,6 @@ std::optional<Verdict> Stream::wait_for_predecessors(const InputPacket& packet, 
 void Stream::emit_packet(InputPacket& packet, RtpCounters counters) {
   local_.sequencer.record_late_packet(packet.get_arrival());
   local_.sequencer.finish_wait(packet.header);
-  if (counters.sequence != hot_.highest_sequence + 1) local_.gap_sequence = counters.sequence;
   local_.has_sent_packet = true;
   inherit_octet_count(counters.sequence - 1);
   hot_.highest_sequence = counters.sequence;

@@ -188,9 +188,7 @@ class Stream {
     // The audio time at the previous check_window(), if the timestamps were then behind the window.
     std::optional<ShortTime> lagging_audio_time;
     PacketSequencer sequencer;
-    [[no_unique_address]] DigitMapper digits;
-    // The low bits of the latest output sequence number whose predecessor in the source may not have been sent.
-    std::uint16_t gap_sequence = 0;
+    DigitMapper digits;
     // That of the anchor which the latest source replaced, if has_replaced_source.
     std::uint32_t previous_timestamp_offset = 0;
     std::optional<Mapping> proposal;
@@ -223,8 +221,6 @@ class Stream {
   std::uint32_t get_sequence_offset() const;
   RtpCounters map_counters(const packet::RtpHeader& header) const;
   bool precedes_source_change(const packet::RtpHeader& header, StreamTime arrival_time) const;
-  bool precedes_recent_gap(std::uint32_t sequence) const;
-  bool is_whole_packet_count(std::uint32_t tick_count) const;
   bool is_aligned(RtpCounters counters, StreamTime now) const;
   bool is_overtaken_by_backlog(RtpCounters counters, StreamTime now) const;
   Verdict wait_until(StreamTime time);

@@ -109,18 +109,16 @@ Verdict Stream::send_anchored_audio(InputPacket& packet, RtpCounters counters, c
 // Restarted counters can step back too. A late packet differs from them in that its timestamp has just been passed. In
 // case of doubt, restart_if_confirmed() decides.
 bool Stream::is_late_audio(RtpCounters counters, StreamTime now) const {
-  const std::uint32_t max_delay = to_ticks(kMaxReorderDelay, get_clock_rate());
-  if (local_.is_position_inherited) {
-    const std::uint32_t delay = passed_.timestamp - counters.timestamp;
-    return passed_.sequence - counters.sequence < kMaxMisorder && delay <= max_delay && is_whole_packet_count(delay);
-  }
-  const std::int32_t step = subtract_serial(counters.sequence, hot_.highest_sequence);
-  if (step > 0) return false;
-  const std::uint32_t delay =
-      (local_.is_anchor_unused ? mapping_->anchor.first_timestamp : get_highest_timestamp(now)) - counters.timestamp;
-  // A packet that may have been skipped needs no regular clock to count as late.
-  return (precedes_recent_gap(counters.sequence) && delay <= to_ticks(kMaxTimestampAge, get_clock_rate())) ||
-         (step > -kMaxMisorder && delay <= max_delay && is_aligned(counters, now)) ||
+  RtpCounters latest{hot_.highest_sequence, get_highest_timestamp(now)};
+  if (local_.is_anchor_unused) latest.timestamp = mapping_->anchor.first_timestamp;
+  if (local_.is_position_inherited) latest = passed_;
+  const std::uint32_t distance = latest.sequence - counters.sequence;
+  const std::uint32_t delay = latest.timestamp - counters.timestamp;
+  // A neighbor needs no regular clock to count as late.
+  if (distance < kMaxNeighborDistance && delay <= to_ticks(kMaxTimestampAge, get_clock_rate())) return true;
+  if (local_.is_position_inherited) return false;
+  return (distance < kMaxMisorder && delay <= to_ticks(kMaxReorderDelay, get_clock_rate()) &&
+          is_aligned(counters, now)) ||
          is_overtaken_by_backlog(counters, now);
 }
 
@@ -257,7 +255,6 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
     input_sequence = get_later_serial(
         input_sequence, extend_sequence(header.sequence_number, hot_.highest_sequence - get_sequence_offset()));
   }
-  local_.gap_sequence = start.sequence;
   Mapping mapping = copy_mapping();
   mapping.anchor = {.pin_token = parameters_.pin_token,
                     .time = time,

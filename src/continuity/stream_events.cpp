@@ -65,10 +65,7 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
                               : anchored_timestamp.value_or(mapped_timestamp.value_or(get_insertion_timestamp(now)))};
   if (!is_derivable(digit, is_inserted)) {
     // The wait for missing audio is over. Sending it during the commit would overtake the digit's timestamp.
-    if (!is_inserted && step > 1 && step < kMaxNeighborDistance && !local_.is_anchor_unused) {
-      hot_.highest_sequence = sequence - 1;
-      local_.gap_sequence = sequence;
-    }
+    if (!is_inserted && step < kMaxNeighborDistance && !local_.is_anchor_unused) hot_.highest_sequence = sequence - 1;
     return propose_digit(digit, match == DigitMatch::new_digit && !digit_packet.has_known_start, is_inserted, context);
   }
   if (const auto verdict = wait_for_window(packet, {sequence, digit.output_timestamp}, context)) return *verdict;

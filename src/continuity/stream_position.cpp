@@ -49,7 +49,7 @@ void Stream::inherit_position(const Context& context) {
 void Stream::adopt_final_position(const Context& context) {
   local_.is_position_inherited = false;
   local_.has_sent_packet = true;
-  local_.gap_sequence = hot_.highest_sequence = passed_.sequence;
+  hot_.highest_sequence = passed_.sequence;
   hot_.sequence_offset = final_sequence_offset_;
   const std::uint32_t timestamp = make_resume_state(context.predecessor_end_time).highest_timestamp;
   set_audio_position(timestamp,
@@ -121,9 +121,7 @@ bool Stream::can_resume_sequence(std::uint32_t sequence) const {
 
 // Call it when the audio packet with `sequence` becomes the position.
 void Stream::resume_position(std::uint32_t sequence) {
-  if (!local_.is_position_inherited) return;
-  local_.digits.inherit_position(sequence);
-  local_.gap_sequence = sequence;
+  if (local_.is_position_inherited) local_.digits.inherit_position(sequence);
   local_.is_position_inherited = false;
 }
 

@@ -77,9 +77,12 @@ void ContinuityChecker::check_audio(const SentPacket& packet) {
     // Across a change of the clock rate, the elapsed time may count at either.
     const auto [min_rate, max_rate] = std::minmax(last_audio_->tag.format.clock_rate, packet.tag.format.clock_rate);
     const Duration elapsed = packet.time - last_audio_->time;
-    const Tag& previous = last_audio_->tag;
-    if (packet.tag.sender == previous.sender && packet.tag.source_number == previous.source_number) {
-      check_rule(packet.tag.audio_number > previous.audio_number, "audio follows later audio of its source");
+    // No receiver can order the packets around a restart of the counters.
+    const auto has_same_source = [&](const Tag& other) {
+      return other.sender == packet.tag.sender && other.source_number == packet.tag.source_number;
+    };
+    if (has_same_source(last_audio_->tag) && has_same_source(history_[history_.size() - 2].tag)) {
+      check_rule(packet.tag.audio_number > last_audio_->tag.audio_number, "audio follows later audio of its source");
     }
     check_rule(get_step(min_rate) > 0s, "an audio timestamp does not advance");
     check_rule(get_step(max_rate) <= elapsed + kMaxTimestampError && get_step(min_rate) >= elapsed - kMaxTimestampError,
