@@ -9,6 +9,7 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <optional>
 
+#include "common/address.hpp"
 #include "config/reader.hpp"
 
 namespace pomona::ctl {
@@ -41,6 +42,14 @@ json::value decode_response(const net::HttpResponse& response, const net::Url& s
                                            ? std::string(message->get_string())
                                            : fmt::format("unexpected body {:?}", response.body.substr(0, 100))));
 }
+
+bool is_loopback(const net::Url& url) {
+  const Result<Ipv4Address> address = parse_ipv4_address(url.host);
+  return address ? to_underlying(*address) >> 24 == 127 : url.host == "localhost";
+}
+
+// Returns whether a request to `url` crosses a network without encryption.
+bool exposes_token(const net::Url& url) { return !url.uses_tls && !is_loopback(url); }
 
 // Probes first instead of retrying the request on the next relay, because a switchover must not run twice.
 net::Url select_relay(const std::string& urls, const std::string& token, const net::HttpClientOptions& http_options) {
@@ -86,9 +95,10 @@ json::value ApiClient::send_request(std::string method, const std::string& targe
     net::HttpResponse response = get_value_or_throw(client.send_request(request), server_.get_origin());
     if (response.status != kTemporaryRedirect) return decode_response(response, server_);
     const net::Url location = get_value_or_throw(net::parse_url(response.headers["location"]), "Location");
-    if (server_.uses_tls && !location.uses_tls) {
+    if ((server_.uses_tls && !location.uses_tls) || (exposes_token(location) && !exposes_token(server_))) {
       throw std::runtime_error(
-          fmt::format("the redirect to {} would send the token without TLS", location.get_origin()));
+          fmt::format("the redirect to {} would send the token without TLS; to permit that, pass it as --url",
+                      location.get_origin()));
     }
     server_ = location;
     request.target = location.target;

@@ -129,6 +129,17 @@ TEST_F(Ctl, FollowsRedirectToActive) {
   EXPECT_THAT(run_command("calls show a"), HasSubstr("engine-0"));
 }
 
+TEST_F(Ctl, RefusesRedirectFromLoopbackToUnencryptedNetwork) {
+  // This address is outside 127.0.0.0/8, but a connection to it would not leave the host.
+  config.relays[0].api_url = "http://0.0.0.0" + url.substr(url.rfind(':'));
+  TableBackend standby_backend;
+  standby_backend.force_response(
+      control::Response{.outcome = control::Outcome::not_active, .active_relay = RelayId{0}});
+  const api::Server standby(config, standby_backend);
+  url = fmt::format("http://127.0.0.1:{}", standby.get_port());
+  EXPECT_THAT(run_command("calls list"), HasSubstr("without TLS"));
+}
+
 TEST_F(Ctl, VerifiesTlsAndRefusesDowngrade) {
   config.tls_certificate_file = directory.get_path() / "certificate.pem";
   config.tls_key_file = directory.get_path() / "key.pem";
