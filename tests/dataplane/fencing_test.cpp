@@ -1,4 +1,6 @@
 // The lease, epochs, probes and role changes.
+#include <gtest/gtest-spi.h>
+
 #include <gtest/gtest.h>
 
 #include "continuity/mapping.hpp"
@@ -158,6 +160,18 @@ TEST_F(FencingTest, FollowsAnEngineToAnotherMacOnlyAfterItsProbeRepliesStop) {
   advance_time(250ms);
   receive_media(2);
   EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, moved_engine.mac);
+}
+
+// See journal/bugs/arp-takes-engine-address.md.
+TEST_F(FencingTest, KnownIssueArpTakesTheAddressOfAnEngineWithoutARecentProbeReply) {
+  activate_relay();
+  receive_frame(probe_engine(kEpoch));
+  advance_time(250ms);
+  Host other_host = kEngine;
+  other_host.mac = {2, 0, 0, 0, 0, 99};
+  receive_frame(make_arp_reply(other_host));
+  receive_media(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, kEngine.mac), "kEngine.mac");
 }
 
 TEST_F(FencingTest, ProbeRepliesDoNotReplaceTheLease) {
