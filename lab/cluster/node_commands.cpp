@@ -121,6 +121,7 @@ std::string format_guard_config(const GroupPlan& group) {
   interfaces.reserve(group.relays.size());
   for (const RelayPlan& relay : group.relays) interfaces.push_back(get_bridge_port_name(relay.mac_address));
   return fmt::format(
+      "secret_file = \"cluster.secret\"\n"
       "state_file = \"{}-guard.toml\"\ninterfaces = {}\n\n[[groups]]\nid = {}\nfirst_address = {:?}\naddress_count = "
       "{}\n",
       group.segment.name, interfaces, to_underlying(group.id), to_string(group.virtual_endpoints.first_address),

@@ -4,15 +4,20 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/key_derivation.hpp"
 #include "common/result.hpp"
 
 namespace pomona {
 
-KeyedHash::KeyedHash(std::string_view secret, std::string_view purpose) {
+std::array<std::uint8_t, 16> derive_hash_key(std::string_view secret, std::string_view purpose) {
   check_invariant(sodium_init() >= 0, "libsodium initializes");
   const std::string input = fmt::format("{}:{}:{}", purpose.size(), purpose, secret);
-  crypto_generichash(key_.data(), key_.size(), to_bytes(input).data(), input.size(), nullptr, 0);
+  std::array<std::uint8_t, 16> key{};
+  crypto_generichash(key.data(), key.size(), to_bytes(input).data(), input.size(), nullptr, 0);
+  return key;
 }
+
+KeyedHash::KeyedHash(std::string_view secret, std::string_view purpose) : key_(derive_hash_key(secret, purpose)) {}
 
 std::uint64_t KeyedHash::compute_tag(Bytes message) const {
   std::array<std::uint8_t, crypto_shorthash_BYTES> tag{};

@@ -17,11 +17,17 @@ namespace {
 void run_guard(const GuardConfig& config, const SignalWaiter& stop_signals) {
   KernelGuard guard(config);
   spdlog::info("event=guard_started interfaces={} groups={}", config.interfaces.size(), config.groups.size());
+  if (!config.cluster_secret) spdlog::warn("event=guard_tags_unverified reason=\"secret_file is not set\"");
   sd_notify(0, "READY=1");
 
   std::map<GroupId, std::uint64_t> logged_drop_counts;
+  std::uint64_t logged_invalid_tag_count = 0;
   while (stop_signals.wait_for_signal(1s) == 0) {
     guard.restore_filters();
+    if (const std::uint64_t count = guard.get_invalid_tag_count();
+        std::exchange(logged_invalid_tag_count, count) != count) {
+      spdlog::error("event=guard_invalid_tags frames={} reason=\"announcements do not match secret_file\"", count);
+    }
     for (const GuardedGroup& group : config.groups) {
       const GroupState state = guard.get_group_state(group.id);
       if (std::exchange(logged_drop_counts[group.id], state.drop_count) == state.drop_count) continue;

@@ -1,4 +1,7 @@
 // The rule of epoch_filter.hpp as a tc ingress filter. The kernel has already removed any VLAN tag.
+//
+// This filter also verifies tags, and can start while a group runs. So its epoch may be behind the group's, and while
+// that is possible it drops only the IPv4 of older epochs.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/ip.h>
@@ -7,13 +10,17 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
+#include "guard/siphash.h"
+
 // The ARP layout is that of packet/arp.cpp.
 enum {
+  kArpSenderMacOffset = ETH_HLEN + 8,
   kArpSenderOffset = ETH_HLEN + 14,
   kArpPaddingOffset = ETH_HLEN + 28,
   kEpochMagic = 0x504f4d31,
   kFragmentMask = 0x3fff,
   kMaxRaiseAttempts = 4,
+  kMaxKeyCount = 2,
 };
 
 struct __attribute__((packed)) ArpPadding {
@@ -44,17 +51,49 @@ struct {
   __type(value, struct GroupState);
 } group_states_v1 SEC(".maps");
 
-static __always_inline int filter_arp(struct __sk_buff* frame, __u32 group, struct GroupState* state) {
+// The keys of the ARP tags. If key_count is 0, every tag is valid.
+__u64 keys[kMaxKeyCount][2];
+__u64 key_count;
+__u64 invalid_tag_count;
+// Indexed by group: a valid announcement has named the known epoch, and no invalid one has named a higher epoch since.
+__u8 is_epoch_confirmed[1 << 16];
+
+static __always_inline int has_valid_tag(struct __sk_buff* frame, const struct ArpPadding* padding) {
+  // The sender's MAC and address, the group, and the epoch.
+  __u64 message[2] = {};
+  if (bpf_skb_load_bytes(frame, kArpSenderMacOffset, message, ETH_ALEN + 4) != 0) return 0;
+  message[1] |= (__u64)padding->group << 16 | (__u64)padding->epoch << 32;
+  for (__u64 index = 0; index < kMaxKeyCount; ++index) {
+    if (index < key_count && compute_siphash(keys[index], message) == bpf_be64_to_cpu(padding->tag)) return 1;
+  }
+  return key_count == 0;
+}
+
+static __always_inline int filter_ipv4(__u16 identification, __u16 group, const struct GroupState* state) {
+  const __u64 epoch = state->epoch;
+  const __s16 distance = identification - (__u16)epoch;
+  return is_epoch_confirmed[group] ? distance == 0 : epoch == 0 || distance >= 0;
+}
+
+static __always_inline int filter_arp(struct __sk_buff* frame, __u16 group, struct GroupState* state) {
   struct ArpPadding padding;
   if (bpf_skb_load_bytes(frame, kArpPaddingOffset, &padding, sizeof(padding)) != 0) return 0;
   const __u64 epoch = bpf_ntohl(padding.epoch);
   if (padding.magic != bpf_htonl(kEpochMagic) || bpf_ntohs(padding.group) != group || epoch == 0) return 0;
   __u64 known_epoch = state->epoch;
+  if (!has_valid_tag(frame, &padding)) {
+    __sync_fetch_and_add(&invalid_tag_count, 1);
+    // The guard's secret may be the outdated one, which must not silence the group either.
+    if (epoch > known_epoch) is_epoch_confirmed[group] = 0;
+    return epoch >= known_epoch;
+  }
   for (int attempt = 0; attempt < kMaxRaiseAttempts && known_epoch < epoch; ++attempt) {
     const __u64 previous_epoch = __sync_val_compare_and_swap(&state->epoch, known_epoch, epoch);
     known_epoch = previous_epoch == known_epoch ? epoch : previous_epoch;
   }
-  return known_epoch == epoch;
+  if (known_epoch != epoch) return 0;
+  is_epoch_confirmed[group] = 1;
+  return 1;
 }
 
 // TC_ACT_UNSPEC passes the frame on to the interface's other filters.
@@ -78,7 +117,7 @@ int filter_frame(struct __sk_buff* frame) {
   struct GroupState* state = bpf_map_lookup_elem(&group_states_v1, group);
   if (!state) return TC_ACT_SHOT;
 
-  if (is_arp ? filter_arp(frame, *group, state) : state->epoch != 0 && bpf_ntohs(ipv4.id) == (__u16)state->epoch) {
+  if (is_arp ? filter_arp(frame, *group, state) : filter_ipv4(bpf_ntohs(ipv4.id), *group, state)) {
     return TC_ACT_UNSPEC;
   }
   __sync_fetch_and_add(&state->drop_count, 1);

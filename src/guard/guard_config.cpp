@@ -37,6 +37,7 @@ GuardConfig read_guard_config(const config::Table& root) {
   for (const config::Table& table : root.get_tables("groups")) guard.groups.push_back(read_group(table, guard.groups));
   if (guard.groups.empty()) root.report_error("groups", "expected at least one group");
   if (root.contains("state_file")) guard.state_file = root.get_path("state_file");
+  if (root.contains("secret_file")) guard.cluster_secret = config::read_cluster_secret(root);
   return guard;
 }
 

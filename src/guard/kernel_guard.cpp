@@ -6,6 +6,8 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include "common/key_derivation.hpp"
+#include "packet/arp.hpp"
 #include "port/interface.hpp"
 #include "port/tc_filter.hpp"
 
@@ -83,6 +85,14 @@ void KernelGuard::load_program(const std::vector<std::string>& interface_names) 
   std::uint32_t address_count = 0;
   for (const GuardedGroup& group : config_.groups) address_count += group.virtual_addresses.address_count;
   bpf_map__set_max_entries(skeleton_->maps.address_groups, address_count);
+  if (config_.cluster_secret) {
+    auto& variables = *skeleton_->bss;
+    for (const std::string& secret : config_.cluster_secret->get_values()) {
+      check_invariant(variables.key_count < std::size(variables.keys), "cluster_secret has at most two values");
+      const auto key = derive_hash_key(secret, packet::kArpKeyPurpose);
+      std::memcpy(variables.keys[variables.key_count++], key.data(), key.size());
+    }
+  }
   check_system_call(epoch_filter_bpf__load(skeleton_.get()),
                     "load the BPF filter (needs CAP_SYS_ADMIN and CAP_NET_ADMIN)");
 
@@ -118,6 +128,8 @@ GroupState KernelGuard::get_group_state(GroupId group) const {
                     "read a group's state");
   return state;
 }
+
+std::uint64_t KernelGuard::get_invalid_tag_count() const { return std::atomic_ref(skeleton_->bss->invalid_tag_count); }
 
 EpochTable KernelGuard::get_epochs() const {
   EpochTable epochs;

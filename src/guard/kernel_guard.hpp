@@ -26,6 +26,8 @@ class KernelGuard {
   void restore_filters();
 
   GroupState get_group_state(GroupId group) const;
+  // Of the announcements since this object was constructed.
+  std::uint64_t get_invalid_tag_count() const;
 
  private:
   // Returns whether an installed filter's state was found.

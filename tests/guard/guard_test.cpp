@@ -26,7 +26,6 @@ void check_guard_rule(const std::function<bool(const Frame&)>& filter_frame) {
     return frame;
   };
   const std::vector<std::tuple<std::string_view, Frame, bool>> steps = {
-      {"media before any announcement", build_relay_frame(kEthernet, 0), false},
       {"announcement of epoch 0", build_announcement(kEthernet, 0), false},
       {"first announcement", build_announcement(kEthernet, 5), true},
       {"repeated announcement", build_announcement(kEthernet, 5), true},
@@ -54,6 +53,7 @@ void check_guard_rule(const std::function<bool(const Frame&)>& filter_frame) {
 
 TEST(EpochFilter, FollowsTheRule) {
   EpochFilter filter(kGroups);
+  EXPECT_FALSE(filter.filter_frame(build_relay_frame(kEthernet, 0))) << "media before any announcement";
   check_guard_rule([&](const Frame& frame) { return filter.filter_frame(frame); });
 }
 
@@ -89,7 +89,11 @@ TEST(EpochStore, IgnoresAnUnreadableFileAndReportsAnUnwritableOne) {
 }
 
 TEST(GuardConfig, ReadsTheExampleAndNamesMistakes) {
-  const GuardConfig example = config::read_file("packaging/examples/guard.toml", read_guard_config).value();
+  const TemporaryDirectory directory;
+  directory.write_file("cluster.secret", "0123456789abcdef");
+  const auto path = directory.write_file("guard.toml", config::load_file("packaging/examples/guard.toml").value());
+  const GuardConfig example = config::read_file(path, read_guard_config).value();
+  EXPECT_TRUE(example.cluster_secret);
   EXPECT_EQ(example.interfaces.size(), 3U);
   EXPECT_EQ(example.groups.at(0).virtual_addresses.address_count, 16U);
   const auto result =
@@ -134,7 +138,48 @@ class KernelGuardTest : public testing::Test {
 
 TEST_F(KernelGuardTest, FollowsTheRule) {
   check_guard_rule([&](const Frame& frame) { return filter_frame(frame); });
-  EXPECT_EQ(guard->get_group_state(kGroup).drop_count, 12U);
+  EXPECT_EQ(guard->get_group_state(kGroup).drop_count, 11U);
+}
+
+TEST_F(KernelGuardTest, PassesTheMediaOfARunningGroupAtItsFirstStart) {
+  for (const std::uint32_t epoch : {5, 40000}) EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, epoch)));
+}
+
+TEST_F(KernelGuardTest, PassesNewerMediaAfterAStartFromAnOutdatedFile) {
+  guard.reset();
+  remove_filters(config);
+  save_epochs(config.state_file, {{kGroup, Epoch{5}}});
+  guard.emplace(config);
+  EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, 6)));
+  EXPECT_FALSE(filter_frame(build_relay_frame(kEthernet, 4)));
+}
+
+Frame build_signed_announcement(std::uint32_t epoch, const ClusterSecret& secret) {
+  return build_arp_frame(kEthernet,
+                         packet::sign_arp({.sender_mac = kEthernet.source, .sender_address = kVirtualAddress}, kGroup,
+                                          Epoch{epoch}, {secret, packet::kArpKeyPurpose}));
+}
+
+TEST_F(KernelGuardTest, OnlyAValidTagRaisesTheEpoch) {
+  config.cluster_secret = ClusterSecret(std::vector<std::string>{"current", "accepted"});
+  guard.emplace(config);
+  for (const auto& [secret, epoch, expected_epoch] :
+       {std::tuple("current", 5U, 5U), {"other", 900, 5}, {"accepted", 6, 6}, {"", UINT32_MAX, 6}}) {
+    filter_frame(build_signed_announcement(epoch, secret));
+    EXPECT_EQ(guard->get_group_state(kGroup).epoch, expected_epoch);
+    EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, expected_epoch)));
+    EXPECT_FALSE(filter_frame(build_relay_frame(kEthernet, expected_epoch - 1)));
+  }
+  EXPECT_EQ(guard->get_invalid_tag_count(), 2U);
+}
+
+TEST_F(KernelGuardTest, OutdatedSecretDoesNotSilenceTheNextActive) {
+  config.cluster_secret = "previous";
+  guard.emplace(config);
+  ASSERT_TRUE(filter_frame(build_signed_announcement(5, "previous")));
+  EXPECT_TRUE(filter_frame(build_signed_announcement(6, "next")));
+  EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, 6)));
+  EXPECT_FALSE(filter_frame(build_signed_announcement(4, "next")));
 }
 
 TEST_F(KernelGuardTest, FiltersAndLearnsWithoutItsProcess) {

@@ -108,6 +108,12 @@ def check_open_ports(machines: Machines) -> None:
         assert expected_status == machines["admin"].run_script(
             "curl --silent --output /dev/null --write-out '%{http_code}' --max-time 5 --cacert credentials/ca.crt "
             f"https://192.0.2.11:{target} || true"), target
+    for name, expected_status in {"etcd": "200", "host": "000"}.items():
+        for target in "2379/health", "2380/members":
+            assert expected_status == machines["host-0"].run_script(
+                "cd /etc/pomona; curl --silent --output /dev/null --write-out '%{http_code}' --max-time 5 --http1.1 "
+                f"--cacert etcd-ca.crt --cert {name}.crt --key {name}.key https://192.0.2.11:{target} || true"
+            ), (name, target)
 
 
 def run_ctl(machines: Machines, arguments: str) -> str:
