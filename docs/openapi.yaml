@@ -160,12 +160,12 @@ paths:
   /v1/recover:
     post:
       operationId: recoverGroup
-      summary: Start a group that has lost its table, with no calls.
+      summary: Continue a group without its silent voters.
       responses:
         "200": {$ref: "#/components/responses/Completion"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
-        "409": {$ref: "#/components/responses/Error", description: A relay holds the table.}
+        "409": {$ref: "#/components/responses/Error", description: The group has an active or enough voters.}
   /v1/groups:
     get:
       operationId: listGroups

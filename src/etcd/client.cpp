@@ -28,8 +28,11 @@ Client::Client(net::EventLoop& loop, ClientConfig config, ResultHandler handler)
       config_(std::move(config)),
       handler_(std::move(handler)),
       status_timer_(loop, [this] { find_leader(); }) {
-  const net::HttpClientOptions options{
-      .tls = config_.tls, .max_connection_count = 48, .max_waiting_count = 0, .max_response_size = 64 << 10};
+  const net::HttpClientOptions options{.tls = config_.tls,
+                                       .max_connection_count = 48,
+                                       .max_waiting_count = 0,
+                                       .max_response_size = 64 << 10,
+                                       .max_handshake_count = 2};
   for (const net::Url& endpoint : config_.endpoints) {
     members_.push_back(std::make_unique<net::HttpClient>(loop, endpoint, options));
   }

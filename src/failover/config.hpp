@@ -70,6 +70,8 @@ struct Config {
   std::string voter_state;
   // The group time when the coordinator is constructed, by the wall clock. It applies until an active is heard.
   GroupTime initial_group_time{};
+  // Rules hold only slots, so relays with different values refuse each other.
+  VirtualEndpointSpace virtual_endpoints;
 };
 
 Result<> validate_config(const Config& config);

@@ -173,6 +173,7 @@ Effects Coordinator::poll_effects(TimePoint now) {
   state_.next_deadline = state_.now + state_.config.timers.heartbeat_interval;
   update_measurements();
   adopt_stored_record(state_);
+  compare_stores(state_);
   update_waiver(state_);
   poll_own_voter();
   make_decisions();
@@ -191,6 +192,7 @@ Effects Coordinator::poll_effects(TimePoint now) {
           .assignment = std::move(assignment),
           .store_request = state_.tracker.take_request(state_.get_record(), state_.now),
           .notices = std::exchange(state_.notices, {}),
+          .recovery_result = election_.take_recovery_result(),
           .next_deadline = state_.next_deadline};
 }
 
@@ -251,14 +253,13 @@ TimePoint Coordinator::get_lease_deadline() const {
 }
 
 Status Coordinator::get_status() const {
-  const std::optional<RecordTracker::StoredValue>& stored = state_.tracker.get_value();
   Status status{.role = assignment_.role,
                 .view = state_.view,
                 .health = state_.health,
                 .has_lease = state_.now < get_lease_deadline(),
                 .lease_duration = state_.lease_duration,
                 .is_store_reachable = state_.is_store_reachable(),
-                .store_error = stored ? stored->error : "",
+                .store_error = describe_unusable_value(state_),
                 .is_waiting_for_voters = election_.is_waiting_for_voters(),
                 .is_switchover_in_progress = active_role_ && active_role_->get_successor(),
                 .quorum = make_quorum_status(state_),

@@ -24,6 +24,8 @@ struct Effects {
   std::optional<Assignment> assignment;
   std::optional<StoreRequest> store_request;
   std::vector<Notice> notices;
+  // The outcome of Coordinator::recover_group.
+  std::optional<Result<>> recovery_result;
   // The latest time for the next call of poll_effects.
   TimePoint next_deadline;
 };
@@ -53,6 +55,7 @@ class Coordinator {
   // standby is listed. It has ended when Status::is_switchover_in_progress is false; the role then tells the outcome.
   Result<> start_switchover(std::optional<RelayId> successor, TimePoint now);
   // Declares that the silent voters have ended, and continues without them. Needs Status::is_waiting_for_voters.
+  // Unless it fails at once, Effects::recovery_result follows within 3 s.
   Result<> recover_group(TimePoint now);
   // For shutdown: an active switches over, and a standby has itself evicted. Keep polling until can_exit, with a
   // timeout.
@@ -74,6 +77,8 @@ class Coordinator {
     TimePoint deadline;
   };
 
+  // Fails unless the sender is a voter of this group with the same configuration. Updates GroupState::mismatched_peers.
+  Result<> check_sender(const Heartbeat& heartbeat);
   void handle_reply(VoterLink& link, const Heartbeat& reply, Network network);
   void handle_relay_state(VoterLink& link, const Heartbeat& heartbeat);
   Heartbeat answer_request(const VoterLink& link, const Heartbeat& request);

@@ -8,17 +8,9 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
   state_.advance_time(now);
   Result<Heartbeat> heartbeat = codec_.decode_heartbeat(datagram);
   if (!heartbeat && codec_.has_valid_tag(datagram)) state_.other_version_time = state_.now;
-  const VoterId own_id = state_.get_own_id();
-  if (heartbeat && (heartbeat->group != state_.config.group || heartbeat->destination != own_id ||
-                    heartbeat->sender == own_id || !state_.links.contains(heartbeat->sender))) {
-    heartbeat =
-        make_error("heartbeat from {} to {} of group {} is not from a voter of {} of group {}",
-                   format_voter_name(heartbeat->sender), format_voter_name(heartbeat->destination),
-                   to_underlying(heartbeat->group), format_voter_name(own_id), to_underlying(state_.config.group));
-  }
-  if (!heartbeat) {
+  if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
     ++counters_.invalid_heartbeat_count;
-    return tl::make_unexpected(heartbeat.error());
+    return result;
   }
   VoterLink& link = state_.links.at(heartbeat->sender);
   if (std::holds_alternative<VoteReply>(heartbeat->body)) {
@@ -36,6 +28,28 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
   return {};
 }
 
+Result<> Coordinator::check_sender(const Heartbeat& heartbeat) {
+  const Config& config = state_.config;
+  const VoterId own_id = state_.get_own_id();
+  const VoterId sender = heartbeat.sender;
+  const bool is_from_voter = heartbeat.destination == own_id && sender != own_id && state_.links.contains(sender);
+  if (!is_from_voter || heartbeat.group != config.group) {
+    if (is_from_voter) state_.mismatched_peers.insert(sender);
+    return make_error("heartbeat from {} to {} of group {} is not from a voter of {} of group {}",
+                      format_voter_name(sender), format_voter_name(heartbeat.destination),
+                      to_underlying(heartbeat.group), format_voter_name(own_id), to_underlying(config.group));
+  }
+  if (const auto* request = std::get_if<VoteRequest>(&heartbeat.body);
+      request != nullptr && request->virtual_endpoints && request->virtual_endpoints != config.virtual_endpoints) {
+    state_.mismatched_peers.insert(sender);
+    return make_error("[virtual_endpoints] of {} has {}, but that of {} has {}", format_voter_name(sender),
+                      format_endpoint_space(*request->virtual_endpoints), format_voter_name(own_id),
+                      format_endpoint_space(config.virtual_endpoints));
+  }
+  state_.mismatched_peers.erase(sender);
+  return {};
+}
+
 void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network network) {
   // A lost reply prolongs the silence, but not the next round trip.
   const Duration delay = std::min(link.get_silence(state_.get_running_time()), state_.now - reply.echo);
@@ -47,7 +61,7 @@ void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network 
   if (process == std::pair(link.get_voter(), link.get_member())) {
     state_.lease_estimator.record_reply_delay(delay, state_.get_running_time());
   }
-  if (reply.record) state_.voter.learn_record(*reply.record);
+  if (reply.record) state_.learn_record(*reply.record);
   proposer_.handle_reply(link);
   handle_relay_state(link, reply);
 }
@@ -90,7 +104,10 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .is_leaving = state_.is_leaving,
                    .reaches_store = !state_.has_lost_store(),
                    .media_mac = config.media_mac,
-                   .lease_duration = std::min(lease_duration, kMaxLeaseDuration)};
+                   .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
+                   .store_state = state_.get_store_state()};
+  relay.store_read_age =
+      state_.now - std::clamp(state_.tracker.get_verification_time(), state_.now - kMaxLeaseDuration, state_.now);
   if (state_.view && state_.view->active == config.self) {
     relay.group_time = std::max(clock_tracker_.get_clock().to_group_time(state_.now), GroupTime::zero());
   }
@@ -138,8 +155,8 @@ void Coordinator::handle_store_result(const StoreResult& result, TimePoint now) 
   adopt_stored_record(state_);
   if (!has_changed) return;
   const RecordTracker::StoredValue& stored = *state_.tracker.get_value();
-  if (!stored.error.empty()) {
-    state_.add_notice(Notice::Severity::error, "event=invalid_stored_view error={:?}", stored.error);
+  if (const std::string error = describe_unusable_value(state_); !error.empty()) {
+    state_.add_notice(Notice::Severity::error, "event=invalid_stored_view error={:?}", error);
   } else if (stored.is_regression) {
     ++counters_.store_regression_count;
     state_.add_notice(Notice::Severity::error, "event=view_store_regression stored_value={:?}",

@@ -5,6 +5,12 @@
 #include "failover/reconfiguration.hpp"
 
 namespace pomona::failover {
+namespace {
+
+// Each attempt costs the group that owns the record one write.
+constexpr Duration kReplacementInterval = 10s;
+
+}  // namespace
 
 void Election::handle_grant() {
   const RunningTime now = state_.get_running_time();
@@ -29,6 +35,7 @@ bool Election::poll_as_active() {
   grant_holder_.reset();
   grant_time_ = state_.get_running_time();
   update_waiting_state();
+  poll_replacement(false);
   const bool has_lost_majority = state_.check_deadline(proposer_.get_lease_deadline()) &&
                                  !has_responsive_majority(state_, state_.get_record()->sets.back());
   if (!proposer_.has_ballot() || proposer_.is_outdated() || has_lost_majority) {
@@ -49,10 +56,8 @@ bool Election::poll_as_active() {
 void Election::poll_as_candidate() {
   update_waiting_state();
   if (proposer_.is_outdated()) proposer_.abandon_ballot();
-  if (recovery_record_ && is_waiting_for_voters_ &&
-      recovery_record_->id.generation == make_replacement_record(state_).id.generation) {
-    state_.tracker.request_write(*recovery_record_);
-  } else if (proposer_.has_ballot()) {
+  poll_replacement(true);
+  if (proposer_.has_ballot()) {
     if (const auto value = proposer_.get_prepared_value()) submit_view(make_takeover_view(*value));
   } else if (const auto& accepted = state_.voter.get_accepted_view();
              accepted && accepted->active == state_.config.self && state_.now < state_.voter.get_grant_expiry()) {
@@ -66,7 +71,7 @@ void Election::poll_as_candidate() {
 
 void Election::seek_ballot(Duration delay) {
   // The store may show that the group runs the release without voters, whatever an earlier record says.
-  if (find_version_1_member(state_) ||
+  if (find_version_1_member(state_) || is_removed_from_group(state_) ||
       (!state_.tracker.get_value() && !state_.view && !state_.check_timeout(RunningTime{}, kYieldDelay))) {
     return;
   }
@@ -137,20 +142,21 @@ bool Election::has_stable_connectivity() {
 Duration Election::get_candidate_delay() const {
   const VoterLink* latest = find_latest_vote(state_, [](const VoterLink&) { return true; });
   const std::vector<Member> listed = latest != nullptr ? latest->get_vote().view->get_members() : std::vector<Member>{};
-  const auto get_fitness = [&](Member member, Health health, bool is_leaving) {
+  const auto get_fitness = [&](Member member, Health health, bool is_leaving, StoreState store_state) {
     // A merge costs less than a relay that cannot forward, provided that its reports can arrive.
     const bool is_listed = std::ranges::count(listed, member) != 0;
-    return std::tuple(!is_leaving, health >= (is_listed ? Health::lossy_control : Health::healthy), is_listed);
+    return std::tuple(!is_leaving, store_state != StoreState::mismatched,
+                      health >= (is_listed ? Health::lossy_control : Health::healthy), is_listed);
   };
   const Member self = state_.config.self;
-  const auto fitness = get_fitness(self, state_.health, state_.is_leaving);
+  const auto fitness = get_fitness(self, state_.health, state_.is_leaving, state_.get_store_state());
   // Equal candidates go in turn. Those that must merge are far apart, because each may have to write the record first.
   const Duration turn = std::ranges::count(listed, self) != 0 ? state_.config.timers.heartbeat_interval : kNoiseLimit;
   Duration delay{};
   for (const auto& [id, link] : state_.links) {
     const RelayState& other = link.get_relay_state();
     if (is_witness(id) || id == state_.get_own_id() || !link.is_known()) continue;
-    const auto other_fitness = get_fitness(link.get_member(), other.health, other.is_leaving);
+    const auto other_fitness = get_fitness(link.get_member(), other.health, other.is_leaving, other.store_state);
     // A relay that cannot forward may be the one that is cut off.
     if (other_fitness > fitness && (state_.is_reachable(&link) || state_.health <= Health::partial_media)) {
       return kYieldDelay;
@@ -179,7 +185,7 @@ View Election::make_takeover_view(const RegisterValue& value) const {
   }
   previous.epoch = std::max({previous.epoch, known_epoch, value.is_certain ? Epoch{} : record.sets.back().epoch_floor});
   EpochCause cause = previous.epoch == Epoch{} ? EpochCause::bootstrap : EpochCause::recovery;
-  if (recovery_record_ && !value.is_certain && recovery_record_->id == record.id) cause = EpochCause::operator_recovery;
+  if (!value.is_certain && recovery_record_id_ == record.id) cause = EpochCause::operator_recovery;
   return state_.make_successor_view(previous, self, cause);
 }
 
@@ -194,7 +200,13 @@ void Election::update_waiting_state() {
   const std::optional<Member> version_1_member = find_version_1_member(state_);
   // Without a record, only a store that does not answer is no reason for an operator to act.
   const bool has_quorum = record ? has_reachable_majority(state_, record->sets.back()) : !state_.is_store_reachable();
-  if (has_quorum && !version_1_member) last_quorum_time_ = state_.get_running_time();
+  // An operator may continue on a removed relay, unless a voter shows that the group has an active.
+  const bool is_removed = is_removed_from_group(state_);
+  const bool lacks_candidate = is_removed && std::ranges::none_of(state_.links, [&](const auto& entry) {
+                                 return state_.is_reachable(&entry.second) &&
+                                        entry.second.get_vote().remaining_grant_duration > Duration::zero();
+                               });
+  if (has_quorum && !version_1_member && !lacks_candidate) last_quorum_time_ = state_.get_running_time();
   const bool was_waiting =
       std::exchange(is_waiting_for_voters_,
                     state_.check_timeout(std::max(last_quorum_time_, grant_time_), kAbsenceTimeout + kYieldDelay));
@@ -204,16 +216,34 @@ void Election::update_waiting_state() {
                              "event=waiting_for_upgrade relay={} reason=\"etcd holds a version 1 view that lists it\"",
                              to_underlying(version_1_member->relay));
   }
-  state_.add_notice(Notice::Severity::error, "event=waiting_for_voters");
+  state_.add_notice(Notice::Severity::error, "event=waiting_for_voters is_member={}", !is_removed);
+}
+
+void Election::poll_replacement(bool is_candidate) {
+  const bool is_needed =
+      is_candidate && state_.now >= state_.voter.get_grant_expiry() && (!is_recovering_ || is_waiting_for_voters_);
+  if (!replacement_ && is_needed && state_.now >= next_replacement_time_ && needs_record_replacement(state_)) {
+    next_replacement_time_ = state_.now + kReplacementInterval;
+    replacement_.emplace(state_);
+  }
+  std::optional<Result<>> result = replacement_ ? replacement_->poll_outcome(is_needed) : std::nullopt;
+  if (!result) return;
+  replacement_.reset();
+  if (!std::exchange(is_recovering_, false)) return;
+  if (*result) recovery_record_id_ = state_.tracker.get_value()->record->id;
+  recovery_result_ = std::move(result);
 }
 
 Result<> Election::start_recovery() {
+  if (is_recovering_) return make_error("a recovery is in progress");
   if (state_.is_other_version_running()) return make_error("a relay of another protocol version is still running");
   if (!is_waiting_for_voters_) {
     return make_error("the group has an active or enough voters, or this relay has only just lost them");
   }
+  if (state_.is_store_mismatched) return make_error("etcd.key_prefix or etcd.endpoints differs from that of a peer");
   if (!state_.is_store_reachable()) return make_error("etcd has not answered");
-  recovery_record_ = make_replacement_record(state_);
+  replacement_.emplace(state_);
+  is_recovering_ = true;
   return {};
 }
 

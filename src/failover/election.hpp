@@ -1,6 +1,9 @@
 #pragma once
 
+#include <utility>
+
 #include "failover/proposer.hpp"
+#include "failover/record_replacement.hpp"
 
 namespace pomona::failover {
 
@@ -19,6 +22,8 @@ class Election {
   void poll_as_candidate();
   // On an operator's word that the silent voters have ended.
   Result<> start_recovery();
+  // Returns the outcome of start_recovery, once.
+  std::optional<Result<>> take_recovery_result() { return std::exchange(recovery_result_, std::nullopt); }
 
   // The voters' states must be fresh.
   bool is_urgent() const;
@@ -39,6 +44,7 @@ class Election {
   View make_takeover_view(const RegisterValue& value) const;
   void submit_view(const View& view);
   void update_waiting_state();
+  void poll_replacement(bool is_candidate);
 
   GroupState& state_;
   Proposer& proposer_;
@@ -54,8 +60,14 @@ class Election {
   TimePoint next_ballot_time_ = TimePoint::min();
   RunningTime last_quorum_time_;
   bool is_waiting_for_voters_ = false;
-  // The record that an operator has asked for.
-  std::optional<Record> recovery_record_;
+  std::optional<RecordReplacement> replacement_;
+  // An operator has asked for `replacement_`.
+  bool is_recovering_ = false;
+  std::optional<Result<>> recovery_result_;
+  // Of the record that an operator's last recovery has stored.
+  RecordId recovery_record_id_;
+  // For a replacement that no operator has asked for.
+  TimePoint next_replacement_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::failover

@@ -83,6 +83,7 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
   const VoterLink* link = state_.find_link(follower.member);
   if (link == nullptr) return "restarted_or_removed";
   if (link->get_relay_state().is_leaving) return "leaving";
+  if (link->get_relay_state().store_state == StoreState::mismatched) return "etcd_mismatch";
   const Duration delay = link->get_relay_state().health > state_.health ? kYieldDelay : Duration::zero();
   const Duration lag = get_progress(follower.member).lag;
   const Duration noise = std::max(link->get_longest_silence(state_.get_running_time()),
@@ -99,7 +100,8 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
 bool FollowerSet::is_slower_than_a_standby(const VoterLink& link) const {
   return std::ranges::any_of(state_.view->standbys, [&](Member standby) {
     const VoterLink* other = state_.find_link(standby);
-    return state_.is_responsive(other) && link.get_control_round_trip() > other->get_control_round_trip() + kNoiseLimit;
+    return state_.is_responsive(other) &&
+           link.get_control_round_trip() > other->get_control_round_trip() + get_stall_limit();
   });
 }
 
@@ -110,7 +112,8 @@ Duration FollowerSet::update_lag_timeout() {
   if (standbys.size() > 1 && std::ranges::all_of(standbys, std::bind_front(&FollowerSet::is_lagging, this))) {
     common_lag_end_time_ = state_.get_running_time() + kNoiseLimit / 2;
   }
-  return state_.get_running_time() < common_lag_end_time_ ? kGroupFaultDelay : kNoiseLimit;
+  return state_.get_running_time() < common_lag_end_time_ ? std::max(kGroupFaultDelay, get_stall_limit())
+                                                          : get_stall_limit();
 }
 
 bool FollowerSet::has_lagging_standby() const {

@@ -37,6 +37,8 @@ class FollowerSet {
   // faster one.
   bool is_slower_than_a_standby(const VoterLink& link) const;
   bool is_lagging(Member standby) const { return get_progress(standby).lag >= kNoiseLimit / 2; }
+  // A longer configured lease also tolerates longer stalls of a standby.
+  Duration get_stall_limit() const { return std::max(kNoiseLimit, state_.config.timers.lease_duration); }
   Duration update_lag_timeout();
   bool can_require(const FollowerState& follower);
   FollowerProgress get_progress(Member member) const;

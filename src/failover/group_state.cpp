@@ -1,13 +1,23 @@
 #include "failover/group_state.hpp"
 
 namespace pomona::failover {
+namespace {
+
+// A vote that was cast with other virtual endpoints is discarded, as a reboot would discard it.
+Voter restore_voter(const Config& config, TimePoint now) {
+  Voter voter(config.voter_state, config.self.incarnation, now);
+  if (!voter.get_record() || voter.get_record()->virtual_endpoints == config.virtual_endpoints) return voter;
+  return {"", config.self.incarnation, now};
+}
+
+}  // namespace
 
 GroupState::GroupState(Config initial_config, TimePoint start_time)
     : config(std::move(initial_config)),
       now(start_time),
       // Polls are at most one heartbeat interval apart, unless the thread stalls.
       running_clock(2 * config.timers.heartbeat_interval),
-      voter(config.voter_state, config.self.incarnation, start_time),
+      voter(restore_voter(config, start_time)),
       tracker(start_time),
       lease_duration(config.timers.lease_duration) {
   running_clock.advance_to(now);
@@ -41,6 +51,20 @@ bool GroupState::check_timeout(RunningTime start, Duration timeout) {
 bool GroupState::check_deadline(TimePoint deadline) {
   if (deadline > now) next_deadline = std::min(next_deadline, deadline);
   return deadline <= now;
+}
+
+void GroupState::learn_record(const Record& record) {
+  if (!is_foreign(record)) voter.learn_record(record);
+}
+
+StoreState GroupState::get_store_state() const {
+  if (is_store_mismatched) return StoreState::mismatched;
+  return is_store_reachable() && is_record_stored() ? StoreState::current : StoreState::unknown;
+}
+
+bool GroupState::reaches_all_relays() const {
+  return std::ranges::all_of(links,
+                             [&](const auto& entry) { return is_witness(entry.first) || is_reachable(&entry.second); });
 }
 
 bool GroupState::is_record_stored() const {

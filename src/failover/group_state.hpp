@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "failover/lease_estimator.hpp"
@@ -32,7 +33,13 @@ struct GroupState {
 
   VoterId get_own_id() const { return to_voter_id(config.self.relay); }
   const std::optional<Record>& get_record() const { return voter.get_record(); }
-  bool is_store_reachable() const { return tracker.is_store_reachable(get_running_time()); }
+  bool is_foreign(const Record& record) const { return record.virtual_endpoints != config.virtual_endpoints; }
+  // Keeps `record` if it is this group's, and newer than the known one.
+  void learn_record(const Record& record);
+  bool is_store_reachable() const { return !is_store_mismatched && tracker.is_store_reachable(get_running_time()); }
+  StoreState get_store_state() const;
+  // Every configured relay answers, and therefore has this relay's protocol version, group and virtual endpoints.
+  bool reaches_all_relays() const;
   // False in a new process until the store has had time to answer.
   bool has_lost_store() const { return !is_store_reachable() && get_running_time() >= RunningTime(kMaxLeaseDuration); }
   // The store's last answer was the known record.
@@ -68,7 +75,13 @@ struct GroupState {
   Voter voter;
   // To all voters, including `voter`.
   std::map<VoterId, VoterLink> links;
+  // The peers whose last request named another group or other virtual endpoints.
+  std::set<VoterId> mismatched_peers;
   RecordTracker tracker;
+  // Since when this relay's key has lacked a record that another relay finds at its own.
+  std::optional<RunningTime> store_disagreement_time;
+  // See StoreState::mismatched. The relay then acts as if the store were down.
+  bool is_store_mismatched = false;
   // This relay's last challenge that had the voters which it needs, and when it first had them.
   std::pair<RecordId, TimePoint> challenge_start;
   // The newest that is known to have been chosen.

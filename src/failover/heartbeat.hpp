@@ -26,6 +26,8 @@ struct VoteRequest {
   // If the voter is `new_incarnation` and accepts `view`, it inherits the vote of `lost_incarnation`.
   Incarnation lost_incarnation{};
   Incarnation new_incarnation{};
+  // The requester's. Not in a LeaseRenewer's requests.
+  std::optional<VirtualEndpointSpace> virtual_endpoints;
 };
 
 // The voter's state after the request.
@@ -53,6 +55,13 @@ struct VoteReply {
 // The engines and the gateway.
 inline constexpr std::size_t kMediaPathCount = 2;
 
+// What a relay finds at its key in the store.
+enum class StoreState : std::uint8_t {
+  unknown,
+  current,     // the newest record that the relay knows
+  mismatched,  // it has lacked a record that another relay's key held, so the two use different keys or clusters
+};
+
 struct RelayState {
   Incarnation incarnation{};
   // The newest that is known to have been chosen.
@@ -69,6 +78,9 @@ struct RelayState {
   std::vector<VoterId> configured_voters;
   // How long ago each path last answered; at most kAbsenceTimeout.
   std::array<Duration, kMediaPathCount> media_reply_ages{};
+  StoreState store_state = StoreState::unknown;
+  // With StoreState::current: how long ago the key was last known to hold that record; at most kMaxLeaseDuration.
+  Duration store_read_age{};
 };
 
 struct Heartbeat {

@@ -26,6 +26,8 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   message.set_switchover_id(state.switchover_id);
   for (const VoterId voter : state.configured_voters) message.add_configured_voters(to_underlying(voter));
   for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
+  message.set_store_state(to_underlying(state.store_state));
+  message.set_store_read_age_ns(state.store_read_age.count());
 }
 
 void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
@@ -35,6 +37,7 @@ void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
   message.set_grant_duration_ns(request.grant_duration.count());
   message.set_lost_incarnation(to_underlying(request.lost_incarnation));
   message.set_new_incarnation(to_underlying(request.new_incarnation));
+  if (request.virtual_endpoints) *message.mutable_virtual_endpoints() = to_proto(*request.virtual_endpoints);
 }
 
 void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
@@ -100,6 +103,9 @@ class HeartbeatReader : public ProtoReader {
     for (const std::uint32_t id : message.configured_voters()) {
       state.configured_voters.push_back(read_voter_id("configured_voters", id));
     }
+    state.store_state = static_cast<StoreState>(
+        read_integer("store_state", message.store_state(), 0, to_underlying(StoreState::mismatched)));
+    state.store_read_age = read_duration("store_read_age_ns", message.store_read_age_ns());
     state.media_reply_ages.fill(kAbsenceTimeout);
     for (int index = 0; index < std::min<int>(message.media_reply_ages_ns_size(), kMediaPathCount); ++index) {
       state.media_reply_ages.at(index) =
@@ -114,6 +120,7 @@ class HeartbeatReader : public ProtoReader {
                         .new_incarnation = Incarnation{message.new_incarnation()}};
     if (message.has_ballot()) request.ballot = read_ballot(message.ballot());
     if (message.has_view()) request.view = read_view(message.view());
+    if (message.has_virtual_endpoints()) request.virtual_endpoints = read_endpoint_space(message.virtual_endpoints());
     return request;
   }
 

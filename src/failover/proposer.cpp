@@ -124,6 +124,7 @@ VoteRequest Proposer::make_request(const VoterLink& link) const {
       std::min(link.estimate_worker_stall(state_.get_running_time()), kMaxAdaptedLeaseDuration);
   const Duration lease_duration = std::max(state_.lease_duration, worker_stall);
   VoteRequest request{ballot_, view_, std::min(lease_duration + link.get_round_trip(), kMaxLeaseDuration)};
+  request.virtual_endpoints = state_.config.virtual_endpoints;
   if (const std::optional<Incarnation> lost_incarnation = find_inheritable_vote(link)) {
     request.lost_incarnation = *lost_incarnation;
     request.new_incarnation = link.get_vote().incarnation;

@@ -33,6 +33,15 @@ proto::Ballot to_proto(const Ballot& ballot) {
   return message;
 }
 
+proto::EndpointSpace to_proto(const VirtualEndpointSpace& space) {
+  proto::EndpointSpace message;
+  message.set_first_address(to_underlying(space.first_address));
+  message.set_address_count(space.address_count);
+  message.set_first_port(space.first_port);
+  message.set_port_count(space.port_count);
+  return message;
+}
+
 proto::GroupRecord to_proto(const Record& record) {
   proto::GroupRecord message;
   message.set_version(kRecordVersion);
@@ -41,6 +50,8 @@ proto::GroupRecord to_proto(const Record& record) {
   message.set_origin(to_underlying(record.origin));
   message.set_epoch_limit(to_underlying(record.epoch_limit));
   message.set_is_challenged(record.is_challenged);
+  *message.mutable_virtual_endpoints() = to_proto(record.virtual_endpoints);
+  for (const RelayId relay : record.relays) message.add_relays(to_underlying(relay));
   for (const VoterSet& set : record.sets) {
     proto::GroupRecord::VoterSet& element = *message.add_sets();
     element.set_generation(set.generation);
@@ -106,13 +117,22 @@ std::vector<VoterMember> ProtoReader::read_voters(
   return voters;
 }
 
+VirtualEndpointSpace ProtoReader::read_endpoint_space(const proto::EndpointSpace& message) {
+  return {Ipv4Address{message.first_address()}, message.address_count(),
+          static_cast<std::uint16_t>(read_integer("first_port", message.first_port(), 0, UINT16_MAX)),
+          message.port_count()};
+}
+
 Record ProtoReader::read_record(const proto::GroupRecord& message) {
   read_integer("record version", message.version(), kRecordVersion, kRecordVersion);
   read_integer("number of sets", message.sets_size(), 1, kMaxSetCount);
   Record record{.id = {read_counter("generation", message.generation()), Incarnation{message.author()}},
                 .origin = Incarnation{message.origin()},
                 .epoch_limit = Epoch{message.epoch_limit()},
-                .is_challenged = message.is_challenged()};
+                .is_challenged = message.is_challenged(),
+                .virtual_endpoints = read_endpoint_space(message.virtual_endpoints())};
+  read_integer("number of relays", message.relays_size(), 0, kMaxRelayCount);
+  for (const std::uint32_t relay : message.relays()) record.relays.push_back(read_relay_id("relays", relay));
   for (const proto::GroupRecord::VoterSet& set : message.sets()) {
     read_integer("number of voters", set.voters_size(), 1, kMaxVoterCount);
     read_integer("number of challengers", set.challengers_size(), 0, kMaxRelayCount);

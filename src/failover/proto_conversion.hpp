@@ -8,6 +8,7 @@ namespace pomona::failover {
 
 proto::GroupView to_proto(const View& view);
 proto::Ballot to_proto(const Ballot& ballot);
+proto::EndpointSpace to_proto(const VirtualEndpointSpace& space);
 proto::GroupRecord to_proto(const Record& record);
 
 // Its methods return a value even for a field that is out of range, and get_result then names the first such field.
@@ -20,6 +21,7 @@ class ProtoReader {
   RelayId read_relay_id(std::string_view name, std::uint32_t value);
   View read_view(const proto::GroupView& message);
   Ballot read_ballot(const proto::Ballot& message);
+  VirtualEndpointSpace read_endpoint_space(const proto::EndpointSpace& message);
   Record read_record(const proto::GroupRecord& message);
 
   Result<> get_result() const { return result_; }

@@ -109,7 +109,11 @@ TimePoint find_unchallenged_time(const GroupState& state, const VoterSet& set) {
     const VoterLink* link = state.find_link(voter);
     return link != nullptr && link->get_record_id() == record.id ? link->get_request_time() : TimePoint::min();
   };
-  const TimePoint store_time = state.is_record_stored() ? state.tracker.get_verification_time() : TimePoint::min();
+  TimePoint store_time = state.is_record_stored() ? state.tracker.get_verification_time() : TimePoint::min();
+  // Any relay's read shows the absence of a challenge.
+  for (const auto& [id, link] : state.links) {
+    if (link.get_record_id() == record.id) store_time = std::max(store_time, link.get_store_read_time());
+  }
   TimePoint unchallenged_time = TimePoint::max();
   for (const VoterMember challenger : set.challengers) {
     if (has_waived(state, set, challenger)) continue;

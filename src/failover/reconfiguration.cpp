@@ -15,12 +15,21 @@ Epoch add_epochs(Epoch epoch, std::uint32_t count) { return Epoch{to_underlying(
 // Returns a copy of the known record, or of an empty one, as its successor.
 Record make_next_record(const GroupState& state) {
   const Incarnation author = state.config.self.incarnation;
-  Record record = state.get_record().value_or(Record{.origin = author});
+  Record record =
+      state.get_record().value_or(Record{.origin = author, .virtual_endpoints = state.config.virtual_endpoints});
   record.id = {record.id.generation + 1, author};
   const std::optional<RecordTracker::StoredValue>& stored = state.tracker.get_value();
   if (stored && stored->version_1_view)
     record.epoch_limit = std::max(record.epoch_limit, stored->version_1_view->epoch);
   return record;
+}
+
+std::vector<RelayId> list_configured_relays(const GroupState& state) {
+  std::vector<RelayId> relays;
+  for (const auto& [id, link] : state.links) {
+    if (!is_witness(id)) relays.push_back(static_cast<RelayId>(id));
+  }
+  return relays;
 }
 
 // Returns whether every voter has answered, or has had `timeout` to name a record that the store has lost.
@@ -99,12 +108,27 @@ Record append_reachable_set(const GroupState& state) {
   return append_set(std::move(record), std::move(set));
 }
 
+// Returns whether a voter knows a newer record, which this relay would have adopted unless it were foreign.
+bool has_voter_with_foreign_record(const GroupState& state) {
+  const RecordId known_id = state.get_record() ? state.get_record()->id : RecordId{};
+  return std::ranges::any_of(state.links, [&](const auto& entry) { return entry.second.get_record_id() > known_id; });
+}
+
+// Of two sides that refuse each other, only the one with more relays may start the group.
+bool is_outnumbered(const GroupState& state) {
+  const std::size_t relay_count = std::ranges::count_if(
+      state.links, [&](const auto& entry) { return !is_witness(entry.first) && state.is_reachable(&entry.second); });
+  return state.mismatched_peers.size() >= relay_count;
+}
+
 // With witnesses, an isolated relay does not mistake an emptied store for a new group.
 std::optional<Record> plan_first_record(GroupState& state) {
   const RecordTracker::StoredValue& stored = *state.tracker.get_value();
   if (stored.version_1_view) return make_replacement_record(state);
-  if (stored.text || state.is_other_version_running() || !has_consulted_voters(state, kAbsenceTimeout))
+  if (stored.text || state.is_other_version_running() || has_voter_with_foreign_record(state) ||
+      is_outnumbered(state) || !has_consulted_voters(state, kAbsenceTimeout)) {
     return std::nullopt;
+  }
   Record record = make_replacement_record(state);
   const bool has_witnesses = is_witness(state.links.rbegin()->first);
   if (has_witnesses && 2 * record.sets.back().voters.size() < state.links.size()) return std::nullopt;
@@ -150,10 +174,40 @@ std::optional<Member> find_version_1_member(const GroupState& state) {
   return std::nullopt;
 }
 
+bool is_removed_from_group(const GroupState& state) {
+  const Member self = state.config.self;
+  if (!state.get_record() || std::ranges::count(state.get_record()->relays, self.relay) != 0) return false;
+  // The view can list a new relay while the store is down.
+  const VoterLink* latest = find_latest_vote(state, [](const VoterLink&) { return true; });
+  return latest == nullptr || std::ranges::count(latest->get_vote().view->get_members(), self) == 0;
+}
+
+bool is_stored_value_unusable(const GroupState& state) {
+  const std::optional<RecordTracker::StoredValue>& stored = state.tracker.get_value();
+  return stored && (!stored->error.empty() || (stored->record && state.is_foreign(*stored->record)));
+}
+
+std::string describe_unusable_value(const GroupState& state) {
+  if (!is_stored_value_unusable(state)) return "";
+  const RecordTracker::StoredValue& stored = *state.tracker.get_value();
+  if (!stored.record) return stored.error;
+  return fmt::format(
+      "the record belongs to a group with {}, but this relay has {}; check group, etcd.key_prefix and "
+      "[virtual_endpoints]",
+      format_endpoint_space(stored.record->virtual_endpoints), format_endpoint_space(state.config.virtual_endpoints));
+}
+
+bool needs_record_replacement(const GroupState& state) {
+  return (is_stored_value_unusable(state) || has_voter_with_foreign_record(state)) && state.is_store_reachable() &&
+         state.reaches_all_relays();
+}
+
 std::optional<Record> plan_maintenance(const GroupState& state) {
   Record record = make_next_record(state);
   const VoterSet current = record.sets.back();
-  const bool needs_cleanup = record.sets.size() > 1 || record.is_challenged;
+  record.relays = list_configured_relays(state);
+  const bool needs_cleanup =
+      record.sets.size() > 1 || record.is_challenged || record.relays != state.get_record()->relays;
   record.sets = {current};
   record.is_challenged = false;
 
@@ -189,6 +243,15 @@ std::optional<Record> plan_new_quorum(GroupState& state, const LinkPredicate& wo
 Record make_replacement_record(const GroupState& state) {
   Record record = make_next_record(state);
   record.sets.clear();
+  record.relays = list_configured_relays(state);
+  // Witnesses order records by generation alone, and engines and guards may know the epochs of a foreign record.
+  for (const auto& [id, link] : state.links) {
+    record.id.generation = std::max(record.id.generation, link.get_record_id().generation + 1);
+  }
+  if (const std::optional<Record>& stored = state.tracker.get_value()->record) {
+    record.id.generation = std::max(record.id.generation, stored->id.generation + 1);
+    record.epoch_limit = std::max(record.epoch_limit, stored->epoch_limit);
+  }
   return append_set(std::move(record), select_voters(state, {}));
 }
 
@@ -197,15 +260,39 @@ void adopt_stored_record(GroupState& state) {
   if (!stored || !stored->record) return;
   const std::optional<Record>& known = state.get_record();
   if (known ? known->origin == stored->record->origin : has_consulted_voters(state, kNoiseLimit)) {
-    state.voter.learn_record(*stored->record);
+    state.learn_record(*stored->record);
+  }
+}
+
+void compare_stores(GroupState& state) {
+  if (!state.get_record()) return;
+  const bool is_stored_elsewhere = std::ranges::any_of(state.links, [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    return id != state.get_own_id() && state.is_reachable(&link) && link.get_record_id() == state.get_record()->id &&
+           link.get_relay_state().store_state == StoreState::current;
+  });
+  const bool has_answer = state.tracker.is_store_reachable(state.get_running_time());
+  if (!is_stored_elsewhere || !has_answer || state.is_record_stored()) {
+    state.store_disagreement_time.reset();
+    if (state.is_record_stored()) state.is_store_mismatched = false;
+    return;
+  }
+  // After a restore of the store, the other relay notices the loss with its next read.
+  state.store_disagreement_time = state.store_disagreement_time.value_or(state.get_running_time());
+  if (state.check_timeout(*state.store_disagreement_time, kMaxLeaseDuration) &&
+      !std::exchange(state.is_store_mismatched, true)) {
+    state.add_notice(Notice::Severity::error,
+                     "event=etcd_mismatch reason=\"a peer finds the group's record in etcd, and this relay does not; "
+                     "check etcd.key_prefix and etcd.endpoints\"");
   }
 }
 
 void repair_store(GroupState& state, bool has_lease) {
-  const std::optional<RecordTracker::StoredValue>& stored = state.tracker.get_value();
-  if (!state.get_record() || !stored || !stored->error.empty() || state.is_record_stored()) return;
+  if (!state.get_record() || !state.tracker.get_value() || state.is_store_mismatched || state.is_record_stored())
+    return;
   if (has_lease ||
-      (!find_version_1_member(state) && state.check_deadline(state.tracker.get_change_time() + kMaxLeaseDuration))) {
+      (!find_version_1_member(state) && !is_stored_value_unusable(state) && !state.store_disagreement_time &&
+       state.check_deadline(state.tracker.get_change_time() + kMaxLeaseDuration))) {
     state.tracker.request_write(*state.get_record());
   }
 }

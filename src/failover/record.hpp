@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "common/virtual_endpoint_space.hpp"
 #include "failover/view.hpp"
 
 namespace pomona::failover {
@@ -72,10 +73,17 @@ struct Record {
   bool is_challenged = false;
   // Not empty. The last is the current set, and the others may still hold the newest view.
   std::vector<VoterSet> sets;
+  // Identifies the group. To a relay with other values the record is foreign, and that relay never adopts it.
+  VirtualEndpointSpace virtual_endpoints;
+  // Those that the active's configuration lists, whether or not they run. Witnesses answer any relay, so one that has
+  // been removed must learn it from here.
+  std::vector<RelayId> relays;
 
   bool operator==(const Record&) const = default;
 };
 
+// Returns the keys of [virtual_endpoints] with the values of `space`.
+std::string format_endpoint_space(const VirtualEndpointSpace& space);
 std::string encode_record(const Record& record);
 // Ignores unknown keys, and refuses another format version.
 Result<Record> decode_record(const std::string& text);

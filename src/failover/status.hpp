@@ -86,6 +86,8 @@ struct Status {
   std::vector<PeerStatus> peers;
   QuorumStatus quorum;
   Counters counters;
+
+  bool is_store_usable() const { return is_store_reachable && store_error.empty(); }
 };
 
 // One line for the log.

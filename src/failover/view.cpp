@@ -82,6 +82,7 @@ Result<View> decode_members(const json::value& object, View view) {
 }
 
 EpochCause decode_cause(const json::value& field) {
+  if (field == "table_lost" || field == "epoch_repair") return EpochCause::recovery;
   const auto* name = std::ranges::find(kCauseNames, field.is_string() ? std::string_view(field.get_string()) : "");
   return name == kCauseNames.end() ? EpochCause::unknown : static_cast<EpochCause>(name - kCauseNames.begin());
 }

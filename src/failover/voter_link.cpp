@@ -53,6 +53,8 @@ bool VoterLink::accept_reply(const Heartbeat& reply, Network network, TimePoint 
   reply_timestamp_ = reply.timestamp;
   answered_request_time_ = reply.echo;
   reply_time_ = now;
+  const bool has_read_store = reply.relay && reply.relay->store_state == StoreState::current;
+  store_read_time_ = has_read_store ? reply.echo - reply.relay->store_read_age : TimePoint::min();
   unanswered_request_time_.reset();
   update_estimate(round_trip_);
   return true;

@@ -34,12 +34,14 @@ class VoterLink {
   Member get_member() const { return {static_cast<RelayId>(address.id), relay_state_.incarnation}; }
   const RelayState& get_relay_state() const { return relay_state_; }
 
-  // The next five describe the newest reply.
+  // The next six describe the newest reply.
   const VoteReply& get_vote() const { return vote_; }
   RecordId get_record_id() const { return record_id_; }
   TimePoint get_request_time() const { return answered_request_time_; }
   TimePoint get_reply_time() const { return reply_time_; }
   TimePoint get_reply_timestamp() const { return reply_timestamp_; }
+  // The voter, a relay, has found its record in the store at this time or later.
+  TimePoint get_store_read_time() const { return store_read_time_; }
   // Every earlier incarnation of the voter had ended by this time.
   TimePoint get_first_reply_time() const { return first_reply_time_; }
 
@@ -81,6 +83,7 @@ class VoterLink {
   TimePoint incarnation_send_time_ = TimePoint::min();
   TimePoint reply_time_;
   TimePoint first_reply_time_;
+  TimePoint store_read_time_ = TimePoint::min();
   TimePoint media_send_time_ = TimePoint::min();
   std::optional<RunningTime> unanswered_request_time_;
   RunningTime reconnection_time_;

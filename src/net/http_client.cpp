@@ -70,6 +70,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     return socket_.is_open() && poll(&descriptor, 1, 0) == 0;
   }
 
+  bool is_in_handshake() const { return is_in_handshake_; }
+
   // The handler of the current request is not called.
   void close() {
     handler_ = nullptr;
@@ -102,8 +104,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     asio::async_connect(socket_, endpoints, continue_with([this](const auto& /*endpoint*/) {
                           socket_.set_option(tcp::no_delay(true));
                           if (!tls_stream_) return write_request();
-                          tls_stream_->async_handshake(asio::ssl::stream_base::client,
-                                                       continue_with([this] { write_request(); }));
+                          is_in_handshake_ = true;
+                          tls_stream_->async_handshake(asio::ssl::stream_base::client, continue_with([this] {
+                                                         is_in_handshake_ = false;
+                                                         write_request();
+                                                       }));
                         }));
   }
 
@@ -136,6 +141,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   http::request<http::string_body> request_;
   std::optional<http::response_parser<http::string_body>> parser_;
   HttpClient::ResponseHandler handler_;
+  bool is_in_handshake_ = false;
 };
 
 bool contains_line_break(const HttpRequest& request) {
@@ -167,6 +173,10 @@ class HttpClient::State {
     if (waiting_exchanges_.size() >= options_.max_waiting_count && active_count_ == options_.max_connection_count) {
       refusal = fmt::format("max_waiting_count {} reached", options_.max_waiting_count);
     }
+    if (idle_connections_.empty() && options_.max_handshake_count &&
+        count_handshakes() >= *options_.max_handshake_count) {
+      refusal = fmt::format("{} TLS handshakes are unanswered", *options_.max_handshake_count);
+    }
     if (contains_line_break(request)) refusal = "line break in the request's target or headers";
     const Duration timeout = refusal.empty() ? request.timeout : Duration::zero();
     const auto exchange = exchanges_.insert(exchanges_.end(), {std::move(request), std::move(handler)});
@@ -188,6 +198,12 @@ class HttpClient::State {
     std::shared_ptr<HttpConnection> connection;
   };
   using ExchangeIterator = std::list<Exchange>::iterator;
+
+  std::size_t count_handshakes() const {
+    return std::ranges::count_if(exchanges_, [](const Exchange& exchange) {
+      return exchange.connection && exchange.connection->is_in_handshake();
+    });
+  }
 
   void start_exchanges() {
     for (; !waiting_exchanges_.empty() && active_count_ < options_.max_connection_count; ++active_count_) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/result.hpp"
@@ -47,6 +48,8 @@ struct HttpClientOptions {
   std::size_t max_connection_count = 4;
   std::size_t max_waiting_count = 1024;
   std::size_t max_response_size = 64 << 20;
+  // While this many TLS handshakes are unanswered, a request without an idle connection fails at once.
+  std::optional<std::size_t> max_handshake_count;
 };
 
 struct HttpRequest {

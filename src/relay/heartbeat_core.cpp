@@ -42,6 +42,7 @@ TimePoint HeartbeatCore::run_iteration() {
   if (effects.assignment) host_.post_assignment(std::move(*effects.assignment));
   if (effects.store_request) host_.send_store_request(std::move(*effects.store_request));
   for (const Notice& notice : effects.notices) host_.report_notice(notice);
+  if (effects.recovery_result) host_.report_recovery_result(*effects.recovery_result);
   return effects.next_deadline;
 }
 

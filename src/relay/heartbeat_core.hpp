@@ -18,6 +18,7 @@ class HeartbeatCore {
     virtual void post_assignment(failover::Assignment assignment) = 0;
     virtual void send_store_request(failover::StoreRequest request) = 0;
     virtual void report_notice(const failover::Notice& notice) = 0;
+    virtual void report_recovery_result(const Result<>& /*result*/) {}
     virtual void report_invalid_datagram(Endpoint source, const std::string& reason) = 0;
     // On the renewal thread, which must also receive the reply.
     virtual void send_renewal_datagram(const failover::Datagram& datagram) = 0;

@@ -104,8 +104,13 @@ std::optional<Response> HeartbeatLoop::start_switchover(std::optional<RelayId> s
 void HeartbeatLoop::recover_group(api::ResponseHandler handler) {
   loop_.post_task([this, handler = std::move(handler)] {
     const Result<> result = coordinator_.recover_group(Clock::now());
-    handler(result ? Response{} : Response{Outcome::conflict, result.error()});
+    if (!result) return handler({Outcome::conflict, result.error()});
+    recovery_handler_ = handler;
   });
+}
+
+void HeartbeatLoop::report_recovery_result(const Result<>& result) {
+  std::exchange(recovery_handler_, nullptr)(result ? Response{} : Response{Outcome::conflict, result.error()});
 }
 
 void HeartbeatLoop::leave_group(ExitCondition condition, std::function<void()> handler) {

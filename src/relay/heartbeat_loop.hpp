@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/backend.hpp"
+#include "etcd/client_thread.hpp"
 #include "relay/heartbeat_core.hpp"
 #include "relay/heartbeat_sockets.hpp"
 #include "relay/relay_config.hpp"
@@ -62,6 +63,7 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   void post_assignment(failover::Assignment assignment) override;
   void send_store_request(failover::StoreRequest request) override { record_store_.send_request(std::move(request)); }
   void report_notice(const failover::Notice& notice) override;
+  void report_recovery_result(const Result<>& result) override;
   void report_invalid_datagram(Endpoint source, const std::string& reason) override;
   void send_renewal_datagram(const failover::Datagram& datagram) override { renewal_sockets_.send_request(datagram); }
 
@@ -75,9 +77,10 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   witness::VoteSocket listener_;
   RequestSockets request_sockets_;
   RequestSockets renewal_sockets_;
-  etcd::Client record_store_;
+  etcd::ClientThread record_store_;
 
   api::ResponseHandler switchover_handler_;
+  api::ResponseHandler recovery_handler_;
   ExitCondition exit_condition_{};
   std::function<void()> leave_handler_;
   net::LogThrottle invalid_heartbeat_log_throttle_;

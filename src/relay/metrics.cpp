@@ -67,8 +67,7 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
                  to_seconds(status.lease_duration));
   list.add_gauge("pomona_table_lost", "1 if the group waits for voters or for an operator",
                  status.is_waiting_for_voters);
-  list.add_gauge("pomona_etcd_up", "1 if etcd answers with a valid view",
-                 status.is_store_reachable && status.store_error.empty());
+  list.add_gauge("pomona_etcd_up", "1 if etcd answers with a valid view", status.is_store_usable());
   for (const failover::PeerStatus& peer : status.peers) {
     const Labels labels{{"peer", std::to_string(to_underlying(peer.member.relay))}};
     list.add_gauge("pomona_peer_up", "1 if heartbeats pass in both directions", peer.is_reachable, labels);

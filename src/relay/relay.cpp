@@ -107,7 +107,7 @@ api::RelayStatus Relay::get_status() {
                           .role = get_api_role(failover),
                           .epoch = view.epoch,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
-                          .is_arbiter_reachable = failover.is_store_reachable,
+                          .is_arbiter_reachable = failover.is_store_usable(),
                           .control = control_.get_status().controller,
                           .quorum = failover.quorum};
   for (const failover::Member& standby : view.standbys) status.standbys.push_back(format_relay_name(standby.relay));

@@ -284,7 +284,7 @@ RelayConfig read_relay_config(const Table& root) {
   // A segment's addresses belong to no kernel interface.
   if (config.port.type != port::PortType::segment) config.control.host_addresses = net::list_host_addresses();
   config.dataplane.endpoint_space = read_virtual_endpoints(root.get_table("virtual_endpoints"));
-  config.control.virtual_endpoints = config.dataplane.endpoint_space;
+  config.failover.virtual_endpoints = config.control.virtual_endpoints = config.dataplane.endpoint_space;
   read_media(root.get_table("media"), config);
   read_api(root.get_table("api"), config);
   read_peers(root, config);

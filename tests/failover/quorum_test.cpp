@@ -1,4 +1,6 @@
 // Which failures of voters, networks and the store each size of group survives.
+#include <gtest/gtest-spi.h>
+
 #include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
@@ -268,6 +270,37 @@ TEST_F(ThreeRelaysTest, LossOfAHostWithTheStoresLeaderCostsNoMoreThanThatOfItsRe
     reboot_node(index);
     advance_time(500ms);
   }
+}
+
+TEST_F(ThreeRelaysTest, SuccessorWithoutTheStoreKeepsItsLeaseThroughTheReadsOfAPeer) {
+  store.is_reachable[1] = false;
+  advance_time(500ms);
+  kill_node(0);
+  EXPECT_LT(measure_outage(), 16ms);
+}
+
+TEST_F(ThreeRelaysTest, ActiveWithoutTheStoreSurvivesTheLossOfAStandby) {
+  store.is_reachable[0] = false;
+  advance_time(500ms);
+  kill_node(2);
+  EXPECT_EQ(measure_outage(), 0ms);
+}
+
+// The silent relay may be the one that reaches the store; see journal/bugs/audio-waits-for-etcd.md.
+TEST_F(ThreeRelaysTest, KnownIssueLeaseWaitsForAStoreThatFailsTogetherWithARelay) {
+  store.is_reachable = {};
+  kill_node(0);
+  const Duration outage = measure_outage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 500ms), "outage");
+}
+
+TEST(LongLease, StandbyThatStallsForLessThanTheLeaseStaysListed) {
+  SimulatedGroup group(1, {3, 0}, {.lease_duration = 300ms});
+  group.advance_time(1s);
+  ASSERT_TRUE(group.is_settled());
+  group.pause_relay((group.get_active_index() + 1) % 3, 120ms);
+  group.advance_time(500ms);
+  EXPECT_THAT(group.trace, testing::Not(testing::HasSubstr("event=eviction")));
 }
 
 TEST_F(ThreeRelaysTest, TakeoverNeedsNoStoreOnceItsOutageHasBeenNoticed) {

@@ -65,8 +65,27 @@ TEST_F(GroupTest, OperatorRecoversAGroupThatHasLostMostVotersForGood) {
   EXPECT_EQ(measure_outage(), 2s);
   EXPECT_TRUE(get_coordinator(1).get_status().is_waiting_for_voters);
   ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
-  EXPECT_LT(wait_until_takeover(), 10ms);
+  EXPECT_LT(wait_until_takeover(), kAbsenceTimeout + 10ms);
   EXPECT_EQ(chosen_view.cause, EpochCause::operator_recovery);
+  EXPECT_THAT(trace, HasSubstr("recovery: success"));
+}
+
+TEST_F(GroupTest, LiveGroupVetoesTheRecoveryOfAnIsolatedRelay) {
+  set_isolated(2, true);
+  store.is_reachable[2] = true;
+  advance_time(2s);
+  ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
+  EXPECT_FALSE(is_service_interrupted());
+  EXPECT_THAT(trace, HasSubstr("recovery: a running relay maintains the group's record"));
+}
+
+TEST_F(GroupTest, RecoveryFailsIfTheStoreRefusesWrites) {
+  for (const int index : {0, 2, 3, 4}) kill_node(index);
+  store.refuses_writes = true;
+  advance_time(2s);
+  ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
+  advance_time(3100ms);
+  EXPECT_THAT(trace, HasSubstr("recovery: etcd has not confirmed a write"));
 }
 
 TEST_F(GroupTest, LiveGroupRepairsARestoredEmptiedOrUnrelatedStore) {
@@ -108,11 +127,24 @@ TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
   EXPECT_GT(get_stored_record().epoch_limit, chosen_view.epoch);
 }
 
-TEST_F(GroupTest, UndecodableStoredValueIsReportedAndLeftAlone) {
+TEST_F(GroupTest, UndecodableStoredValueIsReportedAndOverwrittenByTheActive) {
   store.value = R"({"version": 3})";
+  store.refuses_writes = true;
   EXPECT_FALSE(is_service_interrupted());
-  EXPECT_EQ(store.value, R"({"version": 3})");
   EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("version is 3"));
+  EXPECT_FALSE(get_coordinator(0).get_status().is_store_usable());
+  store.refuses_writes = false;
+  EXPECT_LT(wait_until([&] { return is_store_current(); }), 100ms);
+}
+
+TEST(ColdStart, UndecodableStoredValueIsReplacedOnceAllRelaysAnswer) {
+  SimulatedGroup group(1);
+  group.store.value = "not a record";
+  group.kill_node(2);
+  group.advance_time(3s);
+  EXPECT_EQ(group.store.value, "not a record");
+  group.start_node(2);
+  EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), kAbsenceTimeout + 100ms);
 }
 
 }  // namespace

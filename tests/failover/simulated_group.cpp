@@ -36,6 +36,7 @@ void SimulatedGroup::start_node(int index) {
                 .timers = timers_,
                 .voter_state = voter_states_.at(index)};
   config.voters = list_voters(index);
+  if (edit_config) edit_config(config);
   // Small limits, so that short runs fill the window and need snapshots.
   const replication::Config replication_config{.self = config.self,
                                                .window_size = 16'000,
@@ -79,12 +80,13 @@ void SimulatedGroup::kill_node(int index) {
   witnesses_.at(index).reset();
 }
 
-std::string SimulatedGroup::load_state(GroupId /*group*/, VoterId voter) {
+std::string SimulatedGroup::load_state(GroupId group, VoterId voter) {
+  if (group != GroupId{}) return "";
   return voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness));
 }
 
-void SimulatedGroup::store_state(GroupId /*group*/, VoterId voter, const std::string& state) {
-  voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness)) = state;
+void SimulatedGroup::store_state(GroupId group, VoterId voter, const std::string& state) {
+  if (group == GroupId{}) voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness)) = state;
 }
 
 void SimulatedGroup::pause_relay(int index, Duration duration) {
@@ -242,6 +244,7 @@ void SimulatedGroup::poll_coordinator(Relay& relay) {
   if (effects.store_request) send_store_request(relay, *effects.store_request);
   for (const Datagram& datagram : effects.datagrams) send_datagram(relay.index, datagram, kHeartbeatPort);
   for (const Notice& notice : effects.notices) add_trace(fmt::format("relay {}: {}", relay.index, notice.text));
+  if (const auto& result = effects.recovery_result) add_trace("recovery: " + (*result ? "success" : result->error()));
   const TimePoint deadline = effects.next_deadline - relay.clock_offset;
   check_invariant(deadline > now_, "next_deadline is in the future");
   if (std::exchange(relay.poll_deadline, deadline) != deadline) {
@@ -286,7 +289,7 @@ void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& d
   relay.heartbeat_thread.inbox.emplace_back([this, &relay, source, datagram] {
     const Result<> result =
         relay.coordinator.handle_datagram(to_bytes(datagram.payload), source, get_local_time(relay.index));
-    check_property(result.has_value(), "a relay refuses a heartbeat");
+    check_property(result || edit_config, "a relay refuses a heartbeat");
   });
   run_thread(relay, &Relay::heartbeat_thread);
 }
@@ -306,26 +309,27 @@ void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& reques
   if (is_unknown) {
     send_result(100us, {.id = request.id});
   }
-  schedule_task(draw_duration(store.max_delay), [=, this, restore_count = restore_count_] {
+  schedule_task(draw_duration(store.max_delay), [=, this, index = relay.index, restore_count = restore_count_] {
     if (restore_count != restore_count_) {
       return;
     }
-    StoreResult result = execute_store_request(request);
+    StoreResult result = execute_store_request(index, request);
     if (!is_unknown) {
       send_result(draw_duration(store.max_delay), std::move(result));
     }
   });
 }
 
-StoreResult SimulatedGroup::execute_store_request(const StoreRequest& request) {
+StoreResult SimulatedGroup::execute_store_request(int index, const StoreRequest& request) {
+  std::optional<std::string>& value = store.uses_other_key.at(index) ? store.other_value : store.value;
   if (request.type == StoreRequest::Type::compare_and_swap) {
-    if (store.value != request.expected_value) {
-      return {request.id, StoreResult::Outcome::conflict, store.value};
+    if (value != request.expected_value) {
+      return {request.id, StoreResult::Outcome::conflict, value};
     }
     if (store.refuses_writes) return {.id = request.id};
-    store.value = written_value_ = request.new_value;
+    value = written_value_ = request.new_value;
   }
-  return {request.id, StoreResult::Outcome::success, store.value};
+  return {request.id, StoreResult::Outcome::success, value};
 }
 
 void SimulatedGroup::record_view(const View& view) {

@@ -74,6 +74,9 @@ class SimulatedGroup : private Witness::Storage {
     std::optional<std::string> value;
     // By relay.
     std::array<bool, 3> is_reachable{true, true, true};
+    // The relays that use another key, and its value.
+    std::array<bool, 3> uses_other_key{};
+    std::optional<std::string> other_value;
     // As etcd does under a NOSPACE alarm.
     bool refuses_writes = false;
     // Each way.
@@ -133,6 +136,8 @@ class SimulatedGroup : private Witness::Storage {
   std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> links;
   std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> media_links;
   Store store;
+  // Applied to the configuration of each relay that starts. While it is set, relays may refuse heartbeats.
+  std::function<void(Config&)> edit_config;
   Duration max_thread_delay = 50us;
   bool is_appending = true;
   // The newest that any relay has learned.
@@ -154,7 +159,7 @@ class SimulatedGroup : private Witness::Storage {
   std::string load_state(GroupId group, VoterId voter) override;
   void store_state(GroupId group, VoterId voter, const std::string& state) override;
   void send_store_request(Relay& relay, const StoreRequest& request);
-  StoreResult execute_store_request(const StoreRequest& request);
+  StoreResult execute_store_request(int index, const StoreRequest& request);
   void record_view(const View& view);
   void handle_assignment(Relay& relay, const Assignment& assignment);
   void poll_replica(Relay& relay);

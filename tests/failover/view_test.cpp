@@ -17,6 +17,32 @@ TEST(View, DecodesFormatVersion1) {
   EXPECT_EQ(decode_version_1_view(kVersion1Text), view);
 }
 
+TEST(View, DecodesEveryCauseOfFormatVersion1) {
+  using enum EpochCause;
+  for (const auto& [name, expected] :
+       std::initializer_list<std::pair<const char*, EpochCause>>{{"bootstrap", bootstrap},
+                                                                 {"table_lost", recovery},
+                                                                 {"operator_recovery", operator_recovery},
+                                                                 {"active_silent", active_silent},
+                                                                 {"active_without_lease", active_without_lease},
+                                                                 {"active_unhealthy", active_unhealthy},
+                                                                 {"epoch_repair", recovery}}) {
+    EXPECT_EQ(decode_version_1_view(absl::StrReplaceAll(kVersion1Text, {{"switchover", name}}))->cause, expected);
+  }
+}
+
+TEST(View, DecodesTheLargestViewOfFormatVersion1) {
+  View expected{Epoch{UINT32_MAX}, 1ULL << 53, EpochCause::active_without_lease, {RelayId{255}, Incarnation{~0ULL}}};
+  for (std::uint8_t id = 251; id < 255; ++id) expected.standbys.push_back({RelayId{id}, Incarnation{id}});
+  EXPECT_EQ(decode_version_1_view(
+                R"({"version":1,"epoch":4294967295,"sequence":9007199254740992,"cause":"active_without_lease",)"
+                R"("active":{"relay":255,"incarnation":"ffffffffffffffff"},"standbys":[)"
+                R"({"relay":251,"incarnation":"00000000000000fb"},{"relay":252,"incarnation":"00000000000000fc"},)"
+                R"({"relay":253,"incarnation":"00000000000000fd"},{"relay":254,"incarnation":"00000000000000fe"}],)"
+                R"("origin":"77d0b6a2e41c09f3"})"),
+            expected);
+}
+
 TEST(View, AcceptsAdditionsOfALaterRelease) {
   const auto view =
       decode_version_1_view(absl::StrReplaceAll(kVersion1Text, {{R"("switchover")", "\"new\",\n \"added\": [1]"}}));

@@ -15,7 +15,9 @@ constexpr Duration kGrant = 10ms;
 constexpr const char* kVersion2Record =
     R"({"version":2,"generation":"7","author":"10","origin":"11","epoch_limit":264,"is_challenged":false,"sets":[)"
     R"({"generation":"6","epoch_floor":256,"voters":[{"id":0,"incarnation":"10"},{"id":257,"incarnation":"12"}],)"
-    R"("challengers":[],"follows_lost_set":false}]})";
+    R"("challengers":[],"follows_lost_set":false}],)"
+    R"("virtual_endpoints":{"first_address":3325256768,"address_count":16,"first_port":16384,"port_count":49152},)"
+    R"("relays":[0,1]})";
 
 class VoterTest : public testing::Test {
  protected:

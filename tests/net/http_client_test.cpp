@@ -114,6 +114,18 @@ TEST_F(HttpClientTest, FailsAtOnceBeyondWaitingLimit) {
   EXPECT_THAT(errors, testing::ElementsAre(HasSubstr("max_waiting_count 1")));
 }
 
+TEST_F(HttpClientTest, StartsNoFurtherHandshakeWithASilentServer) {
+  EventLoop loop;
+  HttpClient client(loop, *parse_url("https://" + to_string(endpoint)), {.max_handshake_count = 1});
+  client.send_request({.timeout = 30s}, [](const Result<HttpResponse>&) {});
+  const tcp::socket socket = acceptor.accept();
+  while (socket.available() == 0) loop.run_ready_handlers(10ms);
+  std::string error;
+  client.send_request({.timeout = 1s}, [&](const Result<HttpResponse>& response) { error = response.error(); });
+  while (error.empty()) loop.run_ready_handlers(10ms);
+  EXPECT_THAT(error, HasSubstr("TLS handshakes are unanswered"));
+}
+
 TEST(ParseUrl, AcceptsOnlyHttpAndHttps) {
   EXPECT_EQ(parse_url("https://etcd.example/v3?a=b").value(), (Url{true, "etcd.example", 443, "/v3?a=b"}));
   EXPECT_EQ(parse_url("HTTP://192.0.2.1:2379").value(), (Url{false, "192.0.2.1", 2379, ""}));

@@ -1,0 +1,124 @@
+// Relays whose group, virtual endpoints or store differ from those of their peers.
+#include "tests/failover/group_fixture.hpp"
+
+namespace pomona::failover {
+namespace {
+
+using testing::HasSubstr;
+
+void change_first_port(Config& config) { config.virtual_endpoints.first_port = 8192; }
+
+// The parameter is the number of witnesses.
+class MismatchTest : public GroupTest, public testing::WithParamInterface<int> {
+ protected:
+  MismatchTest() : GroupTest({3, GetParam()}) {}
+
+  bool is_listed(int index) const { return chosen_view.has_standby(get_relay(index).member); }
+  // Runs for 2.5 s if that holds.
+  bool stays_excluded(int index) {
+    const TimePoint end_time = get_time() + 2500ms;
+    wait_until([&] { return is_listed(index) || has_lease(index) || get_time() >= end_time; });
+    return get_time() >= end_time;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(WitnessCount, MismatchTest, testing::Values(0, 2));
+
+TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsIsRefusedUntilItsFileIsCorrected) {
+  edit_config = change_first_port;
+  start_node(2);
+  EXPECT_TRUE(stays_excluded(2));
+  EXPECT_THAT(get_coordinator(2).get_status().store_error, HasSubstr("first_port = 8192"));
+  EXPECT_THAT(get_coordinator(0).handle_datagram(to_bytes(links[2][0].last_datagram), {}, get_local_time(0)).error(),
+              HasSubstr("[virtual_endpoints] of relay-2"));
+  edit_config = [](Config&) {};
+  start_node(2);
+  EXPECT_LT(wait_until_settled(), 100ms);
+  EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
+}
+
+TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsDoesNotTakeOver) {
+  edit_config = change_first_port;
+  start_node(2);
+  kill_node(0);
+  kill_node(1);
+  EXPECT_TRUE(stays_excluded(2));
+}
+
+TEST_P(MismatchTest, VirtualEndpointsChangeOnceAllRelaysAgree) {
+  edit_config = change_first_port;
+  for (const int index : {2, 1}) {
+    start_node(index);
+    EXPECT_TRUE(stays_excluded(index));
+    EXPECT_TRUE(is_serving(0));
+  }
+  start_node(0);
+  EXPECT_LT(wait_until_settled(), kAbsenceTimeout + 100ms);
+  EXPECT_EQ(get_stored_record().virtual_endpoints.first_port, 8192);
+}
+
+TEST_P(MismatchTest, RelayWithAnotherGroupStartsNoSecondGroupOnTheSameVirtualEndpoints) {
+  edit_config = [](Config& config) { config.group = GroupId{1}; };
+  store.uses_other_key[2] = true;
+  reboot_node(2);
+  EXPECT_TRUE(stays_excluded(2));
+  EXPECT_EQ(store.other_value, std::nullopt);
+}
+
+TEST_P(MismatchTest, RelayWithAnotherKeyIsEvictedAndDoesNotTakeOverWhenIsolated) {
+  store.uses_other_key[2] = true;
+  start_node(2);
+  advance_time(kMaxLeaseDuration + 50ms);
+  EXPECT_FALSE(is_listed(2));
+  EXPECT_THAT(trace, HasSubstr("relay 2: event=etcd_mismatch"));
+  set_isolated(2, true);
+  store.is_reachable[2] = true;
+  EXPECT_TRUE(stays_excluded(2));
+  EXPECT_EQ(store.other_value, std::nullopt);
+}
+
+TEST_P(MismatchTest, GroupMovesToAnotherKeyOnceAllRelaysUseIt) {
+  for (const int index : {2, 1, 0}) {
+    store.uses_other_key.at(index) = true;
+    start_node(index);
+    advance_time(2s);
+  }
+  EXPECT_TRUE(is_settled());
+  for (const int index : {0, 1, 2}) EXPECT_TRUE(get_coordinator(index).get_status().is_store_usable());
+}
+
+TEST_P(MismatchTest, RemovedRelayDoesNotTakeOver) {
+  edit_config = [](Config&) {};
+  kill_node(2);
+  for (const int index : {0, 1}) {
+    std::vector<VoterAddress> voters = list_voters(index);
+    std::erase_if(voters, [](const VoterAddress& voter) { return voter.id == VoterId{2}; });
+    ASSERT_TRUE(get_coordinator(index).set_voters(voters));
+  }
+  advance_time(100ms);
+  reboot_node(2);
+  advance_time(500ms);
+  for (const int index : {0, 1}) pause_relay(index, 500ms);
+  EXPECT_TRUE(stays_excluded(2));
+  EXPECT_TRUE(is_serving(0) || is_serving(1));
+}
+
+TEST_P(MismatchTest, SecondGroupWithTheSameKeyWaits) {
+  SimulatedGroup second(2, size);
+  second.edit_config = change_first_port;
+  for (const int index : {0, 1, 2}) second.start_node(index);
+  Duration outage{};
+  for (Duration elapsed{}; elapsed < 3s; elapsed += 1ms) {
+    second.store.value = store.value;
+    second.advance_time(1ms);
+    store.value = second.store.value;
+    outage += measure_outage(1ms);
+  }
+  EXPECT_EQ(outage, 0ms);
+  EXPECT_EQ(chosen_view, initial_view);
+  EXPECT_EQ(second.chosen_view.epoch, Epoch{});
+  EXPECT_THAT(second.trace, HasSubstr("check group, etcd.key_prefix"));
+}
+
+}  // namespace
+}  // namespace pomona::failover

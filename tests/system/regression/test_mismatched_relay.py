@@ -1,0 +1,35 @@
+"""A relay whose configuration differs from its group's costs no call."""
+
+import os
+
+from namespace_cluster import poll_until
+from namespace_groups import Scenario
+
+
+def test_recover_on_a_relay_with_another_secret_is_refused():
+    with Scenario() as cluster:
+        call_ids = cluster.create_calls("call", 20000, 5)
+        index = cluster.list_indexes_by_role()[-1]
+        (cluster.directory / "other.secret").write_text(os.urandom(16).hex())
+        (cluster.directory / "other.secret").chmod(0o600)
+        cluster.replace_configuration_text(index, "cluster.secret", "other.secret")
+        cluster.restart_relay(index)
+        assert poll_until(lambda: (cluster.get_status(index) or {}).get("role") == "table_lost", 10)
+        exit_status, output = cluster.run_ctl([index], "recover --yes")
+        assert exit_status == 1 and "409" in output, output
+        assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
+
+
+def test_address_count_changes_only_once_all_relays_agree():
+    with Scenario(relay_config={"virtual_endpoints": "address_count = 1"}) as cluster:
+        call_ids = cluster.create_calls("call", 20000, 5)
+        for index in range(3):
+            cluster.replace_configuration_text(index, "address_count = 1", "address_count = 2")
+        *other_indexes, first_index = cluster.list_indexes_by_role()
+        cluster.restart_relay(first_index)
+        assert poll_until(lambda: cluster.read_events(f"[virtual_endpoints] of relay-{first_index}"), 10)
+        assert poll_until(lambda: (cluster.get_status(first_index) or {}).get("role") == "table_lost", 10)
+        for index in reversed(other_indexes):
+            cluster.restart_relay(index)
+        assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
+        assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
