@@ -199,7 +199,7 @@ paths:
   /healthz:
     get:
       operationId: getHealth
-      summary: Check that this relay is a serving active or a confirmed standby.
+      summary: Check that this relay is a serving active with a live engine, or a healthy standby.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}
@@ -386,6 +386,7 @@ components:
         admissible_cost: {type: integer, description: Cost units still available to calls of normal priority.}
         active: {type: [string, "null"]}
         standbys: {type: array, items: {type: string}}
+        unhealthy_standbys: {type: array, items: {type: string}, description: Standbys that could not forward media now.}
         joining: {type: array, items: {type: string}}
         arbiter_reachable: {type: boolean}
         voters: {type: array, items: {$ref: "#/components/schemas/Voter"}}
@@ -460,7 +461,7 @@ components:
       properties:
         code:
           enum: [invalid, too_large, unauthorized, forbidden, unknown_path, not_found, conflict, deleted,
-                 version_mismatch, wrong_group, not_active, no_standby, no_capacity, no_ports, engine_refused,
+                 version_mismatch, wrong_group, not_active, no_standby, no_capacity, no_ports, engine_refused, timeout,
                  overloaded, internal]
         error: {type: string, description: Names the field and the value at fault.}
         owner: {$ref: "#/components/schemas/Group"}

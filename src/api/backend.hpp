@@ -50,6 +50,8 @@ struct RelayStatus {
   bool is_arbiter_reachable = false;
   control::Status control;
   failover::QuorumStatus quorum;
+  // Those of `standbys` that could not forward media now.
+  std::vector<std::string> unhealthy_standbys;
 };
 
 class Backend : public CallBackend {
@@ -59,7 +61,7 @@ class Backend : public CallBackend {
   // Returns the Prometheus text exposition format.
   virtual std::string collect_metrics() = 0;
 
-  // Hands the active role to `successor`, or to the first standby. Outcomes: ok once this relay is no longer the
+  // Hands the active role to `successor`, or to the first standby. Outcomes: ok once that relay is the
   // active, not_active, no_standby, or invalid if `successor` is not a listed standby.
   virtual void request_switchover(std::optional<RelayId> successor, ResponseHandler handler) = 0;
   // Lets the group continue without its silent voters. Outcomes: ok, or conflict unless the role is table_lost.

@@ -2,6 +2,8 @@
 
 #include <boost/asio/write.hpp>
 
+#include "api/pending_response.hpp"
+
 namespace pomona::api {
 namespace {
 
@@ -47,7 +49,19 @@ void Connection::close() {
   socket_.close(ignored_error);
 }
 
+void Connection::answer_overdue_requests(TimePoint now) {
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    ResponseSlot& slot = slots_[index];
+    slot.deadline = std::min(slot.deadline, now + config_.response_timeout);
+    if (slot.response || now < slot.deadline) continue;
+    const std::string message = fmt::format("no result within {:g} s; the request may still take effect, so repeat it",
+                                            to_seconds(config_.response_timeout));
+    store_response(first_sequence_number_ + index, make_unavailable_response("timeout", message));
+  }
+}
+
 void Connection::check_timeouts(TimePoint now) {
+  answer_overdue_requests(now);
   if (!active_output_.empty()) {
     if (now - write_start_time_ > config_.transfer_timeout) close();
   } else if (state_ == State::streaming_events) {
@@ -115,8 +129,11 @@ bool Connection::dispatch_request() {
   slots_.push_back({.keeps_alive = request->keep_alive(),
                     .omits_body = request->method() == http::verb::head,
                     .is_teardown = request->method() == http::verb::delete_});
-  const Access access = router_.route_request(
-      *request, std::bind_front(&Connection::store_response, shared_from_this(), sequence_number));
+  // The backend may hold a request for long, which must not keep the buffers of a closed connection allocated.
+  const Access access =
+      router_.route_request(*request, [weak_self = weak_from_this(), sequence_number](HttpResponse response) {
+        if (const auto self = weak_self.lock()) self->store_response(sequence_number, std::move(response));
+      });
   if (access != Access::anonymous && !is_persistent_) {
     is_persistent_ = admit_persistent_();
     slots_.back().keeps_alive &= is_persistent_;
@@ -127,6 +144,8 @@ bool Connection::dispatch_request() {
 }
 
 void Connection::store_response(std::uint64_t sequence_number, HttpResponse response) {
+  // The request may have timed out.
+  if (sequence_number < first_sequence_number_ || slots_[sequence_number - first_sequence_number_].response) return;
   slots_[sequence_number - first_sequence_number_].response = std::move(response);
   // Posting lets the rest of the backend's batch arrive before the write.
   if (sequence_number == first_sequence_number_ && !std::exchange(is_advance_pending_, true)) {

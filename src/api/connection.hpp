@@ -25,7 +25,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start();
   void close();
 
-  // Closes the connection if a timeout has expired.
+  // Answers the requests that exceed response_timeout, and closes the connection if another timeout has expired.
   void check_timeouts(TimePoint now);
   // Sends `text` if this is an event stream. Closes a stream whose client does not keep up.
   void send_events(std::string_view text);
@@ -49,6 +49,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool omits_body = false;
     bool is_teardown = false;
     std::optional<HttpResponse> response;
+    // Set by the first check_timeouts, so that a request needs no reading of the clock.
+    TimePoint deadline = TimePoint::max();
   };
 
   static Concurrency classify_request(const HttpRequest& request);
@@ -57,6 +59,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void advance_state();
   bool dispatch_request();
   void store_response(std::uint64_t sequence_number, HttpResponse response);
+  void answer_overdue_requests(TimePoint now);
   void serialize_responses();
   // Sets the number of received bytes at which the socket becomes readable.
   void set_wakeup_size(int size);

@@ -27,6 +27,13 @@ std::vector<GroupDescription> select_owner(const std::vector<GroupDescription>& 
   return {*std::ranges::find(groups, *owner, &GroupDescription::id)};
 }
 
+bool is_relay_healthy(const RelayStatus& status) {
+  if (status.role == Role::standby) return std::ranges::count(status.unhealthy_standbys, status.name) == 0;
+  const control::Status& control = status.control;
+  const bool is_unused = control.engines.empty() && control.call_count == 0;
+  return control.is_serving && (is_unused || std::ranges::any_of(control.engines, &control::EngineStatus::is_up));
+}
+
 }  // namespace
 
 void list_engines(Exchange& exchange) {
@@ -88,7 +95,7 @@ void get_metrics(Exchange& exchange) {
 
 void get_health(Exchange& exchange) {
   const RelayStatus status = exchange.context.backend.get_status();
-  const bool is_healthy = status.role == Role::standby || (status.role == Role::active && status.control.is_serving);
+  const bool is_healthy = is_relay_healthy(status);
   exchange.send_response(make_json_response({{"healthy", is_healthy}, {"role", get_role_name(status.role)}},
                                             is_healthy ? http::status::ok : http::status::service_unavailable));
 }

@@ -3,15 +3,12 @@
 #include "api/status_json.hpp"
 
 namespace pomona::api {
-namespace {
 
-HttpResponse make_refusal(std::string_view code, std::string_view message) {
+HttpResponse make_unavailable_response(std::string_view code, std::string_view message) {
   HttpResponse response = make_error_response(http::status::service_unavailable, code, message);
   response.add_header("Retry-After", "1");
   return response;
 }
-
-}  // namespace
 
 HttpResponse make_invalid_response(std::string_view message) {
   return make_error_response(http::status::bad_request, "invalid", message);
@@ -49,15 +46,15 @@ HttpResponse PendingResponse::format_failure(const control::Response& response) 
     case not_active:
       return format_redirect(response);
     case no_standby:
-      return make_refusal("no_standby", message);
+      return make_unavailable_response("no_standby", message);
     case no_capacity:
-      return make_refusal("no_capacity", message);
+      return make_unavailable_response("no_capacity", message);
     case no_ports:
-      return make_refusal("no_ports", message);
+      return make_unavailable_response("no_ports", message);
     case engine_refused:
-      return make_refusal("engine_refused", message);
+      return make_unavailable_response("engine_refused", message);
     case overloaded:
-      return make_refusal("overloaded", message);
+      return make_unavailable_response("overloaded", message);
     case ok:
     case duplicate:
       break;
@@ -69,7 +66,8 @@ HttpResponse PendingResponse::format_failure(const control::Response& response) 
 HttpResponse PendingResponse::format_redirect(const control::Response& response) const {
   const auto& relays = context_->config.relays;
   const auto active = std::ranges::find(relays, response.active_relay, &RelayDescription::id);
-  if (active == relays.end() || active->api_url.empty()) return make_refusal("not_active", response.message);
+  if (active == relays.end() || active->api_url.empty())
+    return make_unavailable_response("not_active", response.message);
   HttpResponse redirect = make_error_response(http::status::temporary_redirect, "not_active",
                                               fmt::format("the active relay is {:?}", active->name));
   // The router has parsed target_ as a URL, so it holds no control characters.

@@ -5,6 +5,8 @@
 namespace pomona::api {
 
 HttpResponse make_invalid_response(std::string_view message);
+// Returns a 503 with Retry-After.
+HttpResponse make_unavailable_response(std::string_view code, std::string_view message);
 
 // The part of an Exchange that outlives its handler, while the backend works on the request.
 class PendingResponse {

@@ -65,7 +65,8 @@ Result<> validate_exchange(const Route& route, const PathParameter& path_paramet
       }
     }
   }
-  if (path_parameter.name.empty()) return {};
+  // An engine chooses its own name, which may consist of any bytes.
+  if (path_parameter.name != "id") return {};
   return validate_identifier(path_parameter.name, exchange.path_parameter);
 }
 

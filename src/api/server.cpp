@@ -10,6 +10,7 @@
 #include "api/status_json.hpp"
 #include "net/asio_address.hpp"
 #include "net/logging.hpp"
+#include "net/tls_identity.hpp"
 
 namespace pomona::api {
 namespace {
@@ -26,13 +27,8 @@ std::shared_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config)
   if (config.tls_certificate_file.empty() && config.tls_key_file.empty()) return nullptr;
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  ErrorCode error;
-  context->use_certificate_chain_file(config.tls_certificate_file, error);
-  if (!error) context->use_private_key_file(config.tls_key_file, asio::ssl::context::pem, error);
-  if (error) {
-    throw std::runtime_error(fmt::format("cannot load the API's TLS certificate {:?} with key {:?}: {}",
-                                         config.tls_certificate_file, config.tls_key_file, error.message()));
-  }
+  get_value_or_throw(net::load_tls_identity(*context, config.tls_certificate_file, config.tls_key_file),
+                     "the API's TLS certificate");
   return context;
 }
 

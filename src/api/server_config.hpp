@@ -36,6 +36,8 @@ struct ServerConfig {
   std::uint32_t max_connection_count = 512;
   // Limit on a TLS handshake, on receiving one request and on sending one batch of responses.
   Duration transfer_timeout = 10s;
+  // Limit on the backend's time for one request. It exceeds the 5 s in which the engines must accept a call.
+  Duration response_timeout = 6s;
   // Limit on the time between requests, once a connection has presented a valid token.
   Duration idle_timeout = 10min;
   // The relays of this group, this one first.

@@ -126,6 +126,7 @@ json::object format_status(const RelayStatus& status, const std::vector<TimedEve
           {"admissible_cost", status.control.admissible_cost},
           {"active", status.active.empty() ? json::value() : json::value(status.active)},
           {"standbys", format_array(status.standbys, std::identity())},
+          {"unhealthy_standbys", format_array(status.unhealthy_standbys, std::identity())},
           {"joining", format_array(status.joining, std::identity())},
           {"arbiter_reachable", status.is_arbiter_reachable},
           {"voters", format_array(status.quorum.voters, format_voter)},

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "ctl/api_client.hpp"
+#include "ctl/readiness.hpp"
 #include "ctl/views.hpp"
 
 namespace pomona::ctl {
@@ -21,9 +22,7 @@ struct Options {
   // The call, engine, relay or address that the subcommand names.
   std::string subject;
   std::size_t max_call_count = SIZE_MAX;
-  std::size_t min_standby_count = 1;
-  std::size_t min_engine_count = 1;
-  std::size_t min_voter_count = 0;
+  ReadinessOptions readiness;
   bool waits = false;
   bool is_confirmed = false;
 };
@@ -106,29 +105,8 @@ json::value wait_for_status(const Options& options, const std::function<Result<>
   }
 }
 
-Result<> check_readiness(const Options& options, const json::value& status) {
-  const std::size_t standby_count = status.at("standbys").as_array().size();
-  const std::size_t engine_count = std::ranges::count(status.at("engines").as_array(), "up", get_engine_state);
-  if (standby_count < options.min_standby_count) {
-    return make_error("{} standbys are confirmed, expected {}", standby_count, options.min_standby_count);
-  }
-  if (engine_count < options.min_engine_count) {
-    return make_error("{} engines are up, expected {}", engine_count, options.min_engine_count);
-  }
-  const auto count_voters = [&](std::string_view state) -> std::size_t {
-    return std::ranges::count_if(status.at("voters").as_array(),
-                                 [&](const json::value& voter) { return voter.at("state").as_string() == state; });
-  };
-  if (count_voters("joining") > 0) return make_error("{} voters have yet to get a vote", count_voters("joining"));
-  if (count_voters("voting") < options.min_voter_count) {
-    return make_error("{} voters are voting, expected {}", count_voters("voting"), options.min_voter_count);
-  }
-  if (!status.at("arbiter_reachable").as_bool()) return make_error("the active cannot reach etcd");
-  return {};
-}
-
 Output wait_for_readiness(const Options& options) {
-  return {wait_for_status(options, std::bind_front(check_readiness, options)), "The group is ready.\n"};
+  return {wait_for_status(options, std::bind_front(check_readiness, options.readiness)), "The group is ready.\n"};
 }
 
 Result<> check_drained(const std::string& name, const json::value& status) {
@@ -209,13 +187,13 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status);
   CLI::App* wait = add_action(ctl, "wait", "Wait until the group has an active, standbys, voters, engines and etcd",
                               wait_for_readiness);
-  wait->add_option("--standbys", options->min_standby_count, "Minimum number of confirmed standbys")
+  wait->add_option("--standbys", options->readiness.min_standby_count, "Minimum number of confirmed standbys")
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
-  wait->add_option("--voters", options->min_voter_count, "Minimum number of relays and witnesses that vote")
+  wait->add_option("--voters", options->readiness.min_voter_count, "Minimum number of relays and witnesses that vote")
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
-  wait->add_option("--engines", options->min_engine_count, "Minimum number of engines that are up")
+  wait->add_option("--engines", options->readiness.min_engine_count, "Minimum number of engines that are up")
       ->check(CLI::Range(0, 65535))
       ->capture_default_str();
 

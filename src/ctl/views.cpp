@@ -71,6 +71,7 @@ json::value summarize_engines(const json::value& status) {
 }
 
 json::value list_failures(bool is_survived, const json::value& status) {
+  if (!status.as_object().contains("quorum")) return nullptr;
   json::array failures;
   for (const auto& [failure, value] : status.at_pointer("/quorum/survives").as_object()) {
     if (value.as_bool() == is_survived) failures.emplace_back(failure);
@@ -91,6 +92,11 @@ json::value collect_leg_values(const char* key, const json::value& call) {
 
 }  // namespace
 
+json::array get_optional_array(const json::value& status, std::string_view key) {
+  const json::value* value = status.as_object().if_contains(key);
+  return value != nullptr ? value->as_array() : json::array();
+}
+
 json::value get_engine_state(const json::value& engine) {
   if (!engine.at("up").as_bool()) return "down";
   if (!engine.at("connected").as_bool()) return "disconnected";
@@ -104,6 +110,7 @@ std::string format_status(const json::value& status) {
                                             {"Epoch", "/epoch"},
                                             {"Active", "/active"},
                                             {"Standbys", "/standbys"},
+                                            {"Unhealthy standbys", "/unhealthy_standbys"},
                                             {"Joining", "/joining"},
                                             {"etcd reachable", "/arbiter_reachable"},
                                             {"Quorum", "/quorum/has_quorum"},
@@ -115,11 +122,11 @@ std::string format_status(const json::value& status) {
                                             {"Engines up", summarize_engines},
                                             {"Admissible cost", "/admissible_cost"},
                                             {"Free port pairs", "/free_slot_count"}});
-  text += '\n' + format_list(status.at("voters"), {{"VOTER", "/name"},
-                                                   {"STATE", "/state"},
-                                                   {"CONTROL", "/control_reachable"},
-                                                   {"MEDIA", "/media_reachable"},
-                                                   {"ROUND_TRIP_MS", "/round_trip_ms"}});
+  text += '\n' + format_list(get_optional_array(status, "voters"), {{"VOTER", "/name"},
+                                                                    {"STATE", "/state"},
+                                                                    {"CONTROL", "/control_reachable"},
+                                                                    {"MEDIA", "/media_reachable"},
+                                                                    {"ROUND_TRIP_MS", "/round_trip_ms"}});
   if (status.at("failovers").as_array().empty()) return text;
   return text + '\n' +
          format_list(status.at("failovers"), {{"TIME", "/time"},

@@ -6,6 +6,9 @@
 
 namespace pomona::ctl {
 
+// Returns an empty array if `status` lacks `key`, because it is from a relay of an earlier release.
+boost::json::array get_optional_array(const boost::json::value& status, std::string_view key);
+
 std::string format_status(const boost::json::value& status);
 std::string format_engines(const boost::json::value& response);
 std::string format_calls(const boost::json::value& response);

@@ -7,6 +7,13 @@ constexpr std::size_t kMaxReceiveQueueSize = 8 << 20;
 constexpr std::size_t kMaxQueuedDatagramCount = 2048;
 // Far below the tombstone lifetime, so that a request which waited in a stalled relay cannot revive a deleted call.
 constexpr Duration kMaxForwardedRequestAge = 1s;
+// Unfragmented packets have DF, and the relay reads no ICMP errors. So a reply must fit any tunnel on its path.
+constexpr std::size_t kReplyPathMtu = 1280;
+
+// Returns the largest IPv4 payload. Only what goes to the successor, on this link, is exempt from fencing.
+constexpr std::size_t get_fragment_size(Fencing fencing) {
+  return fencing == Fencing::exempt ? kMaxIpv4PayloadSize : (kReplyPathMtu - packet::kIpv4HeaderSize) / 8 * 8;
+}
 
 }  // namespace
 
@@ -89,16 +96,16 @@ void ControlSocket::send_udp(Fencing fencing, const MacAddress& next_hop, Endpoi
   packet::set_udp_checksum(bytes, source.address, destination.address);
 
   packet::Ipv4Header header{.source = source.address, .destination = destination.address};
-  header.identification =
-      bytes.size() > kMaxIpv4PayloadSize ? ++fragment_identification_ : packet::to_identification(context_.role.epoch);
+  header.identification = bytes.size() > get_fragment_size(fencing) ? ++fragment_identification_
+                                                                    : packet::to_identification(context_.role.epoch);
   send_ipv4(fencing, next_hop, {header, bytes});
 }
 
 // Fragments `packet`, which may itself be a fragment.
 void ControlSocket::send_ipv4(Fencing fencing, const MacAddress& next_hop, const packet::Ipv4Packet& packet) {
   auto [header, bytes] = packet;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kMaxIpv4PayloadSize) {
-    const std::size_t size = std::min(kMaxIpv4PayloadSize, bytes.size() - offset);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += get_fragment_size(fencing)) {
+    const std::size_t size = std::min(get_fragment_size(fencing), bytes.size() - offset);
     header.fragment_offset = packet.header.fragment_offset + offset;
     header.more_fragments = packet.header.more_fragments || offset + size < bytes.size();
     std::copy_n(&bytes[offset], size, transmitter_.allocate_ipv4(fencing, next_hop, header, size));

@@ -200,5 +200,21 @@ TEST_F(Connection, StartupErrorsNameTheirCause) {
   EXPECT_THAT(start_server, testing::ThrowsMessage<std::runtime_error>(HasSubstr("missing.pem")));
 }
 
+TEST_F(Connection, AnswersOverdueRequestsAndDiscardsTheirLateResponses) {
+  backend.hold_responses();
+  config.response_timeout = 300ms;
+  server.emplace(config, backend);
+  PipeliningClient client(server->get_port());
+  client.write_text(format_request("DELETE /v1/calls/a") + format_request("DELETE /v1/calls/b"));
+  for (int index = 0; index < 2; ++index) {
+    const auto response = client.read_response();
+    EXPECT_EQ(response.result_int(), 503);
+    EXPECT_THAT(response.body(), HasSubstr(R"("code":"timeout")"));
+  }
+  backend.release_responses();
+  client.write_text(format_request("GET /healthz"));
+  EXPECT_EQ(client.read_response().result_int(), 200);
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -160,5 +160,22 @@ TEST_F(Operations, ReportsStatusAndHealth) {
   EXPECT_EQ(send_request("GET /healthz", "", "").result_int(), 503);
 }
 
+TEST_F(Operations, DrainAcceptsANonAsciiEngineName) {
+  backend.force_response(control::Response{});
+  EXPECT_EQ(send_request("POST /v1/engines/m%C3%BCnchen-1/drain").result_int(), 200);
+  EXPECT_EQ(send_request("POST /v1/engines/m%C3%BCnchen-1/resume").result_int(), 200);
+}
+
+TEST_F(Operations, HealthCheckFailsWithoutALiveEngineAndOnAStandbyThatCannotForward) {
+  api::RelayStatus status = backend.get_status();
+  status.control.engines[0].is_up = false;
+  backend.set_status(status);
+  EXPECT_EQ(send_request("GET /healthz").result_int(), 503);
+  backend.set_status({.name = "relay-1", .role = api::Role::standby, .unhealthy_standbys = {"relay-2"}});
+  EXPECT_EQ(send_request("GET /healthz").result_int(), 200);
+  backend.set_status({.name = "relay-1", .role = api::Role::standby, .unhealthy_standbys = {"relay-1"}});
+  EXPECT_EQ(send_request("GET /healthz").result_int(), 503);
+}
+
 }  // namespace
 }  // namespace pomona::test

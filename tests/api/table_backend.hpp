@@ -31,6 +31,7 @@ class TableBackend : public api::Backend, private control::Effects {
     });
     links_.activate_links(Epoch{});
     connect_engine();
+    status_.quorum.survives_active = true;
     status_.control = {.is_serving = true, .engines = {{"engine-0", "rack-1", {}, true, true, false, 100, 80, 20, 20}}};
   }
 

@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "api/call_json.hpp"
+#include "ctl/readiness.hpp"
+#include "ctl/views.hpp"
 #include "lab/process/child_process.hpp"
 #include "tests/api/server_fixture.hpp"
 #include "tests/support/loopback.hpp"
@@ -162,6 +164,38 @@ TEST_F(Ctl, ReportsTokenErrors) {
   EXPECT_THAT(run_command("status"), HasSubstr("answered 401"));
   std::filesystem::remove(token_file);
   EXPECT_THAT(run_command("status"), HasSubstr("error: --token-file"));
+}
+
+TEST_F(Ctl, WaitRequiresAStandbyThatCouldTakeOver) {
+  api::RelayStatus status = backend.get_status();
+  status.unhealthy_standbys = {"relay-2"};
+  backend.set_status(status);
+  EXPECT_EQ(run_command("wait"), "The group is ready.\n");
+  EXPECT_THAT(run_command("wait --standbys 2 --timeout-s 1"), HasSubstr(R"(["relay-2"] could not forward media)"));
+  status.quorum.survives_active = false;
+  backend.set_status(status);
+  EXPECT_THAT(run_command("wait --timeout-s 1"), HasSubstr("too few voters"));
+}
+
+TEST_F(Ctl, ServerRefusesAKeyOfAnotherTypeThanItsCertificate) {
+  const auto get_path = [&](const std::string& name) { return (directory.get_path() / name).string(); };
+  for (const std::string type : {"ed25519", "ed448"}) {
+    lab::ChildProcess openssl({"openssl", "req", "-x509", "-newkey", type, "-nodes", "-subj", "/O=test", "-out",
+                               get_path(type + ".crt"), "-keyout", get_path(type + ".key")},
+                              get_path("openssl.log"));
+    ASSERT_EQ(openssl.wait_for_exit(), 0);
+  }
+  config.tls_certificate_file = get_path("ed25519.crt");
+  config.tls_key_file = get_path("ed448.key");
+  EXPECT_THAT([&] { server->update_config(config); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("does not belong to")));
+}
+
+TEST(CtlStatus, AcceptsARelayThatHasNoVoters) {
+  const boost::json::value status = boost::json::parse(
+      R"({"name": "relay-0", "standbys": ["relay-1"], "arbiter_reachable": true, "engines": [], "failovers": []})");
+  EXPECT_THAT(ctl::format_status(status), HasSubstr("relay-1"));
+  EXPECT_TRUE(ctl::check_readiness({.min_engine_count = 0}, status));
 }
 
 }  // namespace

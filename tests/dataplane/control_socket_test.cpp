@@ -76,7 +76,7 @@ TEST_F(ControlSocketTest, BoundsIncompleteDatagramsInNumberAndTime) {
 }
 
 TEST_F(ControlSocketTest, FragmentsOnlyRepliesAboveTheMtu) {
-  submit_command(ControlDatagram{kLocal, kRemote, make_text(1472)});
+  submit_command(ControlDatagram{kLocal, kRemote, make_text(1248)});
   EXPECT_EQ(sent.to_remote.at(0).header.identification, packet::to_identification(kEpoch));
 
   const std::string text = make_text(4001);
@@ -151,6 +151,14 @@ TEST_F(ControlSocketTest, HeldFramesStayWithinTheirCapacity) {
   // Each of the two workers has 32 KiB, in cells of 64 bytes.
   EXPECT_EQ(events.size(), 512U);
   EXPECT_EQ(get_drop_count(DropReason::hold_overflow), 488U);
+}
+
+TEST_F(ControlSocketTest, RepliesFitAPathMtuOf1280Bytes) {
+  for (const std::size_t size : {1253, 1400, 1472, 4001})
+    submit_command(ControlDatagram{kLocal, kRemote, make_text(size)});
+  EXPECT_TRUE(sent.to_remote.empty());
+  EXPECT_EQ(sent.fragments.size(), 10U);
+  for (const Frame& frame : sent.fragments) EXPECT_LE(packet::parse_ethernet(frame)->payload.size(), 1280U);
 }
 
 }  // namespace

@@ -15,11 +15,19 @@ namespace {
 
 // What every host name resolves to. If empty, lookups fail.
 std::atomic<const char*> resolved_address = "";
+// Lookups of this name fail after 5 s.
+constexpr std::string_view kSlowHostName = "slow.test";
+std::atomic<bool> has_slow_lookup_ended = false;
 
 }  // namespace
 
 // Replaces the C library's function, so that no test asks a name server.
-extern "C" int getaddrinfo(const char* /*name*/, const char* service, const addrinfo* req, addrinfo** pai) {
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* req, addrinfo** pai) {
+  if (name != nullptr && name == kSlowHostName) {
+    sleep(5);
+    has_slow_lookup_ended = true;
+    return EAI_AGAIN;
+  }
   const char* const address = resolved_address;
   if (*address == '\0') return EAI_AGAIN;
   return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(address, service, req, pai);
@@ -132,6 +140,14 @@ TEST(ParseUrl, AcceptsOnlyHttpAndHttps) {
   for (const char* text : {"", "192.0.2.1:2379", "ftp://host", "http://", "http://host:70000", "http://user@host"}) {
     EXPECT_FALSE(parse_url(text)) << text;
   }
+}
+
+TEST_F(HttpClientTest, DestructorDoesNotWaitForALookup) {
+  {
+    BlockingHttpClient client(*parse_url(fmt::format("http://{}", kSlowHostName)));
+    EXPECT_FALSE(client.send_request({.timeout = 100ms}));
+  }
+  EXPECT_FALSE(has_slow_lookup_ended);
 }
 
 }  // namespace

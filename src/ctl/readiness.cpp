@@ -1,0 +1,41 @@
+#include "ctl/readiness.hpp"
+
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+
+#include "ctl/views.hpp"
+
+namespace pomona::ctl {
+
+namespace json = boost::json;
+
+Result<> check_readiness(const ReadinessOptions& options, const json::value& status) {
+  const std::size_t standby_count = status.at("standbys").as_array().size();
+  const std::size_t engine_count = std::ranges::count(status.at("engines").as_array(), "up", get_engine_state);
+  if (standby_count < options.min_standby_count) {
+    return make_error("{} standbys are confirmed, expected {}", standby_count, options.min_standby_count);
+  }
+  const json::array unhealthy_standbys = get_optional_array(status, "unhealthy_standbys");
+  if (standby_count < options.min_standby_count + unhealthy_standbys.size()) {
+    return make_error("the standbys {} could not forward media", json::serialize(unhealthy_standbys));
+  }
+  if (engine_count < options.min_engine_count) {
+    return make_error("{} engines are up, expected {}", engine_count, options.min_engine_count);
+  }
+  const auto count_voters = [&](std::string_view state) -> std::size_t {
+    return std::ranges::count_if(get_optional_array(status, "voters"),
+                                 [&](const json::value& voter) { return voter.at("state").as_string() == state; });
+  };
+  if (count_voters("joining") > 0) return make_error("{} voters have yet to get a vote", count_voters("joining"));
+  if (count_voters("voting") < options.min_voter_count) {
+    return make_error("{} voters are voting, expected {}", count_voters("voting"), options.min_voter_count);
+  }
+  if (!status.at("arbiter_reachable").as_bool()) return make_error("the active cannot reach etcd");
+  if (options.min_standby_count > 0 && status.as_object().contains("quorum") &&
+      !status.at_pointer("/quorum/survives/active").as_bool()) {
+    return make_error("too few voters would remain to replace the active");
+  }
+  return {};
+}
+
+}  // namespace pomona::ctl
