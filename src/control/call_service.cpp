@@ -190,6 +190,9 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     const rules::Leg& leg = rule.legs[index];
     const rules::LegDescription& description = call.legs[index];
     apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
+    if (request.may_be_outdated && description.remote != leg.remote && state.legs(index).is_detached()) {
+      return describe_result(Outcome::duplicate, &rule);
+    }
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }

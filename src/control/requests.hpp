@@ -58,6 +58,8 @@ struct UpdateCall {
   bool waits_for_drain = true;
   // A description that a later update may apply. The request fails if the call could not have its endpoints.
   std::shared_ptr<const rules::CallDescription> offered_call;
+  // If a leg would yield a changed endpoint, the request is outdated: it has no effect, and Outcome::duplicate.
+  bool may_be_outdated = false;
 };
 
 // Without a fingerprint, leaves a tombstone for `id` even if the call is unknown (Outcome::not_found).

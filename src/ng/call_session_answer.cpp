@@ -156,6 +156,7 @@ Result<proto::Media> CallSession::update_legs(DialogMatch match, const proto::Me
 
 void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
                                           control::EndpointClaims claims) {
+  may_be_repeat_ = !facts.has_new_description && !facts.is_first_answer && !facts.is_acceptance;
   if (dialog.is_connected() || facts.is_acceptance) return connect_dialog(dialog, claims);
   if (!is_accepted(dialog) && has_accepted_dialog()) return;
   if (facts.is_in_dialog || is_accepted(dialog)) {

@@ -128,7 +128,10 @@ CallSession::DeleteEffect CallSession::end_dialogs(const std::vector<const proto
   for (const proto::Dialog* dialog : dialogs) {
     dialogs_.end_dialog(dialog, /*ends_fork=*/is_accepted(*dialog) || dialog->via_branch() == via_branch);
   }
-  if (get_connected_dialog()->is_connected()) return DeleteEffect::updates_call;
+  if (get_connected_dialog()->is_connected()) {
+    may_have_ended_ = false;
+    return DeleteEffect::updates_call;
+  }
   const auto find_dialog = [this](proto::Dialog::State state) {
     return dialogs_.find_match([state](DialogMatch match) { return match.dialog->state() == state; });
   };

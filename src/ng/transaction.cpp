@@ -118,6 +118,7 @@ Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
   const control::EndpointClaims claims = session.get_endpoint_claims();
+  const bool may_be_repeat = session.may_be_repeat();
   std::shared_ptr<const rules::CallDescription> offered_call;
   if (const auto& offered = session.get_offered_call())
     offered_call = std::make_shared<rules::CallDescription>(*offered);
@@ -126,8 +127,8 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr)
     return control::CreateCall{*call, fingerprint_, get_dialog_key(), compute_call_key(command_.call_id)};
-  return control::UpdateCall{*call,          record->version,        claims, write_fingerprint_,
-                             kWaitsForDrain, std::move(offered_call)};
+  return control::UpdateCall{*call,          record->version,         claims,       write_fingerprint_,
+                             kWaitsForDrain, std::move(offered_call), may_be_repeat};
 }
 
 std::uint64_t Transaction::get_dialog_key() const {

@@ -59,6 +59,13 @@ TEST_F(Delete, HeldCallGetsTheIdleTimeoutIfARejectionMayHaveBeenItsBye) {
   EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
 }
 
+TEST_F(Delete, HeldCallKeepsTheHoldTimeoutIfALosingForkEnds) {
+  establish_call();
+  send_answer({"a", "c"}, make_sdp(6000, "0\na=inactive"));
+  send_command("delete", {"a", "b"});
+  EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
+}
+
 TEST_F(Delete, UnansweredCallGetsTheAnswerTimeout) {
   send_offer({"a"}, make_sdp(4000), {"provisional"});
   EXPECT_EQ(backend.get_last_idle_timeout(), 240s);

@@ -44,12 +44,17 @@ TEST_F(LateMessage, AnswerIsRepeatedAfterSeveralReinvites) {
   }
 }
 
-TEST_F(LateMessage, RepeatedAnswerTakesNoEndpointEvenIfNothingShowsItsOrder) {
-  establish_call();
-  send_answer({"a", "b"}, make_sdp(5002));
-  start_newer_call(5000);
-  send_answer({"a", "b"}, make_sdp(5000));
-  EXPECT_FALSE(is_detached("newer", 0));
+TEST_F(LateMessage, RepeatedAnswerChangesNothingIfOnlyItsReusedPortShowsItsAge) {
+  for (const char* winner_tag : {"b", "c"}) {
+    call_id += 'x';
+    establish_call();
+    send_answer({"a", winner_tag}, make_sdp(5002));
+    start_newer_call(5000);
+    EXPECT_EQ(find_leg(send_answer({"a", "b"}, make_sdp(5000))), 0);
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5002));
+    EXPECT_FALSE(is_detached("newer", 0));
+    backend.submit_request(control::DeleteCall{"newer"}, [](const control::Response&) {});
+  }
 }
 
 TEST_F(LateMessage, LateOfferAndItsAckAreRepeatedDuringAReinvite) {
