@@ -64,6 +64,9 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
 
 Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   if (record == nullptr && command_.type == Type::delete_call) {
+    // A merge may still bring back a call of which this command ends only one fork or offer.
+    const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
+    if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
     return delete_call(make_unknown_delete_reply(command_), {});
   }

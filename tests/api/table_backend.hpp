@@ -78,6 +78,18 @@ class TableBackend : public api::Backend, private control::Effects {
     forced_response_ = std::move(response);
   }
 
+  // The table may then lack calls, as it does after an incomplete merge.
+  void add_unmerged_engine() {
+    const std::lock_guard lock(mutex_);
+    proto::EngineRecord engine;
+    engine.set_index(1);
+    engine.set_name("engine-1");
+    engine.set_incarnation(2);
+    engine.set_capacity(kEngineCapacity);
+    engine.set_is_unmerged(true);
+    state_.put_engine(engine);
+  }
+
   void advance_time(GroupTime duration) {
     const std::lock_guard lock(mutex_);
     state_.take_entry();
