@@ -11,6 +11,7 @@ first group's key in etcd, and the two reset each other.
 **Fix.** Requests and the record carry the range. A relay refuses requests with another range, never adopts a record with one, and drops a vote
 that it stored under one. It writes no first record while as many peers refuse it as answer it, which also stops a relay with a wrong `group`
 from claiming the virtual IPs. When all relays agree on a new range, they challenge the stored record and replace it unless its owner clears the challenge.
+The engines' records name the mapping too, so the merge drops calls whose endpoints would move.
 
 **Cost.** Up to 17 bytes per request and record. A change of the range stops the group for about 2 s, even if it only adds addresses.
 Two installations with the same range and key cannot be told apart.

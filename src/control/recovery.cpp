@@ -100,6 +100,11 @@ Result<> Recovery::handle_report(ConnectionId connection, std::uint64_t incarnat
   TableCopy& copy = engine_copies_[connection];
   copy.engine_incarnation = incarnation;
   if (auto result = copy.add_page(std::move(page), now); !result) return result;
+  // After a change of [virtual_endpoints], a restored call would have other endpoints than its SBC uses.
+  if (const std::uint64_t mapping_id = copy.roster.merge().endpoint_mapping_id();
+      mapping_id != 0 && mapping_id != compute_mapping_id(config_.virtual_endpoints)) {
+    copy.pages.back().clear_records();
+  }
   // The inventory that follows the report repeats the request.
   if (const auto request = late_requests_.find(incarnation);
       request != late_requests_.end() && copy.pages.size() == 1 && !accept_clock(copy, request->second)) {

@@ -44,6 +44,11 @@ void add_newest_tombstones(const rules::TimedQueue<std::uint64_t>& queue, bool h
 
 }  // namespace
 
+std::uint64_t compute_mapping_id(const VirtualEndpointSpace& space) {
+  return std::uint64_t{to_underlying(space.first_address)} << 32 | std::uint64_t{space.first_port} << 16 |
+         space.port_count;
+}
+
 Result<> TableCopy::add_page(proto::Report page, TimePoint now) {
   if (pages.empty()) {
     if (!roster.ParseFromString(page.roster())) return make_error("roster is not a Roster message");

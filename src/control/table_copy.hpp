@@ -4,10 +4,14 @@
 #include <optional>
 #include <vector>
 
+#include "common/virtual_endpoint_space.hpp"
 #include "proto/recovery.pb.h"
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
+
+// Two spaces with the same result map each slot that both have to the same endpoint.
+std::uint64_t compute_mapping_id(const VirtualEndpointSpace& space);
 
 struct TableCopy {
   // Takes the pages in order. Fails if the first has a malformed roster.

@@ -195,6 +195,7 @@ proto::MergeState describe_merge(std::span<const TableCopy> copies, const Config
   const bool lacks_roster = source_revision == 0 && rules::get_epoch(revision) > Epoch{1};
   proto::MergeState merge = state.get_table().get_merge_state();
   merge.set_revision(revision);
+  merge.set_endpoint_mapping_id(compute_mapping_id(config.virtual_endpoints));
   merge.set_source_revision(adopts_unknown_engines(state) ? 0 : source_revision);
   merge.set_may_lack_changes(may_lack_changes(copies, config));
   if (source_revision == 0) merge.set_clock_revision(revision);

@@ -56,6 +56,7 @@ void Client::send_copy(const std::shared_ptr<Operation>& operation, std::size_t 
   members_[member_index]->send_request(
       std::move(request), [this, operation, member_index](const Result<net::HttpResponse>& result) {
         const auto decode_answer = [&](const net::HttpResponse& response) -> Result<failover::StoreResult> {
+          if (response.status != 200 && is_space_error(response.body)) set_read_only(true);
           if (response.status != 200) return make_error("HTTP {}: {:.200}", response.status, response.body);
           return decode_response(operation->request, response.body);
         };
@@ -82,7 +83,14 @@ void Client::handle_answer(const std::shared_ptr<Operation>& operation, std::siz
   } else if (failure_log_throttle_.try_acquire()) {
     spdlog::warn("event=etcd_request_failed reason={:?}", result.error());
   }
-  handler_(result.value_or(failover::StoreResult{.id = operation->request.id}));
+  failover::StoreResult answer = result.value_or(failover::StoreResult{.id = operation->request.id});
+  answer.is_read_only = is_read_only_;
+  handler_(answer);
+}
+
+void Client::set_read_only(bool is_read_only) {
+  if (is_read_only && !is_read_only_) spdlog::error("event=etcd_request_failed reason=\"etcd has a NOSPACE alarm\"");
+  is_read_only_ = is_read_only;
 }
 
 void Client::find_leader() {
@@ -90,7 +98,9 @@ void Client::find_leader() {
   request.timeout = kRequestTimeout;
   for (std::size_t index = 0; index < members_.size(); ++index) {
     members_[index]->send_request(request, [this, index](const Result<net::HttpResponse>& response) {
-      if (response && is_leader_status(response->body)) preferred_index_ = index;
+      if (!response || response->status != 200) return;
+      if (is_leader_status(response->body)) preferred_index_ = index;
+      if (index == preferred_index_) set_read_only(has_space_alarm(response->body));
     });
   }
 }

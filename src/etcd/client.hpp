@@ -39,14 +39,16 @@ class Client {
   void send_remaining_copies(const std::shared_ptr<Operation>& operation);
   void handle_answer(const std::shared_ptr<Operation>& operation, std::size_t member_index,
                      const Result<failover::StoreResult>& result);
-  // Also keeps a connection to every member open, so that a copy does not wait for a handshake.
+  // Also reads the alarms, and keeps a connection to every member open, so that a copy does not wait for a handshake.
   void find_leader();
+  void set_read_only(bool is_read_only);
 
   net::EventLoop& loop_;
   const ClientConfig config_;
   const ResultHandler handler_;
   std::vector<std::unique_ptr<net::HttpClient>> members_;
   std::size_t preferred_index_ = 0;
+  bool is_read_only_ = false;
   net::Timer status_timer_;
   net::LogThrottle failure_log_throttle_;
 };

@@ -89,4 +89,12 @@ bool is_leader_status(std::string_view body) {
   return leader != nullptr && member != nullptr && *leader == *member;
 }
 
+bool has_space_alarm(std::string_view status_body) {
+  return status_body.find("alarm:NOSPACE") != std::string_view::npos;
+}
+
+bool is_space_error(std::string_view error_body) {
+  return error_body.find("database space exceeded") != std::string_view::npos;
+}
+
 }  // namespace pomona::etcd

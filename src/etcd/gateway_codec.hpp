@@ -13,5 +13,9 @@ Result<failover::StoreResult> decode_response(const failover::StoreRequest& requ
 net::HttpRequest encode_status_request();
 // Returns whether the member that answered the status request with `body` considers itself the leader.
 bool is_leader_status(std::string_view body);
+// Returns whether the status lists a NOSPACE alarm, under which the whole cluster refuses writes.
+bool has_space_alarm(std::string_view status_body);
+// Returns whether the error is that refusal.
+bool is_space_error(std::string_view error_body);
 
 }  // namespace pomona::etcd

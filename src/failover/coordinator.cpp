@@ -110,7 +110,7 @@ void Coordinator::redirect_stale_neighbors(Member previous_active) {
   const Member self = state_.config.self;
   if (forwarding_ && forwarding_->successor != view.active) forwarding_.reset();
   if (const VoterLink* link = state_.find_link(view.active);
-      link != nullptr && previous_active == self && view.active != self && view.cause == EpochCause::active_silent) {
+      link != nullptr && previous_active == self && view.active != self && !forwarding_) {
     forwarding_ = Forwarding{view.active, link->get_relay_state().media_mac, state_.now};
   }
 }
@@ -264,6 +264,7 @@ Status Coordinator::get_status() const {
                 .is_switchover_in_progress = active_role_ && active_role_->get_successor(),
                 .quorum = make_quorum_status(state_),
                 .counters = counters_};
+  if (status.store_error.empty() && state_.tracker.is_store_read_only()) status.store_error = "etcd is out of space";
   status.counters.store_failure_count = state_.tracker.get_failure_count();
   for (const auto& [id, link] : state_.links) {
     if (is_witness(id) || id == state_.get_own_id()) continue;

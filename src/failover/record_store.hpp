@@ -31,6 +31,8 @@ struct StoreResult {
   // The key's value after the request: the one read, the one written, or the one that failed the comparison (read in
   // the same transaction). Empty: the key does not exist.
   std::optional<std::string> value;
+  // The store is known to be out of space, so it answers reads and refuses writes.
+  bool is_read_only = false;
 };
 
 }  // namespace pomona::failover

@@ -23,6 +23,7 @@ RecordTracker::StoredValue decode_value(const std::optional<std::string>& text) 
 
 bool RecordTracker::handle_result(const StoreResult& result, TimePoint now, RunningTime running_time) {
   const TimePoint request_time = id_origin_ + std::chrono::nanoseconds(result.id);
+  is_read_only_ = result.is_read_only;
   if (result.outcome == StoreResult::Outcome::unknown) {
     if (request_time == send_time_) retry_time_ = std::min(retry_time_, now + kRetryDelay);
     ++failure_count_;
@@ -47,6 +48,8 @@ bool RecordTracker::handle_result(const StoreResult& result, TimePoint now, Runn
 }
 
 std::optional<StoreRequest> RecordTracker::take_request(const std::optional<Record>& known_record, TimePoint now) {
+  // Refused writes would take the place of the reads on which a lease can depend.
+  if (is_read_only_) requested_record_.reset();
   const std::optional<Record> record = std::exchange(requested_record_, std::nullopt);
   const bool is_retry = std::exchange(is_retry_requested_, false) && answered_request_time_ < send_time_;
   const bool is_new_write = record && !was_write_sent_;

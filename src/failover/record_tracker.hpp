@@ -40,6 +40,7 @@ class RecordTracker {
   // The stored value was current at this time or later.
   TimePoint get_verification_time() const { return answered_request_time_; }
   bool is_store_reachable(RunningTime running_time) const;
+  bool is_store_read_only() const { return is_read_only_; }
   std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
@@ -51,6 +52,7 @@ class RecordTracker {
   RecordId known_record_id_;
   bool is_retry_requested_ = false;
   bool was_write_sent_ = false;
+  bool is_read_only_ = false;
   TimePoint send_time_ = TimePoint::min();
   TimePoint min_send_time_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();

@@ -78,7 +78,7 @@ struct Status {
   // With its adaptation to stalls, and without the round trip.
   Duration lease_duration{};
   bool is_store_reachable = false;
-  // Why the stored value cannot be used; otherwise empty.
+  // Why the stored value cannot be used or changed; otherwise empty.
   std::string store_error;
   // Too few voters answer to elect an active. The group waits for them, or for Coordinator::recover_group.
   bool is_waiting_for_voters = false;

@@ -182,6 +182,23 @@ TEST_F(GroupTest, UnhealthyActiveHandsOverWithoutItsControlThread) {
   EXPECT_EQ(chosen_view.cause, EpochCause::active_unhealthy);
 }
 
+TEST_F(GroupTest, UnhealthyActiveForwardsFramesToItsSuccessor) {
+  get_coordinator(0).set_health(Health::no_media);
+  wait_until_takeover();
+  get_coordinator(0).set_health(Health::healthy);
+  advance_time(2s);
+  EXPECT_EQ(get_relay(0).assignment.switchover_phase, SwitchoverPhase::forwarding);
+  EXPECT_EQ(get_relay(0).assignment.successor, chosen_view.active.relay);
+}
+
+TEST_F(GroupTest, LastRelayKeepsItsLeaseOnAFullStoreAndReportsIt) {
+  store.refuses_writes = true;
+  kill_node(1);
+  kill_node(2);
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_FALSE(get_coordinator(0).get_status().is_store_usable());
+}
+
 TEST_F(GroupTest, RepeatedHandoverIsDelayedUnlessTheActiveIsStalled) {
   const int first = to_underlying(initial_view.standbys.front().relay);
   get_coordinator(0).set_health(Health::no_media);

@@ -100,6 +100,20 @@ TEST_F(GroupTest, LiveGroupRepairsARestoredEmptiedOrUnrelatedStore) {
   EXPECT_GE(get_coordinator(0).get_status().counters.store_regression_count, 4U);
 }
 
+TEST(Restore, IsolatedRelayDoesNotTakeOverThroughABackupThatListsIt) {
+  SimulatedGroup group(1, {3, 0});
+  group.advance_time(500ms);
+  const std::optional<std::string> backup = group.store.value;
+  group.set_isolated(2, true);
+  group.advance_time(1500ms);
+  ASSERT_NE(group.store.value, backup);
+  group.restore_store(backup);
+  group.store.is_reachable[2] = true;
+  group.advance_time(1s);
+  EXPECT_EQ(group.chosen_view.epoch, Epoch{1}) << group.trace;
+  EXPECT_EQ(group.violation, "");
+}
+
 TEST_F(GroupTest, StandbyTakesOverFromAnEmptiedStore) {
   store.value.reset();
   kill_node(0);

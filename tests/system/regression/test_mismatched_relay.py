@@ -33,3 +33,16 @@ def test_address_count_changes_only_once_all_relays_agree():
             cluster.restart_relay(index)
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
         assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
+
+
+def test_change_of_first_port_ends_the_calls_instead_of_moving_them():
+    with Scenario(relay_config={"virtual_endpoints": "first_port = 16384"}) as cluster:
+        call_ids = cluster.create_calls("call", 20000, 5)
+        for index in range(3):
+            cluster.replace_configuration_text(index, "first_port = 16384", "first_port = 8192")
+            cluster.kill_relay(index)
+        for index in range(3):
+            cluster.start_service("relay", index)
+        assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
+        assert cluster.count_existing_calls(call_ids) == 0
+        cluster.create_calls("later", 30000, 1)
