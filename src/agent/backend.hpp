@@ -38,6 +38,8 @@ struct CallRequest {
 struct EngineFormat {
   proto::Codec codec;
   std::uint8_t engine_payload_type = 0;
+  // A transcoder does not know the type, and forwards it unchanged.
+  bool is_opaque = false;
 };
 
 using EngineFormats = std::vector<EngineFormat>;

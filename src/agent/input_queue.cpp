@@ -1,6 +1,7 @@
 #include "agent/input_queue.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "packet/rtp.hpp"
@@ -27,26 +28,59 @@ void InputQueue::add_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
 }
 
 void InputQueue::release_packets(Route& route, TimePoint now,
-                                 const std::function<void(std::size_t, Bytes)>& send_packet) {
+                                 const std::function<void(std::size_t, Bytes)>& send_packet,
+                                 std::span<DigitFilter> filters) {
   const auto update_party = [&](std::size_t index, auto end) {
     route.parties[index].has_waiting_packets = static_cast<std::uint32_t>(
         std::any_of(entries_.begin(), end, [&](const Entry& entry) { return entry.header.leg_index == index; }));
   };
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    update_party(entry->header.leg_index, entry);
+    const std::size_t index = entry->header.leg_index;
+    update_party(index, entry);
     route.has_input = 1;
-    PartyRoute& party = route.parties[entry->header.leg_index];
-    InputAction action = translate_input(&party, entry->payload.data(), entry->payload.size(), entry->ssrc,
-                                         to_underlying(entry->header.epoch), now.time_since_epoch() / 1ns);
-    if (action == kInputForward) send_packet(entry->header.leg_index, entry->payload);
-    action = action == kInputWait ? resolve_wait(*entry, party, now) : kInputDrop;
-    if (action == kInputDrop) entries_.erase(entry);
-    entry = action == kInputWait ? std::next(entry) : entries_.begin();
+    PartyRoute& party = route.parties[index];
+    if (is_input_early(&party, now.time_since_epoch() / 1ns) != 0 && entries_.size() < kMaxPacketCount) {
+      ++entry;
+      continue;
+    }
+    DigitFilter* const filter = filters.empty() ? nullptr : &filters[index];
+    std::optional<Bytes> packet = translate_entry(*entry, party, filter, now);
+    const InputAction action = packet ? kInputDrop : resolve_wait(entry, party, now);
+    if (action == kInputWait) {
+      ++entry;
+      continue;
+    }
+    if (action == kInputForward) packet = translate_entry(*entry, party, filter, now);
+    if (packet && !packet->empty()) send_packet(index, *packet);
+    // The scan restarts only after a removal, so it terminates.
+    entries_.erase(entry);
+    entry = entries_.begin();
   }
   for (std::size_t index = 0; index < kRoutePartyCount; ++index) update_party(index, entries_.end());
 }
 
-InputAction InputQueue::resolve_wait(Entry& entry, PartyRoute& party, TimePoint now) const {
+std::optional<Bytes> InputQueue::translate_entry(Entry& entry, PartyRoute& party, DigitFilter* filter, TimePoint now) {
+  const std::uint8_t payload_type = entry.payload[1] % kPayloadTypeCount;
+  // The kernel must not number a later packet before the filter has decided about this one.
+  if (filter != nullptr) std::atomic_ref(party.filters_all_input) = 1;
+  const InputAction action = translate_input(&party, entry.payload.data(), entry.payload.size(), entry.ssrc,
+                                             to_underlying(entry.header.epoch), now.time_since_epoch() / 1ns);
+  Bytes packet = action == kInputForward ? entry.payload : Bytes{};
+  if (filter != nullptr) {
+    if (action == kInputForward) {
+      packet = filter->filter_input(entry.payload, payload_type, entry.arrival_time);
+      if (packet.empty()) --select_numbering(&party, entry.ssrc)->offset;
+    }
+    std::atomic_ref(party.filters_all_input) = filter->has_open_digit() ? 1 : 0;
+  }
+  return action == kInputWait ? std::nullopt : std::optional(packet);
+}
+
+InputAction InputQueue::resolve_wait(std::vector<Entry>::iterator& position, PartyRoute& party, TimePoint now) {
+  Entry& entry = *position;
+  const InputOrder order = classify_input(&party, entry.ssrc, entry.sequence_number);
+  // It waits only for the entries before it.
+  if (order == kOrderNewStream) return kInputWait;
   Numbering& numbering = *select_numbering(&party, entry.ssrc);
   const auto starts_stream = [&](const Entry& other) {
     return other.header.leg_index == entry.header.leg_index &&
@@ -54,8 +88,7 @@ InputAction InputQueue::resolve_wait(Entry& entry, PartyRoute& party, TimePoint 
   };
   // A new stream ends every wait of the old one.
   const Duration delay = std::ranges::any_of(entries_, starts_stream) ? kRestartTimeout : now - entry.arrival_time;
-  std::uint16_t next_number = entry.sequence_number;
-  if (classify_input(&party, entry.ssrc, entry.sequence_number) == kOrderBehind) {
+  if (order == kOrderBehind) {
     if (!entry.overtaking_number) entry.overtaking_number = numbering.highest_number;
     // A restart may have overtaken the last packet before it.
     const bool has_continued = static_cast<std::uint16_t>(numbering.highest_number - *entry.overtaking_number) > 1;
@@ -65,13 +98,14 @@ InputAction InputQueue::resolve_wait(Entry& entry, PartyRoute& party, TimePoint 
   } else {
     if (delay < kMaxReorderingDelay) return kInputWait;
     const auto get_gap = [&](std::uint16_t number) -> std::uint16_t { return number - numbering.highest_number - 1; };
-    for (const Entry& other : entries_) {
-      if (other.has_same_source(entry)) next_number = std::ranges::min(next_number, other.sequence_number, {}, get_gap);
-    }
+    const auto next = std::ranges::min_element(entries_, {}, [&](const Entry& other) {
+      return std::pair(!other.has_same_source(entry), get_gap(other.sequence_number));
+    });
     // The next packet is already in a later entry.
-    if (get_gap(next_number) == 0) return kInputWait;
+    if (get_gap(next->sequence_number) == 0) return kInputWait;
+    position = next;
   }
-  skip_to_number(&numbering, next_number);
+  skip_to_number(&numbering, position->sequence_number);
   return kInputForward;
 }
 

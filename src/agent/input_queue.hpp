@@ -4,21 +4,26 @@
 #include <optional>
 #include <vector>
 
-#include "agent/route.h"
+#include "agent/digit_filter.hpp"
 #include "common/time.hpp"
 #include "packet/tunnel.hpp"
 
 namespace pomona::agent {
 
-// A session's newest few packets from the relay that wait for its call to be ready, or for an earlier packet.
+// A session's newest few packets from the relay that wait for its call to be ready, for an earlier packet, or for their
+// turn in a burst.
 class InputQueue {
  public:
   static constexpr Duration kMaxReorderingDelay = 30ms;
+  // rtpengine's threads can swap packets that arrive together. Its transcoder then skips audio, or doubles a digit.
+  static constexpr Duration kMinTranscoderInterval = 1500us;
 
   void add_packet(const packet::TunnelPacket& tunnel, TimePoint now);
-  // Translates the packets that need not wait any longer, and passes them to `send_packet` in sequence.
+  // Translates the packets that need not wait any longer, and passes them to `send_packet` in sequence. `filters` is
+  // empty, or has one for each party.
   void release_packets(Route& route, TimePoint now,
-                       const std::function<void(std::size_t party_index, Bytes)>& send_packet);
+                       const std::function<void(std::size_t party_index, Bytes)>& send_packet,
+                       std::span<DigitFilter> filters = {});
   bool is_empty() const { return entries_.empty(); }
 
  private:
@@ -36,8 +41,11 @@ class InputQueue {
     }
   };
 
-  // Decides about an entry that is out of sequence. For kInputForward, it has made that or an earlier entry the next.
-  InputAction resolve_wait(Entry& entry, PartyRoute& party, TimePoint now) const;
+  // Returns what the engine gets of `entry`, which may be nothing, or std::nullopt if the entry must wait.
+  static std::optional<Bytes> translate_entry(Entry& entry, PartyRoute& party, DigitFilter* filter, TimePoint now);
+  // Decides about an entry that is out of sequence. For kInputForward, it moves `position` to the entry that is now the
+  // next.
+  InputAction resolve_wait(std::vector<Entry>::iterator& position, PartyRoute& party, TimePoint now);
   bool starts_sequence(const Entry& entry) const;
 
   std::vector<Entry> entries_;

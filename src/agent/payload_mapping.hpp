@@ -10,19 +10,26 @@ namespace pomona::agent {
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
 
 bool changes_ptime(const CallRequest& request);
+// Returns whether the sender's digits can reach the receiver only as audio.
+bool needs_tones(const Party& sender, const Party& receiver);
 // Returns false if the engine can forward every payload of the call unchanged.
 bool needs_transcoding(const CallRequest& request);
 // Returns the ptime in ms nearest to `receiver.ptime_ms` at which the engine can encode for `receiver`.
 std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender);
 
 // Both list each format once, and keep its payload type unless an earlier format has that.
-// For a transcoded call: the encodings that `party` accepts or sends.
+// For a transcoded call: the encodings that `party` accepts or sends, with events at its codecs' clock rates.
 EngineFormats list_party_formats(const Party& party);
 // For any other call, and for both parties: the formats that either sends.
 EngineFormats list_sent_formats(const CallRequest& request);
 
+// rtpengine removes a codec that it cannot transcode from a transcoded call, but forwards a payload type that it does
+// not know. Gives each such codec that one party sends and the other accepts an unused type. It drops known events
+// beside such a codec, so the events get a second, opaque type.
+void restore_common_codecs(const CallRequest& request, CallBinding& binding);
+
 // Fills the payload type tables of `route`. A type that was not negotiated passes unchanged, as it does through an
-// engine, unless it has a meaning on the other side.
+// engine, unless it has a meaning on the other side or the call is transcoded.
 void map_payload_types(const Party& party, const EngineFormats& formats, PartyRoute& route);
 
 }  // namespace pomona::agent

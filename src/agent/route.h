@@ -40,6 +40,9 @@ enum InputAction {
   kInputWait,
 };
 
+// The packets that the kernel leaves to the agent's DigitFilter.
+enum FilterFlag { kFilterInput = 1, kFilterOutput = 2 };
+
 enum InputOrder {
   kOrderNext,
   kOrderAfterGap,
@@ -71,17 +74,25 @@ struct PartyRoute {
   __u8 closes_gaps;
   __u32 epoch;
   // An InputQueue has earlier packets, which a new stream must not overtake.
-  __u32 has_waiting_packets;
+  __u16 has_waiting_packets;
+  // The kernel leaves all of the party's input to the agent.
+  __u16 filters_all_input;
   struct Numbering latest_numbering;
   struct Numbering previous_numbering;
   // When the transcoder's input so far would end at kMaxInputSpeed, on CLOCK_MONOTONIC.
   __s64 input_end_time_ns;
+  __s64 last_input_time_ns;
+  __s64 min_input_interval_ns;
 
   // Indexed by payload type. kNoPayloadType drops the packet.
   __u8 types_to_engine[kPayloadTypeCount];
   __u8 types_from_engine[kPayloadTypeCount];
   // The most bytes that the party sends per 10 ms of audio, or 0 if unknown.
   __u8 byte_rates[kPayloadTypeCount];
+  // FilterFlag bits, by the payload type before translation.
+  __u8 filter_flags[kPayloadTypeCount];
+  // The engine's payload type of a transcoder's last input without kFilterInput.
+  __u8 last_audio_type;
 };
 
 struct Route {
@@ -127,6 +138,11 @@ static inline __attribute__((always_inline)) void skip_to_number(struct Numberin
   numbering->highest_number = number - 1;
 }
 
+// Returns whether a packet must wait in an InputQueue before translate_input, because another has just left.
+static inline __attribute__((always_inline)) int is_input_early(const struct PartyRoute* party, __s64 now_ns) {
+  return party->min_input_interval_ns != 0 && now_ns < party->last_input_time_ns + party->min_input_interval_ns;
+}
+
 // Returns whether the transcoder may get the RTP packet of `size` bytes. The work for one call must not occupy the
 // engine's threads, and rtpengine stops reading a socket for good once 250 packets are queued on it.
 static inline __attribute__((always_inline)) int admit_input(struct PartyRoute* party, const __u8* packet, __u32 size,
@@ -139,6 +155,7 @@ static inline __attribute__((always_inline)) int admit_input(struct PartyRoute* 
       (party->input_end_time_ns > now_ns ? party->input_end_time_ns : now_ns) + duration_ms * ns_per_audio_ms;
   if (duration_ms > kMaxPacketDurationMs || end_time_ns > now_ns + kMaxBurstDurationMs * ns_per_audio_ms) return 0;
   party->input_end_time_ns = end_time_ns;
+  party->last_input_time_ns = now_ns;
   return 1;
 }
 
@@ -160,10 +177,12 @@ static inline __attribute__((always_inline)) enum InputAction translate_input(st
     numbering->highest_number = number;
     numbering->ssrc = ssrc;
     party->epoch = epoch;
-    if (party->types_to_engine[packet[1] & 0x7f] == kNoPayloadType || !admit_input(party, packet, size, now_ns)) {
+    const __u8 type = packet[1] & 0x7f;
+    if (party->types_to_engine[type] == kNoPayloadType || !admit_input(party, packet, size, now_ns)) {
       --numbering->offset;
       return kInputDrop;
     }
+    if (!(party->filter_flags[type] & kFilterInput)) party->last_audio_type = party->types_to_engine[type];
     const __u16 translated_number = number + numbering->offset;
     packet[2] = translated_number >> 8;
     packet[3] = translated_number & 0xff;

@@ -36,7 +36,7 @@ std::string format_transcoding_target(const proto::Codec& codec) {
 std::string format_description(const Party& party, const EngineFormats& formats, bool is_transcoded) {
   std::string payload_types = formats.empty() ? " 0" : "";
   std::string attributes;
-  for (const auto& [codec, payload_type] : formats) {
+  for (const auto& [codec, payload_type, is_opaque] : formats) {
     payload_types += fmt::format(" {}", payload_type);
     const char* prefix = !is_transcoded && is_telephone_event(codec) ? "x-" : "";
     attributes += fmt::format("a=rtpmap:{} {}{}\r\n", payload_type, prefix, format_encoding(codec));
@@ -76,6 +76,11 @@ Negotiation::Negotiation(CallRequest request)
     Party& party = request_.parties[index];
     party.ptime_ms = is_transcoded_ ? select_encoder_ptime(party, request_.parties[1 - index]) : 0;
     binding_.parties[index].formats = is_transcoded_ ? list_party_formats(party) : list_sent_formats(request_);
+    // The transcoder does not convert comfort noise or redundancy.
+    std::erase_if(binding_.parties[index].formats, [&](const EngineFormat& format) {
+      return is_transcoded_ && !is_voice_codec(format.codec) && !is_telephone_event(format.codec) &&
+             !contains_encoding(request_.parties[1 - index].accepted_codecs, format.codec);
+    });
   }
 }
 
@@ -100,9 +105,13 @@ object Negotiation::make_command() const {
 Codecs Negotiation::list_exclusive_codecs(std::size_t party_index) const {
   Codecs other_codecs;
   for (const EngineFormat& format : binding_.parties[1 - party_index].formats) other_codecs.push_back(format.codec);
+  const bool has_tones = needs_tones(request_.parties[party_index], request_.parties[1 - party_index]);
   Codecs codecs;
   for (const EngineFormat& format : binding_.parties[party_index].formats) {
-    if (is_voice_codec(format.codec) && !contains_encoding(other_codecs, format.codec)) codecs.push_back(format.codec);
+    const bool is_exclusive = is_telephone_event(format.codec)
+                                  ? has_tones
+                                  : is_voice_codec(format.codec) && !contains_encoding(other_codecs, format.codec);
+    if (is_exclusive) codecs.push_back(format.codec);
   }
   return codecs;
 }
@@ -139,7 +148,10 @@ Result<> Negotiation::handle_reply(const object& reply) {
           parse_recording_path(reply).map([&](const auto& path) { binding_.recording_path = path; });
     }
   }
-  return is_transcoded_ ? handle_codecs(step, {media->codecs().begin(), media->codecs().end()}) : Result<>{};
+  if (!is_transcoded_) return {};
+  return handle_codecs(step, {media->codecs().begin(), media->codecs().end()}).map([this] {
+    if (is_complete()) restore_common_codecs(request_, binding_);
+  });
 }
 
 Result<> Negotiation::handle_codecs(Step step, const Codecs& codecs) {
@@ -147,7 +159,9 @@ Result<> Negotiation::handle_codecs(Step step, const Codecs& codecs) {
     return is_voice_codec(codec) && contains_encoding(codecs, codec);
   };
   if (step == Step::answer)
-    return std::ranges::all_of(list_exclusive_codecs(0), is_listed) ? Result<>{} : start_further_offer();
+    return std::ranges::all_of(list_exclusive_codecs(0), std::bind_front(contains_encoding, codecs))
+               ? Result<>{}
+               : start_further_offer();
   if (const Codecs& accepted = request_.parties[0].accepted_codecs;
       step == Step::offer && !accepted.empty() && std::ranges::none_of(accepted, is_listed)) {
     return make_transcoding_error(0);

@@ -33,7 +33,7 @@ class Negotiation {
   enum class Step : std::uint8_t { offer, answer, further_offer, complete };
 
   std::size_t get_offerer_index() const { return further_offer_count_ % kPartyCount; }
-  // Returns the voice codecs of a party that the other party lacks.
+  // Returns the voice codecs of a party that the other party lacks, and its events if the other has none.
   Codecs list_exclusive_codecs(std::size_t party_index) const;
   void add_transcoding_options(boost::json::object& command) const;
   Result<> handle_codecs(Step step, const Codecs& codecs);

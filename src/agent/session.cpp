@@ -136,6 +136,7 @@ void Session::handle_status_change() {
 
 void Session::start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats) {
   const CallBinding& binding = call_->get_binding();
+  digit_filters_.clear();
   for (int index = 0; index < int{kPartyCount}; ++index) {
     const packet::TunnelHeader header =
         description_.address.make_header(std::min(index, description_.call.legs_size() - 1), packet::TunnelType::rtp);
@@ -147,7 +148,11 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
              .output = static_cast<std::uint8_t>(select_output(description_.call, index)),
              .closes_gaps = static_cast<std::uint8_t>(needs_transcoding(*request_))};
     packet::write_tunnel_header(std::data(party.tunnel_header), header);
-    map_payload_types(request_->parties[index], index == 0 ? first_formats : second_formats, party);
+    const EngineFormats& formats = index == 0 ? first_formats : second_formats;
+    map_payload_types(request_->parties[index], formats, party);
+    if (party.closes_gaps == 0) continue;
+    party.min_input_interval_ns = InputQueue::kMinTranscoderInterval / 1ns;
+    digit_filters_.emplace_back(request_->parties[index], formats, party);
   }
   recording_status_ = binding.recording_status;
   if (!binding.recording_path.empty()) reporter_.add_recording(binding.recording_path);
@@ -168,13 +173,14 @@ void Session::handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint 
 }
 
 void Session::release_held_packets(TimePoint now) {
-  input_queue_.release_packets(*route_, now,
-                               [this](std::size_t index, Bytes packet) { call_->send_packet(index, packet); });
+  input_queue_.release_packets(
+      *route_, now, [this](std::size_t index, Bytes packet) { call_->send_packet(index, packet); }, digit_filters_);
   if (!input_queue_.is_empty()) context_.due_sessions.insert(index_);
 }
 
 void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet) {
   const PartyRoute& party = route_->parties[party_index];
+  if (!digit_filters_.empty()) digit_filters_[party_index].filter_output(packet);
   if (packet.size() < kMinRoutedPacketSize || translate_output(&party, packet.data(), packet.size()) == 0) return;
   packet::TunnelHeader header = packet::parse_tunnel(party.tunnel_header)->header;
   if (has_rtcp_type(packet.data()) != 0) header.type = packet::TunnelType::rtcp;

@@ -77,6 +77,8 @@ class Session final : private BackendCall::Observer {
   std::shared_ptr<const CallRequest> request_;
   std::unique_ptr<BackendCall> call_;
   InputQueue input_queue_;
+  // By party. Empty unless the call is transcoded.
+  std::vector<DigitFilter> digit_filters_;
   std::optional<PromptSource> prompt_;
   // The first error of the present call's recording.
   Result<> recording_status_;

@@ -145,9 +145,8 @@ int remove_tunnel_header(struct __sk_buff* frame) {
   struct Route* route = route_index ? bpf_map_lookup_elem(&routes, route_index) : 0;
   const struct FilterGroup* group = &state.groups[key.group & 0xffff];
   const __u32 epoch = bpf_ntohl(input.tunnel.epoch);
-  const __s64 now_ns = bpf_ktime_get_coarse_ns();
   if (!route || epoch < group->epoch || bpf_ntohl(input.headers.ipv4.saddr) != group->relay_address ||
-      now_ns > state.deadline_ns || compute_ipv4_checksum(&input.headers.ipv4) != 0) {
+      (__s64)bpf_ktime_get_coarse_ns() > state.deadline_ns || compute_ipv4_checksum(&input.headers.ipv4) != 0) {
     return TC_ACT_UNSPEC;
   }
 
@@ -160,6 +159,11 @@ int remove_tunnel_header(struct __sk_buff* frame) {
       expected->version_and_type != (input.tunnel.version_and_type & ~kRtcpTypeBit)) {
     return TC_ACT_UNSPEC;
   }
+  const __s64 input_time_ns = party->closes_gaps ? bpf_ktime_get_ns() : 0;
+  if (is_input_early(party, input_time_ns) || party->filters_all_input ||
+      (party->filter_flags[input.payload[1] & 0x7f] & kFilterInput)) {
+    return TC_ACT_UNSPEC;
+  }
   const __u32 size = bpf_ntohs(input.headers.udp.len) - sizeof(struct udphdr) - sizeof(struct TunnelHeader);
   struct PlainPacket output;
   write_headers(&output.headers, state.party_address, party_port, party->engine_address, party->engine_port, size);
@@ -167,7 +171,7 @@ int remove_tunnel_header(struct __sk_buff* frame) {
   route->has_input = 1;
   __u32 ssrc = 0;
   bpf_skb_load_bytes(frame, kPayloadOffset + kRouteHeaderSize + kSsrcOffset, &ssrc, sizeof(ssrc));
-  const enum InputAction action = translate_input(party, output.payload, size, ssrc, epoch, now_ns);
+  const enum InputAction action = translate_input(party, output.payload, size, ssrc, epoch, input_time_ns);
   if (action == kInputWait) return TC_ACT_UNSPEC;
   output.headers.udp.check = update_udp_checksum(&input, &output);
   if (action == kInputDrop || read_generation(route) != generation ||
@@ -234,6 +238,7 @@ int add_tunnel_header(struct __sk_buff* frame) {
       party->engine_port != bpf_ntohs(input.headers.udp.source)) {
     return TC_ACT_UNSPEC;
   }
+  if (party->filter_flags[input.payload[1] & 0x7f] & kFilterOutput) return TC_ACT_UNSPEC;
   // All CPUs share this cache line, so it is written only when it changes.
   if (!state.has_output) state.has_output = 1;
   if (size == sizeof(input.payload)) bpf_skb_load_bytes(frame, kPayloadOffset, input.payload, sizeof(input.payload));

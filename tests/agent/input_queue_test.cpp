@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "tests/engine/relay_messages.hpp"
 
 namespace pomona::test {
@@ -92,6 +94,42 @@ TEST(InputQueue, LimitsABurstAndLeavesNoGapInTheNumbers) {
     });
   }
   EXPECT_EQ(received_count, 101);
+}
+
+TEST(InputQueue, SeparatesThePacketsOfABurst) {
+  Route route{.parties = {{.closes_gaps = 1, .min_input_interval_ns = 2ms / 1ns}}};
+  agent::InputQueue queue;
+  for (const std::uint16_t number : {50, 51, 53, 54}) {
+    queue.add_packet({{.epoch = Epoch{1}}, make_rtp({.sequence_number = number}, Buffer(160))}, TimePoint(1s));
+  }
+  int received_count = 0;
+  for (const auto& [time, expected_count] : {std::pair{0ms, 1}, {2ms, 2}, {29ms, 2}, {30ms, 3}, {31ms, 3}, {32ms, 4}}) {
+    queue.release_packets(route, TimePoint(1s + time),
+                          [&](std::size_t /*party_index*/, Bytes /*bytes*/) { ++received_count; });
+    EXPECT_EQ(received_count, expected_count);
+  }
+}
+
+TEST(InputQueue, EmptiesAfterRandomSequenceNumbersSourcesAndEpochs) {
+  for (std::uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random(seed);
+    Route route{.parties = {{.closes_gaps = 1, .min_input_interval_ns = 2ms / 1ns}, {.closes_gaps = 1}}};
+    agent::InputQueue queue;
+    TimePoint now(1s);
+    const auto release_packets = [&] {
+      queue.release_packets(route, now, [](std::size_t /*party_index*/, Bytes /*bytes*/) {});
+    };
+    for (std::uint32_t count = 0; count < 200; ++count) {
+      const packet::RtpHeader header{.sequence_number = static_cast<std::uint16_t>(count - random() % (2 << seed % 9)),
+                                     .ssrc = static_cast<Ssrc>(random() % (1 + seed % 4))};
+      queue.add_packet({{.leg_index = static_cast<std::uint8_t>(random() % 2), .epoch = Epoch{1 + count / 90}},
+                        make_rtp(header, Buffer(160))},
+                       now += 1ms * (random() % (1 + seed % 50)));
+      release_packets();
+    }
+    for (const TimePoint end_time = now + 1s; now < end_time; now += 10ms) release_packets();
+    ASSERT_TRUE(queue.is_empty()) << "seed " << seed;
+  }
 }
 
 }  // namespace

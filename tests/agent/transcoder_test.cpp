@@ -4,6 +4,12 @@
 namespace pomona::test {
 namespace {
 
+proto::Leg make_leg_with_narrowband_events(const char* codec_name) {
+  proto::Leg leg = make_leg(codec_name, 20, 0);
+  *leg.add_other_codecs() = make_codec("telephone-event", 101);
+  return leg;
+}
+
 class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<bool> {
  protected:
   TranscoderTest() : RtpengineTest(GetParam()) { engine_config.capacity = 100; }
@@ -12,6 +18,63 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     if (GetParam() && !uses_kernel_forwarding()) GTEST_SKIP() << "kernel forwarding needs root";
     RtpengineTest::SetUp();
   }
+
+  // Sends `packet_count` packets of 20 ms of silence.
+  void send_audio(std::uint64_t pin_token, int leg_index, const proto::Codec& codec, int packet_count) {
+    const Buffer payload = codec.name() == "opus"
+                               ? Buffer{0xf8, 0xff, 0xfe}
+                               : audio::make_audio_codec(codec.name())->encode_samples(audio::Samples(160));
+    for (int count = 0; count < packet_count; ++count) {
+      headers[{pin_token, leg_index}].timestamp += codec.clock_rate() / 50 - 160;
+      send_payload(pin_token, leg_index, codec.payload_type(), payload);
+      run_for(20ms);
+    }
+  }
+
+  // Sends the digit 5 for 100 ms, as payload type 101 at 8 kHz, in place of audio in `codec`.
+  void send_digit(std::uint64_t pin_token, int leg_index, const proto::Codec& codec, bool has_end_packet = true) {
+    packet::RtpHeader& header = headers[{pin_token, leg_index}];
+    for (std::uint16_t count = 1; count <= 5; ++count) {
+      Buffer payload(packet::kTelephoneEventSize);
+      packet::write_telephone_event(payload.data(),
+                                    {5, has_end_packet && count == 5, 10, static_cast<std::uint16_t>(160 * count)});
+      relay.send_rtp(
+          pin_token, leg_index,
+          {count == 1, 101, ++header.sequence_number, header.timestamp + codec.clock_rate() / 50, header.ssrc},
+          payload);
+      run_for(20ms);
+    }
+    header.timestamp += codec.clock_rate() / 10;
+  }
+
+  // Starts a bridge, sends audio, a digit and audio on `leg_index`, and returns what the other leg gets from the digit
+  // on.
+  Stream pass_digit(const proto::Leg& sender, const proto::Leg& receiver, int leg_index, bool has_end_packet = true) {
+    const std::uint64_t pin_token = ++last_pin_token;
+    relay.send_message(
+        make_session(pin_token, leg_index == 0 ? make_call({sender, receiver}) : make_call({receiver, sender})));
+    Stream& stream = relay.get_stream(pin_token, 1 - leg_index);
+    EXPECT_TRUE(run_until(loop, [&] {
+      send_audio(pin_token, leg_index, sender.codec(), 1);
+      return stream.size() >= 3;
+    }));
+    stream.clear();
+    send_digit(pin_token, leg_index, sender.codec(), has_end_packet);
+    send_audio(pin_token, leg_index, sender.codec(), 15);
+    EXPECT_TRUE(run_until(
+        loop, [&] { return stream.size() >= 15; }, 5s));
+    return stream;
+  }
+
+  static void expect_one_digit(Stream stream, std::uint16_t expected_duration) {
+    std::erase_if(stream, [](const auto& rtp) { return rtp.header.payload_type != 101; });
+    ASSERT_FALSE(stream.empty());
+    EXPECT_EQ(stream.front().header.timestamp, stream.back().header.timestamp);
+    EXPECT_EQ(packet::parse_telephone_event(stream.back().payload).value(),
+              (packet::TelephoneEvent{5, true, 10, expected_duration}));
+  }
+
+  std::uint64_t last_pin_token = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(, TranscoderTest, testing::Bool(), [](auto test) { return test.param ? "Kernel" : "User"; });
@@ -58,6 +121,94 @@ TEST_P(TranscoderTest, DropsAPacketWithSecondsOfAudio) {
   ASSERT_TRUE(run_until(loop, [&] { return relay.get_stream(1, 1).size() >= 3; }));
   run_for(200ms);
   EXPECT_EQ(relay.get_stream(1, 1).size(), 3U);
+}
+
+TEST_P(TranscoderTest, AudioEndsADigitWhoseEndPacketsWereLost) {
+  expect_one_digit(pass_digit(make_leg("PCMU"), make_leg("PCMA"), 0, /*has_end_packet=*/false), 800);
+}
+
+TEST_P(TranscoderTest, KeepsDigitsAndTheirDurationWithNarrowbandEventsBesideAWidebandCodec) {
+  const proto::Leg wideband = make_leg_with_narrowband_events("opus");
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    expect_one_digit(pass_digit(wideband, make_leg("PCMA"), leg_index), 800);
+    expect_one_digit(pass_digit(make_leg("PCMA"), wideband, leg_index), 800);
+  }
+}
+
+TEST_P(TranscoderTest, LegWithoutEventsGetsATone) {
+  for (const char* codec_name : {"PCMU", "PCMA", "opus"}) {
+    for (const int leg_index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("{} on leg {}", codec_name, leg_index));
+      int tone_count = 0;
+      for (const auto& rtp :
+           pass_digit(make_leg_with_narrowband_events(codec_name), make_leg("PCMU", 20, 0), leg_index)) {
+        EXPECT_EQ(rtp.header.payload_type, 0);
+        if (std::ranges::max(audio::make_audio_codec("PCMU")->decode_payload(rtp.payload)) > 1000) ++tone_count;
+      }
+      EXPECT_NEAR(tone_count, 5, 1);
+    }
+  }
+}
+
+TEST_P(TranscoderTest, ComfortNoiseOfOneLegNeitherReachesTheOtherNorDelaysItsAudio) {
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    proto::Call call = make_call({make_leg("opus"), make_leg("opus")});
+    proto::Leg& sender = *call.mutable_legs(leg_index) = make_leg("PCMU");
+    *sender.add_other_codecs() = make_codec("CN", 13);
+    const std::uint64_t pin_token = 1 + leg_index;
+    relay.send_message(make_session(pin_token, call));
+    exchange_tone(pin_token, "PCMU", leg_index, 1 - leg_index);
+    run_for(100ms);
+    Stream& stream = relay.get_stream(pin_token, 1 - leg_index);
+    stream.clear();
+    send_payload(pin_token, leg_index, 13, Buffer{70});
+    send_audio(pin_token, leg_index, sender.codec(), 4);
+    EXPECT_TRUE(run_until(
+        loop, [&] { return stream.size() >= 3; }, 2s));
+    for (const auto& rtp : stream) EXPECT_EQ(rtp.header.payload_type, 111);
+  }
+}
+
+TEST_P(TranscoderTest, DigitThatPrecedesTheFirstAudioKeepsOneTimestamp) {
+  const proto::Leg sender = make_leg("PCMU");
+  relay.send_message(make_session(1, make_call({sender, make_leg("G722")})));
+  exchange_tone(1, "G722", 1, 0);
+  headers[{1, 0}].ssrc = Ssrc{2};
+  send_digit(1, 0, sender.codec(), /*has_end_packet=*/false);
+  send_audio(1, 0, sender.codec(), 15);
+  ASSERT_TRUE(run_until(loop, [&] { return relay.get_stream(1, 1).size() >= 15; }));
+  expect_one_digit(relay.get_stream(1, 1), 800);
+}
+
+TEST_P(TranscoderTest, CommonCodecThatTheEngineDoesNotKnowPassesBesideATranscodedOne) {
+  for (const int leg_index : {0, 1}) {
+    proto::Call call = make_call({make_leg("G722"), make_leg("G722")});
+    for (const int index : {0, 1})
+      *call.mutable_legs(index)->add_other_codecs() = make_codec("EVS", 110 + index, 16000);
+    *call.mutable_legs(leg_index)->add_other_codecs() = make_codec("PCMA", 8);
+    const std::uint64_t pin_token = 1 + leg_index;
+    relay.send_message(make_session(pin_token, call));
+    for (const int index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("PCMA on leg {}, EVS from leg {}", leg_index, index));
+      const Buffer payload(33, 0x5a);
+      const Stream& stream = relay.get_stream(pin_token, 1 - index);
+      ASSERT_TRUE(run_until(
+          loop,
+          [&] {
+            send_payload(pin_token, index, 110 + index, payload);
+            return !stream.empty();
+          },
+          5s));
+      EXPECT_EQ(stream[0].header.payload_type, 111 - index);
+      EXPECT_EQ(stream[0].payload, payload);
+      send_digit(pin_token, index, call.legs(index).codec());
+      run_until(
+          loop, [&] { return stream.back().payload[1] == 0x8a; }, 5s);
+      expect_one_digit(stream, 800);
+    }
+  }
 }
 
 }  // namespace

@@ -1,0 +1,87 @@
+#include "agent/digit_filter.hpp"
+
+#include "common/payload_formats.hpp"
+
+namespace pomona::agent {
+
+DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, PartyRoute& route) : route_(&route) {
+  const std::span flags(route.filter_flags);
+  for (const auto& [engine_codec, engine_type, is_opaque] : formats) {
+    opaque_types_[engine_type] = is_opaque;
+    if (!is_telephone_event(engine_codec)) continue;
+    for (const proto::Codec& codec : party.sent_codecs) {
+      const std::uint8_t type = codec.payload_type() % kPayloadTypeCount;
+      if (is_opaque && has_same_encoding(codec, engine_codec)) opaque_event_types_[type] = engine_type;
+      if (std::span(route.types_to_engine)[type] != engine_type) continue;
+      input_rates_[type] = {codec.clock_rate(), engine_codec.clock_rate()};
+      flags[type] |= kFilterInput;
+    }
+    for (const proto::Codec& codec : party.accepted_codecs) {
+      if (std::span(route.types_from_engine)[engine_type] != codec.payload_type() ||
+          codec.clock_rate() == engine_codec.clock_rate()) {
+        continue;
+      }
+      output_rates_[engine_type] = {engine_codec.clock_rate(), codec.clock_rate()};
+      flags[engine_type] |= kFilterOutput;
+    }
+  }
+}
+
+Bytes DigitFilter::filter_input(MutableBytes packet, std::uint8_t party_payload_type, TimePoint now) {
+  const auto rtp = packet::parse_rtp(packet);
+  if (!rtp || has_rtcp_type(packet.data()) != 0) return packet;
+  const auto rates = input_rates_.find(party_payload_type);
+  if (rates == input_rates_.end()) return filter_audio(packet, rtp->header, now);
+  if (const auto type = opaque_event_types_.find(party_payload_type);
+      opaque_types_[route_->last_audio_type % kPayloadTypeCount] && type != opaque_event_types_.end()) {
+    packet::RtpHeader header = rtp->header;
+    header.payload_type = type->second;
+    packet::rewrite_rtp_header(packet.data(), header);
+    return packet;
+  }
+  const std::optional<packet::TelephoneEvent> event = convert_event(packet, *rtp, rates->second);
+  if (!event) return {};
+  // rtpengine would send the rest of such a digit under a new timestamp.
+  if (digit_ && digit_->has_timed_out && !rtp->header.marker && digit_->header.ssrc == rtp->header.ssrc &&
+      digit_->header.timestamp == rtp->header.timestamp && digit_->event.code == event->code) {
+    return {};
+  }
+  digit_ = {rtp->header, *event, now};
+  return packet;
+}
+
+Bytes DigitFilter::filter_audio(MutableBytes packet, const packet::RtpHeader& header, TimePoint now) {
+  // After a delay in the network, one packet of interleaved audio can precede the digit's next packet.
+  const bool ends_digit = has_open_digit() && ++digit_->later_audio_count >= 2 && now - digit_->time >= kDigitTimeout;
+  const bool interrupts_digit = has_open_digit() && header.ssrc == digit_->header.ssrc;
+  if (ends_digit) digit_->event.is_end = true;
+  if (!interrupts_digit) audio_ssrc_ = header.ssrc;
+  // A source's first audio would move the rest of the digit to the encoder's timestamps, and so double it.
+  if (!interrupts_digit || !ends_digit) return audio_ssrc_ == header.ssrc ? packet : Bytes{};
+  // The end packet replaces audio that rtpengine would discard, so the sequence numbers stay consecutive.
+  digit_->has_timed_out = true;
+  digit_->header.marker = false;
+  digit_->header.sequence_number = header.sequence_number;
+  packet::write_telephone_event(packet::write_rtp_header(end_packet_.data(), digit_->header), digit_->event);
+  return end_packet_;
+}
+
+void DigitFilter::filter_output(MutableBytes packet) const {
+  const auto rtp = packet::parse_rtp(packet);
+  if (!rtp || has_rtcp_type(packet.data()) != 0) return;
+  if (const auto rates = output_rates_.find(rtp->header.payload_type); rates != output_rates_.end()) {
+    convert_event(packet, *rtp, rates->second);
+  }
+}
+
+std::optional<packet::TelephoneEvent> DigitFilter::convert_event(MutableBytes packet, const packet::RtpPacket& rtp,
+                                                                 ClockRates rates) {
+  auto event = packet::parse_telephone_event(rtp.payload);
+  if (!event) return std::nullopt;
+  event->duration = std::min<std::uint64_t>(
+      std::uint64_t{event->duration} * rates.destination / std::max(rates.source, 1U), UINT16_MAX);
+  packet::write_telephone_event(&packet[rtp.payload.data() - packet.data()], *event);
+  return *event;
+}
+
+}  // namespace pomona::agent

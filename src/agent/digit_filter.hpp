@@ -1,0 +1,66 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+
+#include "agent/backend.hpp"
+#include "agent/route.h"
+#include "packet/rtp.hpp"
+
+namespace pomona::agent {
+
+// Corrects the RFC 4733 events between one party and a transcoder.
+//
+// rtpengine discards audio from the start of a digit until its end packet, or for 10 s, so the filter supplies an end
+// packet that was lost. It also converts durations where the party's events have another clock rate than the engine's.
+class DigitFilter {
+ public:
+  // Audio ends a digit that has had no packet for this long. RFC 4733 recommends one every 50 ms.
+  static constexpr Duration kDigitTimeout = 60ms;
+
+  // `route` must have its payload types, and outlive the filter. Makes the kernel leave the events that need the filter
+  // to the agent.
+  DigitFilter(const Party& party, const EngineFormats& formats, PartyRoute& route);
+
+  // Takes a packet after translate_input, and returns what the engine gets instead. It may be empty.
+  Bytes filter_input(MutableBytes packet, std::uint8_t party_payload_type, TimePoint now);
+  // Takes a packet before translate_output.
+  void filter_output(MutableBytes packet) const;
+  // Returns whether filter_input needs the audio too.
+  bool has_open_digit() const { return digit_ && !digit_->event.is_end; }
+
+ private:
+  struct ClockRates {
+    std::uint32_t source;
+    std::uint32_t destination;
+  };
+
+  struct Digit {
+    // Of its latest packet.
+    packet::RtpHeader header;
+    packet::TelephoneEvent event;
+    TimePoint time;
+    int later_audio_count = 0;
+    bool has_timed_out = false;
+  };
+
+  // Rewrites the duration of the event in `rtp`, which was parsed from `packet`, and returns the event.
+  static std::optional<packet::TelephoneEvent> convert_event(MutableBytes packet, const packet::RtpPacket& rtp,
+                                                             ClockRates rates);
+  Bytes filter_audio(MutableBytes packet, const packet::RtpHeader& header, TimePoint now);
+
+  const PartyRoute* route_;
+  // By the payload type of the events before translation.
+  std::map<std::uint8_t, ClockRates> input_rates_;
+  std::map<std::uint8_t, ClockRates> output_rates_;
+  // The engine's payload type for events that follow opaque audio, by the party's.
+  std::map<std::uint8_t, std::uint8_t> opaque_event_types_;
+  std::bitset<kPayloadTypeCount> opaque_types_;
+  std::optional<Digit> digit_;
+  // Of the last audio that the engine got.
+  std::optional<Ssrc> audio_ssrc_;
+  std::array<std::uint8_t, packet::kRtpHeaderSize + packet::kTelephoneEventSize> end_packet_{};
+};
+
+}  // namespace pomona::agent
