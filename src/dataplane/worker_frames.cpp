@@ -248,10 +248,12 @@ bool Worker::is_overtaken(const MediaFrame& frame) const {
   if (is_replaced()) return true;
   const auto [header, media] = *packet::parse_tunnel(frame.media);
   if (header.epoch < active_epoch_) {
-    // Unless the previous active forwarded it, it was sent to this relay before another relay's time as the active.
-    const bool is_from_predecessor = context_.role.follows_switchover &&
-                                     link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
-    if (!is_from_predecessor || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
+    // It is current if the previous active forwarded it, or if its engine got this relay's announcement before the
+    // first probe. Otherwise it was sent to this relay before another relay's time as the active.
+    const bool is_current = context_.role.follows_switchover &&
+                            (pool_.get_arrival_time(frame.frame) >= context_.activation_time ||
+                             link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source));
+    if (!is_current || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
   }
   return disposition_ == Disposition::forward_to_successor && forwarder_.is_late_or_duplicate(header.slot, media);
 }

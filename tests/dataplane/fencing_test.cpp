@@ -201,11 +201,19 @@ TEST_F(FencingTest, ForwardsWhatArrivedJustBeforeItBecameActiveInOrder) {
 TEST_F(FencingTest, AcceptsEnginePacketsOfThePreviousEpochOnlyFromAPeer) {
   receive_media(1);
   receive_from_peer(make_engine_frame(leg, make_rtp(5)));
+  advance_time(1ms);
   dataplane.set_lease(kNextEpoch, TimePoint::max());
   submit_command(SetRole{.is_active = true, .epoch = kNextEpoch, .follows_switchover = true});
   EXPECT_EQ(sent.to_engine.size(), 1U);
   ASSERT_EQ(sent.to_remote.size(), 1U);
   EXPECT_EQ(sent.to_remote[0].payload.back(), 5);
+}
+
+TEST_F(FencingTest, AcceptsAnEnginePacketOfThePreviousEpochThatFollowsTheAnnouncement) {
+  dataplane.set_lease(kNextEpoch, TimePoint::max());
+  submit_command(SetRole{.is_active = true, .epoch = kNextEpoch, .follows_switchover = true});
+  receive_frame(make_engine_frame(leg, make_rtp(5)));
+  EXPECT_EQ(sent.to_remote.size(), 1U);
 }
 
 TEST_F(FencingTest, DropsFramesOfACanceledSwitchoverAtATakeover) {
