@@ -254,6 +254,17 @@ TEST_F(IrregularStreamTest, ClockThatStopsInEachSilenceNeedsNoCommitPerTalkspurt
   EXPECT_LE(commit_count, 8);
 }
 
+TEST_F(IrregularStreamTest, ClockThatStopsInEachDigitLosesNoPacket) {
+  for (std::uint8_t code = 0; code < 8; ++code) {
+    send_audio(source, 10);
+    send_digit(source, code);
+    source.timestamp_origin -= 11 * 160;
+  }
+  send_audio(source, 10);
+  EXPECT_EQ(output.size(), 8U * 22 + 10);
+  EXPECT_EQ(list_digits(), "01234567");
+}
+
 TEST_F(IrregularStreamTest, CorrectionEndsOnceTheClockIsRight) {
   for (int index = 0; index < 50; ++index, source.timestamp_origin -= 160) send_audio(source, 1);
   EXPECT_FALSE(stream.export_steady_state(context));

@@ -1,4 +1,5 @@
 // Reported positions, which make the step small when relay and source change together.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "continuity/position_message.hpp"
@@ -115,6 +116,32 @@ TEST_F(PositionTest, StepBackDuringAnOutageIsNotForwarded) {
       EXPECT_GE(output.size(), packet_count + 112);
     }
   }
+}
+
+TEST_F(PositionTest, SequenceRestartAfterAHoldWithATakeoverIsNotForwarded) {
+  for (const bool is_switchover : {true, false}) {
+    send_audio(source, 400);
+    advance_time(1500ms);
+    is_switchover ? switch_over() : take_over();
+    advance_time(1500ms);
+    source.sequence_number -= 400;
+    send_audio(source, 50);
+  }
+  EXPECT_EQ(output.size(), 900U);
+}
+
+TEST_F(PositionTest, TimestampStepBackDuringATakeoverIsNotForwarded) {
+  for (int packet_count = 100; packet_count < 105; ++packet_count) {
+    for (const StreamTime step : {40ms, 60ms, 100ms, 200ms, 400ms}) {
+      send_audio(source, packet_count * 10 + 1);
+      context.now += 20ms;
+      ++source.sequence_number;
+      take_over();
+      source.timestamp_origin -= to_ticks(step, 8000);
+      send_audio(source, 10);
+    }
+  }
+  EXPECT_EQ(output.back().time, context.now);
 }
 
 TEST_F(PositionTest, StepBackDuringAnOutageOfTwoEpochsIsNotForwarded) {
@@ -281,6 +308,13 @@ TEST(PositionMessage, IsValidOnlyUnchangedAndFromItsSource) {
   EXPECT_FALSE(decode_position_message(payload, kSource, Authenticator("other", kPositionKeyPurpose)));
   ++encoded[100];
   EXPECT_FALSE(decode_position_message(payload, kSource, key));
+}
+
+TEST(JointFailure, KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive) {
+  ReportingHarness harness;
+  harness.send_audio(harness.source, 100);
+  const std::uint16_t step = harness.get_sequence_step(harness.fail_relay_and_engine(60s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(step, 3000), "step");
 }
 
 }  // namespace
