@@ -9,6 +9,7 @@ from dataclasses import replace
 import pytest
 
 from kamailio import run_client_process, wait_until_bound
+from known_issues import check_promise, known_issue
 from lab import wait_until
 from ng_client import NgCall, describe_formats
 from rtp import Format, RtpEndpoint, RtpSource, decode_digits, exchange_packets, is_rtcp, parse_packet
@@ -185,3 +186,19 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
         optional_digits = decode_digits(outage_packets, EVENTS.payload_type)
         pattern = "".join(digit + "?" * (digit in optional_digits) for digit in "12345")
         assert re.fullmatch(pattern, decode_digits(received[call], EVENTS.payload_type))
+
+
+@pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
+@known_issue("rtpengine 10.5 delays the audio that it encodes to G.722 by each pause of under 1 s")
+def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
+    wait_until_redundant(shared_cluster)
+    call, source = NgCall(shared_cluster), RtpSource()
+    call.send_sdp("offer", "ab", describe_formats(PCMU), "codec-transcode-G722")
+    call.send_sdp("answer", "ab", describe_formats(G722))
+    for _ in range(5):
+        source.add_audio(PCMU, 600)
+        source.advance_time(700, PCMU.clock_rate)
+    packet_count = len(send_to_callees({call: source.packets})[call])
+    assert packet_count > 20
+    # The encoder keeps the last packet.
+    check_promise(packet_count >= len(source.packets) - 1, f"{packet_count} of {len(source.packets)} packets arrived")
