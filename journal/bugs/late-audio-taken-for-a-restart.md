@@ -8,10 +8,12 @@ a long pause, under an anchor that is committed but unused, with a wrong clock, 
 second late packet or a further pause confirmed it. The new anchor gave it fresh counters.
 
 **Fix.** Audio up to 15 sequence numbers behind is late whatever its clock, unless its timestamp is ahead. A new active compares with the reported packet.
+A digit that audio has overtaken no longer ends the anchor, which had let the late audio behind it start a new one.
 
 **Failed attempt.** Applying that only to sequence numbers that had been skipped left duplicates: 11 of about 1,650 seeds.
 
 **Cost.** Counters that restart within those 15 numbers and 10 s lose up to 15 packets. The differential test draws such restarts often: in seeds 2 to 17
 with the reference engine, 4 of 960 streams lose audio to one, and two of them did before.
 
-**Tests.** `SkippedPacketIsNoRestartIfItArrivesAfterALongPause`, `SkippedPacketsDoNotReplaceAnUnusedAnchor`, `PacketsBehindTheReportedOneAreNoRestart`. No seed of 6,000 fails the new check.
+**Tests.** `SkippedPacketIsNoRestartIfItArrivesAfterALongPause`, `SkippedPacketsDoNotReplaceAnUnusedAnchor`, `PacketsBehindTheReportedOneAreNoRestart`,
+`OvertakenDigitDoesNotAdmitTheLateAudioBehindIt`. No seed of 6,000 fails the new check.

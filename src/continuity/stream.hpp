@@ -296,7 +296,8 @@ class Stream {
   std::optional<std::uint32_t> map_digit_timestamp(const DigitPacket& packet, StreamTime now) const;
   bool is_derivable(const DigitAnchor& digit, bool is_inserted) const;
   bool has_reserved_sequence() const;
-  Verdict propose_digit(const DigitAnchor& digit, bool is_new, bool is_inserted, const Context& context);
+  Verdict propose_digit(const DigitAnchor& digit, bool is_new, bool is_inserted, bool has_counter_jump,
+                        const Context& context);
 
   SteadyState hot_{};
   // The latest position that another relay has reported under the installed mapping, and that relay's epoch.

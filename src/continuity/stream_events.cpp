@@ -29,8 +29,8 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
     digit_packet.start_ssrc = packet.header.ssrc;
   }
   // A digit that audio has overtaken as a whole is inserted at its end.
-  if (is_anchored_source && is_late_event(digit_packet, mapped, now) &&
-      (!event->is_end || local_.digits.may_have_passed(digit_packet))) {
+  const bool is_late = is_anchored_source && is_late_event(digit_packet, mapped, now);
+  if (is_late && (!event->is_end || local_.digits.may_have_passed(digit_packet))) {
     local_.sequencer.record_late_packet(packet.get_arrival());
     local_.digits.record_packet(digit_packet, DigitMatch::late, std::nullopt);
     return Verdict::late_or_duplicate;
@@ -66,7 +66,8 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   if (!is_derivable(digit, is_inserted)) {
     // The wait for missing audio is over. Sending it during the commit would overtake the digit's timestamp.
     if (!is_inserted && step < kMaxNeighborDistance && !local_.is_anchor_unused) hot_.highest_sequence = sequence - 1;
-    return propose_digit(digit, match == DigitMatch::new_digit && !digit_packet.has_known_start, is_inserted, context);
+    return propose_digit(digit, match == DigitMatch::new_digit && !digit_packet.has_known_start, is_inserted,
+                         /*has_counter_jump=*/is_anchored_source && is_inserted && !is_late, context);
   }
   if (const auto verdict = wait_for_window(packet, {sequence, digit.output_timestamp}, context)) return *verdict;
 
@@ -195,14 +196,15 @@ bool Stream::has_reserved_sequence() const {
   return !is_anchored() || hot_.sequence_offset != static_cast<std::uint16_t>(mapping_->anchor.sequence_offset);
 }
 
-Verdict Stream::propose_digit(const DigitAnchor& digit, bool is_new, bool is_inserted, const Context& context) {
+Verdict Stream::propose_digit(const DigitAnchor& digit, bool is_new, bool is_inserted, bool has_counter_jump,
+                              const Context& context) {
   if (local_.proposal) return Verdict::hold;
   Mapping mapping = copy_mapping();
   const bool starts_digit = mapping.digit != digit && is_new;
   if (mapping.digit != digit) local_.is_digit_anchor_unused = starts_digit;
   // The anchored source needs a new anchor if its counters have jumped, or if a packet above an inherited position
   // overtakes it.
-  if (local_.is_position_inherited || (is_inserted && starts_digit && is_current_source(digit.key.source_ssrc))) {
+  if (local_.is_position_inherited || (starts_digit && has_counter_jump)) {
     mapping.anchor.pin_token = PinToken::none;
   }
   mapping.digit = digit;

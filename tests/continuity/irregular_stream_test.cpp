@@ -169,6 +169,7 @@ TEST_F(IrregularStreamTest, SkippedPacketIsNoRestartIfItArrivesAfterALongPause) 
 }
 
 TEST_F(IrregularStreamTest, SkippedPacketsDoNotReplaceAnUnusedAnchor) {
+  send_audio(source, 10);
   const std::array late_packets{source.make_audio(context.now + 20ms), source.make_audio(context.now + 40ms)};
   send_audio(source, 1, 60ms);
   commits_at_once = false;
@@ -182,7 +183,19 @@ TEST_F(IrregularStreamTest, SkippedPacketsDoNotReplaceAnUnusedAnchor) {
   EXPECT_EQ(output.size(), packet_count + 1);
 }
 
+TEST_F(IrregularStreamTest, OvertakenDigitDoesNotAdmitTheLateAudioBehindIt) {
+  send_audio(source, 10);
+  const std::array late_packets{source.make_event(1, context.now + 20ms, 9), source.make_audio(context.now + 220ms)};
+  advance_time(220ms);
+  send_audio(source, 5);
+  for (const TestPacket& packet : late_packets) send_packet(packet);
+  send_audio(source, 5);
+  EXPECT_EQ(output.size(), 21U);
+  EXPECT_EQ(list_digits(), "1");
+}
+
 TEST_F(IrregularStreamTest, OnePacketWithAnotherSsrcCostsNoAudio) {
+  send_audio(source, 10);
   const std::size_t packet_count = output.size();
   Source keepalive_source{Ssrc{77}, 7};
   send_audio(keepalive_source, 1, 10ms);
