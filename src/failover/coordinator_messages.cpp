@@ -1,6 +1,8 @@
 // The part of Coordinator that exchanges messages with the voters and the store.
 #include "failover/coordinator.hpp"
 #include "failover/reconfiguration.hpp"
+#include "failover/record_history.hpp"
+#include "failover/witness_incarnation.hpp"
 
 namespace pomona::failover {
 
@@ -17,6 +19,7 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
     handle_reply(link, *heartbeat, source.network);
     return {};
   }
+  if (heartbeat->record && !admit_record(state_, *heartbeat->record)) heartbeat->record.reset();
   const bool is_new = state_.voter.is_new_request(*heartbeat);
   if (is_new) election_.handle_message(heartbeat->requester);
   const Heartbeat reply = answer_request(link, *heartbeat);
@@ -61,7 +64,7 @@ void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network 
   if (process == std::pair(link.get_voter(), link.get_member())) {
     state_.lease_estimator.record_reply_delay(delay, state_.get_running_time());
   }
-  if (reply.record) state_.learn_record(*reply.record);
+  if (reply.record && admit_record(state_, *reply.record, &link.get_vote())) state_.voter.learn_record(*reply.record);
   proposer_.handle_reply(link);
   handle_relay_state(link, reply);
 }
@@ -116,7 +119,11 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
   } else if (assignment_.switchover_phase == SwitchoverPhase::receiving && state_.progress.is_switchover_ready) {
     relay.switchover_id = get_offered_switchover_id();
   }
-  for (const auto& [id, link] : state_.links) relay.configured_voters.push_back(id);
+  for (const auto& [id, link] : state_.links) {
+    relay.configured_voters.push_back(id);
+    if (is_witness(id) && link.is_known())
+      relay.witness_host_ids[id] = get_witness_host_id(link.get_vote().incarnation);
+  }
   std::ranges::transform(state_.media_paths, relay.media_reply_ages.begin(), [&](const MediaPath& path) {
     return state_.now - std::clamp(path.reply_time, state_.now - kAbsenceTimeout, state_.now);
   });

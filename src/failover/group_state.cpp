@@ -53,10 +53,6 @@ bool GroupState::check_deadline(TimePoint deadline) {
   return deadline <= now;
 }
 
-void GroupState::learn_record(const Record& record) {
-  if (!is_foreign(record)) voter.learn_record(record);
-}
-
 StoreState GroupState::get_store_state() const {
   if (is_store_mismatched) return StoreState::mismatched;
   return is_store_reachable() && is_record_stored() ? StoreState::current : StoreState::unknown;

@@ -34,8 +34,6 @@ struct GroupState {
   VoterId get_own_id() const { return to_voter_id(config.self.relay); }
   const std::optional<Record>& get_record() const { return voter.get_record(); }
   bool is_foreign(const Record& record) const { return record.virtual_endpoints != config.virtual_endpoints; }
-  // Keeps `record` if it is this group's, and newer than the known one.
-  void learn_record(const Record& record);
   bool is_store_reachable() const { return !is_store_mismatched && tracker.is_store_reachable(get_running_time()); }
   StoreState get_store_state() const;
   // Every configured relay answers, and therefore has this relay's protocol version, group and virtual endpoints.
@@ -78,6 +76,8 @@ struct GroupState {
   // The peers whose last request named another group or other virtual endpoints.
   std::set<VoterId> mismatched_peers;
   RecordTracker tracker;
+  // The highest of any other history. The active exceeds it, so that the voters of that history adopt its record.
+  std::uint64_t refused_generation = 0;
   // Since when this relay's key has lacked a record that another relay finds at its own.
   std::optional<RunningTime> store_disagreement_time;
   // See StoreState::mismatched. The relay then acts as if the store were down.

@@ -81,6 +81,8 @@ struct RelayState {
   StoreState store_state = StoreState::unknown;
   // With StoreState::current: how long ago the key was last known to hold that record; at most kMaxLeaseDuration.
   Duration store_read_age{};
+  // Of the witnesses that have answered this relay.
+  std::map<VoterId, std::uint32_t> witness_host_ids;
 };
 
 struct Heartbeat {

@@ -28,6 +28,9 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
   message.set_store_state(to_underlying(state.store_state));
   message.set_store_read_age_ns(state.store_read_age.count());
+  for (const auto& [id, host_id] : state.witness_host_ids) {
+    (*message.mutable_witness_host_ids())[to_underlying(id)] = host_id;
+  }
 }
 
 void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
@@ -102,6 +105,9 @@ class HeartbeatReader : public ProtoReader {
     message.media_mac().copy(reinterpret_cast<char*>(state.media_mac.data()), state.media_mac.size());
     for (const std::uint32_t id : message.configured_voters()) {
       state.configured_voters.push_back(read_voter_id("configured_voters", id));
+    }
+    for (const auto& [id, host_id] : message.witness_host_ids()) {
+      state.witness_host_ids[read_voter_id("witness_host_ids", id)] = host_id;
     }
     state.store_state = static_cast<StoreState>(
         read_integer("store_state", message.store_state(), 0, to_underlying(StoreState::mismatched)));

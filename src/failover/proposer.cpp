@@ -1,5 +1,7 @@
 #include "failover/proposer.hpp"
 
+#include "failover/witness_incarnation.hpp"
+
 namespace pomona::failover {
 
 void Proposer::start_ballot() {
@@ -110,6 +112,7 @@ std::optional<Incarnation> Proposer::find_inheritable_vote(const VoterLink& link
   const VoterSet& set = record_.sets.back();
   const auto member = std::ranges::find(set.voters, link.address.id, &VoterMember::id);
   if (member == set.voters.end() || link.get_vote().has_vote_of(member->incarnation)) return std::nullopt;
+  if (!can_succeed_voter(link.get_vote().incarnation, *member)) return std::nullopt;
   const auto has_accepted_since_expiry = [&](const VoterLink& voter) {
     return voter.get_vote().promised == ballot_ && voter.get_vote().accepted == ballot_ &&
            voter.get_request_time() >= link.get_first_reply_time() + kMaxLeaseDuration;

@@ -1,5 +1,7 @@
 #include "failover/quorum.hpp"
 
+#include "failover/witness_incarnation.hpp"
+
 namespace pomona::failover {
 namespace {
 
@@ -38,7 +40,8 @@ std::size_t count_replaced_voters(const GroupState& state, const VoterSet& set, 
   return std::ranges::count_if(set.voters, [&](VoterMember voter) {
     const VoterLink* link = state.find_link(voter.id);
     return link != nullptr && link->is_known() && !link->get_vote().has_vote_of(voter.incarnation) &&
-           predicate(*link) && state.now >= link->get_first_reply_time() + kMaxLeaseDuration;
+           can_succeed_voter(link->get_vote().incarnation, voter) && predicate(*link) &&
+           state.now >= link->get_first_reply_time() + kMaxLeaseDuration;
   });
 }
 

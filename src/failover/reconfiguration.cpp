@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "failover/record_history.hpp"
+#include "failover/witness_incarnation.hpp"
+
 namespace pomona::failover {
 namespace {
 
@@ -44,12 +47,20 @@ bool is_absent(const GroupState& state, const VoterLink& link) {
          (is_witness(id) || !state.was_relay_seen(static_cast<RelayId>(id), state.now - kAbsenceTimeout));
 }
 
-// A voter that some relay has no address for would count against that relay's election.
+bool has_same_voter(const RelayState& relay, const VoterLink& voter) {
+  const auto host = relay.witness_host_ids.find(voter.address.id);
+  return std::ranges::count(relay.configured_voters, voter.address.id) != 0 &&
+         (host == relay.witness_host_ids.end() || !voter.is_known() ||
+          host->second == get_witness_host_id(voter.get_vote().incarnation));
+}
+
+// A voter that some relay has no address for, or the address of another host, would count against that relay's
+// election.
 bool is_configured_everywhere(const GroupState& state, VoterId voter) {
   return voter == state.get_own_id() || std::ranges::all_of(state.links, [&](const auto& entry) {
            const auto& [id, link] = entry;
            return is_witness(id) || !state.is_reachable(&link) ||
-                  std::ranges::count(link.get_relay_state().configured_voters, voter) != 0;
+                  has_same_voter(link.get_relay_state(), state.links.at(voter));
          });
 }
 
@@ -72,6 +83,11 @@ VoterSet select_voters(const GroupState& state, const std::vector<VoterMember>& 
   for (const auto& [id, link] : state.links) {
     const auto member = std::ranges::find(previous, id, &VoterMember::id);
     if (is_absent(state, link) || !is_configured_everywhere(state, id)) continue;
+    // A new witness may yet discard its incarnation when it learns the record.
+    if (is_witness(id) && !previous.empty() && member == previous.end() &&
+        link.get_record_id() != state.get_record()->id) {
+      continue;
+    }
     std::optional<VoterMember> voter = member != previous.end() ? std::optional(*member) : std::nullopt;
     if (state.is_responsive(&link)) voter = link.get_voter();
     if (link.get_relay_state().is_leaving && !state.is_leaving && !previous.empty()) voter.reset();
@@ -204,6 +220,10 @@ bool needs_record_replacement(const GroupState& state) {
 
 std::optional<Record> plan_maintenance(const GroupState& state) {
   Record record = make_next_record(state);
+  if (record.id.generation <= state.refused_generation + 1) {
+    record.id.generation = state.refused_generation + 1;
+    return record;
+  }
   const VoterSet current = record.sets.back();
   record.relays = list_configured_relays(state);
   const bool needs_cleanup =
@@ -260,7 +280,7 @@ void adopt_stored_record(GroupState& state) {
   if (!stored || !stored->record) return;
   const std::optional<Record>& known = state.get_record();
   if (known ? known->origin == stored->record->origin : has_consulted_voters(state, kNoiseLimit)) {
-    state.learn_record(*stored->record);
+    if (admit_record(state, *stored->record)) state.voter.learn_record(*stored->record);
   }
 }
 

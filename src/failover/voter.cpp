@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "failover/proto_conversion.hpp"
+#include "failover/witness_incarnation.hpp"
 
 namespace pomona::failover {
 
@@ -28,7 +29,12 @@ Voter::Voter(const std::string& stored_state, Incarnation new_incarnation, TimeP
 }
 
 Heartbeat Voter::handle_request(const Heartbeat& request, TimePoint now) {
-  if (request.record) learn_record(*request.record);
+  if (const std::optional<Record>& record = request.record) {
+    // The ballots of an ended history cannot be compared with those of another.
+    if (record_ && record->id > record_->id && record->origin != record_->origin && !has_recent_grant(now))
+      discard_vote();
+    learn_record(*record);
+  }
   const auto sender = static_cast<RelayId>(request.sender);
   if (is_new_request(request)) newest_requests_[sender] = {request.requester, request.timestamp, now};
   const RecordId record_id = record_ ? record_->id : RecordId{};
@@ -75,6 +81,11 @@ bool Voter::is_new_request(const Heartbeat& request) const {
          entry->second.timestamp < request.timestamp;
 }
 
+void Voter::discard_vote() {
+  vote_ = {.incarnation =
+               make_witness_incarnation(get_witness_host_id(vote_.incarnation), to_underlying(vote_.incarnation) + 1)};
+}
+
 void Voter::handle_prepare(const Ballot& ballot, TimePoint now) {
   const bool is_grant_holder = vote_.view && vote_.view->active.incarnation == ballot.proposer;
   if (now < grant_expiry_ && !is_grant_holder) return;
@@ -89,6 +100,7 @@ bool Voter::handle_accept(const VoteRequest& request, TimePoint echo, TimePoint 
   // Otherwise an active that cannot receive, and so has no lease, would block every takeover.
   if (echo > now || now - echo > request.grant_duration) return false;
 
+  last_grant_time_ = now;
   grant_expiry_ = std::max({grant_expiry_, grant_start_time + request.grant_duration, now});
   const Duration remaining_duration = grant_expiry_ - now;
   if (is_same_ballot && request.view == vote_.view && remaining_duration <= max_grant_duration_) return true;

@@ -27,6 +27,7 @@ class Voter {
   const Ballot& get_promised_ballot() const { return vote_.promised; }
   const std::optional<View>& get_accepted_view() const { return vote_.view; }
   TimePoint get_grant_expiry() const { return grant_expiry_; }
+  bool has_recent_grant(TimePoint now) const { return now < last_grant_time_ + kAbsenceTimeout; }
   std::uint64_t get_waived_generation() const { return vote_.waived_generation; }
 
  private:
@@ -37,6 +38,8 @@ class Voter {
     TimePoint time;
   };
 
+  // Continues as another incarnation, as after a reboot.
+  void discard_vote();
   void handle_prepare(const Ballot& ballot, TimePoint now);
   // Returns whether it accepted.
   bool handle_accept(const VoteRequest& request, TimePoint echo, TimePoint grant_start_time, TimePoint now);
@@ -49,6 +52,8 @@ class Voter {
   bool has_changed_ = false;
 
   TimePoint grant_expiry_;
+  // By this process.
+  TimePoint last_grant_time_ = TimePoint::min();
   std::map<RelayId, RequestReceipt> newest_requests_;
 };
 

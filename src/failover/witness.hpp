@@ -2,6 +2,7 @@
 
 #include "failover/heartbeat_codec.hpp"
 #include "failover/voter.hpp"
+#include "failover/witness_incarnation.hpp"
 
 namespace pomona::failover {
 
@@ -19,9 +20,12 @@ class Witness {
     virtual void store_state(GroupId group, VoterId voter, const std::string& state) = 0;
   };
 
-  // `incarnation` is random, and becomes that of each voter without a stored state. `storage` outlives this object.
-  Witness(const ClusterSecret& cluster_secret, Incarnation incarnation, Storage& storage)
-      : codec_(cluster_secret), incarnation_(incarnation), storage_(storage) {}
+  // `incarnation` is random, and `host_id` is the same after a reboot. Together they form the incarnation of each voter
+  // without a stored state. `storage` outlives this object.
+  Witness(const ClusterSecret& cluster_secret, Incarnation incarnation, Storage& storage, std::uint32_t host_id = 0)
+      : codec_(cluster_secret),
+        incarnation_(make_witness_incarnation(host_id, to_underlying(incarnation))),
+        storage_(storage) {}
 
   // Accepts any bytes, and returns the reply for their source. `now` is read after the receipt, and never decreases.
   // An exception from the storage propagates, and the group's next request repeats the failed operation.

@@ -1,5 +1,6 @@
 #include "witness/server.hpp"
 
+#include <boost/asio/ip/host_name.hpp>
 #include <list>
 #include <mutex>
 
@@ -11,11 +12,21 @@
 #include "witness/vote_socket.hpp"
 
 namespace pomona::witness {
+namespace {
+
+// The host name is used only if it must be, because a container gets a new one at each start.
+std::uint32_t compute_host_id(const ServerConfig& config) {
+  const Endpoint endpoint = config.listen_endpoints.empty() ? config.port_endpoint : config.listen_endpoints.front();
+  const std::string host_name = endpoint.address == Ipv4Address{} ? boost::asio::ip::host_name() : "";
+  return static_cast<std::uint32_t>(KeyedHash(host_name + to_string(endpoint), "witness host").compute_tag({}));
+}
+
+}  // namespace
 
 class Server::State final : private failover::Witness::Storage {
  public:
   State(const ServerConfig& config, const ClusterSecret& secret)
-      : config_(config), witness_(secret, Incarnation{generate_random_integer(1)}, *this) {
+      : config_(config), witness_(secret, Incarnation{generate_random_integer(1)}, *this, compute_host_id(config)) {
     if (const std::string directory = config.runtime_directory; !directory.empty()) {
       port::check_system_call(access(directory.c_str(), W_OK), "write to runtime_directory " + directory);
     }

@@ -26,7 +26,7 @@ SimulatedGroup::SimulatedGroup(std::uint64_t seed, GroupSize group_size, const T
 void SimulatedGroup::start_node(int index) {
   const Incarnation incarnation{random_() | 1};
   if (index >= size.relay_count) {
-    witnesses_.at(index).emplace(kSecret, incarnation, static_cast<Witness::Storage&>(*this));
+    witnesses_.at(index).emplace(kSecret, incarnation, static_cast<Witness::Storage&>(*this), index);
     return;
   }
   Config config{.self = {static_cast<RelayId>(index), incarnation},
@@ -81,12 +81,11 @@ void SimulatedGroup::kill_node(int index) {
 }
 
 std::string SimulatedGroup::load_state(GroupId group, VoterId voter) {
-  if (group != GroupId{}) return "";
-  return voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness));
+  return group == GroupId{} && voter == make_witness_id(receiver_index_) ? voter_states_.at(receiver_index_) : "";
 }
 
 void SimulatedGroup::store_state(GroupId group, VoterId voter, const std::string& state) {
-  if (group == GroupId{}) voter_states_.at(to_underlying(voter) - to_underlying(kFirstWitness)) = state;
+  if (group == GroupId{} && voter == make_witness_id(receiver_index_)) voter_states_.at(receiver_index_) = state;
 }
 
 void SimulatedGroup::pause_relay(int index, Duration duration) {
@@ -275,6 +274,7 @@ void SimulatedGroup::replay_datagram(int source, int destination, const std::str
 
 void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& datagram) {
   if (std::optional<Witness>& witness = witnesses_.at(index)) {
+    receiver_index_ = index;
     const Result<std::string> reply = witness->handle_datagram(to_bytes(datagram.payload), now_ + index * 1h);
     check_property(reply.has_value(), "a witness refuses a heartbeat");
     if (reply) send_datagram(index, {source, *reply}, kHeartbeatPort);

@@ -91,6 +91,8 @@ class SimulatedGroup : private Witness::Storage {
   void start_node(int index);
   void reboot_node(int index);
   void kill_node(int index);
+  // The node's next process starts with `state`.
+  void set_voter_state(int index, std::string state) { voter_states_.at(index) = std::move(state); }
   void pause_relay(int index, Duration duration);
   // These two apply to both networks.
   void set_cut(int source, int destination, bool is_cut);
@@ -178,6 +180,8 @@ class SimulatedGroup : private Witness::Storage {
   std::array<std::unique_ptr<Relay>, kMaxNodeCount> relays_;
   std::array<std::optional<Witness>, kMaxNodeCount> witnesses_;
   std::array<std::string, kMaxNodeCount> voter_states_;
+  // Of the node that handles a datagram. A witness stores only its own id's vote.
+  int receiver_index_ = 0;
   std::uint64_t entry_count_ = 0;
   std::uint64_t restore_count_ = 0;
   // The last value that a relay wrote, even if the store has lost it.

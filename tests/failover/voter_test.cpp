@@ -110,6 +110,7 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrame) {
   for (std::size_t index = 0; index < kMaxVoterCount; ++index) {
     set.voters.push_back({relay.configured_voters.emplace_back(make_witness_id(index)), Incarnation{1}});
     const auto id = static_cast<RelayId>(200 + index);
+    if (index < kMaxWitnessCount) relay.witness_host_ids[make_witness_id(index)] = UINT32_MAX;
     if (index < kMaxRelayCount) reply.relay_silences[id] = 1s;
     if (index + 1 < kMaxRelayCount) view.standbys.push_back({id, Incarnation{1}});
   }
@@ -121,6 +122,7 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrame) {
       {GroupId{65535}, VoterId{200}, VoterId{201}, Incarnation{1}, time, time, record.id, record, relay, reply})));
   ASSERT_TRUE(decoded) << decoded.error();
   EXPECT_EQ(decoded->record, record);
+  EXPECT_EQ(decoded->relay->witness_host_ids, relay.witness_host_ids);
   EXPECT_EQ(decoded->relay->switchover_id, kCount);
 }
 
