@@ -16,6 +16,11 @@ bool has_name(const PayloadFormat& format, std::initializer_list<std::string_vie
   return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
 }
 
+// A reply may list any other codec too, although rtpengine cannot transcode it.
+bool has_encoder(const PayloadFormat& format) {
+  return has_name(format, {"PCMU", "PCMA", "G722", "G723", "G729", "G729a", "GSM", "AMR", "AMR-WB", "opus", "speex"});
+}
+
 // rtpengine changes a ptime by decoding and encoding, which is lossless only for G.711.
 bool can_repacketize(const PayloadFormat& format) {
   return !is_voice_codec(format) || has_name(format, {"PCMU", "PCMA"});
@@ -190,7 +195,7 @@ void restore_common_codecs(const CallRequest& request, CallBinding& binding) {
       const auto is_match = [&](const EngineFormat& format) { return has_same_encoding(format.codec, codec); };
       const auto has_codec = [&](const PartyBinding& party) { return std::ranges::any_of(party.formats, is_match); };
       if (!is_voice_codec(codec) || !contains_encoding(request.parties[1 - index].accepted_codecs, codec) ||
-          std::ranges::all_of(binding.parties, has_codec)) {
+          (has_encoder(codec) && std::ranges::all_of(binding.parties, has_codec))) {
         continue;
       }
       for (PartyBinding& party : binding.parties) std::erase_if(party.formats, is_match);

@@ -211,5 +211,23 @@ TEST_P(TranscoderTest, CommonCodecThatTheEngineDoesNotKnowPassesBesideATranscode
   }
 }
 
+TEST_P(TranscoderTest, DigitsFollowAnUnknownCodecThatTheEngineKeepsInItsOffer) {
+  proto::Call call = make_call({make_leg_with_narrowband_events("PCMU"), make_leg_with_narrowband_events("G729")});
+  const proto::Codec evs = make_codec("EVS", 97, 16000);
+  *call.mutable_legs(0)->add_other_codecs() = evs;
+  *call.mutable_legs(1)->add_other_codecs() = std::exchange(*call.mutable_legs(1)->mutable_codec(), evs);
+  *call.mutable_legs(0)->mutable_codec() = make_codec("AMR-WB", 104, 16000);
+  relay.send_message(make_session(1, call));
+  const Stream& stream = relay.get_stream(1, 0);
+  ASSERT_TRUE(run_until(loop, [&] {
+    send_payload(1, 1, 97, Buffer(33, 0x5a));
+    return !stream.empty();
+  }));
+  send_digit(1, 1, evs);
+  run_until(
+      loop, [&] { return stream.back().payload[1] == 0x8a; }, 5s);
+  expect_one_digit(stream, 800);
+}
+
 }  // namespace
 }  // namespace pomona::test
