@@ -158,6 +158,11 @@ Result<> Negotiation::handle_codecs(Step step, const Codecs& codecs) {
   const auto is_listed = [&](const proto::Codec& codec) {
     return is_voice_codec(codec) && contains_encoding(codecs, codec);
   };
+  if (step == Step::answer && list_exclusive_codecs(0).empty() &&
+      std::ranges::none_of(binding_.parties[0].formats, is_listed, &EngineFormat::codec)) {
+    // rtpengine knows none of the common codecs, so restore_common_codecs must pass them and their events.
+    std::erase_if(binding_.parties[0].formats, [](const EngineFormat& format) { return is_voice_codec(format.codec); });
+  }
   if (step == Step::answer)
     return std::ranges::all_of(list_exclusive_codecs(0), std::bind_front(contains_encoding, codecs))
                ? Result<>{}

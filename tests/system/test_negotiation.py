@@ -133,3 +133,11 @@ def test_fork_answers_after_a_bye_for_another_early_dialog(shared_cluster: Clust
     call.send_command("delete", {"from-tag": "a", "to-tag": "c", "flags": ["final"]})
     call.send_sdp("answer", "ab", flags="final")
     call.check_audio("ab")
+
+
+def test_digits_beside_a_codec_that_no_engine_knows(shared_cluster: Cluster) -> None:
+    audio, events = Format(97, "SILK", 16000), Format(103, "telephone-event", 16000)
+    call = connect_call(shared_cluster, [audio, events], [audio, PCMA, events], "transcode-PCMA")
+    for packets in exchange_streams(call, *(make_digits(audio, events, bytes(40)) for _ in range(2))):
+        assert decode_digits(packets, events.payload_type) == "12"
+        assert list_audio(packets, events) == [(audio.payload_type, bytes(40))] * 15
