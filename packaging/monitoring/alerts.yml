@@ -28,10 +28,17 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} has no standby and refuses new calls"}
       - alert: PomonaNoLease
-        expr: pomona_lease_held == 0 and on (group, instance) pomona_serving == 1
+        expr: >-
+          pomona_lease_held == 0 and on (group, instance) pomona_role{role="active"} == 1
+          unless on (group) pomona_serving == 1
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "The active of group {{ $labels.group }} has no lease and forwards nothing"}
+      - alert: PomonaNoEngine
+        expr: pomona_serving == 1 unless on (group, instance) pomona_engine_up == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No engine processes media for group {{ $labels.group }}"}
       - alert: PomonaCallsUnpinned
         expr: pomona_unpinned_calls > 0 and on (group, instance) pomona_serving == 1
         for: 15s

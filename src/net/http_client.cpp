@@ -11,6 +11,7 @@
 #include <list>
 
 #include "net/host_resolver.hpp"
+#include "net/tls_identity.hpp"
 
 namespace pomona::net {
 namespace {
@@ -30,11 +31,8 @@ Result<asio::ssl::context> create_tls_context(const TlsClientConfig& config) {
     return make_error("cannot load ca_file {:?}: {}", config.ca_file.string(), error.message());
   }
   if (config.certificate_file.empty() && config.key_file.empty()) return context;
-  if (context.use_certificate_chain_file(config.certificate_file, error)) {
-    return make_error("cannot load certificate_file {:?}: {}", config.certificate_file.string(), error.message());
-  }
-  if (context.use_private_key_file(config.key_file, asio::ssl::context::pem, error)) {
-    return make_error("cannot load key_file {:?}: {}", config.key_file.string(), error.message());
+  if (const Result<> result = load_tls_identity(context, config.certificate_file, config.key_file); !result) {
+    return tl::unexpected(result.error());
   }
   return context;
 }

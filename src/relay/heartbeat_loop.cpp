@@ -1,6 +1,7 @@
 #include "relay/heartbeat_loop.hpp"
 
 #include "relay/event_log.hpp"
+#include "relay/status_report.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -81,6 +82,7 @@ void HeartbeatLoop::request_switchover(std::optional<RelayId> successor, api::Re
   loop_.post_task([this, successor, handler = std::move(handler)] {
     if (const std::optional<Response> refusal = start_switchover(successor)) return handler(*refusal);
     switchover_handler_ = handler;
+    requested_successor_ = successor;
   });
 }
 
@@ -158,12 +160,11 @@ void HeartbeatLoop::report_invalid_datagram(Endpoint source, const std::string& 
 
 void HeartbeatLoop::publish_status(TimePoint now) {
   const failover::Status status = coordinator_.get_status();
+  if (status.has_lease || status.role != failover::Role::active) lease_time_ = now;
   if (!status_.try_store(status)) return;
   next_status_time_ = now + kStatusInterval;
   if (!switchover_handler_ || status.is_switchover_in_progress) return;
-  const bool was_cancelled = status.role == failover::Role::active;
-  std::exchange(switchover_handler_, nullptr)(
-      was_cancelled ? Response{Outcome::no_standby, "the successor did not become ready"} : Response{});
+  std::exchange(switchover_handler_, nullptr)(describe_switchover_result(status, requested_successor_));
 }
 
 }  // namespace pomona::relay

@@ -47,6 +47,8 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   void leave_group(ExitCondition condition, std::function<void()> handler);
   TimePoint get_progress_time() const { return progress_time_.load(std::memory_order_relaxed); }
   failover::Status get_status() const { return status_.load(); }
+  // Returns the last time at which this relay was not an active without a lease.
+  TimePoint get_lease_time() const { return lease_time_.load(); }
 
  private:
   // Returns the time of the next iteration, unless an input arrives first.
@@ -80,6 +82,7 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   etcd::ClientThread record_store_;
 
   api::ResponseHandler switchover_handler_;
+  std::optional<RelayId> requested_successor_;
   api::ResponseHandler recovery_handler_;
   ExitCondition exit_condition_{};
   std::function<void()> leave_handler_;
@@ -87,6 +90,7 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   TimePoint next_status_time_;
 
   std::atomic<TimePoint> progress_time_;
+  std::atomic<TimePoint> lease_time_;
   SharedValue<failover::Status> status_;
   SharedValue<failover::Progress> log_progress_;
   // Used by the control thread only: the last progress that it posted, without the lags.

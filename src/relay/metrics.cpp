@@ -104,7 +104,7 @@ void add_quorum_metrics(MetricList& list, const failover::QuorumStatus& status) 
 }
 
 void add_call_metrics(MetricList& list, const control::Status& status) {
-  list.add_gauge("pomona_serving", "1 on an active that has committed in its epoch", status.is_serving);
+  list.add_gauge("pomona_serving", "1 on an active that may forward", status.is_serving);
   list.add_gauge("pomona_calls", "Calls in the rule table", status.call_count);
   list.add_gauge("pomona_unpinned_calls", "Calls that wait for an engine", status.unpinned_call_count);
   list.add_gauge("pomona_free_endpoints", "Virtual endpoints without a leg", status.free_slot_count);

@@ -4,6 +4,7 @@
 
 #include "common/thread_priority.hpp"
 #include "relay/metrics.hpp"
+#include "relay/status_report.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -99,6 +100,12 @@ void Relay::submit_request(control::Request request, api::ResponseHandler handle
   control_.submit_request(std::move(request), std::move(handler));
 }
 
+ControlStatus Relay::get_control_status(const failover::Status& failover) const {
+  ControlStatus status = control_.get_status();
+  status.controller.is_serving &= may_serve(failover, Clock::now() - heartbeat_.get_lease_time());
+  return status;
+}
+
 api::RelayStatus Relay::get_status() {
   const failover::Status failover = heartbeat_.get_status();
   const failover::View view = failover.view.value_or(failover::View{});
@@ -108,9 +115,14 @@ api::RelayStatus Relay::get_status() {
                           .epoch = view.epoch,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
                           .is_arbiter_reachable = failover.is_store_usable(),
-                          .control = control_.get_status().controller,
+                          .control = get_control_status(failover).controller,
                           .quorum = failover.quorum};
-  for (const failover::Member& standby : view.standbys) status.standbys.push_back(format_relay_name(standby.relay));
+  for (const failover::Member& standby : view.standbys) {
+    status.standbys.push_back(format_relay_name(standby.relay));
+    if (!is_standby_healthy(failover, config_.failover.self, standby)) {
+      status.unhealthy_standbys.push_back(status.standbys.back());
+    }
+  }
   if (failover.role == failover::Role::joining) status.joining.push_back(status.name);
   for (const failover::PeerStatus& peer : failover.peers) {
     if (peer.is_reachable && peer.member != view.active && !view.has_standby(peer.member)) {
@@ -121,10 +133,10 @@ api::RelayStatus Relay::get_status() {
 }
 
 std::string Relay::collect_metrics() {
-  ControlStatus control = control_.get_status();
-  return format_metrics({config_.failover.group, heartbeat_.get_status(), std::move(control.controller),
-                         control.requests, dataplane_.get_counters(), port_->get_counters(),
-                         ng_service_.get_counters()});
+  const failover::Status failover = heartbeat_.get_status();
+  ControlStatus control = get_control_status(failover);
+  return format_metrics({config_.failover.group, failover, std::move(control.controller), control.requests,
+                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters()});
 }
 
 void Relay::request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) {

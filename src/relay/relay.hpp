@@ -28,6 +28,8 @@ class Relay final : private api::Backend {
 
  private:
   void start_threads();
+  // Corrects is_serving by `failover`, because the control thread's status is stale if that thread hangs.
+  ControlStatus get_control_status(const failover::Status& failover) const;
 
   void submit_request(control::Request request, api::ResponseHandler handler) override;
   api::RelayStatus get_status() override;

@@ -298,6 +298,7 @@ RelayConfig read_relay_config(const Table& root) {
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
   // An ng request can wait for the drain interval on the previous active, and again once forwarded to the successor.
+  config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
   for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "etcd", "port",

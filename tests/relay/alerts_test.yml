@@ -39,6 +39,16 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_engine_up{group="0",instance="a",engine="x"}', values: 1x100 0x20}
+      - {series: 'pomona_engine_up{group="0",instance="a",engine="y"}', values: 0x120}
+      - {series: 'pomona_engine_up{group="0",instance="b",engine="x"}', values: 1x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaNoEngine"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaNoEngine",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x100 0x20}
+      - {series: 'pomona_role{group="0",instance="a",role="active"}', values: 1x120}
       - {series: 'pomona_lease_held{group="0",instance="a"}', values: 1x100 0x20}
       - {series: 'pomona_lease_held{group="0",instance="b"}', values: 0x120}
     promql_expr_test:
