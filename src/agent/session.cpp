@@ -1,6 +1,7 @@
 #include "agent/session.hpp"
 
 #include "agent/payload_mapping.hpp"
+#include "common/media_settings.hpp"
 #include "common/virtual_endpoint_space.hpp"
 #include "engine/file_names.hpp"
 #include "sdp/proto_conversion.hpp"
@@ -44,21 +45,6 @@ CallRequest make_request(const proto::Call& call) {
         needs_repacketization(call.legs(0), call.legs(1)) || needs_repacketization(call.legs(1), call.legs(0));
   }
   return request;
-}
-
-// Returns, serialized, the part of `call` that concerns the engine. The relay alone handles changes to the rest.
-std::string serialize_media_settings(const proto::Call& call) {
-  proto::Call settings;
-  *settings.mutable_service() = call.service();
-  *settings.mutable_legs() = call.legs();
-  for (proto::Leg& leg : *settings.mutable_legs()) {
-    leg.clear_remote();
-    leg.clear_remote_rtcp();
-    leg.clear_rtcp_mux();
-    leg.clear_direction();
-    leg.clear_shares_endpoint();
-  }
-  return settings.SerializeAsString();
 }
 
 RouteOutput select_output(const proto::Call& call, int party_index) {
@@ -215,8 +201,9 @@ void Session::serve_ready_call(TimePoint now) {
     if (!recording_status_ && disk_status && now >= create_time_ + kRecordingRetryInterval) return create_call(now);
     if (recording_status_) recording_status_ = disk_status;
   }
-  const std::optional<Result<>> status =
-      prompt_ && recording_status_ ? prompt_->player.poll_status(now) : recording_status_;
+  // A recording error tells the relay that the call has audio, so any other error takes precedence.
+  std::optional<Result<>> status = prompt_ ? prompt_->player.poll_status(now) : Result<>();
+  if (status && *status) status = recording_status_;
   if (status) reporter_.report_status(*status, now, *context_.output);
   if (prompt_) {
     send_prompt(now);

@@ -7,6 +7,7 @@
 #include "api/call_record.hpp"
 #include "api/pending_response.hpp"
 #include "api/status_json.hpp"
+#include "control/call_version.hpp"
 
 namespace pomona::api {
 namespace {
@@ -15,7 +16,7 @@ template <boost::json::object (*format_record)(const control::CallRecord&)>
 HttpResponse format_call_response(const control::Response& result) {
   const control::CallRecord& record = result.calls.at(0);
   HttpResponse response = make_json_response(format_record(record));
-  response.add_header("ETag", fmt::format("\"{}\"", record.version));
+  response.add_header("ETag", fmt::format("\"{}\"", control::get_client_version(record.version)));
   return response;
 }
 
@@ -63,9 +64,10 @@ void apply_patch(Patch patch, const control::Response& current, PendingResponse 
   Result<proto::Call> call = patch_call(parse_description(record), patch.body);
   if (!call) return pending.send_response(make_invalid_response(call.error()));
 
+  const std::uint32_t version = control::get_client_version(record.version);
   // A retry whose first attempt took effect succeeds (RFC 9110, section 13.1.1).
-  const bool may_be_retry = record.version > 1 && patch.expected_version == record.version - 1;
-  const bool has_current_version = patch.expected_version.value_or(record.version) == record.version;
+  const bool may_be_retry = version > 1 && patch.expected_version == version - 1;
+  const bool has_current_version = patch.expected_version.value_or(version) == version;
   const HandlerContext& context = pending.get_context();
   if ((has_current_version || may_be_retry) && call->SerializeAsString() == record.description) {
     auto handler = [pending = std::move(pending), current](const control::Response& result) {
@@ -78,7 +80,7 @@ void apply_patch(Patch patch, const control::Response& current, PendingResponse 
   if (!has_current_version) {
     return pending.send_failure(
         {control::Outcome::version_mismatch,
-         fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, record.version)});
+         fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, version)});
   }
   auto handler = [id = record.id, patch = std::move(patch),
                   pending = std::move(pending)](const control::Response& result) mutable {

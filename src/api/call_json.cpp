@@ -8,6 +8,7 @@
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
 #include "common/text.hpp"
+#include "control/call_version.hpp"
 #include "sdp/codecs.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -224,7 +225,7 @@ Result<proto::Call> patch_call(proto::Call call, std::string_view body) {
 json::object format_call_summary(const control::CallRecord& record) {
   json::object object(4);
   object["id"] = record.id;
-  object["version"] = record.version;
+  object["version"] = control::get_client_version(record.version);
   object["engine"] = record.engine_name.empty() ? json::value() : json::value(record.engine_name);
   json::array& legs = object["legs"].emplace_array();
   for (const control::LegRecord& leg : record.legs) {

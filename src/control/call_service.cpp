@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/call_version.hpp"
 #include "control/endpoint_claims.hpp"
 #include "control/missing_copies.hpp"
 
@@ -103,11 +104,30 @@ void CallService::roll_back(const rules::Rule& rule, const Rollback& rollback) {
   if (rollback.fingerprint != Fingerprint::none) state_.add_tombstone(get_refusal_key(rollback.fingerprint), rule.pin);
   if (rollback.previous_call.empty()) {
     ++counters_.refused_call_count;
-    return state_.erase_rule(rule);
+    state_.erase_rule(rule);
+  } else {
+    const UpdateCall update{.call = rules::parse_call_description(rollback.previous_call),
+                            .claims = {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free}};
+    update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}), &rollback);
   }
-  const UpdateCall update{.call = rules::parse_call_description(rollback.previous_call),
-                          .claims = {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free}};
-  update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}));
+  for (const DetachedLeg& leg : rollback.detached_legs) reattach_leg(leg);
+}
+
+void CallService::reattach_leg(const DetachedLeg& detached) {
+  const rules::Rule* rule = table_.find_rule(detached.call_key);
+  if (rule == nullptr || get_client_version(rule->version) != get_client_version(detached.call_version) ||
+      may_be_stale(state_, *rule)) {
+    return;
+  }
+  const rules::CallDescription call = rules::parse_call_description(rule->call.get_bytes());
+  const int index = detached.slot == rule->get_first_slot() ? 0 : 1;
+  const rules::Leg& leg = rule->legs[index];
+  proto::PutRule state;
+  rules::encode_rule(*rule, state);
+  apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::if_free, *state.mutable_legs(index));
+  state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
+  state.set_version(rule->version + kRollbackVersionStep);
+  put_rule(std::move(state), call, rule->pin, Fingerprint::none);
 }
 
 PendingResponse CallService::execute(const CreateCall& request) {
@@ -142,6 +162,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
     leg.set_slot(to_underlying(*slot));
     leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
   }
+  state.set_version(1);
   state.set_creation_time_us(state_.get_time().count());
   state.set_service_start_time_us(state_.get_time().count());
   ++counters_.created_call_count;
@@ -162,7 +183,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   if (may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(call.get_id())};
   if (rule->version != request.expected_version) {
     return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.get_id(),
-                                     rule->version, request.expected_version)};
+                                     get_client_version(rule->version), get_client_version(request.expected_version))};
   }
   if (call.request_order && call.request_order < rule->get_request_order()) {
     return {.response = make_failure(Outcome::conflict, "request_order: {} is lower than the call's, which is {}",
@@ -181,7 +202,8 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   return update_rule(*rule, request, *pin);
 }
 
-PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin) {
+PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
+                                         const Rollback* rollback) {
   const rules::CallDescription& call = request.call;
   proto::PutRule state;
   rules::encode_rule(rule, state);
@@ -196,10 +218,18 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }
-  if (restarts_service(rule, call)) state.set_service_start_time_us(state_.get_time().count());
+  if (rollback != nullptr) {
+    state.set_version(rule.version - 1 + kRollbackVersionStep);
+    state.set_service_start_time_us(rollback->previous_service_start_time.count());
+  } else {
+    state.set_version(rule.version + 1);
+    if (restarts_service(rule, call)) state.set_service_start_time_us(state_.get_time().count());
+  }
+  const GroupTime previous_service_start_time = rule.service_start_time;
   std::string previous_call(rule.call.get_bytes());
   PendingResponse result = put_rule(std::move(state), call, pin, request.fingerprint);
   result.rollback->previous_call = std::move(previous_call);
+  result.rollback->previous_service_start_time = previous_service_start_time;
   result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
   return result;
@@ -242,7 +272,9 @@ PendingResponse CallService::execute(const GetCall& request) const {
   return {.response = {.calls = {describe_call(*rule)}},
           .waits_for_drain = request.waits_for_drain,
           .includes_statistics = request.includes_statistics,
-          .call_key = rule->get_key()};
+          .call_key = rule->get_key(),
+          // Such a read stands for the repetition of an update.
+          .waits_for_acceptance = request.waits_for_drain};
 }
 
 PendingResponse CallService::execute(const ListCalls& request) const {
@@ -399,15 +431,14 @@ bool CallService::renew_allowance(std::uint32_t cost, bool may_use_reserve) {
 PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
                                       Fingerprint fingerprint) {
   const LegSlot first_slot{state.legs(0).slot()};
-  state.set_version(state.version() + 1);
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
   state_.put_rule(state, call);
   if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint), pin);
   const rules::Rule& rule = *table_.find_rule(first_slot);
-  claim_endpoints(state_, rule);
+  std::vector<DetachedLeg> detached_legs = claim_endpoints(state_, rule);
   PendingResponse result = describe_result(Outcome::ok, &rule);
-  result.rollback = {.fingerprint = fingerprint};
+  result.rollback = {.fingerprint = fingerprint, .detached_legs = std::move(detached_legs)};
   return result;
 }
 

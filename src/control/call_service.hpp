@@ -54,7 +54,11 @@ class CallService {
   bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
   PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
                            Fingerprint fingerprint);
-  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin);
+  // `rollback` is set if `request` undoes the last update.
+  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
+                              const Rollback* rollback = nullptr);
+  // Does nothing if the leg's call has changed since it was detached.
+  void reattach_leg(const DetachedLeg& detached);
 
   bool has_tombstone(std::uint64_t key) const { return table_.has_tombstone(key, state_.get_time()); }
   Response describe_missing_call(std::string_view id) const;

@@ -3,7 +3,8 @@
 namespace pomona::control {
 namespace {
 
-void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint) {
+void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules::Leg& leg, Endpoint endpoint,
+                    std::vector<DetachedLeg>& detached_legs) {
   const rules::RuleTable& table = state.get_table();
   const auto detach_rtcp = [&](LegSlot slot) {
     state.execute_command([&](proto::Command& command) { command.set_detach_rtcp(to_underlying(slot)); });
@@ -14,11 +15,12 @@ void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules
     const rules::Rule& holder = *table.find_rule(slot);
     const rules::Leg& other = holder.get_leg(slot);
     if (&holder == &rule || (leg.shares_endpoint && other.shares_endpoint)) return;
+    if (other.remote == endpoint && rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
+    detached_legs.push_back({holder.get_key(), holder.version, slot});
     if (other.remote != endpoint) {
       detach_rtcp(slot);
       continue;
     }
-    if (rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
     state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
                                                .subject = std::string(holder.get_id()),
                                                .cause = "endpoint_reused",
@@ -63,10 +65,12 @@ void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule
   if (changes_rtcp || renews_leg) state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp, changes_rtcp));
 }
 
-void claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {
+std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {
+  std::vector<DetachedLeg> detached_legs;
   for (const rules::Leg& leg : rule.legs) {
-    for (const Endpoint endpoint : leg.list_held_endpoints()) claim_endpoint(state, rule, leg, endpoint);
+    for (const Endpoint endpoint : leg.list_held_endpoints()) claim_endpoint(state, rule, leg, endpoint, detached_legs);
   }
+  return detached_legs;
 }
 
 }  // namespace pomona::control

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/media_settings.hpp"
+#include "control/call_version.hpp"
+
 namespace pomona::control {
 namespace {
 
@@ -12,6 +15,22 @@ constexpr std::chrono::seconds kAcceptanceTimeout = 5s;
 bool is_setup_without_engine(const PendingResponse& pending, const rules::Rule& rule, const rules::RuleTable& table) {
   return pending.waits_for_acceptance && rule.version == 1 &&
          !(rule.pin.is_set() && table.get_engine(rule.pin.engine).record.is_up());
+}
+
+// Returns whether the refusal of `rule` for `reason` fails `pending`. It does not if the call has the same failure
+// without the request.
+bool is_caused_by_request(const PendingResponse& pending, const rules::Rule& rule, std::string_view reason) {
+  const bool is_recording_error = reason.starts_with("service.record:");
+  // The original of a repeated request may have been acknowledged, so it fails only if the call has no audio.
+  if (!pending.rollback) return !is_recording_error;
+  proto::Call previous;
+  proto::Call call;
+  if (pending.rollback->previous_call.empty() || !previous.ParseFromString(pending.rollback->previous_call) ||
+      !call.ParseFromString(std::string(rule.call.get_bytes()))) {
+    return true;
+  }
+  if (is_recording_error) return !previous.service().record();
+  return serialize_media_settings(previous) != serialize_media_settings(call);
 }
 
 }  // namespace
@@ -62,6 +81,7 @@ void ReceiptQueue::release_effects(bool has_lease) {
       ++response;
     }
   }
+  std::erase_if(refusals_, [&](const auto& entry) { return entry.second.rollback_revision <= committed_revision_; });
   for (; !group_responses_.empty() && group_responses_.front().revision <= acknowledgeable_revision_;
        group_responses_.pop_front()) {
     --response_count_;
@@ -70,28 +90,85 @@ void ReceiptQueue::release_effects(bool has_lease) {
 }
 
 void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHandler roll_back, TimePoint now) {
-  std::erase_if(refusals_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
-  for (auto& [pending, pin, revision, acceptance_deadline] : call_responses_) {
+  for (auto response = call_responses_.begin(); response != call_responses_.end(); ++response) {
+    PendingResponse& pending = response->pending;
     if (!pending.waits_for_acceptance) continue;
     const rules::Rule* rule = table_.find_rule(*pending.call_key);
-    if (rule == nullptr || rule->pin != pin) continue;
+    if (rule == nullptr || rule->pin != response->pin) continue;
     const bool lacks_engine = is_setup_without_engine(pending, *rule, table_);
-    if (!lacks_engine && !replicator_.is_pending(pin)) continue;
-    std::optional<std::string> reason =
-        pin.is_set() ? find_refusal(*rule) : "its engine failed, and no other could take it";
-    if (!reason && now >= acceptance_deadline) {
-      reason = fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count());
-    }
-    if (!reason) continue;
+    if (!lacks_engine && !replicator_.is_pending(rule->pin)) continue;
     CallRecord& call = pending.response.calls.front();
+    if (refusals_.contains({rule->get_key(), call.version})) continue;
+    const std::optional<std::string> reason =
+        rule->pin.is_set() ? find_refusal(*rule) : "its engine failed, and no other could take it";
+    if (!reason && now < response->acceptance_deadline) continue;
+    const Refusal refusal{
+        lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
+        reason.value_or(fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count()))};
+    const bool fails_request = is_caused_by_request(pending, *rule, refusal.reason);
+    if (fails_request && pending.rollback) {
+      undo_requests(response, refusal, roll_back);
+      continue;
+    }
     pending.waits_for_acceptance = false;
-    call.engine_error = reason;
-    // A repeated request has no rollback: the original may have been acknowledged.
-    if (!pending.rollback || rule->version != call.version) continue;
-    refusals_[{rule->get_key(), rule->version}] = {lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
-                                                   *reason, now + kAcceptanceTimeout};
-    roll_back(*rule, *pending.rollback);
+    call.engine_error = refusal.reason;
+    if (fails_request && reason && !lacks_engine) {
+      pending.response.outcome = Outcome::engine_refused;
+      pending.response.message =
+          fmt::format("the engines refuse call {:?}, as an earlier request left it: {}", call.id, *reason);
+    }
   }
+}
+
+void ReceiptQueue::undo_requests(std::list<CallResponse>::iterator first, const Refusal& refusal,
+                                 RollbackHandler roll_back) {
+  const rules::CallKey key = *first->pending.call_key;
+  const std::uint32_t last_version = get_client_version(table_.find_rule(key)->version);
+  const auto get_version = [](const PendingResponse* change) { return change->response.calls.front().version; };
+  std::vector<PendingResponse*> changes = {&first->pending};
+  while (get_client_version(get_version(changes.back())) != last_version) {
+    // The last change is not committed yet, so the next round tries again.
+    if (++first == call_responses_.end()) return;
+    if (first->pending.call_key == key && first->pending.rollback) changes.push_back(&first->pending);
+  }
+  for (; !changes.empty(); changes.pop_back()) {
+    changes.back()->waits_for_acceptance = false;
+    roll_back(*table_.find_rule(key), *changes.back()->rollback);
+    refusals_[{key, get_version(changes.back())}] = {refusal.outcome, refusal.reason, table_.get_revision()};
+  }
+}
+
+bool ReceiptQueue::follows_undecided_change(const CallResponse& response) const {
+  for (auto earlier = call_responses_.begin(); &*earlier != &response; ++earlier) {
+    const PendingResponse& pending = earlier->pending;
+    if (pending.call_key == response.pending.call_key && pending.waits_for_acceptance && pending.rollback) return true;
+  }
+  return false;
+}
+
+bool ReceiptQueue::apply_refusal(CallResponse& response) {
+  PendingResponse& pending = response.pending;
+  CallRecord& call = pending.response.calls.front();
+  const auto refusal = refusals_.find({*pending.call_key, call.version});
+  if (refusal == refusals_.end()) return true;
+  if (pending.waits_for_acceptance || pending.is_write) {
+    pending.response = {.outcome = refusal->second.outcome,
+                        .message = fmt::format("the engines refuse call {:?}: {}", call.id, refusal->second.reason)};
+    return false;
+  }
+  const rules::Rule* rule = table_.find_rule(*pending.call_key);
+  if (rule == nullptr) {
+    pending.response = {.outcome = Outcome::not_found, .message = fmt::format("call {:?} does not exist", call.id)};
+    pending.includes_statistics = false;
+    return false;
+  }
+  call.version = rule->version;
+  call.description = rule->call.get_bytes();
+  call.engine_error.reset();
+  for (std::size_t index = 0; index < call.legs.size(); ++index)
+    call.legs[index].is_detached = rule->legs[index].is_detached;
+  response.revision = 0;
+  return true;
 }
 
 void ReceiptQueue::abandon_writes(const Response& redirect) {
@@ -188,19 +265,13 @@ void ReceiptQueue::release_mappings() {
 
 bool ReceiptQueue::try_release_response(CallResponse& response) {
   PendingResponse& pending = response.pending;
-  CallRecord& call = pending.response.calls.front();
-  const rules::Rule* rule = table_.find_rule(*pending.call_key);
-  if (const auto refusal = refusals_.find({*pending.call_key, call.version});
-      refusal != refusals_.end() && (pending.waits_for_acceptance || pending.rollback)) {
-    pending.response = {.outcome = refusal->second.outcome,
-                        .message = fmt::format("the engines refuse call {:?}: {}", call.id, refusal->second.reason)};
-    rule = nullptr;
-  }
+  const rules::Rule* rule = apply_refusal(response) ? table_.find_rule(*pending.call_key) : nullptr;
   if (rule == nullptr) {
     add_group_response(std::move(pending), table_.get_revision());
     return true;
   }
   if (response.revision == 0 || rule->pin != response.pin) {
+    CallRecord& call = pending.response.calls.front();
     response.pin = rule->pin;
     response.revision = rule->get_revision();
     std::string engine_name = rule->pin.is_set() ? table_.get_engine(rule->pin.engine).record.name() : "";
@@ -211,6 +282,7 @@ bool ReceiptQueue::try_release_response(CallResponse& response) {
       (pending.waits_for_acceptance && replicator_.is_pending(rule->pin))) {
     return false;
   }
+  if (replicator_.is_pending(rule->pin) && follows_undecided_change(response)) return false;
   if (pending.waits_for_drain || pending.waits_for_all_engines) {
     add_group_response(std::move(pending), committed_revision_);
   } else {

@@ -70,7 +70,8 @@ class ReceiptQueue {
   struct Refusal {
     Outcome outcome{};
     std::string reason;
-    TimePoint expiry_time;
+    // No response of a later transaction describes the refused version.
+    rules::Revision rollback_revision = 0;
   };
 
   void hold_mapping(PendingMapping mapping);
@@ -79,6 +80,12 @@ class ReceiptQueue {
   void add_group_effects(GroupEffects effects);
   void add_group_response(PendingResponse pending, rules::Revision revision);
   void release_mappings();
+  // Undoes and fails the request at `first`, and the later changes of its call, which build on it.
+  void undo_requests(std::list<CallResponse>::iterator first, const Refusal& refusal, RollbackHandler roll_back);
+  // Returns whether an earlier change of the call of `response` may yet be undone.
+  bool follows_undecided_change(const CallResponse& response) const;
+  // Corrects `response` if it describes a version that was undone. Returns false if it then describes no call.
+  bool apply_refusal(CallResponse& response);
   // Returns false if `response` must go on waiting.
   bool try_release_response(CallResponse& response);
 

@@ -10,11 +10,20 @@
 
 namespace pomona::control {
 
+// A leg that has lost its RTP or RTCP endpoint to another call.
+struct DetachedLeg {
+  rules::CallKey call_key{};
+  std::uint32_t call_version = 0;
+  LegSlot slot{};
+};
+
 // What undoes a request if the engines refuse its result.
 struct Rollback {
   Fingerprint fingerprint = Fingerprint::none;
   // The serialized call before an update. Empty for a setup.
   std::string previous_call;
+  GroupTime previous_service_start_time{};
+  std::vector<DetachedLeg> detached_legs;
 };
 
 struct PendingResponse {

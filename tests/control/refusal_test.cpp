@@ -1,0 +1,132 @@
+#include <gtest/gtest-spi.h>
+
+#include "control/call_version.hpp"
+#include "tests/control/scripted_group.hpp"
+
+namespace pomona::control {
+namespace {
+
+// Call "a" does not record, so the engines refuse it only after a change that sets service.record.
+class RefusalTest : public ScriptedGroupTest {
+ protected:
+  RefusalTest() {
+    create_call(describe_call("a", 1000), 0);
+    set_engine_error("service.prompt: the file is missing");
+  }
+
+  static proto::Call describe_recording(const std::string& id, std::uint16_t port) {
+    proto::Call call = describe_call(id, port);
+    call.mutable_service()->set_record(true);
+    return call;
+  }
+
+  void set_engine_error(const std::optional<std::string>& error) {
+    for (const auto& engine : engines) engine->recording_error = error;
+  }
+
+  void set_deciding(bool is_deciding) {
+    for (const auto& engine : engines) engine->is_deciding = is_deciding;
+  }
+
+  Outcome update_call(const proto::Call& call) {
+    return execute_request(UpdateCall{call, get_rule(call.id()).version}).outcome;
+  }
+};
+
+TEST_F(RefusalTest, FullDiskRefusesOnlyTheStartOfARecording) {
+  set_engine_error(std::nullopt);
+  create_call(describe_recording("b", 2000), 0);
+  set_engine_error("service.record: the recording disk is full");
+  proto::Call call = describe_recording("b", 3000);
+  EXPECT_EQ(update_call(call), Outcome::ok);
+  call.mutable_legs(0)->mutable_codec()->set_name("PCMA");
+  EXPECT_EQ(update_call(call), Outcome::ok);
+  EXPECT_EQ(get_leg("b").remote.port, 3000);
+  EXPECT_EQ(update_call(describe_recording("a", 1000)), Outcome::engine_refused);
+}
+
+TEST_F(RefusalTest, FailedCallAcceptsAChangeThatDoesNotConcernItsEngine) {
+  set_engine_error(std::nullopt);
+  create_call(describe_recording("b", 2000), 0);
+  set_engine_error("rtpengine refuses the call");
+  EXPECT_EQ(update_call(describe_recording("b", 3000)), Outcome::ok);
+}
+
+TEST_F(RefusalTest, RollbackRestoresTheClientVersionAndTheServiceStartTime) {
+  const GroupTime start_time = get_rule("a").service_start_time;
+  proto::Call call = describe_recording("a", 1000);
+  call.mutable_service()->set_prompt("missing.wav");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const std::uint32_t refused_version = get_rule("a").version + 1;
+    EXPECT_EQ(update_call(call), Outcome::engine_refused);
+    EXPECT_GT(get_rule("a").version, refused_version);
+    EXPECT_EQ(get_client_version(get_rule("a").version), 1U);
+    EXPECT_EQ(get_rule("a").service_start_time, start_time);
+  }
+}
+
+TEST_F(RefusalTest, ReadDoesNotReturnAChangeThatIsThenUndone) {
+  submit_request(UpdateCall{describe_recording("a", 3000), 1});
+  submit_request(CreateCall{describe_recording("b", 2000)});
+  const RequestId updated_call_read = submit_request(GetCall{"a"});
+  const RequestId new_call_read = submit_request(GetCall{.id = "b", .includes_statistics = true});
+  EXPECT_EQ(wait_for_response(updated_call_read).calls.at(0).description, describe_call("a", 1000).SerializeAsString());
+  EXPECT_EQ(wait_for_response(new_call_read).outcome, Outcome::not_found);
+}
+
+TEST_F(RefusalTest, ChangeThatBuildsOnARefusedOneIsUndoneWithIt) {
+  const RequestId first = submit_request(UpdateCall{describe_recording("a", 1000), 1});
+  const RequestId second = submit_request(UpdateCall{describe_recording("a", 3000), 2});
+  EXPECT_EQ(wait_for_response(first).outcome, Outcome::engine_refused);
+  EXPECT_EQ(wait_for_response(second).outcome, Outcome::engine_refused);
+  EXPECT_EQ(get_rule("a").call.get_bytes(), describe_call("a", 1000).SerializeAsString());
+  EXPECT_EQ(get_client_version(get_rule("a").version), 1U);
+}
+
+TEST_F(RefusalTest, RollbackReturnsAnEndpointToItsHolder) {
+  EXPECT_EQ(execute_request(CreateCall{describe_recording("b", 1000)}).outcome, Outcome::engine_refused);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  create_call(describe_call("c", 2000), 0);
+  EXPECT_EQ(update_call(describe_recording("c", 1000)), Outcome::engine_refused);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  EXPECT_EQ(get_leg("c").remote.port, 2000);
+  EXPECT_EQ(get_client_version(get_rule("a").version), 1U);
+}
+
+TEST_F(RefusalTest, RefusalOutlastsALapseOfTheLease) {
+  set_deciding(true);
+  const RequestId setup = submit_request(CreateCall{describe_recording("b", 2000)});
+  advance_time(20ms);
+  get_active().holds_lease = false;
+  advance_time(11s);
+  get_active().holds_lease = true;
+  EXPECT_NE(wait_for_response(setup).outcome, Outcome::ok);
+}
+
+class RefusalAfterTakeoverTest : public RefusalTest {
+ protected:
+  RefusalAfterTakeoverTest() {
+    set_deciding(true);
+    submit_request(update);
+    advance_time(20ms);
+    start_epoch(1, /*needs_merge=*/false, {2});
+    wait_until_serving();
+    advance_time(100ms);
+    set_deciding(false);
+  }
+
+  const UpdateCall update{.call = describe_recording("a", 3000), .expected_version = 1, .fingerprint = Fingerprint{1}};
+};
+
+TEST_F(RefusalAfterTakeoverTest, RepetitionGetsTheRefusal) {
+  EXPECT_EQ(execute_request(update).outcome, Outcome::engine_refused);
+}
+
+// Only the previous active had the previous description.
+TEST_F(RefusalAfterTakeoverTest, KnownIssueChangeIsNotUndone) {
+  execute_request(update);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_leg("a").remote.port, 1000), "3000");
+}
+
+}  // namespace
+}  // namespace pomona::control
