@@ -151,6 +151,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (may_be_duplicate(state_, request)) {
     return {.response = make_failure(Outcome::overloaded, "an engine has not reported its calls yet")};
   }
+  if (has_media_outage_) return {.response = make_failure(Outcome::no_capacity, "no engine processes media")};
   const std::optional<rules::Pin> pin = admit_call(call, nullptr);
   if (!pin) return {.response = make_no_capacity(call)};
 

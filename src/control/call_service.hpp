@@ -26,6 +26,7 @@ class CallService {
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
+  void set_has_media_outage(bool has_media_outage) { has_media_outage_ = has_media_outage; }
 
  private:
   // Cost that the next calls may add to `engine` without a look at the other engines.
@@ -81,6 +82,7 @@ class CallService {
   TokenGenerator& tokens_;
   Counters& counters_;
   bool has_standby_ = false;
+  bool has_media_outage_ = false;
   Allowance allowance_;
   // Each leg's latest report since idle_legs_start_time_.
   absl::flat_hash_map<std::pair<LegSlot, Ssrc>, dataplane::LegIdle> idle_legs_;

@@ -54,6 +54,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   }
 
   executor_->calls.set_has_standby(replica_.has_standby());
+  executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   const Outcome outcome = pending.response.outcome;
   if (may_wait && is_refusal_transient(outcome, now)) return false;

@@ -17,7 +17,7 @@ Status Controller::get_status() const {
     status.engines.push_back({.name = engine.record.name(),
                               .failure_domain = engine.record.failure_domain(),
                               .media_address = Ipv4Address{engine.record.media_address()},
-                              .is_up = engine.record.is_up(),
+                              .is_up = engine.record.is_up() && !(executor_ && executor_->engines.has_media_outage()),
                               .is_connected = engine_links_.is_connected(engine),
                               .is_draining = engine.is_emptying(),
                               .capacity = engine.record.capacity(),

@@ -17,7 +17,10 @@ constexpr Duration kUnpinDelay = 1s;
 // which leaves CPU time to the others. See journal/random-schedules.md.
 constexpr Duration kRepinDeadline = 300ms;
 constexpr std::size_t kMaxOverdueLegsPerInterval = 3000;
-// An engine that is down stays in the table, for operators to see, for this long or until it has restarted.
+constexpr Duration kMinMediaOutageDuration = 1s;
+// An engine that is down stays in the table, so that its alert lasts, until it has restarted or is drained. Only with
+// more than kMaxDownEngineCount does it expire, after kDownEngineRetention.
+constexpr int kMaxDownEngineCount = 32;
 constexpr Duration kDownEngineRetention = 10min;
 // A drain lasts as long as the engine's record does.
 constexpr Duration kDrainedEngineRetention = 24h;
@@ -88,10 +91,12 @@ bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
 
 void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   bool has_down_engine = false;
+  has_media_outage_ = state_.get_table().has_live_engine();
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
     if (!engine.is_present()) continue;
     links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine),
                       health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()));
+    has_media_outage_ &= now - health_.get_last_progress_time(engine) >= kMinMediaOutageDuration;
     has_down_engine |= !engine.record.is_up();
     if (has_new_failure || health_.is_recovering(engine)) return_deadline_ = now + config_.admission_timeout;
   }
@@ -259,15 +264,19 @@ void EngineSupervisor::erase_unused_engines(TimePoint now) {
   // Pending record changes name their engines by index, which an erasure would free for reuse.
   replicator_.encode_changes();
   const auto engines = state_.get_table().get_engines();
+  const auto is_down = [](const rules::Engine& engine) { return engine.is_present() && !engine.record.is_up(); };
   for (const rules::Engine& engine : engines) {
     // A merge adopts nothing from an engine without a record.
     const bool may_have_only_copy =
         engine.record.is_unmerged() || !(engine.record.is_up() || engine.record.is_vacated());
     if (!engine.is_present() || !engine.calls.rules.empty() || may_have_only_copy) continue;
     const Duration retention = engine.record.is_draining() ? kDrainedEngineRetention : kDownEngineRetention;
+    const auto is_expired = [&] {
+      return now - health_.get_last_progress_time(engine) >= retention &&
+             (engine.is_emptying() || std::ranges::count_if(engines, is_down) > kMaxDownEngineCount);
+    };
     const bool is_gone =
-        !engine.record.is_up() && !links_.is_connected(engine) &&
-        (now - health_.get_last_progress_time(engine) >= retention || links_.is_replaced(engine.record));
+        !engine.record.is_up() && !links_.is_connected(engine) && (is_expired() || links_.is_replaced(engine.record));
     if (is_gone || (engine.record.quota() == 0 && !engine.record.is_draining())) {
       state_.execute_command([&](proto::Command& command) { command.set_erase_engine(engine.record.index()); });
     }

@@ -36,6 +36,8 @@ class EngineSupervisor {
     return refusals_.is_final(rule) ? refusals_.find_reason(rule, now) : std::nullopt;
   }
 
+  // Returns whether no engine has processed this relay's media for a second. The table then still lists them as up.
+  bool has_media_outage() const { return has_media_outage_; }
   bool has_planned_moves() const { return !planned_moves_.empty(); }
   // Returns whether `engine` has calls, and is down because its media is silent.
   bool has_silent_calls(const rules::Engine& engine) const {
@@ -83,6 +85,7 @@ class EngineSupervisor {
   RefusalHistory refusals_;
   // Until then an engine that is down may be about to return.
   TimePoint return_deadline_ = TimePoint::min();
+  bool has_media_outage_ = false;
   TimePoint next_repin_time_;
   // Of the overdue calls whose move was planned in the interval that ends then.
   std::size_t overdue_leg_count_ = 0;

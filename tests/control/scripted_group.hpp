@@ -51,6 +51,7 @@ struct ScriptedEngine {
   bool is_running = true;
   // While false, it still answers probes.
   bool reads_messages = true;
+  bool consumes_media = true;
   // What it answers to a call that records. No answer comes while `is_deciding`.
   std::optional<std::string> recording_error;
   bool is_deciding = false;

@@ -1,0 +1,38 @@
+#include "tests/control/scripted_group.hpp"
+
+namespace pomona::control {
+namespace {
+
+class EngineStatusTest : public ScriptedGroupTest {
+ protected:
+  auto count_down_engines() {
+    return std::ranges::count(get_active().controller.get_status().engines, false, &EngineStatus::is_up);
+  }
+};
+
+TEST_F(EngineStatusTest, OutageOfAllEnginesIsReportedAndRefusesSetups) {
+  create_call(describe_call("a", 1000), 0);
+  for (const auto& engine : engines) engine->consumes_media = false;
+  advance_time(1100ms);
+  EXPECT_EQ(count_down_engines(), 3);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("b", 2000)}).outcome, Outcome::no_capacity);
+  for (const auto& engine : engines) engine->consumes_media = true;
+  advance_time(20ms);
+  EXPECT_EQ(count_down_engines(), 0);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("b", 2000)}).outcome, Outcome::ok);
+}
+
+TEST_F(EngineStatusTest, DeadEngineIsReportedUntilADrainExpires) {
+  engines[0]->is_running = false;
+  get_active().controller.handle_engine_disconnection(get_active().engine_connections[0]);
+  advance_time(1s);
+  now += 25h;
+  advance_time(1s);
+  EXPECT_EQ(count_down_engines(), 1);
+  execute_request(SetEngineDraining{"0"});
+  advance_time(1s);
+  EXPECT_EQ(count_down_engines(), 0);
+}
+
+}  // namespace
+}  // namespace pomona::control
