@@ -8,7 +8,8 @@
 
 **Fix.** Heartbeats say whether the sender finds the record in etcd. A relay without a lease writes nothing back while a peer does find it. After 300 ms of that
 it logs `etcd_mismatch`, stops writing, and is evicted, until its key holds the record. Comparing etcd's `cluster_id` was rejected: it changes with
-a restore, and does not cover the key.
+a restore, and does not cover the key. The first version also evicted a relay whose answers from etcd took 600 ms; only a read sent after the
+disagreement began counts now.
 
 **Cost.** A move to another key or cluster has no standby before the last restart, so the table comes from the engines.
 

@@ -79,7 +79,7 @@ struct GroupState {
   // The highest of any other history. The active exceeds it, so that the voters of that history adopt its record.
   std::uint64_t refused_generation = 0;
   // Since when this relay's key has lacked a record that another relay finds at its own.
-  std::optional<RunningTime> store_disagreement_time;
+  std::optional<TimePoint> store_disagreement_time;
   // See StoreState::mismatched. The relay then acts as if the store were down.
   bool is_store_mismatched = false;
   // This relay's last challenge that had the voters which it needs, and when it first had them.

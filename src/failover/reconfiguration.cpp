@@ -297,9 +297,11 @@ void compare_stores(GroupState& state) {
     if (state.is_record_stored()) state.is_store_mismatched = false;
     return;
   }
-  // After a restore of the store, the other relay notices the loss with its next read.
-  state.store_disagreement_time = state.store_disagreement_time.value_or(state.get_running_time());
-  if (state.check_timeout(*state.store_disagreement_time, kMaxLeaseDuration) &&
+  // After a restore of the store, the other relay notices the loss with its next read. A slow answer may be to a
+  // read from before the record was written.
+  state.store_disagreement_time = state.store_disagreement_time.value_or(state.now);
+  if (state.check_deadline(*state.store_disagreement_time + kMaxLeaseDuration) &&
+      state.tracker.get_verification_time() > *state.store_disagreement_time &&
       !std::exchange(state.is_store_mismatched, true)) {
     state.add_notice(Notice::Severity::error,
                      "event=etcd_mismatch reason=\"a peer finds the group's record in etcd, and this relay does not; "

@@ -77,6 +77,14 @@ TEST_P(MismatchTest, RelayWithAnotherKeyIsEvictedAndDoesNotTakeOverWhenIsolated)
   EXPECT_EQ(store.other_value, std::nullopt);
 }
 
+TEST_P(MismatchTest, SlowStoreIsNotTakenForAnotherOne) {
+  store.answer_delays[1] = 600ms;
+  advance_time(2s);
+  reboot_node(2);
+  advance_time(1s);
+  EXPECT_THAT(trace, testing::Not(HasSubstr("etcd_mismatch")));
+}
+
 TEST_P(MismatchTest, GroupMovesToAnotherKeyOnceAllRelaysUseIt) {
   for (const int index : {2, 1, 0}) {
     store.uses_other_key.at(index) = true;

@@ -316,7 +316,7 @@ void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& reques
     StoreResult result = execute_store_request(index, request);
     result.is_read_only = store.refuses_writes;
     if (!is_unknown) {
-      send_result(draw_duration(store.max_delay), std::move(result));
+      send_result(draw_duration(store.max_delay) + store.answer_delays.at(index), std::move(result));
     }
   });
 }

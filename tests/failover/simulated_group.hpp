@@ -81,6 +81,8 @@ class SimulatedGroup : private Witness::Storage {
     bool refuses_writes = false;
     // Each way.
     Duration max_delay = 1ms;
+    // By relay: added to each answer.
+    std::array<Duration, 3> answer_delays{};
     // Of an error at once, while the request still takes effect later.
     double unknown_probability = 0;
   };
