@@ -1,12 +1,15 @@
-# Talkspurts that are transcoded to G.722 are delayed and clipped (open)
+# Talkspurts toward G.722 are clipped
 
-**Found by** an independent test of codec pairs. With silence suppression, 15 to 59% of the speech was dropped as `queued_during_stall`.
+**Found by.** An independent test with silence suppression.
 
-**Cause.** The relay's input shows 29 packets arriving within 1 ms, a second late. After a pause, rtpengine 10.5 shifts its send timer at the encoder's sample rate.
-For G.722 that is twice the RTP clock rate, so all later audio is delayed by the pause, until the error exceeds 1 s and the timer is reset. Later versions of its source use
-the RTP clock rate; none was run.
+**Symptom.** In a call transcoded to G.722, 15 to 59% of the speech was dropped as `queued_during_stall`.
 
-**Not fixed.** The relay cannot send audio that is so late within P4's bound on timestamps. The agent could give the transcoder a new SSRC after each pause, which
-should reset the timer. That was not tried.
+**Cause.** After a pause, rtpengine 10.5 corrects its send times at the 16 kHz sample rate instead of the 8 kHz clock
+rate. It holds the next talkspurt for the length of the pause.
 
-**Test.** `test_streams.py::test_talkspurts_that_are_transcoded_to_g722_arrive_whole`, which is expected to fail.
+**Fix.** `SsrcAlias` changes the input's SSRC after a pause, which starts a new encoder. Advancing the encoder's clock
+with a false event was rejected, since it needs events on both legs. The cost: these calls pass through user space, and
+each talkspurt needs a commit and loses the part of a packet that the old encoder holds.
+
+**Tests.** `TranscoderTest.TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes`,
+`SsrcAlias.ChangesAfterTheDigitThatFollowsAPauseAndAppliesToReports`.

@@ -53,6 +53,13 @@ RouteOutput select_output(const proto::Call& call, int party_index) {
   return party_index < call.legs_size() ? kOutputRtpAndRtcp : kOutputNothing;
 }
 
+bool transcodes_to_g722(const Party& sender, const Party& receiver) {
+  return !receiver.accepted_codecs.empty() && equals_ignoring_case(receiver.accepted_codecs[0].name(), "G722") &&
+         std::ranges::any_of(sender.sent_codecs, [&](const proto::Codec& codec) {
+           return is_voice_codec(codec) && !is_same_codec(codec, receiver.accepted_codecs[0]);
+         });
+}
+
 }  // namespace
 
 Session::Session(SessionContext& context, engine::SessionIndex index)
@@ -123,6 +130,7 @@ void Session::handle_status_change() {
 void Session::start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats) {
   const CallBinding& binding = call_->get_binding();
   digit_filters_.clear();
+  ssrc_aliases_ = {};
   for (int index = 0; index < int{kPartyCount}; ++index) {
     const packet::TunnelHeader header =
         description_.address.make_header(std::min(index, description_.call.legs_size() - 1), packet::TunnelType::rtp);
@@ -137,6 +145,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     const EngineFormats& formats = index == 0 ? first_formats : second_formats;
     map_payload_types(request_->parties[index], formats, party);
     if (party.closes_gaps == 0) continue;
+    if (transcodes_to_g722(request_->parties[index], request_->parties[1 - index])) ssrc_aliases_[index].emplace();
     party.min_input_interval_ns = InputQueue::kMinTranscoderInterval / 1ns;
     digit_filters_.emplace_back(request_->parties[index], formats, party);
   }
@@ -144,7 +153,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
   if (!binding.recording_path.empty()) reporter_.add_recording(binding.recording_path);
   last_input_time_ = Clock::now();
   release_held_packets(last_input_time_);
-  if (!own_route_ && call_->get_status() == Status::ready) {
+  if (!own_route_ && !ssrc_aliases_[0] && !ssrc_aliases_[1] && call_->get_status() == Status::ready) {
     context_.kernel_forwarder->publish_route(index_, description_.address);
   }
 }
@@ -160,12 +169,22 @@ void Session::handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint 
 
 void Session::release_held_packets(TimePoint now) {
   input_queue_.release_packets(
-      *route_, now, [this](std::size_t index, Bytes packet) { call_->send_packet(index, packet); }, digit_filters_);
+      *route_, now, [&](std::size_t index, Bytes packet) { send_packet(index, packet, now); }, digit_filters_);
   if (!input_queue_.is_empty()) context_.due_sessions.insert(index_);
+}
+
+void Session::send_packet(std::size_t party_index, Bytes packet, TimePoint now) {
+  std::optional<SsrcAlias>& alias = ssrc_aliases_[party_index];
+  if (!alias) return call_->send_packet(party_index, packet);
+  const bool is_audio = packet[1] % kPayloadTypeCount == route_->parties[party_index].last_audio_type;
+  std::vector<std::uint8_t> bytes(packet.begin(), packet.end());
+  alias->rewrite_input(bytes, is_audio && !digit_filters_[party_index].has_open_digit(), now);
+  call_->send_packet(party_index, bytes);
 }
 
 void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet) {
   const PartyRoute& party = route_->parties[party_index];
+  if (const std::optional<SsrcAlias>& alias = ssrc_aliases_[party_index]) alias->rewrite_output(packet);
   if (!digit_filters_.empty()) digit_filters_[party_index].filter_output(packet);
   if (packet.size() < kMinRoutedPacketSize || translate_output(&party, packet.data(), packet.size()) == 0) return;
   packet::TunnelHeader header = packet::parse_tunnel(party.tunnel_header)->header;

@@ -7,6 +7,7 @@
 #include "agent/health_check.hpp"
 #include "agent/input_queue.hpp"
 #include "agent/kernel_forwarder.hpp"
+#include "agent/ssrc_alias.hpp"
 #include "audio/prompt_player.hpp"
 #include "engine/result_reporter.hpp"
 #include "packet/rtp.hpp"
@@ -62,6 +63,7 @@ class Session final : private BackendCall::Observer {
   void start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats);
   void stop_forwarding();
   void release_held_packets(TimePoint now);
+  void send_packet(std::size_t party_index, Bytes packet, TimePoint now);
   void serve_ready_call(TimePoint now);
   void send_prompt(TimePoint now);
 
@@ -79,6 +81,8 @@ class Session final : private BackendCall::Observer {
   InputQueue input_queue_;
   // By party. Empty unless the call is transcoded.
   std::vector<DigitFilter> digit_filters_;
+  // For each party whose audio is transcoded to G.722. The kernel does not forward such a call.
+  std::array<std::optional<SsrcAlias>, kPartyCount> ssrc_aliases_;
   std::optional<PromptSource> prompt_;
   // The first error of the present call's recording.
   Result<> recording_status_;

@@ -229,5 +229,36 @@ TEST_P(TranscoderTest, DigitsFollowAnUnknownCodecThatTheEngineKeepsInItsOffer) {
   expect_one_digit(stream, 800);
 }
 
+TEST_P(TranscoderTest, TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes) {
+  relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("G722")})));
+  const Stream first_talkspurt = exchange_tone(1, "PCMU", 0, 1);
+  run_for(600ms);
+  const Stream second_talkspurt = exchange_tone(1, "PCMU", 0, 1);
+  expect_tone(second_talkspurt, "G722");
+  EXPECT_NE(second_talkspurt.at(14).header.ssrc, first_talkspurt.at(0).header.ssrc);
+}
+
+TEST(SsrcAlias, ChangesAfterTheDigitThatFollowsAPauseAndAppliesToReports) {
+  agent::SsrcAlias alias;
+  const auto rewrite_rtp = [&](bool can_switch, Duration time) {
+    Buffer bytes = make_rtp({.ssrc = Ssrc{7}}, Buffer(160));
+    alias.rewrite_input(bytes, can_switch, TimePoint(time));
+    return packet::read_rtp_header(bytes.data()).ssrc;
+  };
+  EXPECT_EQ(rewrite_rtp(true, 0ms), Ssrc{7});
+  EXPECT_EQ(rewrite_rtp(false, 500ms), Ssrc{7});
+  const Ssrc new_ssrc = rewrite_rtp(true, 520ms);
+  EXPECT_NE(new_ssrc, Ssrc{7});
+  EXPECT_EQ(rewrite_rtp(true, 540ms), new_ssrc);
+
+  Buffer report{0x81, 201, 0, 7, 0, 0, 0, 7, 0, 0, 0, 7};
+  report.resize(32);
+  const Buffer original_report = report;
+  alias.rewrite_input(report, false, TimePoint(540ms));
+  for (const int offset : {4, 8}) EXPECT_EQ(packet::load_big_endian<Ssrc>(&report[offset]), new_ssrc);
+  alias.rewrite_output(report);
+  EXPECT_EQ(report, original_report);
+}
+
 }  // namespace
 }  // namespace pomona::test

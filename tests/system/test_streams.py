@@ -189,7 +189,7 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
 
 
 @pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
-@known_issue("rtpengine 10.5 delays the audio that it encodes to G.722 by each pause of under 1 s")
+@known_issue("each talkspurt toward G.722 has its own encoder, which keeps its last packet")
 def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
     wait_until_redundant(shared_cluster)
     call, source = NgCall(shared_cluster), RtpSource()
@@ -199,6 +199,6 @@ def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
         source.add_audio(PCMU, 600)
         source.advance_time(700, PCMU.clock_rate)
     packet_count = len(send_to_callees({call: source.packets})[call])
-    assert packet_count > 20
+    assert packet_count > 125
     # The encoder keeps the last packet.
     check_promise(packet_count >= len(source.packets) - 1, f"{packet_count} of {len(source.packets)} packets arrived")
