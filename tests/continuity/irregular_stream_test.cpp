@@ -188,7 +188,9 @@ TEST_F(IrregularStreamTest, OvertakenDigitDoesNotAdmitTheLateAudioBehindIt) {
   const std::array late_packets{source.make_event(1, context.now + 20ms, 9), source.make_audio(context.now + 220ms)};
   advance_time(220ms);
   send_audio(source, 5);
-  for (const TestPacket& packet : late_packets) send_packet(packet);
+  send_packet(late_packets[0]);
+  advance_time(kWaitTimeout);
+  send_packet(late_packets[1]);
   send_audio(source, 5);
   EXPECT_EQ(output.size(), 21U);
   EXPECT_EQ(list_digits(), "1");
