@@ -143,7 +143,7 @@ bool Stream::precedes_source_change(const packet::RtpHeader& header, StreamTime 
 bool Stream::is_aligned(RtpCounters counters, StreamTime now) const {
   const auto [sequence, timestamp] = counters;
   if (mapping_->timing == Timing::relay && hot_.highest_sequence - sequence >= kMaxNeighborDistance) return false;
-  const std::uint32_t interval = std::max(to_ticks(get_ptime(), get_clock_rate()), 1U);
+  const std::uint32_t interval = get_ticks_per_packet();
   return (hot_.highest_timestamp - timestamp) % interval == 0 ||
          (get_highest_timestamp(now) - timestamp) % interval == 0;
 }

@@ -206,6 +206,7 @@ class Stream {
   static constexpr std::uint8_t kMaxCorrectionScore = 35;
 
   StreamTime get_ptime() const { return StreamTime{parameters_.ptime_ms}; }
+  std::uint32_t get_ticks_per_packet() const { return std::max(to_ticks(get_ptime(), get_clock_rate()), 1U); }
   ShortTime get_audio_time() const { return StreamTime{hot_.audio_time}; }
   void set_audio_position(std::uint32_t timestamp, StreamTime time) {
     hot_.highest_timestamp = timestamp;

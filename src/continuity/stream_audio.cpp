@@ -114,8 +114,12 @@ bool Stream::is_late_audio(RtpCounters counters, StreamTime now) const {
   if (local_.is_position_inherited) latest = passed_;
   const std::uint32_t distance = latest.sequence - counters.sequence;
   const std::uint32_t delay = latest.timestamp - counters.timestamp;
-  // A neighbor needs no regular clock to count as late.
-  if (distance < kMaxNeighborDistance && delay <= to_ticks(kMaxTimestampAge, get_clock_rate())) return true;
+  // A neighbor also counts as late after a long pause, or if its clock is slow.
+  if (distance < kMaxNeighborDistance && delay <= to_ticks(kMaxTimestampAge, get_clock_rate())) {
+    const std::uint32_t interval = get_ticks_per_packet();
+    const std::uint32_t audio_delay = std::min(delay, hot_.highest_timestamp - counters.timestamp);
+    if (audio_delay <= distance * interval || audio_delay % interval == 0) return true;
+  }
   if (local_.is_position_inherited) return false;
   return (distance < kMaxMisorder && delay <= to_ticks(kMaxReorderDelay, get_clock_rate()) &&
           is_aligned(counters, now)) ||

@@ -222,6 +222,14 @@ TEST_F(IrregularStreamTest, BothCountersRestartJustBehindThemselves) {
   expect_no_loss(100);
 }
 
+TEST_F(IrregularStreamTest, BothCountersRestartWithinAFewPackets) {
+  send_audio(source, 10);
+  source.sequence_number -= 4;
+  source.timestamp_origin -= 2345;
+  send_audio(source, 10);
+  expect_no_loss(20);
+}
+
 TEST_F(IrregularStreamTest, SparseStreamLosesNoPacketAtARestart) {
   for (int round = 0; round < 3; ++round, source.sequence_number -= 45) send_audio(source, 5, 400ms);
   expect_no_loss(15);
