@@ -11,6 +11,7 @@ namespace {
 
 // Short, so that calls are spread one by one at a low setup rate.
 constexpr GroupTime kAllowanceLifetime = 10ms;
+constexpr std::uint32_t kCheckedSlotsPerRound = 8192;
 
 template <typename... Arguments>
 Response make_failure(Outcome outcome, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -51,8 +52,8 @@ bool restarts_service(const rules::Rule& rule, const rules::CallDescription& cal
 }  // namespace
 
 std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
-                                  placement::ReservePolicy policy) {
-  const std::uint64_t reserve = placement::compute_reserve(table.get_engines(), policy);
+                                  placement::ReservePolicy policy, std::uint32_t new_call_cost) {
+  const std::uint64_t reserve = placement::compute_reserve(table.get_engines(), policy, new_call_cost);
   const std::uint64_t claimed_cost = reserve + plan.get_displaced_cost() + table.get_unpinned_calls().load;
   return plan.get_free_cost() - std::min(plan.get_free_cost(), claimed_cost);
 }
@@ -155,12 +156,13 @@ PendingResponse CallService::execute(const CreateCall& request) {
   const std::optional<rules::Pin> pin = admit_call(call, nullptr);
   if (!pin) return {.response = make_no_capacity(call)};
 
+  if (!orphan_streams_.skip_used_slots(call)) {
+    return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
+  }
   proto::PutRule state;
   for (int index = 0; index < std::ssize(call.legs); ++index) {
-    const std::optional<LegSlot> slot = table_.get_slots().find_free_slot(index, state_.get_time());
-    if (!slot) return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
     proto::LegState& leg = *state.add_legs();
-    leg.set_slot(to_underlying(*slot));
+    leg.set_slot(to_underlying(table_.get_slots().find_free_slot(index, state_.get_time()).value()));
     leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
   }
   state.set_version(1);
@@ -314,6 +316,20 @@ void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {
   state_.execute_command([&](proto::Command& command) { command.set_confirm_leg(to_underlying(report.slot)); });
 }
 
+std::optional<std::uint32_t> CallService::suspend_foreign_legs(std::uint32_t first_slot) {
+  const std::uint32_t end_slot = std::min(first_slot + kCheckedSlotsPerRound, table_.get_slots().first_unused_slot);
+  for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
+    const rules::Rule* rule = table_.find_rule(LegSlot{slot});
+    if (rule == nullptr) continue;
+    const rules::Leg& leg = rule->get_leg(LegSlot{slot});
+    if (leg.holds_endpoint() &&
+        find_owner_group(config_.group_prefixes, leg.remote.address) != config_.replication.group) {
+      state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
+    }
+  }
+  return end_slot < table_.get_slots().first_unused_slot ? std::optional(end_slot) : std::nullopt;
+}
+
 void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint now) {
   const rules::Rule* rule = table_.find_rule(report.slot);
   if (rule == nullptr || rule->get_leg(report.slot).ssrc != report.ssrc) return;
@@ -356,7 +372,17 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
         return make_failure(Outcome::invalid, "legs[{}].remote: {} is a virtual endpoint", index, to_string(endpoint));
       }
       const std::optional<GroupId> owner = find_owner_group(config_.group_prefixes, endpoint.address);
-      if (owner == config_.replication.group) continue;
+      // A call in progress stays here when its SBC is assigned to another group.
+      const auto has_same_owner = [&](const rules::Leg& other) {
+        return other.remote.is_specified() &&
+               (owner ? find_owner_group(config_.group_prefixes, other.remote.address) == owner
+                      : other.remote.address == endpoint.address);
+      };
+      if (owner == config_.replication.group ||
+          (rule != nullptr &&
+           (endpoint == rule->legs[index].remote_rtcp || std::ranges::any_of(rule->legs, has_same_owner)))) {
+        continue;
+      }
       Response response =
           make_failure(Outcome::wrong_group, "legs[{}].remote: {} belongs to {}", index, to_string(endpoint),
                        owner ? fmt::format("group {}", to_underlying(*owner)) : "no group");
@@ -412,7 +438,8 @@ std::optional<rules::Pin> CallService::admit_call(const rules::CallDescription& 
 
 bool CallService::renew_allowance(std::uint32_t cost, bool may_use_reserve) {
   placement::CapacityPlan plan(table_.get_engines());
-  const std::uint64_t admissible_count = get_admissible_cost(table_, plan, config_.reserve_policy) / std::max(cost, 1U);
+  const std::uint64_t admissible_count =
+      get_admissible_cost(table_, plan, config_.reserve_policy, cost) / std::max(cost, 1U);
   if (admissible_count == 0 && !may_use_reserve) return false;
   const auto assign_calls = [&](Responsiveness minimum) {
     return plan.assign_calls(cost, std::max<std::uint64_t>(admissible_count, 1), [&](EngineIndex engine) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/engine_links.hpp"
+#include "control/orphan_streams.hpp"
 #include "control/token_generator.hpp"
 
 namespace pomona::control {
@@ -22,6 +23,10 @@ class CallService {
   void roll_back(const rules::Rule& rule, const Rollback& rollback);
 
   void confirm_leg(const dataplane::SourceConfirmed& report);
+  // Makes legs whose SBC is not this group's wait for its next packet, because their teardown may have gone to the
+  // other group. Checks a limited number of slots from `first_slot`, and returns the next one, if any.
+  std::optional<std::uint32_t> suspend_foreign_legs(std::uint32_t first_slot);
+  void record_orphan_packet(const dataplane::OrphanPacket& report) { orphan_streams_.record_packet(report); }
   // Reaps the call if all its legs were idle at one instant.
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
@@ -84,6 +89,7 @@ class CallService {
   bool has_standby_ = false;
   bool has_media_outage_ = false;
   Allowance allowance_;
+  OrphanStreams orphan_streams_{state_};
   // Each leg's latest report since idle_legs_start_time_.
   absl::flat_hash_map<std::pair<LegSlot, Ssrc>, dataplane::LegIdle> idle_legs_;
   TimePoint idle_legs_start_time_;
@@ -91,6 +97,6 @@ class CallService {
 
 // Returns the cost units that admission would still give to calls of normal priority.
 std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
-                                  placement::ReservePolicy policy);
+                                  placement::ReservePolicy policy, std::uint32_t new_call_cost = 0);
 
 }  // namespace pomona::control

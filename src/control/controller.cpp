@@ -82,6 +82,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
     }
   }
   if (const auto* reply = std::get_if<dataplane::LegStatisticsReply>(&event)) responses_.handle_statistics(*reply);
+  if (const auto* report = std::get_if<dataplane::NextHopDelay>(&event)) responses_.record_path_delay(*report, now);
   if (!executor_) return;
 
   advance_time(now);
@@ -91,6 +92,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
     if (proposal->is_urgent) commit_deferred_mappings(now);
   }
   if (const auto* report = std::get_if<dataplane::SourceConfirmed>(&event)) executor_->calls.confirm_leg(*report);
+  if (const auto* report = std::get_if<dataplane::OrphanPacket>(&event)) executor_->calls.record_orphan_packet(*report);
   // An SBC sends nothing before it has the response, so a delayed one restarts the idle timers.
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
       report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
@@ -152,6 +154,11 @@ TimePoint Controller::poll(TimePoint now) {
   }
   if (replica_.has_sendable_chunk()) return now;
   return std::min({next_round_time_, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
+}
+
+void Controller::set_group_prefixes(std::vector<GroupPrefix> prefixes) {
+  if (prefixes != config_.group_prefixes) prefix_check_slot_ = 0;
+  config_.group_prefixes = std::move(prefixes);
 }
 
 bool Controller::has_committed_transaction() const {
@@ -252,6 +259,7 @@ void Controller::update_dataplane_role(TimePoint now) {
   effects_.send_to_dataplane(role);
   if (!role.is_active) return;
 
+  activation_time_ = now;
   first_active_probe_ = last_probe_ + 1;
   next_round_time_ = now;
   if (std::exchange(last_served_epoch_, role.epoch) != role.epoch) {
@@ -282,6 +290,7 @@ void Controller::run_round(TimePoint now) {
   if (recovery_ && (recovery_->is_collecting() || executor_)) recovery_->finish_round(interval);
   if (has_withheld_followers_) update_replica(now);
   if (dataplane_role_.is_active) supervise_engines(now);
+  if (executor_ && prefix_check_slot_) prefix_check_slot_ = executor_->calls.suspend_foreign_legs(*prefix_check_slot_);
   retry_waiting_requests(now);
 }
 

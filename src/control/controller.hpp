@@ -41,7 +41,7 @@ class Controller {
   TimePoint poll(TimePoint now);
 
   void set_peers(std::set<RelayId> peers) { config_.peers = std::move(peers); }
-  void set_group_prefixes(std::vector<GroupPrefix> prefixes) { config_.group_prefixes = std::move(prefixes); }
+  void set_group_prefixes(std::vector<GroupPrefix> prefixes);
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
@@ -122,6 +122,10 @@ class Controller {
   // The table may be stale. That outlasts an epoch which ends before its merge.
   bool needs_merge_ = false;
   TimePoint election_time_;
+  // When the data plane last became active.
+  TimePoint activation_time_;
+  // The next slot whose leg has to be checked against changed prefixes.
+  std::optional<std::uint32_t> prefix_check_slot_;
   // Exists in the active role.
   std::optional<Recovery> recovery_;
   std::unique_ptr<ActiveState> active_;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "control/controller.hpp"
+#include "control/missing_copies.hpp"
 #include "control/prefetch.hpp"
 
 namespace pomona::control {
@@ -53,6 +54,12 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     return true;
   }
 
+  const bool knows_orphan_streams =
+      dataplane_role_.is_active && now >= activation_time_ + OrphanStreams::kDetectionTime;
+  if (may_wait && !knows_orphan_streams && std::holds_alternative<CreateCall>(request.request) &&
+      may_lack_calls(state_)) {
+    return false;
+  }
   executor_->calls.set_has_standby(replica_.has_standby());
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);

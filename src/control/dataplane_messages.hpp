@@ -174,6 +174,20 @@ struct SourceConfirmed {
   Ssrc ssrc{};
 };
 
+// A packet from `source` has reached a slot without a leg. The active reports it once per second and slot, and does not
+// wake the control thread.
+struct OrphanPacket {
+  LegSlot slot{};
+  Ipv4Address source{};
+};
+
+// A next hop has answered an ARP request, which took at least `round_trip_time`. It does not wake the control thread.
+struct NextHopDelay {
+  Ipv4Address address{};
+  bool is_gateway = false;
+  Duration round_trip_time{};
+};
+
 struct LegStatistics {
   // RTP from the SBC, as seen by this relay since it became active.
   std::uint64_t received_packet_count = 0;
@@ -196,6 +210,6 @@ struct HigherEpochSeen {
 };
 
 using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, SourceConfirmed, LegStatisticsReply,
-                           HigherEpochSeen, ControlDatagram>;
+                           HigherEpochSeen, OrphanPacket, NextHopDelay, ControlDatagram>;
 
 }  // namespace pomona::dataplane

@@ -9,14 +9,16 @@ void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules
   const auto detach_rtcp = [&](LegSlot slot) {
     state.execute_command([&](proto::Command& command) { command.set_detach_rtcp(to_underlying(slot)); });
   };
-  // `leg` is the last holder. If there are several before it, all of those share the endpoint.
+  // If several holders precede `leg`, all of those share the endpoint. That also holds for the legs of one call.
   while (true) {
     const LegSlot slot = table.find_endpoint_holders(endpoint).front();
     const rules::Rule& holder = *table.find_rule(slot);
     const rules::Leg& other = holder.get_leg(slot);
-    if (&holder == &rule || (leg.shares_endpoint && other.shares_endpoint)) return;
-    if (other.remote == endpoint && rules::is_default_rtcp_endpoint(endpoint, leg.remote)) return detach_rtcp(leg.slot);
-    detached_legs.push_back({holder.get_key(), holder.version, slot});
+    if (slot == leg.slot || (leg.shares_endpoint && other.shares_endpoint)) return;
+    if (other.remote == endpoint && (&holder == &rule || rules::is_default_rtcp_endpoint(endpoint, leg.remote))) {
+      return detach_rtcp(leg.slot);
+    }
+    if (&holder != &rule) detached_legs.push_back({holder.get_key(), holder.version, slot});
     if (other.remote != endpoint) {
       detach_rtcp(slot);
       continue;

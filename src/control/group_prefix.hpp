@@ -11,6 +11,8 @@ namespace pomona::control {
 struct GroupPrefix {
   Ipv4Prefix prefix;
   GroupId group{};
+
+  bool operator==(const GroupPrefix&) const = default;
 };
 
 // Returns the group of the longest prefix that contains `address`.

@@ -32,8 +32,12 @@ void ResponseQueue::send_due_barrier() {
 
 void ResponseQueue::handle_barrier(std::uint64_t sequence_number, TimePoint now) {
   while (started_drain_count_ < drains_.size() && drains_[started_drain_count_].barrier <= sequence_number) {
-    drains_[started_drain_count_++].deadline = now + config_.drain_interval;
+    start_drain_interval(drains_[started_drain_count_++], now);
   }
+}
+
+void ResponseQueue::start_drain_interval(Drain& drain, TimePoint now) {
+  drain.deadline = now + std::max(config_.drain_interval, path_delays_.estimate_transit_time(drain.endpoints, now));
 }
 
 void ResponseQueue::handle_statistics(const dataplane::LegStatisticsReply& reply) {
@@ -74,9 +78,7 @@ void ResponseQueue::send_drained_responses(rules::Revision stored_revision, Time
 void ResponseQueue::resume_responses(TimePoint now) {
   if (!std::exchange(is_holding_, false)) return;
   last_delay_time_ = get_last_delay_time(now);
-  for (std::size_t index = 0; index < started_drain_count_; ++index) {
-    drains_[index].deadline = now + config_.drain_interval;
-  }
+  for (std::size_t index = 0; index < started_drain_count_; ++index) start_drain_interval(drains_[index], now);
   for (PendingResponse& pending : std::exchange(held_responses_, {})) send_response(std::move(pending));
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "control/config.hpp"
+#include "control/path_delays.hpp"
 #include "control/transaction.hpp"
 #include "rules/endpoint_map.hpp"
 
@@ -31,6 +32,9 @@ class ResponseQueue {
   // Sends one barrier for all the transactions that need one, because each barrier wakes every worker.
   void send_due_barrier();
   void handle_barrier(std::uint64_t sequence_number, TimePoint now);
+  void record_path_delay(const dataplane::NextHopDelay& report, TimePoint now) {
+    path_delays_.record_sample(report, now);
+  }
   void handle_statistics(const dataplane::LegStatisticsReply& reply);
   // `stored_revision` is what all engines have.
   void send_drained_responses(rules::Revision stored_revision, TimePoint now);
@@ -59,10 +63,12 @@ class ResponseQueue {
     std::vector<PendingResponse> responses;
   };
 
+  void start_drain_interval(Drain& drain, TimePoint now);
   void replace_responses(Drain& drain, const Response& response);
 
   const Config& config_;
   Effects& effects_;
+  PathDelays path_delays_;
   bool is_holding_ = false;
   TimePoint last_poll_time_;
   TimePoint last_delay_time_ = TimePoint::min();

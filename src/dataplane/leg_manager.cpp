@@ -57,6 +57,14 @@ void LegManager::confirm_source(Leg& leg) {
   if (leg.sends_rtp_to_remote) leg.outbound.remote_port = leg.inbound.remote_port;
 }
 
+void LegManager::report_orphan_packet(LegSlot slot, Ipv4Address source) {
+  const auto second = static_cast<std::uint8_t>(context_.now.time_since_epoch() / 1s % UINT8_MAX + 1);
+  std::uint8_t& report_second = *orphan_report_seconds_.get_pointer<std::uint8_t>(to_underlying(slot));
+  if (context_.has_bulk_event_space() && std::exchange(report_second, second) != second) {
+    context_.queue_event(OrphanPacket{slot, source});
+  }
+}
+
 void LegManager::set_mapping(const SetMapping& command) {
   Leg* const leg = find_leg(command.slot);
   if (leg == nullptr || command.mapping.empty()) return;

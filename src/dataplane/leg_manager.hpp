@@ -20,6 +20,7 @@ class LegManager {
   void clear_leg(LegSlot slot);
   void clear_legs();
   static void confirm_source(Leg& leg);
+  void report_orphan_packet(LegSlot slot, Ipv4Address source);
   LegStatistics get_statistics(LegSlot slot) const;
 
   // Returns the record of the leg's virtual IP at its next hop.
@@ -59,6 +60,8 @@ class LegManager {
   using Release = std::pair<continuity::StreamTime, LegSlot>;
   std::priority_queue<Release, std::vector<Release>, std::greater<>> releases_;
   LegSweep sweep_{kIdleReportInterval / 2, context_.now};
+  // One byte per slot, which identifies the second of its latest OrphanPacket.
+  MemoryRegion orphan_report_seconds_{context_.config.endpoint_space.get_slot_count()};
   std::uint32_t media_outage_count_ = 0;
   TimePoint sweep_time_ = context_.now;
   // Idle time counts only from here: before it, this worker may have missed packets.

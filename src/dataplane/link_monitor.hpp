@@ -18,6 +18,8 @@ class LinkMonitor {
   void record_probe_reply();
   void record_arp_reply(Ipv4Address sender);
   void record_empty_queue() { empty_queue_time_ = context_.now; }
+  // The frames that this worker now handles arrived after this time.
+  TimePoint get_empty_queue_time() const { return empty_queue_time_; }
   // Call it for each frame whose destination is WorkerContext::test_mac.
   void record_test_mac_reply();
   void handle_echo(const MacAddress& source_mac, const packet::UdpDatagram& datagram);

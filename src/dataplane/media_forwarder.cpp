@@ -152,6 +152,7 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {
     if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
       context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
+      if (frame.leg == nullptr && !frame.is_from_engine()) legs_.report_orphan_packet(frame.slot, frame.source.address);
     } else if (frame.is_from_engine()) {
       forward_from_engine(frame, *frame.leg);
     } else {

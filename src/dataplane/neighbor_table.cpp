@@ -8,6 +8,9 @@ constexpr Duration kMaxRequestInterval = 250ms;
 constexpr Duration kRefreshInterval = 10s;
 // Several probe intervals of a standby.
 constexpr Duration kVerificationDuration = 200ms;
+// A shorter round trip is not worth a report, and a later reply is taken as unsolicited.
+constexpr Duration kMinReportedDelay = 20ms;
+constexpr Duration kMaxReportedDelay = 1s;
 constexpr std::size_t kMaxRefreshCount = 256;
 // Keeps a neighbor that never answers from filling the frame pool.
 constexpr std::uint32_t kMaxHeldFrameCount = 2048;
@@ -17,6 +20,13 @@ Duration get_refresh_interval(Ipv4Address address) {
   const std::uint32_t hash = to_underlying(address) * 0x9e3779b9 >> 24;
   return kRefreshInterval * (256 + hash) / 512;
 }
+
+std::atomic<RecentArpRequest>& get_recent_request(const WorkerContext& context, Ipv4Address address) {
+  auto& requests = context.shared.recent_arp_requests;
+  return requests[to_underlying(address) % requests.size()];
+}
+
+std::uint32_t get_time_ms(TimePoint time) { return static_cast<std::uint32_t>(time.time_since_epoch() / 1ms); }
 
 }  // namespace
 
@@ -63,6 +73,16 @@ NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, Frame
   return found->second;
 }
 
+// A reply does not name its request. But requests stop at the first reply, so the last reply gives the exact time.
+void NeighborTable::report_reply_delay(Ipv4Address sender, TimePoint min_arrival_time) {
+  const RecentArpRequest request = get_recent_request(context_, sender);
+  const Duration delay = (get_time_ms(min_arrival_time) - request.time_ms) * 1ms;
+  if (request.address == sender && delay >= kMinReportedDelay && delay <= kMaxReportedDelay &&
+      context_.has_bulk_event_space()) {
+    context_.queue_event(NextHopDelay{sender, sender == context_.config.gateway, delay});
+  }
+}
+
 void NeighborTable::refresh_neighbors() {
   visit_neighbors(refresh_cursor_, kMaxRefreshCount, [&](Neighbor& neighbor) {
     pool_.expire_frames(neighbor.held_frames, DropReason::unresolved_neighbor);
@@ -71,6 +91,7 @@ void NeighborTable::refresh_neighbors() {
 }
 
 void NeighborTable::send_request(const Neighbor& neighbor, const MacAddress& destination) {
+  get_recent_request(context_, neighbor.address) = {neighbor.address, get_time_ms(context_.now)};
   const packet::ArpMessage request{
       .sender_mac = context_.mac, .sender_address = context_.config.media_address, .target_address = neighbor.address};
   transmitter_.send_arp(Fencing::exempt, destination, {request});
@@ -110,14 +131,9 @@ void NeighborTable::send_due_request(Neighbor& neighbor) {
 // Every worker learns from every reply, so one request per interval serves them all. Returns false if that one has been
 // sent. A hash collision or a race only causes another request.
 bool NeighborTable::claim_request(const Neighbor& neighbor) {
-  auto& requests = context_.shared.recent_arp_requests;
-  std::atomic<RecentArpRequest>& entry = requests[to_underlying(neighbor.address) % requests.size()];
-  const auto now_ms = static_cast<std::uint32_t>(context_.now.time_since_epoch() / 1ms);
-  const RecentArpRequest previous = entry;
+  const RecentArpRequest previous = get_recent_request(context_, neighbor.address);
   const Duration interval = std::max(neighbor.request_interval, neighbor.is_resolved ? kMinRequestInterval : 0ms);
-  if (previous.address == neighbor.address && (now_ms - previous.time_ms) * 1ms < interval) return false;
-  entry = {neighbor.address, now_ms};
-  return true;
+  return previous.address != neighbor.address || (get_time_ms(context_.now) - previous.time_ms) * 1ms >= interval;
 }
 
 }  // namespace pomona::dataplane

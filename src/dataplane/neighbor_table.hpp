@@ -63,6 +63,8 @@ class NeighborTable {
   // Updates an existing entry, and moves the frames that waited for it to the front of `backlog`.
   // Returns its index, or NeighborIndex::none.
   NeighborIndex learn_binding(const NeighborBinding& binding, FrameList& backlog);
+  // Called for each ARP reply to this relay. `min_arrival_time` keeps a stall of this worker out of the delay.
+  void report_reply_delay(Ipv4Address sender, TimePoint min_arrival_time);
   // Sends the requests that are due, for a bounded number of entries.
   void refresh_neighbors();
   void send_request(const Neighbor& neighbor, const MacAddress& destination);

@@ -1,8 +1,10 @@
 #include "placement/capacity_plan.hpp"
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <numeric>
 #include <string_view>
 
 namespace pomona::placement {
@@ -13,9 +15,45 @@ std::uint32_t compute_free_cost(const rules::Engine& engine) {
   return engine.record.quota() - std::min<std::uint64_t>(engine.record.quota(), engine.calls.load);
 }
 
+// Returns a bound on the free cost that the re-pin of any one engine leaves unused, because no call fits into it.
+// plan_moves takes the most costly calls first, so each cost is considered together with the higher ones.
+std::uint64_t compute_fragmentation(std::span<const rules::Engine> engines, std::uint32_t new_call_cost) {
+  absl::btree_set<std::uint32_t, std::greater<>> costs;
+  if (new_call_cost > 1) costs.insert(new_call_cost);
+  for (const rules::Engine& engine : engines) {
+    for (const auto& [cost, load] : engine.calls.loads_by_cost) costs.insert(cost);
+  }
+  if (costs.empty()) return 0;
+
+  std::int64_t fragmentation = 0;
+  std::vector<std::int64_t> costly_loads(engines.size());
+  // Each engine's free cost changes in multiples of this.
+  std::uint32_t step = new_call_cost;
+  for (const std::uint32_t cost : costs) {
+    step = std::gcd(step, cost);
+    const auto get_remainder = [&](const rules::Engine& engine) -> std::int64_t {
+      const std::uint32_t free_cost = engine.accepts_calls() ? compute_free_cost(engine) : 0;
+      return std::min(free_cost, free_cost % step + cost - step);
+    };
+    // A call is left over only if its whole cost is missing.
+    std::int64_t unusable_cost = -std::int64_t{cost - step};
+    for (const rules::Engine& engine : engines) unusable_cost += get_remainder(engine);
+    for (std::size_t index = 0; index < engines.size(); ++index) {
+      const rules::CallSet& calls = engines[index].calls;
+      if (calls.loads_by_cost.contains(cost))
+        costly_loads[index] += static_cast<std::int64_t>(calls.loads_by_cost.at(cost));
+      if (!engines[index].accepts_calls() || (costly_loads[index] == 0 && new_call_cost < cost)) continue;
+      const std::int64_t cheaper_load = static_cast<std::int64_t>(calls.load) - costly_loads[index];
+      fragmentation = std::max(fragmentation, unusable_cost - get_remainder(engines[index]) - cheaper_load);
+    }
+  }
+  return fragmentation;
+}
+
 }  // namespace
 
-std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy) {
+std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy,
+                              std::uint32_t new_call_cost) {
   absl::flat_hash_map<std::string_view, std::uint64_t> domain_quotas;
   std::uint64_t total_quota = 0;
   std::uint64_t largest_engine = 0;
@@ -30,7 +68,9 @@ std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePol
     }
   }
   if (largest_engine == total_quota) return 0;
-  return largest_domain == total_quota ? largest_engine : std::max(largest_domain, largest_engine);
+  const std::uint64_t lost_quota =
+      largest_domain == total_quota ? largest_engine : std::max(largest_domain, largest_engine);
+  return lost_quota + compute_fragmentation(engines, new_call_cost);
 }
 
 CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {

@@ -21,8 +21,10 @@ enum class ReservePolicy : std::uint8_t {
 };
 
 // Returns the cost units to keep free. A failure that would leave no engine cannot be absorbed, so nothing is reserved
-// for it: a single domain is treated as its engines, and a single engine has no reserve.
-std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy);
+// for it: a single domain is treated as its engines, and a single engine has no reserve. The result also holds after
+// the admission of calls of `new_call_cost`.
+std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy,
+                              std::uint32_t new_call_cost = 0);
 
 struct Allocation {
   EngineIndex engine{};

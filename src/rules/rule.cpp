@@ -26,6 +26,7 @@ void CallSet::add_rule(Rule& rule) {
   rule.call_set_index = rules.size();
   rules.push_back(&rule);
   load += rule.cost;
+  if (rule.cost > 1) loads_by_cost[rule.cost] += rule.cost;
 }
 
 void CallSet::remove_rule(const Rule& rule) {
@@ -34,6 +35,11 @@ void CallSet::remove_rule(const Rule& rule) {
   rules[index]->call_set_index = index;
   rules.pop_back();
   load -= rule.cost;
+  if (rule.cost > 1) {
+    const auto entry = loads_by_cost.find(rule.cost);
+    entry->second -= rule.cost;
+    if (entry->second == 0) loads_by_cost.erase(entry);
+  }
   if (!rules.empty()) prefetch_line(&rules.back()->call_set_index);
 }
 

@@ -1,6 +1,7 @@
 // The replicated state of a call and of an engine.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <forward_list>
@@ -101,6 +102,8 @@ static_assert(sizeof(Rule) <= 496);
 struct CallSet {
   std::vector<Rule*> rules;
   std::uint64_t load = 0;
+  // The part of `load` that the calls of each cost above 1 make up.
+  absl::btree_map<std::uint32_t, std::uint64_t> loads_by_cost;
 
   void add_rule(Rule& rule);
   void remove_rule(const Rule& rule);

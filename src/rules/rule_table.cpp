@@ -95,6 +95,8 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return;
     case proto::Command::kRebuildFreeSlots:
       return rebuild_free_slots();
+    case proto::Command::kSkipFreeSlots:
+      return slots_.skip_slots(command.skip_free_slots(), now);
     case proto::Command::kAddTombstone:
       return add_tombstone(command.add_tombstone(), now);
     case proto::Command::kPutEngine:

@@ -31,6 +31,15 @@ struct SlotAllocator {
     }
   }
 
+  // Moves `count` slots from the front of the allocation order to its end.
+  void skip_slots(std::uint32_t count, GroupTime now) {
+    for (; count > 0; --count) {
+      const LegSlot slot = first_unused_slot < slot_count ? LegSlot{first_unused_slot} : released_slots.get_value(0);
+      claim_slot(slot);
+      released_slots.push_value(slot, now);
+    }
+  }
+
   // Includes quarantined slots.
   std::size_t get_free_count() const { return slot_count - first_unused_slot + released_slots.get_size(); }
 };

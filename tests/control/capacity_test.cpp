@@ -44,10 +44,32 @@ class LargeCapacityTest : public CapacityTest {
 };
 
 TEST_F(LargeCapacityTest, AdmissionStopsExactlyAtTheReserveAndAtTheQuotas) {
-  EXPECT_EQ(count_admitted_calls(20, false), 2 * 15050U / 20);
+  EXPECT_EQ(count_admitted_calls(20, false), 2 * (15050U / 20));
   count_admitted_calls(20, true);
   for (const control::EngineStatus& engine : get_status().engines) EXPECT_EQ(engine.load, engine.quota / 20 * 20);
 }
+
+class FragmentationTest : public CapacityTest, public testing::WithParamInterface<std::vector<std::uint32_t>> {
+ protected:
+  FragmentationTest() : CapacityTest({.engine_capacities = {300, 300, 300}}) {}
+};
+
+TEST_P(FragmentationTest, ReserveHoldsWholeCalls) {
+  std::uint32_t load = 0;
+  for (std::size_t index = 0; index < 200; ++index) {
+    proto::Call call = border.describe_call(1);
+    call.set_cost(GetParam()[index % GetParam().size()]);
+    if (execute_request(control::CreateCall{call}).outcome == Outcome::ok) load += call.cost();
+  }
+  EXPECT_GE(load, 600 - 2 * std::ranges::max(GetParam()));
+  cluster.kill_process(environment.topology.get_engine_host(0));
+  scheduler.advance_time(1500ms);
+  EXPECT_EQ(get_status().unpinned_call_count, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Costs, FragmentationTest,
+                         testing::ValuesIn(std::vector<std::vector<std::uint32_t>>{
+                             {8}, {200}, {7, 11}, {1, 40}, {6, 9, 64}}));
 
 TEST_F(LargeCapacityTest, OverdueCallsMoveInBatches) {
   const std::int64_t call_count = count_admitted_calls(8, false);

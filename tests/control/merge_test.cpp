@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "continuity/mapping.hpp"
 #include "tests/control/scripted_group.hpp"
 
@@ -49,6 +51,19 @@ class MergeTest : public ScriptedGroupTest {
     get_active().engine_messages[index].clear();
   }
 };
+
+TEST_F(MergeTest, KnownIssueAnchorThatOnlyANewActiveHasUsedIsLost) {
+  engines[1]->reads_messages = false;
+  propose_mapping("b", 7);
+  advance_time(10ms);
+  get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/false, {2});
+  wait_until_serving();
+  ASSERT_THAT(get_mapping("b"), ElementsAre(7));
+  engines[1]->reads_messages = true;
+  restart_relays();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_mapping("b"), ElementsAre(7)), "get_mapping");
+}
 
 TEST_F(MergeTest, RestartOfAllRelaysRestoresEveryCallAsItWas) {
   propose_mapping("b", 7);

@@ -153,6 +153,18 @@ TEST_F(ArpTest, HoldsPacketsWhileResolving) {
   EXPECT_EQ(sent.to_remote.size(), 3U);
 }
 
+TEST_F(ArpTest, ReportsTheDelayOfASlowReply) {
+  hosts = {kPeer, kEngine};
+  submit_command(make_leg(1));
+  // Requests leave after 0, 10, 30, 70, 150 and 310 ms.
+  advance_time(500ms);
+  receive_frame(make_arp_reply(kBorder));
+  advance_time(10ms);
+  const NextHopDelay report = get_events<NextHopDelay>().at(0);
+  EXPECT_EQ(report.address, kBorder.address);
+  EXPECT_NEAR(report.round_trip_time / 1.0ms, 160, 30);
+}
+
 TEST_F(ArpTest, FirstHeldPacketEndsTheRequestBackoff) {
   hosts = {kPeer, kEngine};
   const SetLeg leg = make_leg(1);

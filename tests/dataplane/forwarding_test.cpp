@@ -30,6 +30,18 @@ TEST_F(ForwardingTest, TunnelsRemotePacketsUnchanged) {
   EXPECT_TRUE(std::ranges::equal(tunnel.payload, make_rtp(7)));
 }
 
+TEST_F(ForwardingTest, ReportsPacketsForAFreeSlotOncePerSecond) {
+  const SetLeg free_leg = make_leg(2);
+  for (int second = 0; second < 2; ++second) {
+    for (std::uint16_t index = 0; index < 5; ++index) receive_frame(make_remote_frame(free_leg, make_rtp(index)));
+    advance_time(1s);
+  }
+  const std::vector<OrphanPacket> reports = get_events<OrphanPacket>();
+  ASSERT_EQ(reports.size(), 2U);
+  EXPECT_EQ(reports[0].slot, free_leg.slot);
+  EXPECT_EQ(reports[0].source, free_leg.remote.address);
+}
+
 TEST_F(ForwardingTest, SendsEnginePacketsAsPlainRtpWithTheLegsSsrcAndAChecksum) {
   receive_frame(make_engine_frame(leg, make_rtp(7)));
   inject_frame(make_engine_frame(leg, make_rtp(8)));

@@ -129,9 +129,11 @@ class RelayHarness {
     handle_events();
     for (const Event& event : std::span(events).subspan(previous_count)) {
       const auto* proposal = std::get_if<MappingProposal>(&event);
-      check_invariant(proposal != nullptr
-                          ? !proposal->is_urgent
-                          : std::holds_alternative<ProbeReply>(event) || std::holds_alternative<SourceConfirmed>(event),
+      check_invariant(proposal != nullptr ? !proposal->is_urgent
+                                          : std::holds_alternative<ProbeReply>(event) ||
+                                                std::holds_alternative<SourceConfirmed>(event) ||
+                                                std::holds_alternative<OrphanPacket>(event) ||
+                                                std::holds_alternative<NextHopDelay>(event),
                       "a deferred event is not urgent");
     }
     return events.size() > previous_count;

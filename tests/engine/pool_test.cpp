@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -76,6 +77,13 @@ TEST_F(PoolTest, OtherGroupsGrowWhileAPartitionedGroupKeepsItsQuota) {
   pool.partition_group(GroupId{1});
   run_ramp(distribute_load(1.08 * kPeakLoad), 15s);
   EXPECT_EQ(pool.groups[1].get_demand().quota(), quota);
+}
+
+TEST(SmallPool, KnownIssueReservesOfManyGroupsCauseEarlyRefusals) {
+  PoolModel pool{kGroupCount, 20, kCapacity, 1};
+  const double load = 0.95 * 19 * kCapacity;
+  pool.run_ramp(distribute_load(0), 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool.run_ramp(distribute_load(load), 60s).peak_refused_load, 0), "refused_load");
 }
 
 TEST(SmallPool, GivesEachGroupTwoEngines) {

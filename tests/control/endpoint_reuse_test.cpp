@@ -1,0 +1,130 @@
+// One call's packets must not reach another call that reuses its SBC endpoint or its virtual endpoint.
+#include <gtest/gtest-spi.h>
+
+#include "tests/control/scripted_group.hpp"
+
+namespace pomona::control {
+namespace {
+
+constexpr Ipv4Address kSbcAddress{300};
+
+class EndpointReuseTest : public ScriptedGroupTest {
+ protected:
+  static proto::Call describe_sharing_call(const std::string& id, std::uint16_t port) {
+    proto::Call call = describe_call(id, port);
+    call.mutable_legs(0)->set_shares_endpoint(true);
+    return call;
+  }
+
+  void move_sbc_to_another_group() {
+    get_active().controller.set_group_prefixes(
+        {{}, {{kSbcAddress, 32}, GroupId{1}}, {{kSbcAddress + 1, 32}, GroupId{2}}});
+    advance_time(20ms);
+  }
+
+  void report_orphan_packets(std::uint32_t slot_count, Ipv4Address source) {
+    for (std::uint32_t slot = 0; slot < slot_count; ++slot) {
+      get_active().controller.handle_dataplane_event(dataplane::OrphanPacket{LegSlot{slot}, source}, now);
+    }
+  }
+
+  Duration measure_teardown(const std::string& id) {
+    create_call(describe_call(id, 1000), 0);
+    const TimePoint start_time = now;
+    EXPECT_EQ(execute_request(DeleteCall{id}).outcome, Outcome::ok);
+    return now - start_time;
+  }
+};
+
+TEST_F(EndpointReuseTest, SharingLegDoesNotShieldTheOtherLegOfItsCall) {
+  proto::Call call = describe_sharing_call("old", 1000);
+  *call.add_legs() = describe_call("old", 1001).legs(0);
+  create_call(call, 0);
+  create_call(describe_sharing_call("new", 1001), 0);
+  EXPECT_FALSE(get_rule("old").legs[0].is_detached);
+  EXPECT_TRUE(get_rule("old").legs[1].is_detached);
+}
+
+TEST_F(EndpointReuseTest, CallOfAMovedSbcCanBeUpdated) {
+  create_call(describe_call("old", 1000), 0);
+  move_sbc_to_another_group();
+  proto::Call call = describe_call("old", 1002);
+  EXPECT_EQ(execute_request(UpdateCall{call, 1}).outcome, Outcome::ok);
+  set_endpoint(*call.mutable_legs(0)->mutable_remote(), {kSbcAddress + 1, 1000});
+  EXPECT_EQ(execute_request(UpdateCall{call, 2}).outcome, Outcome::wrong_group);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("new", 1004)}).outcome, Outcome::wrong_group);
+}
+
+TEST_F(EndpointReuseTest, LegOfAMovedSbcWaitsForItsNextPacket) {
+  const CallRecord call = create_call(describe_call("old", 1000), 0);
+  move_sbc_to_another_group();
+  EXPECT_TRUE(get_leg("old").awaits_source);
+  get_active().events.emplace_back(dataplane::SourceConfirmed{get_leg("old").slot, call.legs[0].ssrc});
+  advance_time(20ms);
+  EXPECT_FALSE(get_leg("old").awaits_source);
+}
+
+TEST_F(EndpointReuseTest, KnownIssueLegWhoseTeardownIsLostAfterTheMoveKeepsSending) {
+  const CallRecord call = create_call(describe_call("old", 1000), 0);
+  move_sbc_to_another_group();
+  get_active().events.emplace_back(dataplane::SourceConfirmed{get_leg("old").slot, call.legs[0].ssrc});
+  // The SBC ends the call, and names its port for a call of the other group.
+  advance_time(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_leg("old").awaits_source), "awaits_source");
+}
+
+TEST_F(EndpointReuseTest, SharingLegGetsNoSlotThatItsSbcStillSendsTo) {
+  report_orphan_packets(3000, kSbcAddress);
+  create_call(describe_call("exclusive", 1000), 0);
+  create_call(describe_sharing_call("sharing", 1002), 0);
+  EXPECT_EQ(get_rule("exclusive").get_first_slot(), LegSlot{0});
+  EXPECT_EQ(get_rule("sharing").get_first_slot(), LegSlot{3000});
+  advance_time(20ms);
+  const rules::SlotAllocator& standby_slots = relays[1]->controller.get_table().get_slots();
+  EXPECT_EQ(standby_slots.first_unused_slot, 3001U);
+  EXPECT_EQ(standby_slots.get_free_count(), standby_slots.slot_count - 2);
+}
+
+TEST_F(EndpointReuseTest, NewCallGetsNoSlotOfAMissingEnginesCall) {
+  create_call(describe_call("missing", 1000), 0);
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1, 2});
+  proto::Call call = describe_call("new", 1002);
+  call.set_is_emergency(true);
+  const RequestId request = submit_request(CreateCall{call});
+  advance_time(100ms);
+  report_orphan_packets(3000, kSbcAddress + 7);
+  ASSERT_EQ(wait_for_response(request).outcome, Outcome::ok);
+  EXPECT_EQ(get_rule("new").get_first_slot(), LegSlot{3000});
+}
+
+TEST_F(EndpointReuseTest, KnownIssueDuplicateSetupIsAdmittedAfterAllNodesRestart) {
+  create_call(describe_call("old", 1000), 0);
+  execute_request(DeleteCall{"old"});
+  for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
+  restart_relays();
+  set_standbys({1, 2});
+  advance_time(500ms);
+  create_call(describe_call("new", 1000), 0);
+  execute_request(CreateCall{describe_call("old", 1000)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_rule("new").legs[0].is_detached), "is_detached");
+}
+
+TEST_F(EndpointReuseTest, DrainOutlastsTheMeasuredDelayOfItsSbc) {
+  get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress + 1, false, 300ms});
+  EXPECT_LT(measure_teardown("a"), 130ms);
+  get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress, false, 300ms});
+  EXPECT_GT(measure_teardown("b"), 300ms);
+  advance_time(40s);
+  EXPECT_LT(measure_teardown("c"), 130ms);
+}
+
+TEST_F(EndpointReuseTest, KnownIssueDrainIgnoresDelayBeyondTheGateway) {
+  constexpr Duration kTransitTime = 200ms;
+  get_active().events.emplace_back(dataplane::NextHopDelay{Ipv4Address{1}, true, 20ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_teardown("a"), kTransitTime), "kTransitTime");
+}
+
+}  // namespace
+}  // namespace pomona::control
