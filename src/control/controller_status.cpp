@@ -14,6 +14,13 @@ Status Controller::get_status() const {
                 .counters = counters_};
   for (const rules::Engine& engine : table.get_engines()) {
     if (!engine.is_present()) continue;
+    // The table keeps a replaced incarnation until another engine has its records. Its metrics would be duplicates.
+    if (!engine.record.is_up() && engine.calls.rules.empty() && !engine_links_.is_connected(engine) &&
+        std::ranges::any_of(table.get_engines(), [&](const rules::Engine& other) {
+          return other.record.name() == engine.record.name() && engine_links_.is_connected(other);
+        })) {
+      continue;
+    }
     status.engines.push_back({.name = engine.record.name(),
                               .failure_domain = engine.record.failure_domain(),
                               .media_address = Ipv4Address{engine.record.media_address()},

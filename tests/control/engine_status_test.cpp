@@ -34,5 +34,15 @@ TEST_F(EngineStatusTest, DeadEngineIsReportedUntilADrainExpires) {
   EXPECT_EQ(count_down_engines(), 0);
 }
 
+TEST_F(EngineStatusTest, RestartedEngineIsListedOnce) {
+  create_call(describe_call("a", 1000), 0);
+  for (std::size_t index = 0; index < kNodeCount; ++index) {
+    start_engine(index);
+    engines[index]->consumes_media = false;
+  }
+  advance_time(3s);
+  EXPECT_EQ(get_active().controller.get_status().engines.size(), kNodeCount);
+}
+
 }  // namespace
 }  // namespace pomona::control

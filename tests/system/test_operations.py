@@ -42,11 +42,19 @@ def query_ctl(cluster: Cluster, arguments: str) -> Any:
     return json.loads(run_ctl(cluster, arguments + " --json"))
 
 
+def count_threads(pid: int) -> int:
+    """Returns 0 if the process has been reaped."""
+    try:
+        return len(os.listdir(f"/proc/{pid}/task"))
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+
+
 def stop_process(pid: int, signal_number: int) -> list[str]:
     """Returns the command line that the process had."""
     command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
     os.kill(pid, signal_number)
-    wait_until(lambda: get_process_state(pid) == "Z" and len(list(Path(f"/proc/{pid}").glob("task/*"))) <= 1,
+    wait_until(lambda: get_process_state(pid) == "Z" and count_threads(pid) <= 1,
                f"every thread of process {pid} has exited")
     return command
 
