@@ -11,6 +11,9 @@ recorded call on a frozen disk.
 engine that has already failed, never on the last unaffected one, and each further failure halves them. The call that remains is
 unpinned, with `call_failed`. `docs/architecture.md` has the rules.
 
+The first version sent calls back to an engine that had restarted at once, so a second crash of that one engine isolated them. The simulation
+showed it, and re-pins now avoid an engine for 2 s after its failure.
+
 **Cost.** The relay cannot tell this from unrelated failures in quick succession. If two of three engines fail within 2 s, the calls
 that were on both have no audio until one returns. In a larger pool that takes three failures, and lasts at most 10 s unless a
 single call is left. Identifying one call among n takes about log2(n) further failures, of engines that have been restarted.

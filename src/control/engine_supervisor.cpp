@@ -110,7 +110,7 @@ std::vector<placement::Move> EngineSupervisor::assign_engines(std::vector<const 
       placement::select_repin_targets(state_.get_table().get_engines(), plan.get_displaced_cost(),
                                       [&](const rules::Engine& engine) { return links_.is_reconciled(engine); });
   std::vector<placement::Move> moves = placement::plan_moves(calls, plan, [&](EngineIndex engine) {
-    return is_target[to_underlying(engine)] &&
+    return is_target[to_underlying(engine)] && !isolator_.has_failed_recently(engine, now) &&
            links_.get_responsiveness(state_.get_table().get_engine(engine)) != Responsiveness::late;
   });
   for (const placement::Move& move :

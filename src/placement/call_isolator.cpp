@@ -56,6 +56,11 @@ const rules::Rule* CallIsolator::record_engine_failure(const rules::Engine& engi
   return call.attributed_failure_count == 1 ? table_.find_rule(keys.front()) : nullptr;
 }
 
+bool CallIsolator::has_failed_recently(EngineIndex engine, TimePoint now) const {
+  const auto entry = failure_times_.find(table_.get_engine(engine).record.name());
+  return entry != failure_times_.end() && now < entry->second + kProbationTime;
+}
+
 void CallIsolator::isolate_repinned_calls(EngineIndex engine, TimePoint suspicion_time) {
   for (const Repin& repin : repins_) {
     if (repin.engine == engine && repin.time < suspicion_time && suspicion_time < repin.time + kProbationTime &&

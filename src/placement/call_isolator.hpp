@@ -38,6 +38,8 @@ class CallIsolator {
   bool is_isolated(const rules::Rule& rule) const { return !calls_.empty() && calls_.contains(rule.get_key()); }
   // Other calls should avoid such an engine.
   bool has_cohort(EngineIndex engine) const { return cohorts_by_engine_.contains(engine); }
+  // Likewise if it has failed within kProbationTime, because its next failure would isolate them.
+  bool has_failed_recently(EngineIndex engine, TimePoint now) const;
 
  private:
   using CohortId = std::uint64_t;

@@ -88,5 +88,18 @@ TEST_P(UnrelatedFailureTest, TwoCrashesKeepTheDeadline) {
 
 INSTANTIATE_TEST_SUITE_P(EngineCounts, UnrelatedFailureTest, testing::Values(6));
 
+TEST_F(ClusterTest, CrashLoopOfOneEngineIsolatesNoCall) {
+  for (std::size_t count = 0; count < 10; ++count) start_call(border.describe_call(1));
+  environment.checker.set_expectations({.max_gap = 300ms});
+  // The new process has registered by the time at which the previous one is declared down.
+  for (const Duration downtime : {1ms, 5ms, 10ms, 1ms, 5ms, 10ms, 900ms}) {
+    faults.restart_host(environment.topology.get_engine_host(0), downtime);
+    scheduler.advance_time(503ms);
+    for (std::size_t count = 0; count < 2; ++count) start_call(border.describe_call(1));
+  }
+  const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
+  EXPECT_EQ(std::ranges::count(events, control::Event::Type::call_unpinned, &control::Event::type), 0);
+}
+
 }  // namespace
 }  // namespace pomona::simulation
