@@ -12,6 +12,8 @@ namespace {
 // Short, so that calls are spread one by one at a low setup rate.
 constexpr GroupTime kAllowanceLifetime = 10ms;
 constexpr std::uint32_t kCheckedSlotsPerRound = 8192;
+// Linux retransmits the data of a closed socket for about 100 s.
+constexpr std::chrono::seconds kMaxSetupDelay = 120s;
 
 template <typename... Arguments>
 Response make_failure(Outcome outcome, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -144,7 +146,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
     return {.response = make_failure(Outcome::deleted, "call {:?} was deleted less than {} s ago", call.get_id(),
                                      config_.tombstone_lifetime.count())};
   }
-  if (is_late_setup(request)) {
+  if (is_late_setup(request) ||
+      (request.fingerprint == Fingerprint::none &&
+       has_marker(state_, MarkerType::overtaken_setup, rules::compute_tombstone_key(call.get_id())))) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
@@ -246,9 +250,13 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     if (rule == nullptr) block_adoption(state_, request.id, rule);
     result = describe_result(Outcome::duplicate, rule);
   } else {
+    const std::uint64_t id_key = rules::compute_tombstone_key(request.id);
+    if (rule == nullptr && request.fingerprint == Fingerprint::none && !has_tombstone(id_key)) {
+      add_markers(state_, MarkerType::overtaken_setup, std::array{id_key}, kMaxSetupDelay);
+    }
     // While the table may lack calls, the identifier's tombstone keeps a late copy from restoring this one.
     if (request.fingerprint == Fingerprint::none || table_.is_adopting(state_.get_time())) {
-      state_.add_tombstone(rules::compute_tombstone_key(request.id), pin);
+      state_.add_tombstone(id_key, pin);
     }
     block_adoption(state_, request.id, rule);
     if (rule == nullptr) {

@@ -36,12 +36,13 @@ bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t val
   return state.get_table().has_tombstone(compute_marker_key(type, value), state.get_time());
 }
 
-void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values) {
+void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values,
+                 std::chrono::seconds lifetime) {
   std::vector<std::uint64_t> keys;
   for (const std::uint64_t value : values) {
     if (!has_marker(state, type, value)) keys.push_back(compute_marker_key(type, value));
   }
-  store_tombstones(state, keys, std::chrono::ceil<rules::QueueDeadline>(state.get_time() + kMaxAdoptionTime).count());
+  store_tombstones(state, keys, std::chrono::ceil<rules::QueueDeadline>(state.get_time() + lifetime).count());
 }
 
 void store_tombstones(ReplicatedTable& state, std::span<const std::uint64_t> keys, std::uint32_t deadline_s) {

@@ -18,11 +18,13 @@ enum class MarkerType : std::uint8_t {
   stale_call,
   // By fingerprint, or else by the identifier's tombstone key: the setup has been answered.
   emergency_setup,
+  // By the identifier's tombstone key: a teardown found no call, so the setup may still be on its way.
+  overtaken_setup,
 };
 
 bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t value);
-// The markers last for kMaxAdoptionTime.
-void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values);
+void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values,
+                 std::chrono::seconds lifetime = kMaxAdoptionTime);
 // Adds tombstones with their own deadline to the table and to an engine.
 void store_tombstones(ReplicatedTable& state, std::span<const std::uint64_t> keys, std::uint32_t deadline_s);
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "tests/api/server_fixture.hpp"
@@ -53,6 +55,15 @@ TEST_F(Operations, PatchWithoutAChangeKeepsTheVersionAndThePayloadType) {
   EXPECT_EQ(send_patch(R"({"legs": [{"codec": "opus", "payload_type": 96}]})", "*"), R"("2")");
   EXPECT_EQ(send_patch(R"({"legs": [{"codec": "opus"}]})", "*"), R"("2")");
   EXPECT_EQ(backend.get_call("a").legs(0).codec().payload_type(), 96);
+}
+
+TEST_F(Operations, KnownIssueLateUnconditionalPatchUndoesALaterOne) {
+  send_request("PUT /v1/calls/a", make_echo_call_body());
+  send_request("PATCH /v1/calls/a", R"({"cost": 2})", make_if_match("*"));
+  send_request("PATCH /v1/calls/a", R"({"cost": 3})", make_if_match("*"));
+  ASSERT_EQ(backend.get_call("a").cost(), 3U);
+  send_request("PATCH /v1/calls/a", R"({"cost": 2})", make_if_match("*"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backend.get_call("a").cost(), 3U), "cost");
 }
 
 TEST_F(Operations, OverlappingCopiesOfAPatchBothSucceed) {
