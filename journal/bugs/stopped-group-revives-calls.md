@@ -11,6 +11,9 @@ for a packet from its source, as it does after an incomplete merge. The example 
 
 **Rejected.** Ending all calls on the last relay's SIGTERM would miss a crash, and would make an orderly restart worse than a crash.
 
-**Cost.** After such an outage, a leg whose SBC sends neither RTP nor RTCP gets no audio.
+**A fault in the first fix.** It made receive-only legs wait too, so music on hold stayed silent in 10 of 10 calls of an independent test.
+They now wait only if their SBC belongs to another group.
 
-**Test.** `MergeTest.LegsWaitForTheirSourcesAfterALongOutage`.
+**Cost.** After such an outage, a two-way leg gets no audio until its SBC sends RTP or RTCP.
+
+**Tests.** `MergeTest.LegsWaitForTheirSourcesAfterALongOutage` and `ReceiveOnlyLegResumesAfterALongOutage`.

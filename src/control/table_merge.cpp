@@ -78,14 +78,12 @@ std::vector<bool> select_unchanged_rules(std::span<TableCopy> copies, const rule
   return is_unchanged;
 }
 
-void mark_unconfirmed(const rules::Rule& rule, ReplicatedTable& state) {
-  for (const rules::Leg& leg : rule.legs) {
-    state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
-  }
+void mark_unconfirmed(const rules::Leg& leg, ReplicatedTable& state) {
+  state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
 }
 
 // The SBCs may have ended calls during a long outage, and have given their endpoints to calls of other groups.
-void mark_outdated_rules(std::span<const TableCopy> copies, ReplicatedTable& state,
+void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config, ReplicatedTable& state,
                          absl::FunctionRef<void()> finish_step) {
   const auto is_recent = [](const TableCopy& copy) {
     return copy.engine_incarnation != 0 && copy.revision != 0 && copy.pages.front().record_age_ms() < kMaxRecordAgeMs;
@@ -93,8 +91,12 @@ void mark_outdated_rules(std::span<const TableCopy> copies, ReplicatedTable& sta
   if (std::ranges::any_of(copies, is_recent)) return;
   for (std::uint32_t slot = 0; slot < state.get_table().get_slots().slot_count; ++slot) {
     const rules::Rule* rule = state.get_table().find_rule(LegSlot{slot});
-    if (rule == nullptr || rule->get_leg(LegSlot{slot}).is_unconfirmed) continue;
-    mark_unconfirmed(*rule, state);
+    if (rule == nullptr) continue;
+    const rules::Leg& leg = rule->get_leg(LegSlot{slot});
+    const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
+    const bool is_foreign =
+        leg.holds_endpoint() && find_owner_group(config.group_prefixes, leg.remote.address) != config.replication.group;
+    if (!leg.is_unconfirmed && (is_sending || is_foreign)) mark_unconfirmed(leg, state);
     finish_step();
   }
 }
@@ -113,7 +115,7 @@ void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, Repli
       if (!is_unchanged[first_slot]) {
         state.execute_command([&](proto::Command& command) { command.set_withdraw_rule(first_slot); });
       } else if (!is_complete) {
-        mark_unconfirmed(*rule, state);
+        for (const rules::Leg& leg : rule->legs) mark_unconfirmed(leg, state);
       }
       finish_step();
     });
@@ -282,7 +284,7 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
     if (missing_engines.empty()) discard_relay_tombstones(copies, state);
     const MergeCoverage coverage = merge.may_lack_changes() ? MergeCoverage::partial : MergeCoverage::all_changes;
     merge_calls(copies, missing_engines.empty() ? MergeCoverage::all_engines : coverage, state, finish_step);
-    mark_outdated_rules(copies, state, finish_step);
+    mark_outdated_rules(copies, config, state, finish_step);
 
     for (const rules::Engine& engine : table.get_engines()) {
       if (!engine.is_present()) continue;

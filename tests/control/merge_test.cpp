@@ -92,6 +92,16 @@ TEST_F(MergeTest, LegsWaitForTheirSourcesAfterALongOutage) {
   for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
 }
 
+TEST_F(MergeTest, ReceiveOnlyLegResumesAfterALongOutage) {
+  proto::Call call = describe_call("held", 2000);
+  call.mutable_legs(0)->set_direction(proto::RECVONLY);
+  create_call(call, 0);
+  for (const auto& relay : relays) relay->is_running = false;
+  advance_time(2100ms);
+  restart_relays();
+  EXPECT_FALSE(get_leg("held").awaits_source);
+}
+
 TEST_F(MergeTest, StaleRelayReplacesOnlyTheRulesThatChanged) {
   propose_mapping("a", 6);
   advance_time(5s);
