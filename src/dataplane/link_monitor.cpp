@@ -72,8 +72,9 @@ void LinkMonitor::check_link() {
   const Duration request_interval = timeout / kRequestRoundsPerTimeout;
   const bool is_up = silence_ < timeout;
   if (is_up) check_second_mac();
-  context_.shared.is_media_link_up =
-      is_up && !has_blocked_transmit_queue() && context_.shared.second_mac_state != SecondMacState::refused;
+  context_.shared.is_media_link_up = is_up && !has_blocked_transmit_queue() &&
+                                     !context_.shared.has_blocked_receive_queue &&
+                                     context_.shared.second_mac_state != SecondMacState::refused;
   // A longer interval means that this worker was stalled.
   silence_ += std::min(context_.now - check_time_, 2 * kMaxWorkerSleep);
   check_time_ = context_.now;

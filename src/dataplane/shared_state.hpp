@@ -56,6 +56,7 @@ struct SharedState {
   alignas(kCacheLineSize) TransmitPermission permission;
   std::atomic<bool> is_control_wake_pending = false;
   std::atomic<bool> is_media_link_up = true;
+  std::atomic<bool> has_blocked_receive_queue = false;
   std::atomic<SecondMacState> second_mac_state = SecondMacState::untested;
   std::atomic<std::uint32_t> echo_reply_count = 0;
   // Indexed by address, modulo the size.

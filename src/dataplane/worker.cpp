@@ -179,6 +179,7 @@ void Worker::run_timers(bool is_forwarding) {
   pool_.expire_frames(returned_frames_, DropReason::not_active);
   neighbors_.refresh_neighbors();
   link_monitor_.check_link();
+  receive_queue_monitor_.check_queues();
   if (!kernel_flows_) return;
   for (const auto& address : context_.shared.peer_media_addresses) kernel_flows_->add_cluster_host(address);
   for (const Endpoint voter : vote_socket_.get_voters()) kernel_flows_->add_cluster_host(voter.address);

@@ -216,6 +216,7 @@ void Worker::dispatch_own_datagram(Bytes frame, const packet::UdpDatagram& datag
   if (datagram.destination.port == kEchoPort) {
     return link_monitor_.handle_echo(packet::parse_ethernet(frame)->header.source, datagram);
   }
+  if (datagram.destination.port == kQueueTestPort) return receive_queue_monitor_.receive_datagram(datagram);
   if (datagram.destination.port == kLinkPort) return link_socket_.receive_datagram(datagram);
   context_.count_drop(DropReason::other_destination);
 }
