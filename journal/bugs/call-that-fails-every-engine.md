@@ -8,15 +8,17 @@ recorded call on a frozen disk.
 **Cause.** `EngineSupervisor` re-pinned every call of a failed engine without any limit, including the call that had made it fail.
 
 **Fix.** `CallIsolator` isolates the calls whose new engine fails within 2 s of their re-pin. They run together, preferably on an
-engine that has already failed, never on the last unaffected one, and each further failure halves them. The call that remains is
+engine that has already failed, and each further failure halves them. The call that remains is
 unpinned, with `call_failed`. `docs/architecture.md` has the rules.
 
 The first version sent calls back to an engine that had restarted at once, so a second crash of that one engine isolated them. The simulation
 showed it, and re-pins now avoid an engine for 2 s after its failure.
 
-**Cost.** The relay cannot tell this from unrelated failures in quick succession. If two of three engines fail within 2 s, the calls
-that were on both have no audio until one returns. In a larger pool that takes three failures, and lasts at most 10 s unless a
-single call is left. Identifying one call among n takes about log2(n) further failures, of engines that have been restarted.
-A takeover forgets the history.
+That version also never used the last unaffected engine, and counted each failure of one flapping engine against the same calls. An independent
+test showed ordinary calls that stayed silent for good in both cases. Calls now wait 3 s for an engine to return, and avoid the engine of their latest failure.
+
+**Cost.** The relay cannot tell such a call from unrelated failures in quick succession. If two of three engines fail within 2 s, the calls
+that were on both have no audio for up to 3 s, and after a third failure for 10 s or more. If no engine is restarted, the call still takes the
+remaining ones down. Identifying one call among n takes about log2(n) further failures. A takeover forgets the history.
 
 **Test.** `tests/control/call_isolation_test.cpp`.

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kHistoryRetention = 2 * CallIsolator::kProbationTime;
 // After this long, a cohort stops waiting for a failed engine to return: the failures may have had another cause.
 constexpr Duration kEngineReturnTimeout = 10s;
+// The same for calls that have seen only two failures. It exceeds the time that a restart takes.
+constexpr Duration kInitialReturnTimeout = 3s;
 // Before the next attempt of a call to which 1, 2, or more failures are attributed.
 constexpr auto kRetryDelays = std::to_array<Duration>({2s, 1min, 1h});
 
@@ -41,18 +43,20 @@ const rules::Rule* CallIsolator::record_engine_failure(const rules::Engine& engi
       keys.push_back(key);
     }
   }
-  if (keys.empty()) isolate_repinned_calls(engine.get_index(), suspicion_time);
+  if (keys.empty()) isolate_repinned_calls(engine.get_index(), suspicion_time, now);
   for (std::size_t index = 0; index < keys.size(); ++index) {
     IsolatedCall& call = calls_.at(keys[index]);
     call.cohort = last_cohort_ + 1 + index % 2;
-    call.other_engine_time = now + kEngineReturnTimeout;
+    call.other_engine_time = call.last_engine_time = now + kEngineReturnTimeout;
+    call.failed_engine_name = engine.record.name();
   }
   last_cohort_ += 2;
   if (keys.size() != 1) return nullptr;
 
   IsolatedCall& call = calls_.at(keys.front());
   call.retry_time = now + kRetryDelays[std::min(call.attributed_failure_count++, kRetryDelays.size() - 1)];
-  call.other_engine_time = TimePoint::max();
+  call.other_engine_time = call.retry_time;
+  call.last_engine_time = TimePoint::max();
   return call.attributed_failure_count == 1 ? table_.find_rule(keys.front()) : nullptr;
 }
 
@@ -61,11 +65,12 @@ bool CallIsolator::has_failed_recently(EngineIndex engine, TimePoint now) const 
   return entry != failure_times_.end() && now < entry->second + kProbationTime;
 }
 
-void CallIsolator::isolate_repinned_calls(EngineIndex engine, TimePoint suspicion_time) {
+void CallIsolator::isolate_repinned_calls(EngineIndex engine, TimePoint suspicion_time, TimePoint now) {
   for (const Repin& repin : repins_) {
     if (repin.engine == engine && repin.time < suspicion_time && suspicion_time < repin.time + kProbationTime &&
         is_pinned_to(table_.find_rule(repin.call), engine)) {
-      calls_.try_emplace(repin.call);
+      calls_.try_emplace(repin.call, IsolatedCall{.last_engine_time = now + kInitialReturnTimeout,
+                                                  .failed_engine_name = table_.get_engine(engine).record.name()});
     }
   }
 }
@@ -112,16 +117,27 @@ std::optional<EngineIndex> CallIsolator::assign_engine(std::uint32_t cost, const
     return has_cohort(engine) && cohorts_by_engine_.at(engine) == call.cohort;
   };
   const auto has_no_cohort = [&](EngineIndex engine) { return !has_cohort(engine); };
+  // The failure of an engine that may be flapping says nothing about the call.
+  const auto is_conclusive = [&](EngineIndex engine) {
+    return has_no_cohort(engine) && table_.get_engine(engine).record.name() != call.failed_engine_name &&
+           (call.attributed_failure_count == 0 || !has_failed_recently(engine, now));
+  };
   const auto has_failed_before = [&](EngineIndex engine) {
-    return has_no_cohort(engine) && failure_times_.contains(table_.get_engine(engine).record.name());
+    return is_conclusive(engine) && failure_times_.contains(table_.get_engine(engine).record.name());
   };
   const auto is_unaffected = [&](const rules::Engine& engine) {
     return engine.accepts_calls() && has_no_cohort(engine.get_index());
   };
   std::optional<Allocation> allocation = plan.assign_calls(cost, 1, has_same_cohort);
   if (!allocation) allocation = plan.assign_calls(cost, 1, has_failed_before);
-  if (!allocation && now >= call.other_engine_time && std::ranges::count_if(table_.get_engines(), is_unaffected) > 1) {
-    allocation = plan.assign_calls(cost, 1, has_no_cohort);
+  if (!allocation && now >= (std::ranges::count_if(table_.get_engines(), is_unaffected) > 1 ? call.other_engine_time
+                                                                                            : call.last_engine_time)) {
+    allocation = plan.assign_calls(cost, 1, is_conclusive);
+  }
+  if (!allocation && (plan.get_engine_count() == 1 || now >= call.other_engine_time)) {
+    allocation = plan.assign_calls(cost, 1, [&](EngineIndex engine) {
+      return has_no_cohort(engine) && table_.get_engine(engine).record.name() == call.failed_engine_name;
+    });
   }
   if (!allocation) return std::nullopt;
   cohorts_by_engine_[allocation->engine] = call.cohort;

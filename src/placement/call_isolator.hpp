@@ -52,9 +52,13 @@ class CallIsolator {
     std::size_t attributed_failure_count = 0;
     // When it began to run on its engine. TimePoint::max() while it does not run.
     TimePoint start_time = TimePoint::max();
-    // The earliest times at which it may move to an engine in failure_times_, and to any other.
+    // The earliest times at which it may move to an engine in failure_times_, to any other, and to the last one without
+    // a cohort.
     TimePoint retry_time = TimePoint::min();
     TimePoint other_engine_time = TimePoint::min();
+    TimePoint last_engine_time;
+    // Of the engine that failed last while it ran this call.
+    std::string failed_engine_name;
   };
 
   struct Repin {
@@ -63,7 +67,7 @@ class CallIsolator {
     EngineIndex engine{};
   };
 
-  void isolate_repinned_calls(EngineIndex engine, TimePoint suspicion_time);
+  void isolate_repinned_calls(EngineIndex engine, TimePoint suspicion_time, TimePoint now);
   std::optional<EngineIndex> assign_engine(std::uint32_t cost, const IsolatedCall& call, CapacityPlan& plan,
                                            TimePoint now);
 
