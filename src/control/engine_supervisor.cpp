@@ -26,6 +26,8 @@ constexpr Duration kDownEngineRetention = 10min;
 constexpr Duration kDrainedEngineRetention = 24h;
 // A drain moves few calls per round, so that each has its new session and anchor well within one ptime.
 constexpr std::size_t kDrainBatchSize = 32;
+// Calls leave a lossy engine only if it loses this many times as much as their next one.
+constexpr double kMinLossRatio = 4;
 constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
 
 }  // namespace
@@ -36,6 +38,7 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
   const rules::Engine& engine = engines[to_underlying(reply.engine)];
   if (engine.record.incarnation() == to_underlying(reply.incarnation)) {
     health_.record_reply(engine, reply.consumed_packet_count, now);
+    losses_.at(engine.record.index()) = reply.loss;
   }
 }
 
@@ -95,7 +98,8 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
     if (!engine.is_present()) continue;
     links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine),
-                      health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()));
+                      health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()) ||
+                          losses_.at(engine.record.index()).is_lossy);
     has_media_outage_ &= now - health_.get_last_progress_time(engine) >= kMinMediaOutageDuration;
     has_down_engine |= !engine.record.is_up();
     if (has_new_failure || health_.is_recovering(engine)) return_deadline_ = now + config_.admission_timeout;
@@ -239,23 +243,43 @@ void EngineSupervisor::add_engine_errors(std::span<CallRecord> calls, TimePoint 
   for (CallRecord& call : calls) call.engine_error = refusals_.find_reason(*state_.get_table().find_rule(call.id), now);
 }
 
+// A loss that all engines share is that of the relay or the network, which no move avoids.
+bool EngineSupervisor::has_better_link(const rules::Engine& target, const rules::Engine& source) const {
+  return kMinLossRatio * losses_.at(target.record.index()).fraction < losses_.at(source.record.index()).fraction &&
+         target.accepts_calls() && links_.get_responsiveness(target) == Responsiveness::prompt;
+}
+
+std::vector<placement::Move> EngineSupervisor::plan_drain(const rules::Engine& source,
+                                                          std::span<rules::Rule* const> calls) const {
+  const rules::RuleTable& table = state_.get_table();
+  const auto is_target = [&](EngineIndex index) {
+    return source.is_emptying() || has_better_link(table.get_engine(index), source);
+  };
+  placement::CapacityPlan plan(table.get_engines());
+  std::vector<placement::Move> moves = placement::plan_moves(calls, plan, is_target);
+  std::erase_if(moves, [&](const placement::Move& move) { return !move.engine || !is_target(*move.engine); });
+  return moves;
+}
+
 void EngineSupervisor::drain_engines(TimePoint now) {
   const auto engines = state_.get_table().get_engines();
   for (const rules::Engine& engine : engines) {
     const std::vector<rules::Rule*>& rules = engine.calls.rules;
-    if (!engine.record.is_up() || !engine.is_emptying() || rules.empty()) continue;
+    if (!engine.record.is_up() || rules.empty()) continue;
+    const auto is_better = [&](const rules::Engine& target) { return has_better_link(target, engine); };
+    const dataplane::ProbeReply::Loss& loss = losses_.at(engine.record.index());
+    const bool has_avoidable_loss = loss.is_lossy && loss.is_ongoing && std::ranges::any_of(engines, is_better);
+    if (!engine.is_emptying() && !has_avoidable_loss) continue;
     drain_offset_ = (drain_offset_ + kDrainBatchSize) % rules.size();
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
-    placement::CapacityPlan plan(engines);
-    std::vector<placement::Move> moves = placement::plan_moves(
-        std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size), plan);
-    std::erase_if(moves, [](const placement::Move& move) { return !move.engine; });
+    const std::vector<placement::Move> moves =
+        plan_drain(engine, std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size));
     std::size_t& call_count = drained_call_counts_[engine.get_index()];
     call_count += execute_moves(moves, now);
     if (!rules.empty()) continue;
     state_.get_transaction().events.push_back({{.type = Event::Type::repin,
                                                 .subject = engine.record.name(),
-                                                .cause = "drain",
+                                                .cause = engine.is_emptying() ? "drain" : "lossy_media",
                                                 .call_count = std::exchange(call_count, 0)}});
   }
 }

@@ -10,7 +10,7 @@
 namespace pomona::control {
 
 // On the active, for one epoch: probes the engines, records their health in the table, and moves calls off those that
-// are down or draining.
+// are down, draining or lossy.
 class EngineSupervisor {
  public:
   EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, EngineReplicator& replicator,
@@ -69,6 +69,10 @@ class EngineSupervisor {
   void plan_repin(TimePoint now);
   // Drops the remaining moves, and reports those that were executed.
   void finish_repin();
+  // Returns whether `target` should get the calls of the lossy engine `source`.
+  bool has_better_link(const rules::Engine& target, const rules::Engine& source) const;
+  // Returns the moves of those `calls` of `source` that fit elsewhere.
+  std::vector<placement::Move> plan_drain(const rules::Engine& source, std::span<rules::Rule* const> calls) const;
   void drain_engines(TimePoint now);
   void erase_unused_engines(TimePoint now);
   // Returns the number of calls that got an engine.
@@ -83,6 +87,8 @@ class EngineSupervisor {
   placement::HealthMonitor health_;
   placement::CallIsolator isolator_{state_.get_table()};
   RefusalHistory refusals_;
+  // By engine.
+  std::array<dataplane::ProbeReply::Loss, kMaxEngineCount> losses_{};
   // Until then an engine that is down may be about to return.
   TimePoint return_deadline_ = TimePoint::min();
   bool has_media_outage_ = false;

@@ -1,5 +1,7 @@
 #include "dataplane/engine_table.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 #include "packet/rtp.hpp"
 
 namespace pomona::dataplane {
@@ -16,6 +18,9 @@ void EngineTable::set_engine(const SetEngine& command) {
   neighbors_.release_neighbor(engines_[index].next_hop);
   engines_[index] = {command.address, neighbors_.acquire_next_hop(command.address)};
   index_limit_ = std::max(index_limit_, index + 1);
+  histories_.resize(index_limit_);
+  // A new engine must not seem better than the others because it has missed this relay's own losses.
+  histories_[index] = {.loss = LossEstimator(context_.shared.media_paths.loss_fraction)};
 }
 
 void EngineTable::send_probes() {
@@ -31,6 +36,9 @@ void EngineTable::send_probes() {
     const Neighbor& next_hop = neighbors_.get_neighbor(engines_[index].next_hop);
     if (!next_hop.is_resolved) continue;
     link_monitor_.record_probe();
+    ProbeHistory& history = histories_[index];
+    if (sequence_number > history.last_sequence_number + 1) history.first_sequence_number = sequence_number;
+    history.last_sequence_number = sequence_number;
     const Endpoint destination{engines_[index].address, kProbePort};
     if (role.is_active) send_canary(fencing, next_hop.mac, source, destination);
     const packet::Probe probe{
@@ -38,6 +46,32 @@ void EngineTable::send_probes() {
     transmitter_.send_udp(fencing, next_hop.mac, source, destination, packet::kProbeSize,
                           [&](std::uint8_t* output) { packet::write_probe(output, probe, source.address, key_); });
   }
+  if (context_.is_first_worker()) publish_loss();
+}
+
+std::uint64_t EngineTable::count_unanswered_probes(std::size_t engine_index, std::uint64_t sequence_number) const {
+  const std::uint64_t first_number =
+      std::max(engines_[engine_index].min_reply_sequence_number, histories_[engine_index].first_sequence_number);
+  return sequence_number - std::min(first_number, sequence_number);
+}
+
+// A loss on the paths to a minority of the engines is not this relay's.
+void EngineTable::publish_loss() {
+  absl::InlinedVector<double, 64> fractions;
+  std::size_t lossy_count = 0;
+  for (std::size_t index = 0; index < index_limit_; ++index) {
+    const ProbeHistory& history = histories_[index];
+    if (!history.loss.has_recent_reply(context_.now)) continue;
+    // Under heavy loss the next reply comes late, and until then this relay must not seem better than another.
+    const std::uint64_t unanswered_count = count_unanswered_probes(index, history.last_sequence_number);
+    const bool has_ended = context_.role.is_active && !history.loss.is_ongoing(context_.now);
+    fractions.push_back(has_ended ? 0 : history.loss.estimate_loss_fraction(unanswered_count, context_.now));
+    lossy_count += history.loss.is_lossy(context_.now) ? 1 : 0;
+  }
+  auto* const median = fractions.begin() + fractions.size() / 2;
+  std::ranges::nth_element(fractions, median);
+  context_.shared.media_paths.loss_fraction = fractions.empty() ? 0 : *median;
+  context_.shared.media_paths.is_lossy = 2 * lossy_count > fractions.size();
 }
 
 void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Bytes payload) {
@@ -52,6 +86,8 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   const std::uint64_t sequence_number = reply->echo.sequence_number;
   Engine& engine = engines_[to_underlying(reply->echo.engine)];
   if (sequence_number < engine.min_reply_sequence_number) return;
+  ProbeHistory& history = histories_[to_underlying(reply->echo.engine)];
+  history.loss.record_reply(count_unanswered_probes(to_underlying(reply->echo.engine), sequence_number), context_.now);
   engine.min_reply_sequence_number = sequence_number + 1;
 
   link_monitor_.record_probe_reply();
@@ -66,7 +102,9 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
                                   .sequence_number = sequence_number,
                                   .epoch = reply->epoch,
                                   .consumed_packet_count = reply->consumed_packet_count,
-                                  .has_crossed_guard = has_crossed_guard});
+                                  .has_crossed_guard = has_crossed_guard,
+                                  .loss = {history.loss.get_loss_fraction(), history.loss.is_lossy(context_.now),
+                                           history.loss.is_ongoing(context_.now)}});
 }
 
 // An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dataplane/link_monitor.hpp"
+#include "dataplane/loss_estimator.hpp"
 #include "packet/probe.hpp"
 
 namespace pomona::dataplane {
@@ -28,6 +29,16 @@ class EngineTable {
   void handle_probe_reply(Endpoint source, Endpoint destination, Bytes payload);
 
  private:
+  struct ProbeHistory {
+    // Every probe from the first of these sequence numbers to the last was sent. A late worker skips some.
+    std::uint64_t first_sequence_number = 0;
+    std::uint64_t last_sequence_number = 0;
+    LossEstimator loss{0};
+  };
+
+  // Returns the number of probes that were sent after the last answered one, and before `sequence_number`.
+  std::uint64_t count_unanswered_probes(std::size_t engine_index, std::uint64_t sequence_number) const;
+  void publish_loss();
   void send_canary(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination);
   void record_media_outage(const packet::ProbeReply& reply);
 
@@ -39,6 +50,8 @@ class EngineTable {
   // One more than the highest index that has been used.
   std::size_t index_limit_ = 0;
   std::array<Engine, kMaxEngineCount> engines_{};
+  // By engine, up to index_limit_.
+  std::vector<ProbeHistory> histories_;
 };
 
 }  // namespace pomona::dataplane

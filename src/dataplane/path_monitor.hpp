@@ -43,6 +43,10 @@ class PathMonitor {
 struct MediaPaths {
   PathMonitor engines;
   PathMonitor gateway;
+  // The paths to most of the engines that answer are lossy.
+  std::atomic<bool> is_lossy = false;
+  // The median over those engines. The active leaves out losses that have ended.
+  std::atomic<double> loss_fraction = 0;
 };
 
 }  // namespace pomona::dataplane

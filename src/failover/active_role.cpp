@@ -8,6 +8,12 @@ namespace {
 // After a switchover is cancelled while forwarding frames, the next waits this long. It exceeds the time for which the
 // successor keeps those frames, which the active has overtaken since.
 constexpr Duration kSwitchoverRetryDelay = 600ms;
+// A standby probes less often, so it needs longer to detect a loss that affects all relays.
+constexpr Duration kLossyMediaDelay = 500ms;
+// With a smaller ratio between the losses of the active and a standby, the cause may be one that they share.
+constexpr std::uint32_t kMinLossRatio = 4;
+// Overload also loses probes, and follows the active role.
+constexpr Duration kMinLossySwitchoverInterval = 10s;
 
 }  // namespace
 
@@ -130,13 +136,20 @@ void ActiveRole::consider_handover() {
   const VoterLink* successor = find_successor(std::nullopt);
   const bool has_silent_path = state_.health == Health::partial_media;
   if (successor == nullptr || successor->get_relay_state().health <= state_.health ||
-      (has_silent_path && !reaches_silent_path(*successor))) {
+      (has_silent_path && !reaches_silent_path(*successor)) ||
+      (state_.health == Health::lossy_media &&
+       successor->get_relay_state().media_loss_permille >= state_.media_loss_permille / kMinLossRatio)) {
     degradation_time_.reset();
     return;
   }
   degradation_time_ = degradation_time_.value_or(state_.get_running_time());
-  // An active with a lossy control link still forwards, so it can wait longer, and then hand over without loss.
-  const bool is_forwarding = state_.health == Health::lossy_control;
+  if (state_.health == Health::lossy_media &&
+      (!state_.check_timeout(*degradation_time_, kLossyMediaDelay) ||
+       (view.cause == EpochCause::switchover && !state_.check_timeout(start_time_, kMinLossySwitchoverInterval)))) {
+    return;
+  }
+  // An active with a lossy link still forwards, so it can wait longer, and then hand over without further loss.
+  const bool is_forwarding = state_.health >= Health::lossy_media;
   const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
   // A fault that follows the active role must not move it all the time.
   const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;

@@ -48,6 +48,7 @@ class Coordinator {
   // That of the relay's threads and media link; initially Health::healthy.
   void set_health(Health health) { reported_health_ = health; }
   void set_media_paths(const std::array<MediaPath, kMediaPathCount>& paths) { state_.media_paths = paths; }
+  void set_media_loss(double fraction) { state_.media_loss_permille = static_cast<std::uint32_t>(fraction * 1000); }
   // Replaces Config::voters, unless `voters` is invalid. A removed voter counts as failed.
   Result<> set_voters(std::vector<VoterAddress> voters);
 

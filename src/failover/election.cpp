@@ -146,7 +146,7 @@ Duration Election::get_candidate_delay() const {
     // A merge costs less than a relay that cannot forward, provided that its reports can arrive.
     const bool is_listed = std::ranges::count(listed, member) != 0;
     return std::tuple(!is_leaving, store_state != StoreState::mismatched,
-                      health >= (is_listed ? Health::lossy_control : Health::healthy), is_listed);
+                      health >= (is_listed ? Health::lossy_media : Health::healthy), is_listed);
   };
   const Member self = state_.config.self;
   const auto fitness = get_fitness(self, state_.health, state_.is_leaving, state_.get_store_state());

@@ -101,6 +101,7 @@ struct GroupState {
   Epoch last_active_epoch{};
   Health health = Health::healthy;
   std::array<MediaPath, kMediaPathCount> media_paths;
+  std::uint32_t media_loss_permille = 0;
   // When each path began to look silent.
   std::array<std::optional<TimePoint>, kMediaPathCount> media_silence_times;
   bool is_leaving = false;

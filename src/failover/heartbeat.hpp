@@ -69,6 +69,8 @@ struct RelayState {
   Health health = Health::healthy;
   bool is_leaving = false;
   bool reaches_store = false;
+  // Of recent probes of the engines.
+  std::uint32_t media_loss_permille = 0;
   MacAddress media_mac{};
   // The shortest that would have outlasted the stalls which this relay has recently observed.
   Duration lease_duration{};

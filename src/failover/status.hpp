@@ -16,6 +16,7 @@ enum class Health : std::uint8_t {
   stalled,        // a worker or the control thread makes no progress
   no_media,       // the media link is down
   partial_media,  // the media link is up, but the gateway or all engines are silent
+  lossy_media,    // the media network keeps losing probes of most engines
   lossy_control,  // the control network loses requests to every other voter
   healthy,
 };

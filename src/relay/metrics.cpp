@@ -54,8 +54,8 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
     list.add_gauge("pomona_role", "1 for the role of this relay", status.role == role,
                    {{"role", std::string(to_string(role))}});
   }
-  for (const Health health :
-       {Health::stalled, Health::no_media, Health::partial_media, Health::lossy_control, Health::healthy}) {
+  for (const Health health : {Health::stalled, Health::no_media, Health::partial_media, Health::lossy_media,
+                              Health::lossy_control, Health::healthy}) {
     list.add_gauge("pomona_health", "1 for the health of this relay", status.health == health,
                    {{"health", std::string(to_string(health))}});
   }

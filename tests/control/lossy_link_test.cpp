@@ -1,0 +1,124 @@
+// Media links that lose a share of their packets, or flap.
+#include "tests/control/cluster_fixture.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+class LossyLinkTest : public ClusterTest {
+ protected:
+  LossyLinkTest() : ClusterTest({.engine_capacities = {10, 10, 10, 10}, .has_guard = false}) {}
+
+  void SetUp() override {
+    ClusterTest::SetUp();
+    start_calls(8);
+    scheduler.advance_time(100ms);
+    active = cluster.get_active_host();
+    ASSERT_GT(count_engine_calls(), 0U);
+  }
+
+  void start_calls(int call_count) {
+    while (call_count-- > 0) ASSERT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
+  }
+
+  void set_loss(HostIndex host, double fraction) { environment.network.losses[{Plane::media, host}] = fraction; }
+
+  // Each outage is shorter than every failure timeout.
+  void flap_link(HostIndex host) {
+    for (int count = 0; count < 10; ++count) {
+      faults.isolate_host(host, Plane::media, 25ms);
+      scheduler.advance_time(200ms);
+    }
+  }
+
+  std::uint32_t count_engine_calls() {
+    const std::vector<control::EngineStatus> engines = get_status().engines;
+    return std::ranges::find(engines, "engine-0", &control::EngineStatus::name)->call_count;
+  }
+
+  const HostIndex engine_host = environment.topology.get_engine_host(0);
+  HostIndex active = 0;
+};
+
+TEST_F(LossyLinkTest, LossyActiveHandsOver) {
+  set_loss(active, 0.1);
+  scheduler.advance_time(1500ms);
+  const HostIndex successor = cluster.get_active_host();
+  EXPECT_NE(successor, active);
+  scheduler.advance_time(12s);
+  EXPECT_EQ(cluster.get_active_host(), successor);
+  EXPECT_EQ(cluster.get_relay(active).get_status().counters.repinned_call_count, 0U);
+}
+
+TEST_F(LossyLinkTest, FlappingActiveHandsOver) {
+  flap_link(active);
+  EXPECT_NE(cluster.get_active_host(), active);
+}
+
+TEST_F(LossyLinkTest, SwitchoverAvoidsALossyStandby) {
+  const HostIndex lossy_standby = cluster.list_standby_hosts().front();
+  set_loss(lossy_standby, 0.1);
+  scheduler.advance_time(2s);
+  for (int count = 0; count < 3; ++count) {
+    active = cluster.get_active_host();
+    cluster.get_relay(active).request_switchover();
+    scheduler.advance_time(500ms);
+    EXPECT_THAT(cluster.get_active_host(), testing::Not(testing::AnyOf(active, lossy_standby)));
+  }
+}
+
+TEST_F(LossyLinkTest, LossyEngineHasNoCallsUntilItRecovers) {
+  set_loss(engine_host, 0.1);
+  scheduler.advance_time(1s);
+  start_calls(4);
+  EXPECT_EQ(count_engine_calls(), 0U);
+  set_loss(engine_host, 0);
+  scheduler.advance_time(5100ms);
+  start_calls(1);
+  EXPECT_EQ(count_engine_calls(), 1U);
+  EXPECT_EQ(cluster.get_active_host(), active);
+}
+
+TEST_F(LossyLinkTest, FlappingEngineIsDrained) {
+  flap_link(engine_host);
+  EXPECT_EQ(count_engine_calls(), 0U);
+}
+
+TEST_F(LossyLinkTest, LossyEnginesKeepTheCallsThatFitNowhereElse) {
+  for (const std::size_t index : {0, 1}) set_loss(environment.topology.get_engine_host(index), 0.1);
+  scheduler.advance_time(2s);
+  start_calls(22);
+  const std::uint32_t call_count = count_engine_calls();
+  EXPECT_GT(call_count, 0U);
+  scheduler.advance_time(2s);
+  EXPECT_EQ(count_engine_calls(), call_count);
+}
+
+TEST_F(LossyLinkTest, LossOnTheWholeNetworkMovesNothing) {
+  for (const double fraction : {0.1, 0.0}) {
+    set_loss(Network::kAnyHost, fraction);
+    scheduler.advance_time(7s);
+    EXPECT_EQ(cluster.get_active_host(), active);
+  }
+  EXPECT_EQ(get_status().counters.repinned_call_count, 0U);
+}
+
+TEST_F(LossyLinkTest, HeavyLossOnTheWholeNetworkCausesNoSwitchover) {
+  set_loss(Network::kAnyHost, 0.7);
+  scheduler.advance_time(2s);
+  for (HostIndex host = 0; host < environment.topology.relay_count; ++host) {
+    EXPECT_EQ(std::ranges::count(cluster.get_relay(host).get_events(), "switchover", &control::Event::cause), 0);
+  }
+}
+
+TEST_F(LossyLinkTest, SlightLossMovesNothing) {
+  for (const HostIndex host : {active, engine_host}) {
+    set_loss(host, 0.01);
+    scheduler.advance_time(7s);
+    set_loss(host, 0);
+  }
+  EXPECT_EQ(cluster.get_active_host(), active);
+  EXPECT_EQ(get_status().counters.repinned_call_count, 0U);
+}
+
+}  // namespace
+}  // namespace pomona::simulation
