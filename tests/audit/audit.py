@@ -94,6 +94,7 @@ async def record_traffic(cluster: Cluster, recorder: Recorder, timers: Timers, a
             runner = IncidentRunner(cluster, client, Random(arguments.seed))
             await run_incidents(runner, arguments)
             client.is_stopping = True
+            runner.check_logged_takeovers()
         for task in service_tasks:
             task.cancel()
 

@@ -2,8 +2,10 @@
 
 import asyncio
 import os
+import re
 import signal
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 from ipaddress import IPv4Address
@@ -131,6 +133,16 @@ class IncidentRunner:
         url = self._cluster.read_description()["arbiters"][0]["client_url"]
         await run_command(*ETCDCTL, "--endpoints", url, "snapshot", "save", self._backup_path)
 
+    def check_logged_takeovers(self) -> None:
+        """Frames cannot show that two relays served one epoch, because both would send from the virtual MAC."""
+        relay_counts = Counter(epoch for log in self._read_relay_logs()
+                               for epoch in re.findall(r"event=takeover epoch=(\d+)", log))
+        self._client.recorder.add_event(Assertion(
+            time.time(), f"each epoch has one takeover: {dict(relay_counts)}", set(relay_counts.values()) == {1}))
+
+    def _read_relay_logs(self) -> list[str]:
+        return [path.read_text() for path in (self._cluster.state_directory / "logs").glob("relay-*")]
+
     def _bind_arguments(self, function: Callable[[Cluster, Client, Random], Awaitable[None]]) -> Step:
         return partial(function, self._cluster, self._client, self._random)
 
@@ -188,8 +200,7 @@ class IncidentRunner:
     async def _restore_etcd(self) -> None:
         """Replaces the data of every member with the backup, whose view has an older epoch."""
         def count_regressions() -> int:
-            logs = (self._cluster.state_directory / "logs").glob("relay-*")
-            return sum(log.read_text().count("event=view_store_regression") for log in logs)
+            return sum(log.count("event=view_store_regression") for log in self._read_relay_logs())
 
         data_directories = []
         suffix, previous_count = time.time_ns(), count_regressions()

@@ -209,6 +209,15 @@ TEST_F(ArpTest, ReportsTheLinkDownWhileTheTransmitQueueOfAnyWorkerIsBlocked) {
   }
 }
 
+TEST_F(ArpTest, ReportsTheLinkUpWhileASaturatedTransmitQueuePassesSomeFrames) {
+  for (const std::size_t worker_index : {0, 1}) {
+    for (int step = 0; step < 100; ++step, advance_time(10ms)) {
+      blocked_worker_index = step % 10 < 7 ? std::optional(worker_index) : std::nullopt;
+      ASSERT_TRUE(dataplane.is_media_link_up());
+    }
+  }
+}
+
 TEST_F(ArpTest, DoesNotCountItsOwnStallAgainstTheLink) {
   hosts = {};
   now += 3s;
