@@ -5,12 +5,11 @@ import os
 import re
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 
-from lab import POMONA_LAB, list_children
+from lab import POMONA_LAB, list_children, wait_until
 from scenario import Table, make_fault, run_scenario, write_scenario
 
 # Each of these must interrupt some audio, which shows that it was applied, and still keep every promise.
@@ -145,14 +144,17 @@ def test_missed_deadline_exits_with_1(tmp_path: Path) -> None:
 
 def test_affected_stream_and_missing_standby_exit_with_1(tmp_path: Path) -> None:
     fault = make_fault(0.3, "restart", "active", max_recovery_ms=0)
-    scenario_path = write_scenario(tmp_path, duration_s=6.5, faults=[fault])
+    scenario_path = write_scenario(tmp_path, duration_s=10, faults=[fault])
     command = [POMONA_LAB, "run", scenario_path, "--report", tmp_path / "report.json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as lab:
-        assert lab.stdout is not None
-        name = re.findall(r"relay-\d", next(line for line in lab.stdout if "end of restart" in line))[0]
+        def list_relay_pids() -> set[int]:
+            return {pid for pid, line in list_children(lab.pid).items() if re.search(r"relay-\d\.toml", line)}
+
+        wait_until(lambda: len(list_relay_pids()) == 3, "the relays have started")
+        initial_pids = list_relay_pids()
+        wait_until(lambda: list_relay_pids() - initial_pids, "the active has restarted", timeout_s=30)
         # The lab does not know of this stop, so to it the restarted relay never rejoins.
-        time.sleep(0.2)
-        os.kill(next(pid for pid, line in list_children(lab.pid).items() if f"{name}.toml" in line), signal.SIGSTOP)
+        os.kill((list_relay_pids() - initial_pids).pop(), signal.SIGSTOP)
         lab.communicate()
     violations = json.loads((tmp_path / "report.json").read_text())["violations"]
     assert lab.returncode == 1
