@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -35,6 +37,15 @@ TEST_F(HandoverTest, ActiveStaysWhileNoRelayReachesTheEngines) {
     scheduler.advance_time(1s);
     EXPECT_EQ(cluster.get_active_host(), active);
   }
+}
+
+// Nothing probes the SBCs, so a fault beyond the engines and the gateway goes unnoticed.
+TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
+  const HostIndex border_host = environment.topology.get_border_host(0);
+  faults.cut_link({Plane::media, active, border_host}, 3s);
+  faults.cut_link({Plane::media, border_host, active}, 3s);
+  scheduler.advance_time(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
 }
 
 }  // namespace
