@@ -168,7 +168,7 @@ struct LegIdle {
   // The timeout expired at expiry_time, and the leg was still silent at check_time.
   TimePoint expiry_time;
   TimePoint check_time;
-  // Whether this relay has ever had RTP from the leg's SBC.
+  // Whether this relay has ever had RTP from the leg's SBC, or any relay from the engine for that leg.
   bool has_received = false;
 };
 inline constexpr Duration kIdleReportInterval = 2s;

@@ -205,8 +205,9 @@ void LegManager::sweep_leg(Leg& leg) {
   const TimePoint expiry_time =
       std::max(leg.activity_time, reception_start_time_) + std::chrono::seconds{leg.idle_timeout_s};
   if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
-    context_.emit_event(
-        LegIdle{*leg.slot, leg.outbound.ssrc, expiry_time, context_.now, leg.inbound.statistics.packet_count > 0});
+    // Unlike the statistics, a mapping survives a takeover.
+    const bool has_received = leg.inbound.statistics.packet_count > 0 || leg.stream.has_mapping();
+    context_.emit_event(LegIdle{*leg.slot, leg.outbound.ssrc, expiry_time, context_.now, has_received});
   }
 }
 

@@ -160,6 +160,14 @@ TEST_F(ForwardingTest, ReportsALegOnlyAfterItsIdleTimeout) {
   EXPECT_GE(get_events<LegIdle>().size(), 2U);
 }
 
+TEST_F(ForwardingTest, ReportsThatAnIdleLegWithAMappingHasHadMedia) {
+  advance_time(60s + 2 * kIdleReportInterval);
+  EXPECT_FALSE(get_events<LegIdle>().back().has_received);
+  receive_frame(make_engine_frame(leg, make_rtp(1)));
+  advance_time(2 * kIdleReportInterval);
+  EXPECT_TRUE(get_events<LegIdle>().back().has_received);
+}
+
 // rtpengine issue 303.
 TEST_F(ForwardingTest, RestartsIdleTimersAfterATakeoverOrAPause) {
   submit_command(SetRole{false, kEpoch});
