@@ -8,4 +8,7 @@ that it saw of an inserted digit at once, although an earlier one might follow.
 
 **Fix.** Use the sequence offset and not the timestamp offset. The first packet that a new active sees from the middle of an inserted digit waits 10 ms.
 
-**Tests.** `SwitchoverWithinADigitLosesNoPacketOfASourceWithAFastClock`, `SwitchoverLosesNoReorderedPacketOfAnInsertedDigit`. The episode passes 1,000 of 1,000 seeds.
+**Tests.** `SwitchoverWithinADigitLosesNoPacketOfASourceWithAFastClock`, `SwitchoverLosesNoReorderedPacketOfAnInsertedDigit`. The episode then passed 1,000 of 1,000 seeds, and later 499 of 500.
+
+**Still open.** That seed switched over 5 ms after a new anchor, and its next two packets were reordered. The successor probably lacked the final report:
+`KnownIssueSwitchoverWithoutAFinalReportLosesAReorderedPacket` has the same symptom.

@@ -317,5 +317,16 @@ TEST(JointFailure, KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive)
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(step, 3000), "step");
 }
 
+TEST_F(PositionTest, KnownIssueSwitchoverWithoutAFinalReportLosesAReorderedPacket) {
+  send_audio(source, 23);
+  const TestPacket late_packet = source.make_audio(context.now + 20ms);
+  take_over();
+  context.follows_switchover = true;
+  send_audio(source, 1, 40ms);
+  send_packet(late_packet);
+  advance_time(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output.size(), 25U), "output.size()");
+}
+
 }  // namespace
 }  // namespace pomona::continuity
