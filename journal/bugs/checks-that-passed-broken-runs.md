@@ -52,6 +52,7 @@ I had written none of these. I read the current checkers, and the commits' descr
 | An undecodable record is overwritten; admission stops one unit earlier; an earlier fork is restored unconfirmed; a new kernel guard passes media | Each asserted a bug. The new expectations are exact |
 | A late packet of the previous source is 20 ms older | As strict: the original packet is still sent, and the exact count excludes it |
 | The octet count after a takeover; `a=ptime` toward rtpengine; the largest unfragmented ng reply | Stricter, or as exact |
+| A pool must keep one engine for 3 s of a call that crashes engines, not 5 s | **Weaker**, because isolated calls now wait for a bounded time. The original case remains as an expected failure |
 | The dialog fuzzer no longer requires that an answer connects its sender | **Weaker**, and the old rule was wrong for late answers. `ng/random_flow_test.cpp` checks the connection, but only for valid SIP flows |
 
 The test of a late standby failed once on a stalled host. It slept, selected the relay by name, and had one second to spare. It now waits for the new process, and runs
