@@ -10,6 +10,7 @@ port. So did a first offer that its own `delete` had overtaken.
 **Fix.** It also leaves one for each dialog, and one for the Call-ID. The first refuses an offer with those tags. The second refuses only an
 offer that would take another call's endpoint: an overtaken offer and a retry after a 407 look alike, and the retry must succeed.
 
-**Cost.** Two more tombstones per ng call for 32 s. An overtaken offer whose port is free holds capacity for 240 s.
+**Cost.** Two more tombstones per ng call for 32 s. An overtaken offer whose port is free holds capacity until it is reaped.
+[ng-retried-invite-refused.md](ng-retried-invite-refused.md) narrows both tombstones.
 
 **Tests.** `LateMessage.ReinviteThatCrossesTheByeCreatesNoCall`, `LateMessage.OfferThatItsDeleteHasOvertakenTakesNoEndpoint`, `RandomFlows`.

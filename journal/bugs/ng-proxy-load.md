@@ -9,8 +9,8 @@ every ended call. Offers whose replies were lost held capacity for an hour.
 via-branch, and a BYE has its own. Unanswered calls had the hold timeout.
 
 **Fix.** ng updates are answered at their commit, as deletes are; the next call on the port still waits. The BYE's `delete` has no
-via-branch, and other entries expire after 5 s. An unanswered call is reaped after four idle timeouts.
+via-branch, and other entries expire after 5 s. A `tentative` offer without a reported response is reaped after four idle timeouts.
 
-**Cost.** A call that rings for over 240 s without an SDP answer or any packet is reaped.
+**Cost.** The example sends one more ng command for each call that gets a 1xx without SDP.
 
-**Tests.** `Dialog.UpdateDoesNotWaitForTheDrainOfItsOldPort`, `Delete.UnansweredCallGetsTheAnswerTimeout`, `test_proxy_keeps_nothing_for_an_ended_call`.
+**Tests.** `Dialog.UpdateDoesNotWaitForTheDrainOfItsOldPort`, `Delete.TentativeOfferGetsTheAnswerTimeoutUntilAResponseIsReported`, `test_proxy_keeps_nothing_for_an_ended_call`.

@@ -39,6 +39,11 @@ Response make_stale_call_refusal(std::string_view id) {
 
 std::uint64_t get_refusal_key(Fingerprint fingerprint) { return ~to_underlying(fingerprint); }
 
+// Records that the call `id`, whose first leg had `remote`, was deleted by a protocol that reuses identifiers.
+std::uint64_t compute_released_endpoint_key(std::string_view id, Endpoint remote) {
+  return rules::compute_tombstone_key(fmt::format("{}\n{}", id, to_string(remote)));
+}
+
 proto::Service parse_service(const rules::SerializedCall& serialized) {
   proto::Call call;
   call.ParseFromArray(serialized.get_bytes().data(), static_cast<int>(serialized.get_bytes().size()));
@@ -262,6 +267,9 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     if (rule == nullptr) {
       result.response = make_not_found(request.id);
     } else {
+      if (request.fingerprint != Fingerprint::none) {
+        state_.add_tombstone(compute_released_endpoint_key(request.id, rule->legs[0].remote), pin);
+      }
       state_.erase_rule(*rule);
       ++counters_.deleted_call_count;
     }
@@ -491,8 +499,11 @@ bool CallService::is_late_setup(const CreateCall& request) const {
   const auto displaces_call = [this](const rules::LegDescription& leg) {
     return leg.remote.is_specified() && find_displaced_call(table_, nullptr, leg, leg.remote) != nullptr;
   };
-  return was_deleted(request.dialog_key) ||
-         (was_deleted(request.predecessor_key) && std::ranges::any_of(request.call.legs, displaces_call));
+  const bool may_be_late =
+      was_deleted(request.predecessor_key) ||
+      (request.fingerprint != Fingerprint::none &&
+       has_tombstone(compute_released_endpoint_key(request.call.get_id(), request.call.legs[0].remote)));
+  return was_deleted(request.dialog_key) || (may_be_late && std::ranges::any_of(request.call.legs, displaces_call));
 }
 
 bool CallService::was_refused(Fingerprint fingerprint) const {

@@ -16,6 +16,7 @@ CallSession::CallSession(const std::string& call_id, std::chrono::sys_seconds cr
   state_.set_creation_time_s(creation_time.time_since_epoch().count());
   call_.set_id(call_id);
   call_.set_cost(1);
+  call_.set_liveness(proto::LIVENESS_UNANSWERED);
   call_.mutable_service()->set_type(proto::Service::TYPE_BRIDGE);
   call_.add_legs();
   call_.add_legs();
@@ -43,7 +44,9 @@ std::vector<std::uint64_t> CallSession::list_dialog_keys() const {
     if (!first_tag.empty() && !second_tag.empty())
       keys.push_back(compute_dialog_key(call_.id(), first_tag, second_tag));
   };
-  for (const proto::Dialog& dialog : state_.dialogs()) add_key(dialog.parties(0).tag(), dialog.parties(1).tag());
+  for (const proto::Dialog& dialog : state_.dialogs()) {
+    if (dialog.state() != proto::Dialog::OFFERED) add_key(dialog.parties(0).tag(), dialog.parties(1).tag());
+  }
   for (const proto::EndedDialog& ended : state_.ended_dialogs()) {
     if (!ended.tags().empty()) add_key(ended.tags(0), ended.tags(1));
   }
@@ -97,7 +100,8 @@ Result<> CallSession::adopt_early_answer(const DialogKeys& keys) {
       match->get_to_party().set_tag(match->get_from_party().tag() == keys.from_tag ? keys.to_tag : keys.from_tag);
     }
   }
-  if (match && is_answered(*match->dialog)) return {};
+  // The ACK answers a late offer that was only in an unreliable provisional response.
+  if (match && (is_answered(*match->dialog) || caller_index == 1)) return {};
   return make_error("the dialog with from-tag {:?} and to-tag {:?} has no answer", keys.from_tag, keys.to_tag);
 }
 
@@ -115,9 +119,12 @@ void CallSession::record_response(const Command& command) {
   }
 }
 
-proto::Liveness CallSession::get_liveness() const {
+proto::Liveness CallSession::get_liveness(bool is_tentative) const {
   if (may_have_ended_) return proto::LIVENESS_MAY_HAVE_ENDED;
-  if (std::ranges::none_of(state_.dialogs(), is_answered)) return proto::LIVENESS_UNANSWERED;
+  if (std::ranges::none_of(state_.dialogs(), is_answered)) {
+    return is_tentative && call_.liveness() == proto::LIVENESS_UNANSWERED ? proto::LIVENESS_UNANSWERED
+                                                                          : proto::LIVENESS_KNOWN;
+  }
   return call_.is_ringing() || has_accepted_dialog() ? proto::LIVENESS_KNOWN : proto::LIVENESS_MAY_BE_RINGING;
 }
 
@@ -127,7 +134,7 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);
   for (proto::Leg& leg : *call_.mutable_legs()) leg.set_shares_endpoint(state_.shares_endpoints());
-  call_.set_liveness(get_liveness());
+  call_.set_liveness(get_liveness(options.is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
   while (state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > kMaxStateSize) {
     if (dialogs_.evict_dialog(/*may_end_fork=*/state_.dialogs_size() <= kMaxDialogCount)) continue;

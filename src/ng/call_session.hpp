@@ -39,7 +39,7 @@ class CallSession {
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
   // Returns the offer that `command` answers, which is empty if it answers none.
   const proto::Offer& get_answered_offer(const Command& command) const;
-  // Returns compute_dialog_key() of each dialog whose tags are known, including those that have ended.
+  // Returns compute_dialog_key() of each dialog that was answered or accepted, or has ended.
   std::vector<std::uint64_t> list_dialog_keys() const;
 
   // An offer within an answered dialog changes no leg until its own answer, so a rejected re-INVITE has no effect.
@@ -47,7 +47,7 @@ class CallSession {
   // Returns true if the offer was within an answered dialog. The delete for its rejection then keeps the call.
   bool record_refused_offer(const DialogKeys& keys);
   Result<ForwardedMedia> apply_answer(const Command& command, const sdp::Description& description);
-  // Gives the dialog of a 2xx without SDP its early answer, and fails if there is none.
+  // Gives the dialog of a 2xx without SDP its early answer, and fails if there is none and no late offer.
   Result<> adopt_early_answer(const DialogKeys& keys);
   // Applies the flags "provisional" and "final" of a command other than delete.
   void record_response(const Command& command);
@@ -75,7 +75,7 @@ class CallSession {
                                       proto::Dialog& dialog, int sender_index);
   void connect_dialog(proto::Dialog& dialog, control::EndpointClaims claims);
   bool has_accepted_dialog() const { return std::ranges::any_of(state_.dialogs(), is_accepted); }
-  proto::Liveness get_liveness() const;
+  proto::Liveness get_liveness(bool is_tentative) const;
 
   // In call_session_offer.cpp.
   std::optional<DialogMatch> find_reoffer_dialog(const DialogKeys& keys) const;

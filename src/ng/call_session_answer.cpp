@@ -91,9 +91,11 @@ bool CallSession::is_current_answer(DialogMatch match, const Command& command, c
   // A further answer replaces the previous one, unless the flags or the SDP's version show that it was sent earlier.
   const bool is_complete = transaction.has_final_answer() || (has_fork_branch && is_accepted(*match.dialog));
   if (facts.has_new_description) return !is_complete || !command.options.is_provisional;
-  const proto::ForwardedVersion& version = match.get_to_party().forwarded_version();
+  // Until the dialog's first re-offer, this may be a 2xx that returns to the SDP of an earlier provisional response.
+  const bool is_outdated =
+      match.dialog->has_initial_offerer() && is_earlier_version(match.get_to_party().forwarded_version(), description);
   return transaction.answer_hash() == hash_description(description) ||
-         (!is_complete && !command.options.is_provisional && !is_earlier_version(version, description));
+         (!is_complete && !command.options.is_provisional && !is_outdated);
 }
 
 // A later exchange has replaced this one. For example, a 200 repeats the SDP of its 183 after an UPDATE.
@@ -164,7 +166,8 @@ void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFac
   } else if (facts.has_new_description || !is_provisional) {
     // Without flags, a repeated SDP may be in the 2xx.
     connect_dialog(dialog, claims);
-  } else if (!get_connected_dialog()->is_connected()) {
+  } else {
+    // This is a new provisional response, or a retransmitted one of a fork that may have ended.
     connect_dialog(dialog, {EndpointClaim::after_first_packet, EndpointClaim::after_first_packet});
   }
 }

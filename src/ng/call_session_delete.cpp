@@ -55,8 +55,6 @@ std::optional<DialogMatch> CallSession::find_rejected_offer(const DialogKeys& ke
 void CallSession::reject_offer(DialogMatch match) {
   proto::Dialog& dialog = *match.dialog;
   proto::OfferTransaction& transaction = *match.get_from_party().mutable_transaction();
-  // A proxy that reports the 2xx with "final" does so for a BYE too.
-  may_have_ended_ = transaction.via_branch().empty() && !is_accepted(dialog);
   if (!transaction.previous_legs().empty()) {
     *dialog.mutable_legs() = transaction.previous_legs();
     if (dialog.is_connected()) {

@@ -85,7 +85,7 @@ void close_completed_offer(OfferTransaction& transaction) {
 }
 
 // Kamailio's rtpengine_manage() sends delete for a rejected re-INVITE too. Without a via-branch, that looks like a BYE
-// from the offerer. It is taken as the rejection: if that is wrong, the idle timeout removes the call.
+// from the offerer. It is taken as the rejection: if that is wrong, the idle or hold timeout removes the call.
 bool is_rejection(const OfferTransaction& transaction, const std::string& via_branch, Duration call_age) {
   if (!transaction.via_branch().empty()) return transaction.via_branch() == via_branch;
   return awaits_response(transaction) && !has_timed_out(transaction, call_age);

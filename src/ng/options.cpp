@@ -19,6 +19,7 @@ const NameTable<bool Options::*> kFlags = {{"replace-origin", &Options::replaces
                                            {"supports-load-limit", &Options::supports_load_limit},
                                            {"fatal", &Options::is_fatal},
                                            {"provisional", &Options::is_provisional},
+                                           {"tentative", &Options::is_tentative},
                                            {"final", &Options::is_final},
                                            {"emergency", &Options::is_emergency},
                                            {"shares-endpoint", &Options::shares_endpoints}};

@@ -58,6 +58,8 @@ struct Options {
   bool shares_endpoints = false;
   // The first INVITE has no final response yet.
   bool is_provisional = false;
+  // The proxy reports the first response to this offer's INVITE. If no command follows, it has abandoned the offer.
+  bool is_tentative = false;
   // The command is for a 2xx to the first INVITE, or for a BYE.
   bool is_final = false;
   // Set to the reason if the media that the command asks for cannot be carried.

@@ -68,7 +68,7 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
     if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
-    return delete_call(make_unknown_delete_reply(command_), {});
+    return delete_call(make_unknown_delete_reply(command_), {compute_call_key(command_.call_id)});
   }
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
   // Only a committed read tells whether a merge may still bring the dialog back.
@@ -76,14 +76,15 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   CallSession session = record != nullptr
                             ? CallSession(*record)
                             : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
-  if (command_.type == Type::query && !command_.options.is_final) return make_statistics_reply(session, *record);
+  const bool reports_response = command_.options.is_final || command_.options.is_provisional;
+  if (command_.type == Type::query && !reports_response) return make_statistics_reply(session, *record);
   if (record != nullptr && session.get_connected_dialog() == nullptr) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
   if (command_.type == Type::delete_call) return execute_delete(std::move(session), *record);
   if (command_.type == Type::query) {
-    if (const Result<> result = session.adopt_early_answer(command_.keys); !result)
-      return make_error_reply(result.error());
+    const Result<> result = command_.options.is_final ? session.adopt_early_answer(command_.keys) : Result<>();
+    if (!result) return make_error_reply(result.error());
     reply_ = make_statistics_reply(session, *record);
   } else if (command_.type != Type::offer && command_.type != Type::answer) {
     reply_ = make_reply("ok");
@@ -128,8 +129,7 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   Result<proto::Call> call = std::move(session).build_call(command_.options);
   if (!call) return handle_failed_write(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
-  if (record == nullptr)
-    return control::CreateCall{*call, fingerprint_, get_dialog_key(), compute_call_key(command_.call_id)};
+  if (record == nullptr) return control::CreateCall{*call, fingerprint_, get_dialog_key(), get_predecessor_key()};
   return control::UpdateCall{*call,          record->version,         claims,       write_fingerprint_,
                              kWaitsForDrain, std::move(offered_call), may_be_repeat};
 }
@@ -140,13 +140,19 @@ std::uint64_t Transaction::get_dialog_key() const {
   return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
 }
 
-Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_t> dialog_keys) {
+std::uint64_t Transaction::get_predecessor_key() const {
+  if (command_.is_initial_offer()) return compute_call_key(command_.call_id);
+  // The delete for a failed INVITE without SDP finds no call either, and the retry of that INVITE must succeed.
+  return command_.keys.via_branch.empty() ? 0 : compute_call_key(command_.call_id, command_.keys.via_branch);
+}
+
+Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys) {
   reply_ = std::move(reply);
   phase_ = Phase::deleting;
-  control::DeleteCall request{command_.call_id, fingerprint_, kWaitsForDrain, std::move(dialog_keys)};
+  control::DeleteCall request{command_.call_id, fingerprint_, kWaitsForDrain, std::move(tombstone_keys)};
   std::vector<std::uint64_t>& keys = request.tombstone_keys;
   if (const std::uint64_t key = get_dialog_key(); key != 0 && std::ranges::count(keys, key) == 0) keys.push_back(key);
-  keys.push_back(compute_call_key(command_.call_id));
+  if (!command_.keys.via_branch.empty()) keys.push_back(compute_call_key(command_.call_id, command_.keys.via_branch));
   return request;
 }
 

@@ -49,14 +49,20 @@ TEST_F(Delete, ToTagOfOneForkKeepsTheSharedOffer) {
   }
 }
 
-TEST_F(Delete, HeldCallGetsTheIdleTimeoutIfARejectionMayHaveBeenItsBye) {
+TEST_F(Delete, HeldCallKeepsTheHoldTimeoutAfterARejectedReinvite) {
   send_offer({"a"}, make_sdp(4000, "0\na=inactive"));
   send_answer({"a", "b"}, make_sdp(5000, "0\na=inactive"));
   send_offer({"a", "b"}, make_sdp(4000));
   send_command("delete", {"a"});
-  EXPECT_EQ(backend.get_last_idle_timeout(), 60s);
-  send_offer({"a", "b"}, make_sdp(4000));
   EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
+}
+
+// Without via-branch and "final", this BYE has the same fields as the delete for the re-INVITE's rejection.
+TEST_F(Delete, KnownIssueByeDuringAReinviteKeepsACallWithoutFlags) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4000));
+  send_command("delete", {"a"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), IsEmpty()), "4000");
 }
 
 TEST_F(Delete, HeldCallKeepsTheHoldTimeoutIfALosingForkEnds) {
@@ -66,9 +72,21 @@ TEST_F(Delete, HeldCallKeepsTheHoldTimeoutIfALosingForkEnds) {
   EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
 }
 
-TEST_F(Delete, UnansweredCallGetsTheAnswerTimeout) {
-  send_offer({"a"}, make_sdp(4000), {"provisional"});
+TEST_F(Delete, UnansweredCallGetsTheHoldTimeout) {
+  for (const char* flag : {"provisional", ""}) {
+    call_id += 'x';
+    send_offer({"a"}, make_sdp(4000), {flag});
+    EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
+  }
+}
+
+TEST_F(Delete, TentativeOfferGetsTheAnswerTimeoutUntilAResponseIsReported) {
+  send_offer({"a", "", "via-1"}, make_sdp(4000), {"provisional", "tentative"});
   EXPECT_EQ(backend.get_last_idle_timeout(), 240s);
+  EXPECT_TRUE(send_command("query", {"a", "", "via-1"}, "", {{"flags", "provisional"}}).contains("totals"));
+  EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
+  send_offer({"a", "", "via-2"}, make_sdp(4000), {"provisional", "tentative"});
+  EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
 }
 
 TEST_F(Delete, CallWithoutFlagsGetsTheAnswerTimeoutUntilItsFirstPacket) {

@@ -119,6 +119,15 @@ TEST_F(Dialog, RestoredRtcpEndpointDoesNotDetachANewerCall) {
   EXPECT_FALSE(is_detached(call_id, 1));
 }
 
+TEST_F(Dialog, FinalQueryAcceptsALateOfferThatTheAckAnswers) {
+  send_offer({"b", "a", "invite"}, make_sdp(5000), {"provisional"});
+  send_offer({"c", "a", "invite"}, make_sdp(6000), {"provisional"});
+  EXPECT_TRUE(send_final_command("query", {"a", "b", "invite"}).contains("totals"));
+  send_answer({"b", "a", "ack"}, make_sdp(4000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+  EXPECT_FALSE(backend.get_call(call_id).is_ringing());
+}
+
 TEST_F(Dialog, FinalQueryConnectsItsForkAndEndsRinging) {
   send_offer({"a"}, make_sdp(4000));
   const Dictionary provisional = {{"flags", boost::json::array{"provisional"}}};

@@ -110,6 +110,57 @@ TEST_F(LateMessage, OfferThatItsDeleteHasOvertakenTakesNoEndpoint) {
   EXPECT_EQ(find_leg(send_offer({"a"}, make_sdp(4002))), 1) << "an INVITE may follow a 407";
 }
 
+TEST_F(LateMessage, OfferOfADeletedCallTakesNoEndpointButItsRetryDoes) {
+  for (const bool has_via_branch : {false, true}) {
+    call_id += 'x';
+    const DialogKeys keys{"a", "", has_via_branch ? "invite" : ""};
+    send_offer(keys, make_sdp(4000));
+    send_command("delete", keys);
+    start_newer_call(4000);
+    EXPECT_THAT(send_offer(keys, make_sdp(4000)), HasSubstr("has ended"));
+    start_newer_call(4002);
+    send_offer({"a", "", has_via_branch ? "retry" : ""}, make_sdp(4002));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 0));
+    EXPECT_TRUE(is_detached("newer", 0));
+  }
+}
+
+TEST_F(LateMessage, LateOfferOfAFailedInviteTakesNoEndpointButThatOfItsRetryDoes) {
+  send_command("delete", {"a", "", "invite"});
+  start_newer_call(5000);
+  EXPECT_THAT(send_offer({"b", "a", "invite"}, make_sdp(5000)), HasSubstr("has ended"));
+  send_offer({"b", "a", "retry"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 0));
+}
+
+TEST_F(LateMessage, RetryMayReuseTheTagsOfAnUnansweredLateOffer) {
+  send_offer({"b", "a"}, make_sdp(5000));
+  send_command("delete", {"a"});
+  send_offer({"b", "a"}, make_sdp(5000));
+  send_answer({"b", "a"}, make_sdp(4000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+}
+
+TEST_F(LateMessage, ProvisionalResponseWithUnchangedSdpConnectsItsForkUnconfirmed) {
+  send_offer({"a"}, make_sdp(4000));
+  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
+  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
+  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_TRUE(backend.is_leg_unconfirmed(call_id, 1));
+  start_newer_call(6000);
+  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_FALSE(is_detached("newer", 0));
+}
+
+TEST_F(LateMessage, AnswerWithoutFlagsMayReturnToTheFirstSdpOfItsInvite) {
+  establish_call();
+  send_answer({"a", "b"}, make_versioned_sdp(5002, 2));
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(LateMessage, AcceptedForkTakesItsEndpointFromARestoredOne) {
   const auto ring_forks = [this](const std::string& id, std::uint32_t first_port) {
     call_id = id;
