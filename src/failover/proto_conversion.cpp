@@ -58,7 +58,11 @@ proto::GroupRecord to_proto(const Record& record) {
     element.set_epoch_floor(to_underlying(set.epoch_floor));
     element.set_follows_lost_set(set.follows_lost_set);
     for (const auto& [id, incarnation] : set.voters) *element.add_voters() = make_member(id, incarnation);
-    for (const auto& [id, incarnation] : set.challengers) *element.add_challengers() = make_member(id, incarnation);
+    for (const VoterMember challenger : set.challengers) {
+      // If a voter's incarnation were repeated, the largest record would not fit in a heartbeat.
+      const bool is_voter = std::ranges::count(set.voters, challenger) != 0;
+      *element.add_challengers() = make_member(challenger.id, is_voter ? Incarnation{} : challenger.incarnation);
+    }
   }
   return message;
 }
@@ -138,6 +142,9 @@ Record ProtoReader::read_record(const proto::GroupRecord& message) {
     read_integer("number of challengers", set.challengers_size(), 0, kMaxRelayCount);
     record.sets.push_back({read_counter("set generation", set.generation()), Epoch{set.epoch_floor()},
                            read_voters(set.voters()), read_voters(set.challengers()), set.follows_lost_set()});
+    for (const VoterMember voter : record.sets.back().voters) {
+      std::ranges::replace(record.sets.back().challengers, VoterMember{.id = voter.id}, voter);
+    }
   }
   return record;
 }
