@@ -121,6 +121,7 @@ void AudioCall::handle_tick(TimePoint now, engine::MediaOutput& output) {
 
 void AudioCall::play_prompt(TimePoint now, engine::MediaOutput& output) {
   while (const auto frame = prompt_->take_due_frame(legs_.front().get_packet_sample_count(), now)) {
+    reporter_.set_prompt_start_time(prompt_->get_start_time());
     for (Leg& leg : legs_) {
       if (leg.encoder) leg.send_audio(leg.encoder->encode_samples(frame->samples), frame->timestamp, now, output);
     }

@@ -244,6 +244,7 @@ void Session::send_prompt(TimePoint now) {
     handle_relay_packet({{.leg_index = 1}, bytes}, now);
     header.marker = false;
     ++header.sequence_number;
+    reporter_.set_prompt_start_time(player.get_start_time());
   }
 }
 

@@ -24,6 +24,8 @@ class PromptPlayer {
   std::optional<Frame> take_due_frame(std::size_t sample_count, TimePoint now);
   // Returns whether the prompt can be played, or nothing while it is being opened. Retries a failure once per second.
   std::optional<Result<>> poll_status(TimePoint now);
+  // Returns the time of the first sample. It is final once a frame has been taken.
+  TimePoint get_start_time() const { return start_time_; }
 
  private:
   PromptLibrary* library_;

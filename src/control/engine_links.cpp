@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/engine_protocol.hpp"
+#include "control/prompt_start.hpp"
 #include "control/recording_parts.hpp"
 
 namespace pomona::control {
@@ -58,6 +59,7 @@ Result<> EngineLinks::handle_message(ConnectionId connection, const proto::Engin
   Link& link = entry->second;
   if (message.has_session_failure()) store_session_failure(message.session_failure());
   if (message.has_recording_report()) store_recording_parts(message.recording_report(), config_, state_);
+  if (message.has_prompt_start()) store_prompt_start(message.prompt_start(), config_, state_);
   if (message.has_receipt()) link.receipt_delay.reset();
   if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
     link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_lead_time;

@@ -49,6 +49,8 @@ struct SessionResult {
   std::optional<std::string> error;
   // Every file that the session has recorded to on this engine, oldest first.
   std::vector<std::string> recording_paths;
+  // When the prompt began to play, if that was later than SessionDescription::start_time.
+  std::optional<TimePoint> prompt_start_time;
 };
 
 // What the library checks and fills in for each packet of a group.

@@ -209,6 +209,13 @@ void Membership::handle_session_result(const SessionResult& result, Effects& eff
     if (active_relay_) *add_message(*active_relay_, effects).mutable_recording_report() = report;
   }
   if (result.version != session->second.version) return;
+  if (result.prompt_start_time && active_relay_ && record_clock_) {
+    proto::PromptStart& report = *add_message(*active_relay_, effects).mutable_prompt_start();
+    report.set_pin_token(to_underlying(address.pin_token));
+    report.set_first_leg_slot(to_underlying(address.leg_slots[0]));
+    report.set_version(result.version);
+    report.set_group_time_us(record_clock_->to_group_time(*result.prompt_start_time).count());
+  }
   if (!result.error && pending_sessions_.erase(address.pin_token) > 0 && active_relay_) {
     add_message(*active_relay_, effects).mutable_receipt()->add_accepted_pin_tokens(to_underlying(address.pin_token));
   }

@@ -9,11 +9,16 @@ namespace pomona::engine {
 class ResultReporter {
  public:
   static constexpr Duration kErrorInterval = 1s;
+  // A shorter delay is less than one packet, and does not justify a log entry.
+  static constexpr Duration kMinPromptDelay = 20ms;
 
   // Call it for start_session and update_session.
   void set_description(const SessionDescription& description) {
     result_.address = description.address;
     result_.version = description.version;
+    result_.prompt_start_time.reset();
+    service_start_time_ = description.start_time;
+    has_prompt_file_ = !description.call.service().prompt().empty();
     is_due_ = true;
   }
 
@@ -21,6 +26,13 @@ class ResultReporter {
   void add_recording(const std::string& path) {
     if (std::ranges::count(result_.recording_paths, path) != 0) return;
     result_.recording_paths.push_back(path);
+    is_due_ = true;
+  }
+
+  // Call it after each frame of a prompt, with the time of the prompt's first sample.
+  void set_prompt_start_time(TimePoint start_time) {
+    if (!has_prompt_file_ || result_.prompt_start_time || start_time < service_start_time_ + kMinPromptDelay) return;
+    result_.prompt_start_time = start_time;
     is_due_ = true;
   }
 
@@ -35,7 +47,10 @@ class ResultReporter {
 
  private:
   SessionResult result_;
+  TimePoint service_start_time_;
   TimePoint report_time_;
+  // The default tone has no position to preserve.
+  bool has_prompt_file_ = false;
   bool is_due_ = false;
 };
 

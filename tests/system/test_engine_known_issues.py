@@ -1,17 +1,20 @@
-"""Open bugs of calls that leave an rtpengine."""
+"""Open and fixed bugs of calls on an rtpengine."""
 
 import os
 import signal
+import subprocess
 import threading
 import wave
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from known_issues import check_promise, known_issue
 from lab import Cluster, wait_until
-from rtp import exchange_packets
-from test_engines import count_recorded_packets, create_call, find_rtpengine_pid, make_audio, with_rtpengine
+from ng_client import NgCall, describe_formats, parse_formats
+from rtp import Format, RtpSource, exchange_packets
+from test_engines import PCMU, count_recorded_packets, create_call, find_rtpengine_pid, make_audio, with_rtpengine
 from test_operations import run_ctl
 
 pytestmark = with_rtpengine
@@ -41,7 +44,6 @@ def test_drain_costs_a_transcoded_stream_at_most_one_packet(cluster: Cluster) ->
     check_promise(max(packet_counts) - min(packet_counts) <= 1, f"packets per call: {packet_counts}")
 
 
-@known_issue("a prompt's position counts from the request, not from its first packet", is_race=True)
 def test_prompt_with_a_slow_setup_resumes_where_it_was(cluster: Cluster) -> None:
     with wave.open(str(path := cluster.state_directory / "two-seconds.wav"), "wb") as file:
         file.setparams((1, 2, 8000, 0, "NONE", ""))
@@ -74,3 +76,55 @@ def test_recording_has_all_forwarded_audio_after_rtpengine_crashes(cluster: Clus
     wait_until(lambda: count_recorded_packets(path), "the recording is readable")
     recorded_count = count_recorded_packets(path)
     check_promise(recorded_count >= forwarded_count, f"{recorded_count} of {forwarded_count} packets were recorded")
+
+
+@known_issue("only one codec per leg must be transcodable")
+def test_negotiated_secondary_codec_reaches_the_other_leg(cluster: Cluster) -> None:
+    evs, pcma = Format(96, "EVS", 16000), Format(8, "PCMA")
+    call = NgCall(cluster)
+    call.send_sdp("offer", "ab", describe_formats(PCMU, evs), "codec-accept-PCMU codec-transcode-PCMA")
+    assert parse_formats(call.send_sdp("answer", "ab", describe_formats(pcma, evs))) == [PCMU]
+    caller, callee = call.parties.values()
+    packet_counts = []
+    # 33 bytes are one EVS frame at 13.2 kbit/s.
+    for audio, payload in (pcma, b"\xaa" * 160), (evs, bytes(33)):
+        source = RtpSource()
+        source.add_audio(audio, 400, payload)
+        packet_counts.append(len(exchange_packets({callee: source.packets, caller: []}, linger_s=0.5)[caller]))
+    call.send_command("delete", {"from-tag": "a"})
+    assert packet_counts[0] > 0
+    check_promise(packet_counts[1] >= 19, f"{packet_counts[1]} of 20 EVS packets arrived")
+
+
+@pytest.fixture
+def recording_volume(cluster: Cluster, tmp_path: Path) -> Iterator[Path]:
+    """Mounts a new ext4 image on the recording directory of all engines."""
+    directory, image_path = Path(cluster.description["recording_directory"]), tmp_path / "volume.img"
+    subdirectories = [path for path in directory.rglob("*") if path.is_dir()]
+    try:
+        subprocess.run(["mkfs.ext4", "-q", image_path, "32M"], check=True)
+        subprocess.run(["mount", "--options", "loop", image_path, directory], check=True)
+    except (FileNotFoundError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"cannot mount an ext4 image: {error}")
+    try:
+        for path in subdirectories:
+            path.mkdir(parents=True, exist_ok=True)
+        yield directory
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+# Last in the module, because it fails all engines.
+@known_issue("rtpengine writes recordings from its media threads")
+def test_stalled_recording_disk_does_not_interrupt_unrecorded_calls(cluster: Cluster, recording_volume: Path) -> None:
+    def stall_volume() -> None:
+        assert recording_volume.is_mount()
+        # In its own session, the shell unfreezes the volume even if pytest is killed.
+        subprocess.run(["sh", "-ec", 'fsfreeze --freeze "$0"; sleep 3; fsfreeze --unfreeze "$0"', recording_volume],
+                       check=True, start_new_session=True)
+
+    endpoints = [create_call(cluster, {"type": "echo", "record": index > 0}, "PCMU")[1][0] for index in range(31)]
+    received = exchange_packets({endpoint: make_audio(4000) for endpoint in endpoints}, [(0.3, stall_volume)])
+    times_s = [0, *(packet.time_s for packet in received[endpoints[0]]), 4]
+    gap_s = max(later - earlier for earlier, later in zip(times_s, times_s[1:]))
+    check_promise(gap_s < 0.3, f"the unrecorded call had a gap of {gap_s:.1f} s")
