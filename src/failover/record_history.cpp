@@ -24,7 +24,11 @@ bool grants_to_other_active(const View& view, const VoteReply& vote) {
 }  // namespace
 
 bool admit_record(GroupState& state, const Record& record, const VoteReply* sender) {
-  if (state.is_foreign(record)) return false;
+  if (state.is_foreign(record)) {
+    // A witness answers only once the record's group is absent, and then joins the first with a higher generation.
+    if (sender != nullptr) state.refused_generation = std::max(state.refused_generation, record.id.generation);
+    return false;
+  }
   const bool has_active = state.get_record() && state.view && state.voter.has_recent_grant(state.now);
   if (!has_active || record.id <= state.get_record()->id || !is_from_other_history(state, record) ||
       (sender != nullptr && grants_to_other_active(*state.view, *sender))) {

@@ -16,10 +16,19 @@ Result<std::string> Witness::handle_datagram(Bytes datagram, TimePoint now) {
     if (voters_.size() == kMaxGroupCount) {
       return make_error("group {} exceeds the limit of {} groups", to_underlying(group), kMaxGroupCount);
     }
-    entry = voters_.try_emplace({group, id}, GroupVoter{{storage_.load_state(group, id), incarnation_, now}}).first;
+    entry =
+        voters_.try_emplace({group, id}, GroupVoter{{storage_.load_state(group, id), incarnation_, now}, now}).first;
   }
-  auto& [voter, unstored_state] = entry->second;
+  auto& [voter, owner_request_time, unstored_state] = entry->second;
+  const std::optional<Record>& record = voter.get_record();
+  const std::optional<VirtualEndpointSpace>& endpoints = std::get<VoteRequest>(request->body).virtual_endpoints;
+  if (record && endpoints && endpoints != record->virtual_endpoints && now < owner_request_time + kAbsenceTimeout) {
+    return make_error("[virtual_endpoints] of {} has {}, but this witness serves group {} with {}; check group",
+                      format_voter_name(request->sender), format_endpoint_space(*endpoints), to_underlying(group),
+                      format_endpoint_space(record->virtual_endpoints));
+  }
   const Heartbeat reply = voter.handle_request(*request, now);
+  if (record && endpoints == record->virtual_endpoints) owner_request_time = now;
   if (auto state = voter.take_changed_state()) unstored_state = std::move(state);
   if (unstored_state) storage_.store_state(group, id, *unstored_state);
   unstored_state.reset();

@@ -6,7 +6,8 @@
 
 namespace pomona::failover {
 
-// The voters of one witness: one for each group that sends it a request. No I/O and no clock.
+// The voters of one witness: one for each group that sends it a request. Of two groups with one id and different
+// virtual endpoints, it answers only the one whose record it has, until that one is absent. No I/O and no clock.
 class Witness {
  public:
   static constexpr std::size_t kMaxGroupCount = 256;
@@ -34,6 +35,8 @@ class Witness {
  private:
   struct GroupVoter {
     Voter voter;
+    // Of the last request with the virtual endpoints of the voter's record, or else of the voter's start.
+    TimePoint owner_request_time;
     std::optional<std::string> unstored_state;
   };
 

@@ -128,5 +128,67 @@ TEST_P(MismatchTest, SecondGroupWithTheSameKeyWaits) {
   EXPECT_THAT(second.trace, HasSubstr("check group, etcd.key_prefix"));
 }
 
+class SharedWitnessTest : public GroupTest {
+ protected:
+  static constexpr int kSecondGroupIndex = 5;
+
+  SharedWitnessTest() {
+    edit_config = [](Config&) {};
+  }
+
+  // Until `end_time`, a relay with this group's id, other virtual endpoints and a newer record polls both witnesses.
+  void poll_from_second_group(TimePoint end_time) {
+    Record record = decode_record(make_unrelated_backup()).value();
+    record.virtual_endpoints.first_port = 8192;
+    for (const int index : {3, 4}) {
+      const Heartbeat request{.destination = make_witness_id(index),
+                              .requester = record.origin,
+                              .timestamp = get_time(),
+                              .record_id = record.id,
+                              .record = record,
+                              .body = VoteRequest{.virtual_endpoints = record.virtual_endpoints}};
+      replay_datagram(kSecondGroupIndex, index, codec.encode_heartbeat(request));
+    }
+    if (get_time() < end_time) schedule_task(1ms, [=, this] { poll_from_second_group(end_time); });
+  }
+
+  void expect_takeover_with_witnesses() {
+    EXPECT_EQ(chosen_view, initial_view);
+    kill_node(0);
+    kill_node(1);
+    EXPECT_LT(wait_until_takeover(), 20ms);
+  }
+
+  RecordId get_witness_record_id(int index) {
+    return codec.decode_heartbeat(to_bytes(links.at(index)[0].last_datagram)).value().record_id;
+  }
+
+  HeartbeatCodec codec{"secret"};
+};
+
+TEST_F(SharedWitnessTest, RefusesASecondGroupWithTheSameIdEvenAfterARestart) {
+  const RecordId record_id = get_stored_record().id;
+  poll_from_second_group(TimePoint::max());
+  for (const int index : {3, 4}) {
+    start_node(index);
+    EXPECT_EQ(measure_outage(), 0ms);
+    EXPECT_EQ(get_witness_record_id(index), record_id);
+    EXPECT_TRUE(links.at(index)[kSecondGroupIndex].last_datagram.empty());
+  }
+  expect_takeover_with_witnesses();
+}
+
+TEST_F(SharedWitnessTest, IsNoVoterWhileItServesASecondGroupAndRejoinsAfterwards) {
+  poll_from_second_group(get_time() + 3s);
+  for (const bool is_cut : {true, false}) {
+    for (const int index : {0, 1, 2}) set_cut(index, 3, is_cut);
+    EXPECT_EQ(measure_outage(1500ms), 0ms);
+    EXPECT_EQ(count_stored_voters(), 4U);
+  }
+  EXPECT_EQ(measure_outage(kAbsenceTimeout + 100ms), 0ms);
+  EXPECT_EQ(count_stored_voters(), 5U);
+  expect_takeover_with_witnesses();
+}
+
 }  // namespace
 }  // namespace pomona::failover

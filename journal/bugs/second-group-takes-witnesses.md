@@ -1,0 +1,18 @@
+# A second group with the same id took over shared witnesses
+
+**Found by** an independent test of the failover core.
+
+**Symptom.** One relay of a second group started with its own etcd key and virtual endpoints, the first group's witnesses, and the default `group`. The
+first group still reported five voters, but had no active after its active crashed, and all calls went silent.
+
+**Cause.** A witness had one voter per group id, and took any record with a higher generation. The new relay learned the generation from the witness's
+replies and exceeded it. A running group can veto that only through a shared etcd key.
+
+**Fix.** A witness refuses requests whose virtual endpoints differ from its record's, until it has had no matching request for 1 s. To the protocol, a
+refusal is a lost message. An active that finds a foreign record in a witness's reply writes a higher generation, so an abandoned witness rejoins. One
+voter per range of endpoints would have helped the second group to start, on engines that know groups only by id.
+
+**Cost.** After a change of `[virtual_endpoints]`, the witnesses answer 1 s after the last relay has changed. A witness that reboots, or hears nothing
+from its group for 1 s, can still go to the second group. The first then reports it as unreachable and removes it from its voters.
+
+**Tests.** `SharedWitnessTest`.
