@@ -33,7 +33,6 @@ void Adapter::update_session(engine::SessionIndex index, const engine::SessionDe
 }
 
 void Adapter::handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now, engine::MediaOutput&) {
-  if (health_check_.is_input_blocked()) return;
   for (const auto& [index, tunnel] : packets) sessions_[index]->handle_relay_packet(tunnel, now);
 }
 

@@ -9,7 +9,10 @@
 namespace pomona::agent {
 namespace {
 
-constexpr std::size_t kMaxPacketCount = 20;
+// The longest burst of both parties.
+constexpr std::size_t kMaxPacketCount = kRoutePartyCount * kMaxBurstDurationMs / kMinPacketDurationMs;
+// The most calls of resolve_wait per scan, since each reads all entries.
+constexpr int kMaxResolveCount = 20;
 // A step back is a restart if the old numbering stops for kRestartDelay, and kMinRestartCount packets with consecutive
 // numbers arrive within kRestartTimeout. Late packets can have consecutive numbers too, but their stream continues.
 constexpr Duration kRestartDelay = 100ms;
@@ -20,11 +23,15 @@ constexpr int kMinRestartCount = 3;
 
 void InputQueue::add_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
   if (tunnel.payload.size() < kMinRoutedPacketSize) return;
-  if (entries_.size() == kMaxPacketCount) entries_.erase(entries_.begin());
+  drop_oldest_packets(kMaxPacketCount - 1);
   Entry& entry = entries_.emplace_back(Entry{tunnel.header, {tunnel.payload.begin(), tunnel.payload.end()}, now});
   entry.sequence_number = packet::load_big_endian<std::uint16_t>(&entry.payload[2]);
   if (entry.payload.size() >= packet::kRtpHeaderSize)
     std::memcpy(&entry.ssrc, &entry.payload[kSsrcOffset], sizeof(entry.ssrc));
+}
+
+void InputQueue::drop_oldest_packets(std::size_t max_count) {
+  if (entries_.size() > max_count) entries_.erase(entries_.begin(), entries_.end() - static_cast<int>(max_count));
 }
 
 void InputQueue::release_packets(Route& route, TimePoint now,
@@ -34,6 +41,7 @@ void InputQueue::release_packets(Route& route, TimePoint now,
     route.parties[index].has_waiting_packets = static_cast<std::uint32_t>(
         std::any_of(entries_.begin(), end, [&](const Entry& entry) { return entry.header.leg_index == index; }));
   };
+  int resolve_count = 0;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     const std::size_t index = entry->header.leg_index;
     update_party(index, entry);
@@ -45,7 +53,8 @@ void InputQueue::release_packets(Route& route, TimePoint now,
     }
     DigitFilter* const filter = filters.empty() ? nullptr : &filters[index];
     std::optional<Bytes> packet = translate_entry(*entry, party, filter, now);
-    const InputAction action = packet ? kInputDrop : resolve_wait(entry, party, now);
+    InputAction action = kInputDrop;
+    if (!packet) action = ++resolve_count <= kMaxResolveCount ? resolve_wait(entry, party, now) : kInputWait;
     if (action == kInputWait) {
       ++entry;
       continue;
@@ -55,6 +64,7 @@ void InputQueue::release_packets(Route& route, TimePoint now,
     // The scan restarts only after a removal, so it terminates.
     entries_.erase(entry);
     entry = entries_.begin();
+    resolve_count = 0;
   }
   for (std::size_t index = 0; index < kRoutePartyCount; ++index) update_party(index, entries_.end());
 }

@@ -10,7 +10,7 @@
 
 namespace pomona::agent {
 
-// A session's newest few packets from the relay that wait for its call to be ready, for an earlier packet, or for their
+// A session's newest packets from the relay that wait for its call to be ready, for an earlier packet, or for their
 // turn in a burst.
 class InputQueue {
  public:
@@ -19,6 +19,8 @@ class InputQueue {
   static constexpr Duration kMinTranscoderInterval = 1500us;
 
   void add_packet(const packet::TunnelPacket& tunnel, TimePoint now);
+  // Leaves at most `max_count` packets.
+  void drop_oldest_packets(std::size_t max_count);
   // Translates the packets that need not wait any longer, and passes them to `send_packet` in sequence. `filters` is
   // empty, or has one for each party.
   void release_packets(Route& route, TimePoint now,

@@ -16,6 +16,8 @@ constexpr Duration kRetryInterval = 1s;
 constexpr Duration kRecordingRetryInterval = 5s;
 // A session that is older when it arrives has been re-pinned, and its audio is waiting.
 constexpr Duration kMaxNewSessionAge = 50ms;
+// The most packets that wait for a call to be ready.
+constexpr std::size_t kMaxSetupPacketCount = 20;
 
 Codecs list_codecs(const proto::Leg& leg, LegDirection direction) {
   Codecs codecs;
@@ -145,7 +147,9 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     const EngineFormats& formats = index == 0 ? first_formats : second_formats;
     map_payload_types(request_->parties[index], formats, party);
     if (party.closes_gaps == 0) continue;
-    if (transcodes_to_g722(request_->parties[index], request_->parties[1 - index])) ssrc_aliases_[index].emplace();
+    if (transcodes_to_g722(request_->parties[index], request_->parties[1 - index])) {
+      ssrc_aliases_[index].emplace(formats);
+    }
     party.min_input_interval_ns = InputQueue::kMinTranscoderInterval / 1ns;
     digit_filters_.emplace_back(request_->parties[index], formats, party);
   }
@@ -163,8 +167,10 @@ void Session::stop_forwarding() {
 }
 
 void Session::handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
+  if (context_.health_check.is_input_blocked()) return;
   input_queue_.add_packet(tunnel, now);
-  if (call_->get_status() == Status::ready) release_held_packets(now);
+  if (call_->get_status() == Status::ready) return release_held_packets(now);
+  input_queue_.drop_oldest_packets(kMaxSetupPacketCount);
 }
 
 void Session::release_held_packets(TimePoint now) {
@@ -176,9 +182,8 @@ void Session::release_held_packets(TimePoint now) {
 void Session::send_packet(std::size_t party_index, Bytes packet, TimePoint now) {
   std::optional<SsrcAlias>& alias = ssrc_aliases_[party_index];
   if (!alias) return call_->send_packet(party_index, packet);
-  const bool is_audio = packet[1] % kPayloadTypeCount == route_->parties[party_index].last_audio_type;
   std::vector<std::uint8_t> bytes(packet.begin(), packet.end());
-  alias->rewrite_input(bytes, is_audio && !digit_filters_[party_index].has_open_digit(), now);
+  alias->rewrite_input(bytes, !digit_filters_[party_index].has_open_digit(), now);
   call_->send_packet(party_index, bytes);
 }
 

@@ -43,7 +43,7 @@ class Session final : private BackendCall::Observer {
 
   // Must be called before the other functions.
   void set_description(const engine::SessionDescription& description, TimePoint now);
-  // Takes a packet from the relay that the kernel has not forwarded.
+  // Takes a packet from the relay that the kernel has not forwarded, or one of the session's prompt.
   void handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now);
   // Call it when the session is due, and also several times per second.
   void handle_tick(TimePoint now);

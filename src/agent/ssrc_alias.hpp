@@ -1,5 +1,9 @@
 #pragma once
 
+#include <bitset>
+
+#include "agent/digit_filter.hpp"
+#include "common/payload_formats.hpp"
 #include "common/time.hpp"
 #include "packet/rtcp.hpp"
 #include "packet/rtp.hpp"
@@ -10,18 +14,27 @@ namespace pomona::agent {
 //
 // rtpengine 10.5 shifts the send times of its G.722 encoder by twice the length of a pause, because it confuses the
 // sample rate with the clock rate. The next talkspurt would be late by the whole pause, and the relay would drop it.
+// A pause is the time between two voice packets that no digit covers: comfort noise does not advance the encoder.
 class SsrcAlias {
  public:
   static constexpr Duration kMinPause = 150ms;
 
-  // Rewrites RTP or RTCP for the engine. `can_switch` is false for the packets of a digit, which must keep one SSRC.
+  explicit SsrcAlias(const EngineFormats& formats) {
+    for (const EngineFormat& format : formats) voice_types_[format.engine_payload_type] = is_voice_codec(format.codec);
+  }
+
+  // Rewrites RTP or RTCP for the engine. `can_switch` is false during a digit, which must keep one SSRC.
   void rewrite_input(MutableBytes packet, bool can_switch, TimePoint now) {
     if (packet::is_rtcp(packet)) return replace_ssrc(packet, ssrc_, alias_);
     if (packet.size() < packet::kRtpHeaderSize) return;
     packet::RtpHeader header = packet::read_rtp_header(packet.data());
-    has_paused_ |= packet_time_ && now - *packet_time_ >= kMinPause;
+    const Duration interval = now - packet_time_.value_or(now);
+    if (!has_open_digit_ || interval > DigitFilter::kDigitTimeout) pause_duration_ += interval;
     packet_time_ = now;
-    if (can_switch && std::exchange(has_paused_, false)) offset_ += kOffsetStep;
+    has_open_digit_ = !can_switch;
+    if (can_switch && voice_types_[header.payload_type] && std::exchange(pause_duration_, {}) >= kMinPause) {
+      offset_ += kOffsetStep;
+    }
     ssrc_ = header.ssrc;
     header.ssrc = alias_ = Ssrc{to_underlying(ssrc_) + offset_};
     packet::rewrite_rtp_header(packet.data(), header);
@@ -57,11 +70,15 @@ class SsrcAlias {
     }
   }
 
+  // By the engine's payload type.
+  std::bitset<kPayloadTypeCount> voice_types_;
   Ssrc ssrc_{};
   Ssrc alias_{};
   std::uint32_t offset_ = 0;
   std::optional<TimePoint> packet_time_;
-  bool has_paused_ = false;
+  // Since the last voice packet.
+  Duration pause_duration_{};
+  bool has_open_digit_ = false;
 };
 
 }  // namespace pomona::agent

@@ -110,6 +110,27 @@ TEST(InputQueue, SeparatesThePacketsOfABurst) {
   }
 }
 
+TEST(InputQueue, SeparatesAllPacketsOfTheLongestBurstOfBothParties) {
+  constexpr PartyRoute kParty{.closes_gaps = 1, .min_input_interval_ns = 2ms / 1ns};
+  constexpr int kPacketCount = kMaxBurstDurationMs / kMinPacketDurationMs;
+  Route route{.parties = {kParty, kParty}};
+  agent::InputQueue queue;
+  std::array<int, 2> received_counts{};
+  const auto count_packet = [&](std::size_t party_index, Bytes /*bytes*/) { ++received_counts.at(party_index); };
+  for (const std::uint8_t leg_index : {0, 1}) {
+    for (int index = 0; index < kPacketCount; ++index) {
+      queue.add_packet({{.leg_index = leg_index, .epoch = Epoch{1}},
+                        make_rtp({.sequence_number = static_cast<std::uint16_t>(index)}, Buffer(80))},
+                       TimePoint(1s));
+      queue.release_packets(route, TimePoint(1s), count_packet);
+    }
+  }
+  for (int count = 1; count <= kPacketCount; ++count) {
+    ASSERT_THAT(received_counts, ElementsAre(count, count));
+    queue.release_packets(route, TimePoint(1s + count * 2ms), count_packet);
+  }
+}
+
 TEST(InputQueue, EmptiesAfterRandomSequenceNumbersSourcesAndEpochs) {
   for (std::uint32_t seed = 0; seed < 2000; ++seed) {
     std::mt19937 random(seed);

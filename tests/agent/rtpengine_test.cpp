@@ -248,6 +248,21 @@ TEST_F(RtpengineTest, ResumesHealthAndMediaAfterALongPauseOfTheEngine) {
   EXPECT_EQ(relay.registration.incarnation(), incarnation);
 }
 
+TEST_F(RtpengineTest, ResumesAPromptAfterALongPauseOfTheEngine) {
+  ASSERT_TRUE(start_agent());
+  proto::Call call = make_prompt_call("", /*is_looping=*/true);
+  call.mutable_legs(0)->set_ptime_ms(10);
+  relay.send_message(make_session(1, call));
+  receive_stream(1);
+  rtpengine->send_signal(SIGSTOP);
+  run_for(3s);
+  rtpengine->send_signal(SIGCONT);
+  EXPECT_TRUE(wait_until_healthy());
+  // The packets that were queued during the pause must not count.
+  run_for(500ms);
+  EXPECT_GE(receive_stream(1).size(), 15U);
+}
+
 TEST_F(RtpengineTest, NoticesARestartAfterALongHang) {
   relay.inventory.reset();
   rtpengine->send_signal(SIGSTOP);

@@ -238,8 +238,37 @@ TEST_P(TranscoderTest, TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes) {
   EXPECT_NE(second_talkspurt.at(14).header.ssrc, first_talkspurt.at(0).header.ssrc);
 }
 
+TEST_P(TranscoderTest, PauseWithComfortNoiseOrDigitsTowardG722GetsANewEncoder) {
+  proto::Call call = make_call({make_leg("PCMU"), make_leg("G722")});
+  for (proto::Leg& leg : *call.mutable_legs()) *leg.add_other_codecs() = make_codec("CN", 13);
+  for (const bool has_digits : {false, true}) {
+    const std::uint64_t pin_token = ++last_pin_token;
+    relay.send_message(make_session(pin_token, call));
+    const Ssrc first_ssrc = exchange_tone(pin_token, "PCMU", 0, 1).at(14).header.ssrc;
+    for (int count = 0; count < 4; ++count) {
+      if (has_digits) {
+        send_digit(pin_token, 0, call.legs(0).codec());
+      } else {
+        send_payload(pin_token, 0, 13, Buffer{70});
+      }
+      run_for(60ms);
+    }
+    EXPECT_NE(exchange_tone(pin_token, "PCMU", 0, 1).at(14).header.ssrc, first_ssrc) << "has_digits " << has_digits;
+  }
+}
+
+TEST(SsrcAlias, DurationOfADigitIsNoPause) {
+  agent::SsrcAlias alias({{make_codec("PCMU", 0), 0}, {make_codec("telephone-event", 101), 101}});
+  for (int index = 0; index <= 20; ++index) {
+    const std::uint8_t payload_type = index % 20 == 0 ? 0 : 101;
+    Buffer bytes = make_rtp({.payload_type = payload_type, .ssrc = Ssrc{7}}, Buffer(4));
+    alias.rewrite_input(bytes, /*can_switch=*/index == 0 || index >= 19, TimePoint(index * 20ms));
+    EXPECT_EQ(packet::read_rtp_header(bytes.data()).ssrc, Ssrc{7});
+  }
+}
+
 TEST(SsrcAlias, ChangesAfterTheDigitThatFollowsAPauseAndAppliesToReports) {
-  agent::SsrcAlias alias;
+  agent::SsrcAlias alias(agent::EngineFormats{{make_codec("PCMU", 0), 0}});
   const auto rewrite_rtp = [&](bool can_switch, Duration time) {
     Buffer bytes = make_rtp({.ssrc = Ssrc{7}}, Buffer(160));
     alias.rewrite_input(bytes, can_switch, TimePoint(time));
