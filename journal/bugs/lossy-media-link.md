@@ -14,7 +14,8 @@ Either move needs a destination with under a quarter of the loss.
 **Failed attempts.** At first the active compared only health values. It probes 17 times as often as a standby, so it noticed a loss on the whole network first, and
 handed over for nothing. Heartbeats now carry the measured loss. The audit then showed two more needless moves: at 70% loss a standby's estimate waited for
 a reply, and a restarted engine began with an estimate of 0. Unanswered probes now count in the comparison, and a new engine starts from the median.
-The simulation showed a switchover well after the loss had ended, so a move also needs a loss in the last second.
+The simulation showed a switchover well after the loss had ended, so a move also needs a loss in the last second. A drain also needs a current loss of 5%: in the audit,
+the first lost probes of a new fault drained two engines that an earlier one had left lossy.
 
 **Cost.** One field in the heartbeat. An overloaded worker loses probes too, so lasting overload can cause a switchover every 10 s. A drain splits recordings.
 

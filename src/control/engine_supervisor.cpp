@@ -28,6 +28,8 @@ constexpr Duration kDrainedEngineRetention = 24h;
 constexpr std::size_t kDrainBatchSize = 32;
 // Calls leave a lossy engine only if it loses this many times as much as their next one.
 constexpr double kMinLossRatio = 4;
+// An engine stays lossy while its loss decays, and the ratio of two small losses is noise.
+constexpr double kMinDrainLoss = 0.05;
 constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
 
 }  // namespace
@@ -268,7 +270,8 @@ void EngineSupervisor::drain_engines(TimePoint now) {
     if (!engine.record.is_up() || rules.empty()) continue;
     const auto is_better = [&](const rules::Engine& target) { return has_better_link(target, engine); };
     const dataplane::ProbeReply::Loss& loss = losses_.at(engine.record.index());
-    const bool has_avoidable_loss = loss.is_lossy && loss.is_ongoing && std::ranges::any_of(engines, is_better);
+    const bool has_avoidable_loss =
+        loss.is_lossy && loss.is_ongoing && loss.fraction >= kMinDrainLoss && std::ranges::any_of(engines, is_better);
     if (!engine.is_emptying() && !has_avoidable_loss) continue;
     drain_offset_ = (drain_offset_ + kDrainBatchSize) % rules.size();
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());

@@ -110,6 +110,19 @@ TEST_F(LossyLinkTest, HeavyLossOnTheWholeNetworkCausesNoSwitchover) {
   }
 }
 
+TEST_F(LossyLinkTest, ShortOutageAfterASharedLossDrainsNoEngine) {
+  set_loss(Network::kAnyHost, 0.1);
+  scheduler.advance_time(1s);
+  set_loss(Network::kAnyHost, 0);
+  // The new process has no history of loss.
+  faults.restart_host(environment.topology.get_engine_host(1), 1500ms);
+  scheduler.advance_time(3s);
+  const std::uint32_t call_count = count_engine_calls();
+  faults.isolate_host(engine_host, Plane::media, 10ms);
+  scheduler.advance_time(200ms);
+  EXPECT_EQ(count_engine_calls(), call_count);
+}
+
 TEST_F(LossyLinkTest, SlightLossMovesNothing) {
   for (const HostIndex host : {active, engine_host}) {
     set_loss(host, 0.01);
