@@ -10,3 +10,7 @@
 20. The cost: the last packet of such a burst waits about 2 ms for each one before it.
 
 **Tests.** `InputQueue.SeparatesAllPacketsOfTheLongestBurstOfBothParties`.
+
+**Still open.** With the fix, 2 of 190 calls with bursts of 500 ms or more had wrong digits, on an overloaded host: one
+lacked its last two, and one repeated a digit. The likely cause, unconfirmed, is a thread of rtpengine that is preempted
+for longer than the interval. No test reproduces it.
