@@ -104,6 +104,14 @@ void add_opaque_format(CallBinding& binding, const proto::Codec& codec) {
   for (PartyBinding& party : binding.parties) party.formats.push_back({codec, type, /*is_opaque=*/true});
 }
 
+// rtpengine generates a tone for the receiver's preferred codec, whichever encoder the audio uses, and can crash if
+// their sample formats differ.
+bool can_receive_tones(const Party& receiver) {
+  const EngineFormats formats = list_party_formats(receiver);
+  return std::ranges::count_if(formats, is_voice_codec, &EngineFormat::codec) == 1 ||
+         std::ranges::all_of(formats, can_repacketize, &EngineFormat::codec);
+}
+
 }  // namespace
 
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format) {
@@ -119,7 +127,7 @@ bool changes_ptime(const CallRequest& request) {
 
 bool needs_tones(const Party& sender, const Party& receiver) {
   return std::ranges::any_of(sender.sent_codecs, is_telephone_event) && !receiver.accepted_codecs.empty() &&
-         std::ranges::none_of(receiver.accepted_codecs, is_telephone_event);
+         std::ranges::none_of(receiver.accepted_codecs, is_telephone_event) && can_receive_tones(receiver);
 }
 
 bool needs_transcoding(const CallRequest& request) {

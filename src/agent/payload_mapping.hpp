@@ -10,7 +10,7 @@ namespace pomona::agent {
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
 
 bool changes_ptime(const CallRequest& request);
-// Returns whether the sender's digits can reach the receiver only as audio.
+// Returns whether the sender's digits can reach the receiver only as audio, and the engine can convert them.
 bool needs_tones(const Party& sender, const Party& receiver);
 // Returns false if the engine can forward every payload of the call unchanged.
 bool needs_transcoding(const CallRequest& request);

@@ -82,6 +82,14 @@ Negotiation::Negotiation(CallRequest request)
              !contains_encoding(request_.parties[1 - index].accepted_codecs, format.codec);
     });
   }
+  // The engine must not get events that neither pass nor become tones.
+  for (std::size_t index = 0; index < kPartyCount; ++index) {
+    if (!needs_tones(request_.parties[index], request_.parties[1 - index]) &&
+        std::ranges::none_of(binding_.parties[1 - index].formats, is_telephone_event, &EngineFormat::codec)) {
+      std::erase_if(binding_.parties[index].formats,
+                    [](const EngineFormat& format) { return is_telephone_event(format.codec); });
+    }
+  }
 }
 
 object Negotiation::make_command() const {
@@ -121,8 +129,16 @@ void Negotiation::add_transcoding_options(object& command) const {
   array masked;
   array added;
   // rtpengine itself adds telephone-event and CN at the clock rates of these, if the offerer has them at any.
-  for (const proto::Codec& codec : list_exclusive_codecs(1 - offerer_index))
-    added.emplace_back(format_transcoding_target(codec));
+  Codecs offered_codecs = list_exclusive_codecs(1 - offerer_index);
+  for (const proto::Codec& codec : offered_codecs) added.emplace_back(format_transcoding_target(codec));
+  // Events that it adds itself can take a payload type of the offerer, and further offers would then never converge.
+  for (const EngineFormat& format : binding_.parties[offerer_index].formats) offered_codecs.push_back(format.codec);
+  for (const EngineFormat& format : binding_.parties[1 - offerer_index].formats) {
+    if (step_ == Step::further_offer && is_telephone_event(format.codec) &&
+        !contains_encoding(offered_codecs, format.codec)) {
+      added.emplace_back(format_transcoding_target(format.codec));
+    }
+  }
   for (const proto::Codec& codec : list_exclusive_codecs(offerer_index)) {
     masked.emplace_back(format_encoding(codec));
     // The reply then lists the codec only if rtpengine can encode it. The answer omits it.

@@ -1,4 +1,6 @@
 // Input and settings that rtpengine's transcoder mishandles unless the agent prevents it.
+#include <gtest/gtest-spi.h>
+
 #include "tests/agent/rtpengine_fixture.hpp"
 
 namespace pomona::test {
@@ -7,6 +9,11 @@ namespace {
 proto::Leg make_leg_with_narrowband_events(const char* codec_name) {
   proto::Leg leg = make_leg(codec_name, 20, 0);
   *leg.add_other_codecs() = make_codec("telephone-event", 101);
+  return leg;
+}
+
+proto::Leg add_codecs(proto::Leg leg, std::initializer_list<const char*> codec_names) {
+  for (const char* name : codec_names) *leg.add_other_codecs() = make_leg(name).codec();
   return leg;
 }
 
@@ -149,6 +156,66 @@ TEST_P(TranscoderTest, LegWithoutEventsGetsATone) {
       EXPECT_NEAR(tone_count, 5, 1);
     }
   }
+}
+
+TEST_P(TranscoderTest, LegWithSeveralSampleFormatsGetsAllAudioAndNoTone) {
+  const proto::Leg sender = add_codecs(make_leg("PCMU"), {"opus"});
+  const proto::Leg receiver = add_codecs(make_leg("PCMU", 20, 0), {"opus", "PCMA"});
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    for (const auto& rtp : pass_digit(sender, receiver, leg_index)) {
+      ASSERT_THAT(rtp.header.payload_type, testing::AnyOf(0, 8));
+      const auto codec = audio::make_audio_codec(rtp.header.payload_type == 0 ? "PCMU" : "PCMA");
+      EXPECT_LT(std::ranges::max(codec->decode_payload(rtp.payload)), 1000);
+    }
+  }
+}
+
+TEST_P(TranscoderTest, PayloadTypesConvergeWithEventsAtSeveralClockRates) {
+  proto::Leg receiver = add_codecs(make_leg("PCMU"), {"PCMA"});
+  *receiver.mutable_codec() = make_codec("AMR-WB", 96, 16000);
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    expect_one_digit(pass_digit(make_leg_with_narrowband_events("opus"), receiver, leg_index), 1600);
+  }
+}
+
+// rtpengine advances the audio's timestamps by the digit's duration at the sender's clock rate.
+TEST_P(TranscoderTest, KnownIssueAudioOverlapsADigitIfTheReceiverListsTwoClockRates) {
+  const Stream stream = pass_digit(make_leg("PCMA"), add_codecs(make_leg("opus"), {"PCMA"}), 0);
+  expect_one_digit(stream, 4800);
+  const auto event = std::ranges::find_if(stream, [](const auto& rtp) { return rtp.header.payload_type == 101; });
+  ASSERT_NE(event, stream.end());
+  const auto overlap_count = std::ranges::count_if(stream, [&](const auto& rtp) {
+    return rtp.header.payload_type != 101 && rtp.header.timestamp - event->header.timestamp < 4800;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overlap_count, 0), "overlap_count");
+}
+
+TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDigit) {
+  const proto::Leg sender = make_leg("PCMU", 20, 0);
+  relay.send_message(make_session(1, make_call({sender, make_leg("PCMU")})));
+  exchange_tone(1, "PCMU", 0, 1);
+  // The digit 1 for 100 ms.
+  audio::Samples samples = generate_sine(697, 800);
+  std::ranges::transform(samples, generate_sine(1209, 800), samples.begin(),
+                         [](int row, int column) { return static_cast<std::int16_t>((row + column) / 2); });
+  const Buffer tone = audio::make_audio_codec("PCMU")->encode_samples(samples);
+  for (int count = 0; count < 2; ++count) {
+    for (std::size_t offset = 0; offset < tone.size(); offset += 160) {
+      send_payload(1, 0, 0, Bytes(tone).subspan(offset, 160));
+      run_for(20ms);
+    }
+    headers[{1, 0}].timestamp += 800;
+    run_for(100ms);
+  }
+  send_audio(1, 0, sender.codec(), 15);
+  const Stream& stream = relay.get_stream(1, 1);
+  ASSERT_TRUE(run_until(loop, [&] { return stream.size() >= 35; }));
+  const auto digit_count = std::ranges::count_if(
+      stream, [](const auto& rtp) { return rtp.header.payload_type == 101 && rtp.header.marker; });
+  ASSERT_GE(digit_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(digit_count, 2), "digit_count");
 }
 
 TEST_P(TranscoderTest, ComfortNoiseOfOneLegNeitherReachesTheOtherNorDelaysItsAudio) {
