@@ -79,16 +79,17 @@ PendingResponse CallService::execute_request(const Request& request) {
   const bool is_write = !std::holds_alternative<GetCall>(request) && !std::holds_alternative<ListCalls>(request);
   // A new call is validated first, and then needs a standby anyway.
   const auto* setup = std::get_if<CreateCall>(&request);
-  // With a standby, a teardown takes effect although it cannot be acknowledged, because a SIP proxy does not repeat it.
-  const bool is_teardown = std::holds_alternative<DeleteCall>(request);
+  // With a standby, these take effect although they cannot be acknowledged: a SIP proxy can neither repeat them, nor
+  // reject the BYE, 2xx or ACK that causes them.
+  const auto* update = std::get_if<UpdateCall>(&request);
+  const bool is_mandatory =
+      std::holds_alternative<DeleteCall>(request) || (update != nullptr && update->fingerprint != Fingerprint::none);
   const bool lacks_engine = has_only_silent_engines(state_) && !std::holds_alternative<SetEngineDraining>(request);
-  if (is_write && (has_standby_ ? lacks_engine && !is_teardown : !table_.has_live_engine()) &&
+  if (is_write && (has_standby_ ? lacks_engine && !is_mandatory : !table_.has_live_engine()) &&
       (setup == nullptr || table_.find_rule(setup->call.get_id()) != nullptr)) {
     return {.response = make_failure(Outcome::no_standby, "no engine could store the change")};
   }
   PendingResponse result = std::visit([this](const auto& body) { return execute(body); }, request);
-  if (lacks_engine && is_teardown)
-    return {.response = make_failure(Outcome::overloaded, "no engine could store the change")};
   const Outcome outcome = result.response.outcome;
   if (setup != nullptr && setup->call.is_emergency && result.call_key) {
     record_emergency_setup(state_, *setup);
@@ -97,6 +98,11 @@ PendingResponse CallService::execute_request(const Request& request) {
   // The teardown of an unknown call leaves a tombstone.
   result.is_write = is_write && !std::holds_alternative<SetEngineDraining>(request) &&
                     (outcome == Outcome::ok || outcome == Outcome::duplicate || outcome == Outcome::not_found);
+  if (lacks_engine && is_mandatory && result.is_write) {
+    Response refusal = make_failure(Outcome::overloaded, "no engine could store the change");
+    refusal.calls = std::move(result.response.calls);
+    return {.response = std::move(refusal), .waits_for_drain = update != nullptr && result.waits_for_drain};
+  }
   return result;
 }
 

@@ -104,7 +104,7 @@ def parse_ng_reply(command: str, reply: Any, exchange: Exchange) -> None:
     exchange.outcome = {"ok": "ok", "load limit": "refused"}.get(reply["result"], "error")
     if "warning" in reply or reply.get("error-reason", "").lower() == "unknown call-id":
         exchange.outcome = "not_found"
-    if NG_REFUSAL_PATTERN.search(reply.get("error-reason", "")):
+    if NG_REFUSAL_PATTERN.search(reply.get("error-reason", "") + reply.get("warning", "")):
         exchange.outcome = "refused"
     if "sdp" in reply:
         endpoint = ":".join(re.findall(pattern, reply["sdp"])[0] for pattern in (r"c=IN IP4 (\S+)", r"m=audio (\d+)"))

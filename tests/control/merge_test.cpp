@@ -463,6 +463,25 @@ TEST_F(MergeTest, TeardownTakesEffectButIsNotAcknowledgedWhileAllEnginesAreSilen
   EXPECT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::not_found);
 }
 
+TEST_F(MergeTest, UpdateWithAFingerprintTakesEffectWhileAllEnginesAreSilent) {
+  for (const auto& engine : engines) engine->is_running = false;
+  advance_time(500ms);
+  const UpdateCall update{
+      describe_call("b", 2000), get_rule("b").version, {}, Fingerprint{7}, /*waits_for_drain=*/false};
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Response response = execute_request(update);
+    EXPECT_EQ(response.outcome, Outcome::overloaded);
+    ASSERT_EQ(response.calls.size(), 1);
+    EXPECT_EQ(response.calls[0].version, update.expected_version + 1);
+  }
+  EXPECT_EQ(execute_request(UpdateCall{update.call, update.expected_version, {}, Fingerprint{8}}).outcome,
+            Outcome::version_mismatch);
+  for (const auto& engine : engines) engine->is_running = true;
+  advance_time(500ms);
+  restart_relays();
+  EXPECT_EQ(get_rule("b").legs[0].remote.port, 2000);
+}
+
 TEST_F(MergeTest, TimeForLateCopiesStartsWithTheFirstEngine) {
   for (const auto& engine : engines) engine->is_running = false;
   restart_relays();

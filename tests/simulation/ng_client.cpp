@@ -34,6 +34,8 @@ std::string get_text(const json::object& reply, std::string_view key) {
 }
 
 Response to_response(const json::object& reply) {
+  const std::string warning = get_text(reply, "warning");
+  if (warning.ends_with("could store the change")) return {Outcome::overloaded, warning};
   if (get_text(reply, "result") == "ok") return {};
   if (get_text(reply, "result") == "load limit") return {Outcome::no_capacity, get_text(reply, "message")};
   // Within a dialog, only its text tells a refusal from other errors.

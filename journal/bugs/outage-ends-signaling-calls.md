@@ -1,0 +1,20 @@
+# A 2xx during an outage ended its call
+
+**Found by** an independent test of the ng protocol.
+
+**Symptom.** With all engines paused for 4 s, the example proxy ended all 18 calls whose 200 arrived in the pause, even for an
+unchanged session refresh. With 0.1.0's example they stayed silent. A pause of all relays could end an established call too.
+
+**Cause.** The relay refused every update that no engine could store. A proxy cannot reject a 2xx, and takes any error or
+timeout for refused media.
+
+**Fix.** With a standby, an ng update takes effect as a teardown does, and its reply is `ok` with a `warning`. That includes re-offers,
+because the relay cannot tell one from an offer in a 2xx. For timeouts and other transient refusals, the example queries an established
+call before it handles a 2xx or ACK, and drops the message while that fails.
+
+**Rejected.** Withholding the reply blocks the proxy's workers, and fails after 2 s all the same.
+
+**Cost.** Such an update is lost if all relays fail before an engine returns. A 2xx or ACK with SDP in an established call takes one
+more ng command. If the relays are unavailable for the 2xx to the first INVITE, that setup still fails.
+
+**Tests.** `test_sip_outages.py`, `MergeTest.UpdateWithAFingerprintTakesEffectWhileAllEnginesAreSilent`.

@@ -1,0 +1,109 @@
+"""A call survives a 2xx that reaches the example Kamailio configuration during an outage."""
+
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import pytest
+
+from kamailio import run_kamailio
+from lab import Cluster, wait_until
+from phone import Phone
+from rtp import RtpEndpoint
+from sip_calls import accept_invite, connect_call, end_call, send_reinvite
+
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
+    with run_kamailio(shared_cluster):
+        yield shared_cluster
+
+
+@contextmanager
+def pause_nodes(cluster: Cluster, node_type: str) -> Iterator[None]:
+    pids = [node["pid"] for node in cluster.description[node_type]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def establish_call(cluster: Cluster) -> tuple[Phone, Phone]:
+    caller, callee = connect_call(Phone(cluster), Phone(cluster))
+    callee.receive_request("ACK")
+    return caller, callee
+
+
+def start_early_media(cluster: Cluster) -> tuple[Phone, Phone]:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    callee.send_response(183, callee.make_sdp())
+    caller.receive_response(183)
+    return caller, callee
+
+
+def check_call_recovers(cluster: Cluster, caller: Phone, callee: Phone) -> None:
+    wait_until(lambda: caller.media.is_heard_by(callee.media) & callee.media.is_heard_by(caller.media),
+               "the call has audio in both directions")
+    end_call(cluster, caller, callee)
+
+
+def test_final_responses_while_all_engines_are_silent(cluster: Cluster) -> None:
+    with_sdp, without_sdp = start_early_media(cluster), start_early_media(cluster)
+    refreshed, moved, late_offer = (establish_call(cluster) for _ in range(3))
+    send_reinvite(*refreshed)
+    send_reinvite(*moved)
+    moved[1].media = RtpEndpoint(cluster, relay_endpoint=moved[1].media.relay_endpoint)
+    with pause_nodes(cluster, "engines"):
+        wait_until(lambda: not any(engine["up"] for engine in cluster.get_status()["engines"]), "no engine is up")
+        for phones in (with_sdp, refreshed, moved):
+            accept_invite(*phones)
+        caller, callee = without_sdp
+        callee.send_response(200)
+        caller.receive_response(200)
+        caller.send_request("ACK")
+        caller, callee = late_offer
+        caller.send_request("INVITE")
+        callee.receive_request("INVITE")
+        callee.send_response(200, callee.make_sdp())
+        caller.receive_response(200)
+        caller.send_request("ACK", caller.make_sdp())
+        callee.receive_request("ACK")
+    for phones in (with_sdp, without_sdp, refreshed, moved, late_offer):
+        check_call_recovers(cluster, *phones)
+
+
+def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
+                             receive_message: Callable[[], object]) -> None:
+    with pause_nodes(cluster, "relays"):
+        send_message()
+        # The example's ng timeout is 2 s.
+        time.sleep(3)
+
+    def retransmit_message() -> object:
+        send_message()
+        try:
+            return receive_message()
+        except TimeoutError:
+            return None
+
+    cluster.wait_for_standbys()
+    wait_until(retransmit_message, "the proxy has forwarded the message")
+
+
+def test_session_refresh_while_all_relays_are_silent(cluster: Cluster) -> None:
+    caller, callee = establish_call(cluster)
+    offer, answer = callee.make_sdp(), caller.make_sdp()
+    caller.send_request("INVITE")
+    callee.receive_request("INVITE")
+    send_during_relay_outage(cluster, lambda: callee.send_response(200, offer), lambda: caller.receive_response(200))
+    send_during_relay_outage(cluster, lambda: caller.send_request("ACK", answer), lambda: callee.receive_request("ACK"))
+    check_call_recovers(cluster, caller, callee)
