@@ -7,7 +7,7 @@
 #include "api/call_record.hpp"
 #include "api/pending_response.hpp"
 #include "api/status_json.hpp"
-#include "control/call_version.hpp"
+#include "control/requests.hpp"
 
 namespace pomona::api {
 namespace {

@@ -8,7 +8,7 @@
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
 #include "common/text.hpp"
-#include "control/call_version.hpp"
+#include "control/requests.hpp"
 #include "sdp/codecs.hpp"
 #include "sdp/proto_conversion.hpp"
 

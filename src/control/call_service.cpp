@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control/call_version.hpp"
 #include "control/endpoint_claims.hpp"
 #include "control/missing_copies.hpp"
 

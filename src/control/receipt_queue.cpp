@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/media_settings.hpp"
-#include "control/call_version.hpp"
 
 namespace pomona::control {
 namespace {

@@ -18,6 +18,13 @@ namespace pomona::control {
 // applied requests for the tombstone time, across takeovers, and answers a repeat with Outcome::duplicate.
 enum class Fingerprint : std::uint64_t { none = 0 };
 
+// A rule's version identifies its description to engines and merges, so it increases with a rollback too. For clients a
+// refused change never happened. So the low bits count the changes in effect, and the high bits count the rollbacks.
+inline constexpr std::uint32_t kRollbackVersionStep = 1U << 20;
+
+// Returns the version that clients see, and that is the call's ETag.
+constexpr std::uint32_t get_client_version(std::uint32_t version) { return version % kRollbackVersionStep; }
+
 // `call` has passed the front end's validation: 1 or 2 legs, and a non-zero cost, clock rate and ptime.
 // Repeating it for an existing call with the same description yields Outcome::ok; another description, conflict.
 struct CreateCall {

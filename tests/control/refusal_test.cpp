@@ -1,6 +1,5 @@
 #include <gtest/gtest-spi.h>
 
-#include "control/call_version.hpp"
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
