@@ -36,9 +36,12 @@ unit-test: test-dependencies build-all
 	@grep -h -A1 ': Skipped$$' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log || true
 
 # Each test starts a whole cluster and checks real deadlines, so each gets eight cores of its own.
+# The deployment tests run alone, because booting their containers stalls every core of a virtual machine.
+system-test: PYTEST = POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5
 system-test: test-dependencies build
-	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
-	  -p cpu_partition --numprocesses auto --dist loadgroup tests/system tests/audit
+	$(PYTEST) -p cpu_partition --numprocesses auto --dist loadgroup --ignore tests/system/test_deployment.py \
+	  tests/system tests/audit
+	$(PYTEST) tests/system/test_deployment.py
 
 mutation-test: dependencies
 	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations

@@ -10,7 +10,7 @@ import pytest
 
 from conftest import require_root
 from kamailio import make_rtpengine_scenario
-from lab import Cluster, parse_endpoint, wait_until
+from lab import Cluster, parse_endpoint
 from phone import RtpEndpoint
 from scenario import run_scenario
 
@@ -56,7 +56,7 @@ def test_audio_resumes_behind_a_router_that_ignores_announcements(routed_cluster
             assert endpoint.is_heard_by(endpoint)
             assert time.monotonic() - start_time < 0.5
         if action != "kill":
-            wait_until(lambda: len(routed_cluster.get_status()["standbys"]) == 2, "both standbys are listed")
+            routed_cluster.wait_for_standbys()
 
 
 def test_paused_active_delivers_nothing_to_reused_ports(tmp_path: Path) -> None:
