@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "lab/process/child_process.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pomona::relay {
@@ -16,6 +17,11 @@ class RelayConfigTest : public testing::Test {
     directory.write_file("cluster.secret", "secret-0123456789abcdef\n");
     directory.write_file("api.token", "token-0123456789abcdef\r\n");
     directory.write_file("two.tokens", "token-0123456789abcdef\ntoken-fedcba9876543210\n");
+    const std::filesystem::path& path = directory.get_path();
+    lab::ChildProcess openssl({"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test", "-out",
+                               path / "host.crt", "-keyout", path / "host.key"},
+                              path / "openssl.log");
+    EXPECT_EQ(openssl.wait_for_exit(), 0);
   }
 
   // Parses the packaged example with `original` replaced.
@@ -37,7 +43,7 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_EQ(config.control.virtual_endpoints, VirtualEndpointSpace{*parse_ipv4_address("198.51.100.64")});
   EXPECT_EQ(config.etcd.key, "/pomona/groups/0/view");
   EXPECT_EQ(config.api.token, "token-0123456789abcdef");
-  EXPECT_EQ(config.api.relays.front().api_url, "http://192.0.2.10:8400");
+  EXPECT_EQ(config.api.relays.front().api_url, "https://192.0.2.10:8400");
   EXPECT_TRUE(config.dataplane.emits_udp_checksums);
   EXPECT_TRUE(config.dataplane.control_ports.empty());
   EXPECT_TRUE(config.dataplane.uses_virtual_mac);
