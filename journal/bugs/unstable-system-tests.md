@@ -7,3 +7,6 @@ between 12 and 32% for as long as the deployment test ran its seven containers. 
 
 **A race.** The test behind a router asked a restarted relay for its status before that relay listened. It now waits with the helper that
 the other restart tests use.
+
+**Another race.** `AudioCallTest.LoopsAPromptAndSkipsAPause` failed in 3 of 20 runs. It plays a prompt in virtual time, which could overtake the
+thread that decodes the file. It now decodes the file first, with the same assertions.

@@ -262,6 +262,7 @@ TEST_F(AudioCallTest, ResumesAStereoPromptAtTheElapsedTimeAndEnds) {
 TEST_F(AudioCallTest, LoopsAPromptAndSkipsAPause) {
   write_prompt(directory.get_path() / "menu.wav");
   start_call(make_prompt_call("menu.wav", true));
+  prompts.get_prompt("menu.wav", now)->file.value()->decode_all_blocks();
   now += 3 * kPromptPartDuration;
   EXPECT_NEAR(measure_prompt(1s), 500, 5);
   EXPECT_THAT(output.list_rtp(0), SizeIs(50));

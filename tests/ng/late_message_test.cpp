@@ -1,4 +1,6 @@
 // SIP messages that are repeated, late, or from a fork that has lost.
+#include <gtest/gtest-spi.h>
+
 #include "tests/ng/dialog_fixture.hpp"
 
 namespace pomona::test {
@@ -159,6 +161,15 @@ TEST_F(LateMessage, AnswerWithoutFlagsMayReturnToTheFirstSdpOfItsInvite) {
   send_answer({"a", "b"}, make_versioned_sdp(5002, 2));
   send_answer({"a", "b"}, make_sdp(5000));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+// Without flags, these are the same commands as in the previous test.
+TEST_F(LateMessage, KnownIssueCopyOfAProvisionalAnswerUndoesTheFinalOneWithoutFlags) {
+  establish_call();
+  send_answer({"a", "b"}, make_versioned_sdp(5002, 2));
+  ASSERT_THAT(get_remote_ports(), ElementsAre(4000, 5002));
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5002)), "5000");
 }
 
 TEST_F(LateMessage, AcceptedForkTakesItsEndpointFromARestoredOne) {
