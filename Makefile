@@ -36,7 +36,7 @@ unit-test: test-dependencies build-all
 	@grep -h -A1 ': Skipped$$' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log || true
 
 # Each test starts a whole cluster and checks real deadlines, so each gets eight cores of its own.
-# The deployment tests run alone, because booting their containers stalls every core of a virtual machine.
+# The deployment tests run alone, because their containers can stall the other tests' cores.
 system-test: PYTEST = POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5
 system-test: test-dependencies build
 	$(PYTEST) -p cpu_partition --numprocesses auto --dist loadgroup --ignore tests/system/test_deployment.py \
