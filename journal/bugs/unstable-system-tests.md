@@ -7,7 +7,7 @@ between 12 and 32% for as long as the deployment test ran its seven containers. 
 It is not the only source: a later run had 10 to 60% of steal time for a minute without it, and four tests failed in that minute.
 
 **Open.** `test_differential.py` with rtpengine once lacked the last two packets of a transcoded stream, beside a compiler and with 4% of
-steal time. That was not traced.
+steal time. That was not traced. It has also failed with both engines at 3 to 23% of steal time, and now runs alone too.
 
 **A race.** The test behind a router asked a restarted relay for its status before that relay listened. It now waits with the helper that
 the other restart tests use.
