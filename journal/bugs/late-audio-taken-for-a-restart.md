@@ -1,7 +1,7 @@
 # Old audio was played after newer audio
 
 **Found by** the audit's random pauses, once: a packet followed one that had been sent 59 ms later. About 20 further runs did not repeat it, so the
-simulation got the same check. That failed 10 of 500 seeds. It is not proven that the audit's run had the same cause.
+simulation got the same check. That failed 10 of 500 seeds. The audit's run probably had [another cause](flooded-audio-replayed.md).
 
 **Cause.** A packet behind the stream counted as late only if it was a whole number of ptimes, and at most 500 ms, behind the last one sent. That fails after
 a long pause, under an anchor that is committed but unused, with a wrong clock, and on a new active. The packet then became a restart candidate, and a

@@ -117,11 +117,11 @@ void Worker::apply_command(const SetRole& command) {
     announced_epoch_ = {};
     legs_.release_all_held_frames();
   }
-  // Another relay may have been active: in a skipped epoch, or in the one that ends this relay's without a switchover.
-  const bool ends_own_epoch = context_.role.epoch == active_epoch_ && command.epoch > active_epoch_;
+  // Another relay may have been active: in a skipped epoch, or on either side of a takeover.
+  const bool stays_active = context_.role.epoch == active_epoch_ && command.is_active;
+  const bool is_takeover = command.epoch > context_.role.epoch && !command.follows_switchover && !stays_active;
   const bool skips_epoch = to_underlying(command.epoch) > to_underlying(context_.role.epoch) + 1;
-  const bool is_queue_stale = context_.role.epoch != Epoch{} &&
-                              (skips_epoch || (ends_own_epoch && !command.is_active && !command.follows_switchover));
+  const bool is_queue_stale = context_.role.epoch != Epoch{} && (skips_epoch || is_takeover);
   context_.role = command;
   transmitter_.update_templates();
   if (command.is_active) active_epoch_ = command.epoch;

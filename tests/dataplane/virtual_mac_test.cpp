@@ -60,6 +60,22 @@ TEST_F(VirtualMacTest, MovesAfterTheEnginesHaveBeenProbedInASwitchover) {
   EXPECT_EQ(sent.to_remote.at(1).header.ethernet.source, virtual_mac);
 }
 
+// The previous active may have forwarded the flooded frames, or later ones, so they would reach the SBC out of order.
+TEST_F(VirtualMacTest, TakeoverDropsTheFramesThatWereFloodedToTheStandby) {
+  submit_command(SetRole{.epoch = kEpoch});
+  receive_media(1);
+  Frame queued_frame = make_remote_frame(leg, make_rtp(2));
+  packet::store_mac_address(queued_frame.data(), virtual_mac);
+  inject_frame(queued_frame);
+
+  const Epoch next_epoch{to_underlying(kEpoch) + 1};
+  dataplane.set_lease(next_epoch, TimePoint::max());
+  submit_command(SetRole{.is_active = true, .epoch = next_epoch});
+  receive_media(9);
+  ASSERT_EQ(sent.to_engine.size(), 1U);
+  EXPECT_TRUE(std::ranges::equal(packet::parse_tunnel(sent.to_engine[0].payload)->payload, make_rtp(9)));
+}
+
 // The default limit of Dynamic ARP Inspection.
 TEST_F(VirtualMacTest, RelaySendsAtMostFifteenArpFramesPerSecondThroughATakeover) {
   const Host other_peer = make_host(3);
