@@ -214,6 +214,13 @@ bool DigitMapper::may_have_passed(const DigitPacket& packet) const {
   return key.source_ssrc == packet.header.ssrc && subtract_serial(packet.header.timestamp, key.input_timestamp) <= 0;
 }
 
+bool DigitMapper::has_overtaken_audio(const packet::RtpHeader& audio, std::uint32_t max_delay) const {
+  if (!is_source_current_ || !digits_[0]->is_sent) return false;
+  const DigitKey& key = digits_[0]->latest_key;
+  return precedes_packet(audio, {.sequence_number = digits_[0]->input_sequence, .ssrc = key.source_ssrc}) &&
+         key.input_timestamp - audio.timestamp - 1 < max_delay;
+}
+
 std::optional<DigitAnchor> DigitMapper::get_latest_digit() const {
   for (const auto& digit : digits_) {
     if (digit && digit->is_sent) return DigitAnchor{digit->latest_key, digit->output_timestamp};

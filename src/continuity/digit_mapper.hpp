@@ -67,6 +67,8 @@ class DigitMapper {
   std::int32_t get_sequence_step(const DigitPacket& packet, DigitMatch match) const;
   // Whether the digit of `packet`, or a later one of its source, may have arrived before.
   bool may_have_passed(const DigitPacket& packet) const;
+  // Whether `audio` is a neighbor of the latest digit's packets, and at most `max_delay` ticks before its start.
+  bool has_overtaken_audio(const packet::RtpHeader& audio, std::uint32_t max_delay) const;
   // Whether the latest digit has filled its duration field, so that a further segment follows without a marker.
   bool expects_segment() const { return digits_[0] && !digits_[0]->has_end && digits_[0]->duration == UINT16_MAX; }
 

@@ -179,6 +179,19 @@ TEST_F(PositionTest, PacketsBehindTheReportedOneAreNoRestart) {
   EXPECT_EQ(output.size(), 26U);
 }
 
+TEST_F(PositionTest, AudioThatTheFirstDigitAfterATakeoverHasOvertakenIsLate) {
+  send_audio(source, 20);
+  take_over();
+  advance_time(400ms);
+  const TestPacket late_packet = source.make_audio(context.now);
+  send_digit(source, 1, 0, 1);
+  send_packet(late_packet);
+  send_digit(source, 1, 2);
+  send_audio(source, 5);
+  EXPECT_EQ(output.size(), 37U);
+  for (std::size_t index = 1; index < output.size(); ++index) EXPECT_GE(get_timestamp_step(index), 0) << index;
+}
+
 TEST_F(PositionTest, SwitchoverWithinADigitLosesNoPacketOfASourceWithAFastClock) {
   source.clock_rate = 16000;
   send_audio(source, 50);
