@@ -31,6 +31,13 @@ struct Attachment {
   std::deque<DeferredDatagram> backlog;
   // Of the latest datagram that was read.
   TimePoint last_arrival_time;
+  // When the segment last drained the relays' inputs for a new epoch.
+  TimePoint drain_time = TimePoint::min();
+
+  // A datagram that the drain has missed arrived before the new epoch, so no lease lets it follow that epoch.
+  TimePoint limit_lease_deadline(TimePoint deadline, TimePoint arrival_time) const {
+    return arrival_time <= drain_time ? TimePoint::min() : deadline;
+  }
 
   std::optional<port::SharedFileAddress> get_link_address() const {
     return link ? std::optional(link->get_address()) : std::nullopt;

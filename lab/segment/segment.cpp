@@ -125,6 +125,7 @@ void Segment::resolve_backlogs() {
     for (int batch_count = 0; batch_count < kMaxDrainBatchCount && worker.forward_batch(*input); ++batch_count) {
       if (input->last_arrival_time > start_time) break;
     }
+    input->drain_time = start_time;
     worker.flush_output();
   }
   for (const bool is_announcement_pass : {true, false}) {

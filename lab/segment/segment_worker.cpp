@@ -118,7 +118,7 @@ bool SegmentWorker::forward_batch(Attachment& input) {
 
 void SegmentWorker::forward_datagram(Attachment& input, MutableBytes datagram) {
   const TimePoint lease_deadline = port::read_lease_deadline(datagram);
-  forwarder_.set_lease_deadline(lease_deadline);
+  forwarder_.set_lease_deadline(input.limit_lease_deadline(lease_deadline, *arrival_time_));
   const bool has_backlog = !input.backlog.empty();
   for (MutableBytes body = datagram.subspan(port::kDatagramHeaderSize); !body.empty();) {
     const Bytes unprocessed = body;
@@ -137,7 +137,7 @@ void SegmentWorker::forward_datagram(Attachment& input, MutableBytes datagram) {
 void SegmentWorker::forward_backlog(Attachment& input) {
   for (DeferredDatagram& datagram : input.backlog) {
     arrival_time_ = datagram.arrival_time;
-    forwarder_.set_lease_deadline(datagram.lease_deadline);
+    forwarder_.set_lease_deadline(input.limit_lease_deadline(datagram.lease_deadline, datagram.arrival_time));
     MutableBytes body = datagram.body;
     for (Bytes frame = port::take_frame(body); !frame.empty(); frame = port::take_frame(body)) {
       forwarder_.forward_frame(input.port, frame);

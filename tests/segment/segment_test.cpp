@@ -150,6 +150,30 @@ TEST_P(SegmentTest, WithoutAGuardDropsAnOlderEpochOnlyAfterItsLease) {
   EXPECT_THAT(receive_frames(get_host_queue(), 1), ElementsAre(build_relay_frame(make_broadcast_header(0), 4)));
 }
 
+// Only this transport keeps the frames that are sent while the segment is down.
+class SharedMemorySegmentTest : public SegmentTest {};
+INSTANTIATE_TEST_SUITE_P(, SharedMemorySegmentTest, testing::Values(port::SegmentTransport::shared_memory));
+
+// A relay that hands over gives up its lease, but its queued frames still carry the deadline.
+TEST_P(SharedMemorySegmentTest, QueuedFramesOfAnUnannouncedEpochDoNotFollowTheNextEpoch) {
+  config.switch_config.fencing = Fencing::lease;
+  config.relay_thread_count = 1;
+  segment.reset();
+  const Frame frame = build_relay_frame(make_broadcast_header(1), 4);
+  port::Queue& queue = ports[1]->get_queue(0);
+  ports[1]->set_lease(Epoch{4}, Clock::now() + 1h);
+  for (int index = 0; index < 500; ++index) {
+    std::ranges::copy(frame, queue.allocate_frame(frame.size()));
+    queue.transmit_frames_if({Epoch{4}});
+  }
+  const Frame last_frame = build_host_frame(make_broadcast_header(1));
+  const Frame announcement = build_announcement(make_broadcast_header(0), 5);
+  send_frames(queue, {last_frame});
+  send_frames(ports[0]->get_queue(0), {announcement});
+  segment.emplace(config);
+  EXPECT_THAT(receive_frames(get_host_queue(), 2), testing::UnorderedElementsAre(announcement, last_frame));
+}
+
 TEST_P(SegmentTest, RefusesAnEndpointInUse) { EXPECT_THROW(Segment{config}, std::system_error); }
 
 TEST_P(SegmentTest, SwitchoverLosesNoFrameAcrossThreads) {
