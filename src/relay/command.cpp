@@ -34,8 +34,9 @@ void run_relay(const std::string& config_path) {
     signal_number = signals.wait_for_signal(kWatchdogInterval);
     if (signal_number == SIGHUP) reload_config(relay, config_path);
     if (Clock::now() - kWatchdogInterval < relay.get_progress_time()) sd_notify(0, "WATCHDOG=1");
-    if (signal_number == 0 && relay.check_restart_due() &&
-        relay.leave_group(ExitCondition::unlisted, kWatchdogInterval)) {
+    if (signal_number != 0) continue;
+    const bool has_left = relay.check_restart_due() && relay.leave_group(ExitCondition::unlisted, kWatchdogInterval);
+    if (has_left || relay.check_outage_timeout()) {
       throw std::runtime_error(
           fmt::format("port.interface: {:?} has a new index or MAC address; the relay must be restarted",
                       config.port.interface_name));

@@ -29,6 +29,15 @@ class InterfaceMonitor {
     return is_restart_due_;
   }
 
+  // Returns whether an active with a changed interface has had no media link for kRejoinTimeout. It must then restart
+  // without a successor, and recover its calls from the engines. Call it after each check_restart_due.
+  bool check_outage_timeout(const failover::Status& status, bool has_connected_engine, TimePoint now) {
+    const bool has_outage = has_changed_ && has_connected_engine && status.role == failover::Role::active &&
+                            status.health == failover::Health::no_media;
+    outage_deadline_ = has_outage ? std::min(outage_deadline_, now + kRejoinTimeout) : TimePoint::max();
+    return now >= outage_deadline_;
+  }
+
   void log_second_mac_state(dataplane::SecondMacState state) {
     if (std::exchange(second_mac_state_, state) == state) return;
     if (state == dataplane::SecondMacState::accepted) return spdlog::info("event=second_mac_accepted");
@@ -49,6 +58,7 @@ class InterfaceMonitor {
   static constexpr Duration kRejoinTimeout = 10s;
 
   TimePoint rejoin_deadline_ = TimePoint::min();
+  TimePoint outage_deadline_ = TimePoint::max();
   dataplane::SecondMacState second_mac_state_ = dataplane::SecondMacState::untested;
   std::string error_;
   bool has_changed_ = false;

@@ -92,6 +92,12 @@ bool Relay::check_restart_due() {
   return interface_monitor_.check_restart_due(*port_, heartbeat_.get_status(), Clock::now());
 }
 
+bool Relay::check_outage_timeout() {
+  const bool has_connected_engine =
+      std::ranges::any_of(control_.get_status().controller.engines, &control::EngineStatus::is_connected);
+  return interface_monitor_.check_outage_timeout(heartbeat_.get_status(), has_connected_engine, Clock::now());
+}
+
 TimePoint Relay::get_progress_time() const {
   return std::min({dataplane_.get_progress_time(), control_.get_progress_time(), heartbeat_.get_progress_time()});
 }

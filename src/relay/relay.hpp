@@ -23,6 +23,8 @@ class Relay final : private api::Backend {
   bool leave_group(ExitCondition condition, Duration timeout);
   // Returns whether only a new process can use the interface, and should start now. Call it periodically.
   bool check_restart_due();
+  // Returns whether that restart cannot wait for a successor any longer. Call it after each check_restart_due.
+  bool check_outage_timeout();
   // Returns the last time at which the slowest of the workers, the control thread and the heartbeat thread ran.
   TimePoint get_progress_time() const;
 

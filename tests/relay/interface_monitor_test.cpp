@@ -59,5 +59,25 @@ TEST_F(InterfaceMonitorTest, RestartStaysDueAfterTheChangeIsReverted) {
   EXPECT_TRUE(check_restart_due(1, 1s));
 }
 
+TEST_F(InterfaceMonitorTest, OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine) {
+  failover::Status status{.role = failover::Role::active, .view = failover::View{}};
+  status.health = failover::Health::no_media;
+  const auto check_outage_timeout = [&](Duration time, bool has_connected_engine = true) {
+    EXPECT_FALSE(monitor.check_restart_due(port, status, TimePoint(time)));
+    return monitor.check_outage_timeout(status, has_connected_engine, TimePoint(time));
+  };
+  for (const Duration time : {0s, 20s}) EXPECT_FALSE(check_outage_timeout(time));
+  port.has_changed = make_error("No such device");
+  for (const Duration time : {21s, 40s}) EXPECT_FALSE(check_outage_timeout(time));
+  port.has_changed = true;
+  for (const Duration time : {41s, 60s}) EXPECT_FALSE(check_outage_timeout(time, /*has_connected_engine=*/false));
+  EXPECT_FALSE(check_outage_timeout(61s));
+  status.health = failover::Health::healthy;
+  EXPECT_FALSE(check_outage_timeout(80s));
+  status.health = failover::Health::no_media;
+  for (const Duration time : {81s, 90s}) EXPECT_FALSE(check_outage_timeout(time));
+  EXPECT_TRUE(check_outage_timeout(91s));
+}
+
 }  // namespace
 }  // namespace pomona::relay
