@@ -1,5 +1,6 @@
 #include "agent/call_pool.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace pomona::agent {
@@ -47,6 +48,20 @@ TEST_F(CallPoolTest, StatusChangeOfASessionDestroysNoCall) {
 TEST_F(CallPoolTest, NewSessionDeletesSurplusCallsAtOnce) {
   pool.set_load({.assigned = 1});
   EXPECT_FALSE(take_call());
+}
+
+// Each of them waits for a setup in the engine, so a re-pin of many misses its deadline.
+TEST_F(CallPoolTest, KnownIssueRecordedAndTranscodedSessionsGetNoPreparedCall) {
+  CallRequest recorded = make_pcmu_request("recorded");
+  recorded.is_recorded = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pool.take_call(recorded).has_value()), "recorded");
+  CallRequest transcoded = make_pcmu_request("transcoded");
+  for (Codecs* codecs : {&transcoded.parties[1].sent_codecs, &transcoded.parties[1].accepted_codecs}) {
+    codecs->at(0).set_name("PCMA");
+    codecs->at(0).set_payload_type(8);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pool.take_call(transcoded).has_value()), "transcoded");
+  EXPECT_TRUE(take_call());
 }
 
 }  // namespace

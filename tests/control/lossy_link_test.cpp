@@ -1,4 +1,6 @@
 // Media links that lose a share of their packets, or flap.
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -131,6 +133,19 @@ TEST_F(LossyLinkTest, SlightLossMovesNothing) {
   }
   EXPECT_EQ(cluster.get_active_host(), active);
   EXPECT_EQ(get_status().counters.repinned_call_count, 0U);
+}
+
+// A probe crosses the link twice, so its loss stays below the threshold of 5%. An echo crosses it four times.
+TEST_F(LossyLinkTest, KnownIssueActiveWithLossBelowTheThresholdStays) {
+  set_loss(active, 0.01);
+  scheduler.advance_time(7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+}
+
+TEST_F(LossyLinkTest, KnownIssueEngineWithLossBelowTheThresholdKeepsItsCalls) {
+  set_loss(engine_host, 0.01);
+  scheduler.advance_time(7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_engine_calls(), 0U), "count_engine_calls");
 }
 
 }  // namespace

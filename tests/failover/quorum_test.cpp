@@ -294,6 +294,15 @@ TEST_F(ThreeRelaysTest, KnownIssueLeaseWaitsForAStoreThatFailsTogetherWithARelay
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 500ms), "outage");
 }
 
+// The active alone is a minority, so it regains its lease only through a challenge.
+TEST_F(ThreeRelaysTest, KnownIssueLossOfBothStandbysInterruptsTheActive) {
+  kill_node(1);
+  kill_node(2);
+  const Duration outage = measure_outage();
+  EXPECT_LT(outage, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 100ms), "outage");
+}
+
 TEST(LongLease, StandbyThatStallsForLessThanTheLeaseStaysListed) {
   SimulatedGroup group(1, {3, 0}, {.lease_duration = 300ms});
   group.advance_time(1s);
