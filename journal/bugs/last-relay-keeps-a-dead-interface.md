@@ -14,4 +14,4 @@ connected. The new process merges the engines' copies. The same case now has a g
 **Cost.** If an engine is dead at that moment too, its calls are lost, since they could not be re-pinned without a link. The 10 s leave time for
 a restarting peer to take over instead.
 
-**Tests.** `test_only_relay_restarts_and_recovers_its_calls`, `InterfaceMonitorTest.OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine`.
+**Tests.** `test_last_relay_restarts_and_recovers_its_calls`, `InterfaceMonitorTest.OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine`.

@@ -6,8 +6,8 @@ from namespace_cluster import poll_until
 from namespace_groups import Scenario, receive_packets
 
 
-def test_only_relay_restarts_and_recovers_its_calls():
-    with Scenario(relay_count=1) as cluster:
+def test_last_relay_restarts_and_recovers_its_calls():
+    with Scenario(relay_count=2) as cluster:
         media_socket = cluster.open_socket(20000)
 
         def create_call():
@@ -15,6 +15,8 @@ def test_only_relay_restarts_and_recovers_its_calls():
             return status == 200 and body
 
         leg = poll_until(create_call, 20)["legs"][0]
+        cluster.kill_relay(1)
+        assert poll_until(lambda: (cluster.get_active_status() or {}).get("standbys") == [], 20)
         cluster.run_command("switch", "ip link delete relay0")
         cluster.add_link(0, "eth1", "relay0", "media")
         assert cluster.processes["relay-0"].wait(40) == 1
