@@ -41,6 +41,15 @@ rtpengine ignores write errors, answers `ok` without a recording directory, and 
 | The agent repairs the files of its own calls | Misses a crash of both processes. Not built |
 | **It finishes every recording that no process has open** | A read lease tells that exactly. One mechanism covers a crash of either process and a reboot |
 
+It also writes from its media threads, so a stalled disk stops its unrecorded calls too
+(`test_stalled_recording_disk_does_not_interrupt_unrecorded_calls`). No remedy is built:
+
+| Option | Obstacle |
+|---|---|
+| A pipe in place of the file | rtpengine chooses a random name and opens the file in one step |
+| A spool in memory, which the agent copies to the disk | Changes `recording-dir` in every deployment, and a reboot loses what was not copied |
+| Separate engines for recorded calls | Needs a placement policy and a reserve for each kind of engine |
+
 ## Long prompts
 
 A prompt was decoded in one piece, with a limit on input samples that 6 minutes of stereo at 48 kHz exceeded. Raising the limit would have made the setup wait

@@ -9,7 +9,11 @@ rate. It holds the next talkspurt for the length of the pause.
 
 **Fix.** `SsrcAlias` changes the input's SSRC after a pause, which starts a new encoder. Advancing the encoder's clock
 with a false event was rejected, since it needs events on both legs. The cost: these calls pass through user space, and
-each talkspurt needs a commit and loses the part of a packet that the old encoder holds.
+each talkspurt needs a commit.
 
-**Tests.** `TranscoderTest.TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes`,
+The resampler keeps 2 ms, so each old encoder held an incomplete last packet. The first G.711 packet of each SSRC is
+therefore 2 ms longer. Other codecs cannot be padded by samples, and still lose that packet
+(`KnownIssueTalkspurtFromG729TowardG722LosesItsLastPacket`).
+
+**Tests.** `TranscoderTest.TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes`, `TalkspurtTowardG722KeepsItsLastPacket`,
 `SsrcAlias.ChangesAfterTheDigitThatFollowsAPauseAndAppliesToReports`.

@@ -12,6 +12,7 @@ adds itself for a new clock rate. The two parties' numbers then displaced each o
 
 **Test.** `TranscoderTest.PayloadTypesConvergeWithEventsAtSeveralClockRates`.
 
-**Open.** A receiver that is transcoded to one clock rate, but also lists a codec at the sender's, loses digits in 48 of
-512 tested directions. rtpengine advances the audio's timestamps by the digit's unscaled duration
-(`KnownIssueAudioOverlapsADigitIfTheReceiverListsTwoClockRates`).
+**On rtpengine 12.5.** A developer's run of 300 random pairs had 32 refusals with the same reason. That version avoids the
+receiver's previous numbers too, so no offer leaves a dynamic type unchanged. From the third further offer on, the agent
+sets `static-codecs`, and none of the 300 is refused. `TranscodesToACommonCodecThatBypassesTheTranscoder` shows it if
+`POMONA_RTPENGINE` names that version.

@@ -40,6 +40,8 @@ struct EngineFormat {
   std::uint8_t engine_payload_type = 0;
   // A transcoder does not know the type, and forwards it unchanged.
   bool is_opaque = false;
+  // The party's own packets of this codec get an opaque type instead.
+  bool is_output_only = false;
 };
 
 using EngineFormats = std::vector<EngineFormat>;

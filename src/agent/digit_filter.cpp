@@ -4,9 +4,14 @@
 
 namespace pomona::agent {
 
-DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, PartyRoute& route) : route_(&route) {
+DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, bool has_tone_output, PartyRoute& route)
+    : route_(&route), has_tone_output_(has_tone_output) {
+  // After a re-pin, a digit can precede all audio.
+  if (const auto codec = std::ranges::find_if(party.sent_codecs, is_voice_codec); codec != party.sent_codecs.end()) {
+    route.last_audio_type = std::span(route.types_to_engine)[codec->payload_type() % kPayloadTypeCount];
+  }
   const std::span flags(route.filter_flags);
-  for (const auto& [engine_codec, engine_type, is_opaque] : formats) {
+  for (const auto& [engine_codec, engine_type, is_opaque, is_output_only] : formats) {
     opaque_types_[engine_type] = is_opaque;
     if (!is_telephone_event(engine_codec)) continue;
     for (const proto::Codec& codec : party.sent_codecs) {
@@ -24,6 +29,11 @@ DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, Party
       output_rates_[engine_type] = {engine_codec.clock_rate(), codec.clock_rate()};
       flags[engine_type] |= kFilterOutput;
     }
+  }
+  // Comfort noise must not become the last_audio_type, which decides whether a digit is opaque.
+  for (const proto::Codec& codec : party.sent_codecs) {
+    if (opaque_types_.any() && equals_ignoring_case(codec.name(), "CN"))
+      flags[codec.payload_type() % kPayloadTypeCount] |= kFilterInput;
   }
 }
 
@@ -46,8 +56,26 @@ Bytes DigitFilter::filter_input(MutableBytes packet, std::uint8_t party_payload_
       digit_->header.timestamp == rtp->header.timestamp && digit_->event.code == event->code) {
     return {};
   }
+  const Bytes pause_packet = make_pause_packet(rtp->header, *event, rates->second.destination);
   digit_ = {rtp->header, *event, now};
-  return packet;
+  return pause_packet.empty() ? packet : pause_packet;
+}
+
+// rtpengine joins the tones of two digits without audio between them. Durations are cumulative, so a digit loses
+// nothing with its first packet.
+Bytes DigitFilter::make_pause_packet(packet::RtpHeader header, const packet::TelephoneEvent& event,
+                                     std::uint32_t clock_rate) {
+  // rtpengine decodes this event as silence.
+  constexpr std::uint8_t kPauseCode = 0xff;
+  if (!has_tone_output_ || event.is_end || !digit_ || digit_->header.timestamp == header.timestamp ||
+      static_cast<std::uint16_t>(header.sequence_number - digit_->header.sequence_number) != 1) {
+    return {};
+  }
+  const auto duration = static_cast<std::uint16_t>(kTonePause * clock_rate / 1s);
+  // rtpengine ignores an end packet with the timestamp of the previous digit.
+  --header.timestamp;
+  packet::write_telephone_event(packet::write_rtp_header(end_packet_.data(), header), {kPauseCode, true, 0, duration});
+  return end_packet_;
 }
 
 Bytes DigitFilter::filter_audio(MutableBytes packet, const packet::RtpHeader& header, TimePoint now) {

@@ -18,10 +18,12 @@ class DigitFilter {
  public:
   // Audio ends a digit that has had no packet for this long. RFC 4733 recommends one every 50 ms.
   static constexpr Duration kDigitTimeout = 60ms;
+  // The silence between two tones that ITU-T Q.24 requires a detector to recognize.
+  static constexpr Duration kTonePause = 40ms;
 
   // `route` must have its payload types, and outlive the filter. Makes the kernel leave the events that need the filter
-  // to the agent.
-  DigitFilter(const Party& party, const EngineFormats& formats, PartyRoute& route);
+  // to the agent. `has_tone_output` means that the engine converts the party's events to tones.
+  DigitFilter(const Party& party, const EngineFormats& formats, bool has_tone_output, PartyRoute& route);
 
   // Takes a packet after translate_input, and returns what the engine gets instead. It may be empty.
   Bytes filter_input(MutableBytes packet, std::uint8_t party_payload_type, TimePoint now);
@@ -48,9 +50,12 @@ class DigitFilter {
   // Rewrites the duration of the event in `rtp`, which was parsed from `packet`, and returns the event.
   static std::optional<packet::TelephoneEvent> convert_event(MutableBytes packet, const packet::RtpPacket& rtp,
                                                              ClockRates rates);
+  // Returns the packet that replaces the first one of a digit, or nothing if the engine needs no pause before it.
+  Bytes make_pause_packet(packet::RtpHeader header, const packet::TelephoneEvent& event, std::uint32_t clock_rate);
   Bytes filter_audio(MutableBytes packet, const packet::RtpHeader& header, TimePoint now);
 
   const PartyRoute* route_;
+  bool has_tone_output_;
   // By the payload type of the events before translation.
   std::map<std::uint8_t, ClockRates> input_rates_;
   std::map<std::uint8_t, ClockRates> output_rates_;

@@ -104,12 +104,77 @@ void add_opaque_format(CallBinding& binding, const proto::Codec& codec) {
   for (PartyBinding& party : binding.parties) party.formats.push_back({codec, type, /*is_opaque=*/true});
 }
 
+// Gives `codec` an opaque type for the input of the parties in `sender_indexes`. The engine can still encode to it.
+void bypass_transcoder(CallBinding& binding, const proto::Codec& codec,
+                       std::initializer_list<std::size_t> sender_indexes) {
+  for (const std::size_t index : sender_indexes) {
+    for (EngineFormat& format : binding.parties[index].formats)
+      format.is_output_only |= has_same_encoding(format.codec, codec);
+  }
+  add_opaque_format(binding, codec);
+}
+
+Codecs list_voice_codecs(const Party& party) {
+  Codecs codecs;
+  for (const EngineFormat& format : list_party_formats(party)) {
+    if (is_voice_codec(format.codec)) codecs.push_back(format.codec);
+  }
+  return codecs;
+}
+
+// Returns the voice codecs of `party` that rtpengine pairs with one of `other`. It ignores the format parameters.
+Codecs list_paired_codecs(const Party& party, const Party& other) {
+  Codecs codecs = list_voice_codecs(party);
+  std::erase_if(codecs, [other_codecs = list_voice_codecs(other)](const proto::Codec& codec) {
+    return std::ranges::none_of(other_codecs, std::bind_front(is_same_codec, PayloadFormat(codec)));
+  });
+  return codecs;
+}
+
+// Returns whether both parties send and accept each paired codec, so that it can be opaque.
+bool can_forward_paired_codecs(const Party& first, const Party& second) {
+  const auto is_symmetric = [&](const proto::Codec& codec) {
+    return std::ranges::all_of(std::array{&first, &second}, [&](const Party* party) {
+      return contains_encoding(party->sent_codecs, codec) && contains_encoding(party->accepted_codecs, codec);
+    });
+  };
+  return std::ranges::all_of(list_paired_codecs(first, second), is_symmetric) &&
+         std::ranges::all_of(list_paired_codecs(second, first), is_symmetric);
+}
+
+bool prefers_g711(const Party& party) {
+  const auto codec = std::ranges::find_if(party.accepted_codecs, is_voice_codec);
+  return codec != party.accepted_codecs.end() && can_repacketize(*codec);
+}
+
 // rtpengine generates a tone for the receiver's preferred codec, whichever encoder the audio uses, and can crash if
-// their sample formats differ.
-bool can_receive_tones(const Party& receiver) {
-  const EngineFormats formats = list_party_formats(receiver);
-  return std::ranges::count_if(formats, is_voice_codec, &EngineFormat::codec) == 1 ||
-         std::ranges::all_of(formats, can_repacketize, &EngineFormat::codec);
+// their sample formats differ. Only a paired codec can have another encoder, so those that are not G.711 must be
+// opaque.
+bool can_receive_tones(const Party& sender, const Party& receiver) {
+  const Codecs codecs = list_voice_codecs(receiver);
+  const Codecs paired_codecs = list_paired_codecs(sender, receiver);
+  if (codecs.size() == 1 || paired_codecs.empty() || std::ranges::all_of(codecs, can_repacketize)) return true;
+  // rtpengine may take the receiver's order of preference from either party.
+  return prefers_g711(receiver) && is_same_codec(codecs[0], paired_codecs[0]) &&
+         can_forward_paired_codecs(sender, receiver);
+}
+
+// Encoding another codec a second time, only to insert tones, would degrade all of its audio.
+bool needs_lossless_tones(const CallRequest& request) {
+  const auto& [first, second] = request.parties;
+  return (needs_tones(first, second) && prefers_g711(second)) || (needs_tones(second, first) && prefers_g711(first));
+}
+
+// rtpengine replaces the tones of a party without events by events, and merges equal ones that only a pause without
+// packets separates. So the common codecs are opaque in that direction alone.
+void bypass_tone_detector(const CallRequest& request, std::size_t party_index, CallBinding& binding) {
+  const Party& receiver = request.parties[1 - party_index];
+  if (!needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;
+  for (const EngineFormat& format : EngineFormats(binding.parties[party_index].formats)) {
+    if (format.is_opaque || format.is_output_only || !is_voice_codec(format.codec)) continue;
+    if (contains_encoding(receiver.accepted_codecs, format.codec))
+      bypass_transcoder(binding, format.codec, {party_index});
+  }
 }
 
 }  // namespace
@@ -127,7 +192,21 @@ bool changes_ptime(const CallRequest& request) {
 
 bool needs_tones(const Party& sender, const Party& receiver) {
   return std::ranges::any_of(sender.sent_codecs, is_telephone_event) && !receiver.accepted_codecs.empty() &&
-         std::ranges::none_of(receiver.accepted_codecs, is_telephone_event) && can_receive_tones(receiver);
+         std::ranges::none_of(receiver.accepted_codecs, is_telephone_event) && can_receive_tones(sender, receiver);
+}
+
+bool needs_distinct_events(const CallRequest& request) {
+  const auto has_events_and_encoder = [](const Party& party) {
+    return std::ranges::any_of(party.accepted_codecs, is_telephone_event) &&
+           std::ranges::any_of(party.accepted_codecs, has_encoder);
+  };
+  const auto has_several_clock_rates = [](const Party& party) {
+    const Codecs codecs = list_voice_codecs(party);
+    return std::ranges::adjacent_find(codecs, std::not_equal_to(), &proto::Codec::clock_rate) != codecs.end();
+  };
+  return std::ranges::all_of(request.parties, has_events_and_encoder) &&
+         std::ranges::any_of(request.parties, has_several_clock_rates) &&
+         can_forward_paired_codecs(request.parties[0], request.parties[1]);
 }
 
 bool needs_transcoding(const CallRequest& request) {
@@ -136,13 +215,13 @@ bool needs_transcoding(const CallRequest& request) {
       return is_voice_codec(codec) && !contains_encoding(receiver.accepted_codecs, codec);
     });
   };
-  // Encoding another codec a second time, only to insert tones, would degrade all of its audio.
-  const auto needs_lossless_tones = [](const Party& sender, const Party& receiver) {
-    return needs_tones(sender, receiver) && std::ranges::all_of(receiver.accepted_codecs, can_repacketize);
-  };
   const auto& [first, second] = request.parties;
-  return has_unaccepted_codec(first, second) || has_unaccepted_codec(second, first) ||
-         needs_lossless_tones(first, second) || needs_lossless_tones(second, first) || changes_ptime(request);
+  return has_unaccepted_codec(first, second) || has_unaccepted_codec(second, first) || needs_lossless_tones(request) ||
+         changes_ptime(request);
+}
+
+std::string format_transcoding_error(std::string_view source_name, std::string_view destination_name) {
+  return fmt::format("rtpengine cannot transcode from {:?} to {:?}", source_name, destination_name);
 }
 
 std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
@@ -198,19 +277,32 @@ EngineFormats list_sent_formats(const CallRequest& request) {
 }
 
 void restore_common_codecs(const CallRequest& request, CallBinding& binding) {
+  const bool has_distinct_events = needs_distinct_events(request);
+  const bool has_lossless_tones = needs_lossless_tones(request);
   for (std::size_t index = 0; index < kPartyCount; ++index) {
     for (const proto::Codec& codec : request.parties[index].sent_codecs) {
       const auto is_match = [&](const EngineFormat& format) { return has_same_encoding(format.codec, codec); };
       const auto has_codec = [&](const PartyBinding& party) { return std::ranges::any_of(party.formats, is_match); };
-      if (!is_voice_codec(codec) || !contains_encoding(request.parties[1 - index].accepted_codecs, codec) ||
-          (has_encoder(codec) && std::ranges::all_of(binding.parties, has_codec))) {
-        continue;
+      if (!is_voice_codec(codec) || !contains_encoding(request.parties[1 - index].accepted_codecs, codec)) continue;
+      if (!has_encoder(codec) || !std::ranges::all_of(binding.parties, has_codec)) {
+        for (PartyBinding& party : binding.parties) std::erase_if(party.formats, is_match);
+        add_opaque_format(binding, codec);
+      } else if (index == 0 && (has_distinct_events || (has_lossless_tones && !can_repacketize(codec)))) {
+        bypass_transcoder(binding, codec, {0, 1});
       }
-      for (PartyBinding& party : binding.parties) std::erase_if(party.formats, is_match);
-      add_opaque_format(binding, codec);
     }
   }
+  for (std::size_t index = 0; index < kPartyCount; ++index) bypass_tone_detector(request, index, binding);
   if (std::ranges::none_of(binding.parties[0].formats, &EngineFormat::is_opaque)) return;
+  // The engine can transcode nothing for a party whose voice codecs are all opaque.
+  const auto is_transcodable = [](const EngineFormat& format) {
+    return !format.is_opaque && is_voice_codec(format.codec);
+  };
+  for (std::size_t index = 0; index < kPartyCount; ++index) {
+    if (std::ranges::none_of(binding.parties[index].formats, is_transcodable)) {
+      std::erase_if(binding.parties[1 - index].formats, is_transcodable);
+    }
+  }
   for (const EngineFormat& format : list_sent_formats(request)) {
     if (is_telephone_event(format.codec)) add_opaque_format(binding, format.codec);
   }
@@ -229,15 +321,16 @@ void map_payload_types(const Party& party, const EngineFormats& formats, PartyRo
   for (const proto::Codec& codec : party.accepted_codecs) {
     from_engine[codec.payload_type() % kPayloadTypeCount] = kNoPayloadType;
   }
-  for (const auto& [codec, engine_type, is_opaque] : formats) {
+  for (const auto& [codec, engine_type, is_opaque, is_output_only] : formats) {
     const proto::Codec* accepted = find_destination(party.accepted_codecs, codec, std::identity());
     from_engine[engine_type] = accepted != nullptr ? accepted->payload_type() : std::uint32_t{kNoPayloadType};
     to_engine[engine_type] = kNoPayloadType;
   }
   // Only a DigitFilter selects opaque events.
   EngineFormats input_formats = formats;
-  std::erase_if(input_formats,
-                [](const EngineFormat& format) { return format.is_opaque && is_telephone_event(format.codec); });
+  std::erase_if(input_formats, [](const EngineFormat& format) {
+    return format.is_output_only || (format.is_opaque && is_telephone_event(format.codec));
+  });
   for (const proto::Codec& codec : party.sent_codecs) {
     const EngineFormat* format = find_destination(input_formats, codec, &EngineFormat::codec);
     to_engine[codec.payload_type() % kPayloadTypeCount] =

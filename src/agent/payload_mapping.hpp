@@ -12,8 +12,12 @@ bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
 bool changes_ptime(const CallRequest& request);
 // Returns whether the sender's digits can reach the receiver only as audio, and the engine can convert them.
 bool needs_tones(const Party& sender, const Party& receiver);
+// Returns whether a transcoder must take the parties' events for different formats. It converts those to the clock rate
+// of its encoder, but forwards equal ones at their own rate. It then has no events for a codec that it forwards.
+bool needs_distinct_events(const CallRequest& request);
 // Returns false if the engine can forward every payload of the call unchanged.
 bool needs_transcoding(const CallRequest& request);
+std::string format_transcoding_error(std::string_view source_name, std::string_view destination_name);
 // Returns the ptime in ms nearest to `receiver.ptime_ms` at which the engine can encode for `receiver`.
 std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender);
 
@@ -25,7 +29,8 @@ EngineFormats list_sent_formats(const CallRequest& request);
 
 // rtpengine removes a codec that it cannot transcode from a transcoded call, but forwards a payload type that it does
 // not know. Gives each such codec that one party sends and the other accepts an unused type. It drops known events
-// beside such a codec, so the events get a second, opaque type.
+// beside such a codec, so the events get a second, opaque type. Does the same for the common codecs that must bypass
+// the transcoder because of tones or distinct events.
 void restore_common_codecs(const CallRequest& request, CallBinding& binding);
 
 // Fills the payload type tables of `route`. A type that was not negotiated passes unchanged, as it does through an

@@ -36,7 +36,7 @@ std::string format_transcoding_target(const proto::Codec& codec) {
 std::string format_description(const Party& party, const EngineFormats& formats, bool is_transcoded) {
   std::string payload_types = formats.empty() ? " 0" : "";
   std::string attributes;
-  for (const auto& [codec, payload_type, is_opaque] : formats) {
+  for (const auto& [codec, payload_type, is_opaque, is_output_only] : formats) {
     payload_types += fmt::format(" {}", payload_type);
     const char* prefix = !is_transcoded && is_telephone_event(codec) ? "x-" : "";
     attributes += fmt::format("a=rtpmap:{} {}{}\r\n", payload_type, prefix, format_encoding(codec));
@@ -71,7 +71,9 @@ Result<proto::Media> parse_reply_media(const object& reply) {
 }
 
 Negotiation::Negotiation(CallRequest request)
-    : request_(std::move(request)), is_transcoded_(needs_transcoding(request_)) {
+    : request_(std::move(request)),
+      is_transcoded_(needs_transcoding(request_)),
+      has_distinct_events_(is_transcoded_ && needs_distinct_events(request_)) {
   for (std::size_t index = 0; index < kPartyCount; ++index) {
     Party& party = request_.parties[index];
     party.ptime_ms = is_transcoded_ ? select_encoder_ptime(party, request_.parties[1 - index]) : 0;
@@ -81,6 +83,12 @@ Negotiation::Negotiation(CallRequest request)
       return is_transcoded_ && !is_voice_codec(format.codec) && !is_telephone_event(format.codec) &&
              !contains_encoding(request_.parties[1 - index].accepted_codecs, format.codec);
     });
+  }
+  // The channel count distinguishes formats for rtpengine, and has no effect on an event's payload.
+  for (std::uint32_t index = 0; has_distinct_events_ && index < kPartyCount; ++index) {
+    for (EngineFormat& format : binding_.parties[index].formats) {
+      if (is_telephone_event(format.codec)) format.codec.set_channel_count(index + 1);
+    }
   }
   // The engine must not get events that neither pass nor become tones.
   for (std::size_t index = 0; index < kPartyCount; ++index) {
@@ -105,6 +113,9 @@ object Negotiation::make_command() const {
   // With these, rtpengine accepts only the endpoint in the SDP. With `asymmetric`, versions from 11.3 would instead
   // accept whichever source sends first.
   command["flags"] = array{"endpoint-learning-off", "strict source", "trust address"};
+  // Version 12.5 otherwise renumbers the receiver's dynamic types in every offer. 10.5 only logs a warning for the
+  // flag, and seldom needs a third further offer.
+  if (further_offer_count_ > kPartyCount) command["flags"].as_array().emplace_back("static-codecs");
   if (request_.is_recorded) command["record call"] = "yes";
   if (is_transcoded_ && step_ != Step::answer) add_transcoding_options(command);
   return command;
@@ -117,7 +128,7 @@ Codecs Negotiation::list_exclusive_codecs(std::size_t party_index) const {
   Codecs codecs;
   for (const EngineFormat& format : binding_.parties[party_index].formats) {
     const bool is_exclusive = is_telephone_event(format.codec)
-                                  ? has_tones
+                                  ? has_tones || has_distinct_events_
                                   : is_voice_codec(format.codec) && !contains_encoding(other_codecs, format.codec);
     if (is_exclusive) codecs.push_back(format.codec);
   }
@@ -210,7 +221,10 @@ Result<> Negotiation::adopt_payload_types(std::size_t party_index, const Codecs&
   bool has_voice_codec = false;
   EngineFormats& formats = binding_.parties[party_index].formats;
   for (const EngineFormat& format : std::exchange(formats, {})) {
-    const auto match = std::ranges::find_if(offered, std::bind_front(has_same_encoding, PayloadFormat(format.codec)));
+    const auto match = std::ranges::find_if(offered, [&](const proto::Codec& codec) {
+      return has_same_encoding(format.codec, codec) &&
+             (!has_distinct_events_ || !is_telephone_event(codec) || (codec.channel_count() > 1) == (party_index == 1));
+    });
     if (match == offered.end()) continue;
     formats.push_back({format.codec, static_cast<std::uint8_t>(match->payload_type() % kPayloadTypeCount)});
     has_voice_codec |= is_voice_codec(format.codec) && (accepted.empty() || contains_encoding(accepted, format.codec));
@@ -223,8 +237,7 @@ tl::unexpected<std::string> Negotiation::make_transcoding_error(std::size_t rece
     const EngineFormats formats = list_party_formats(request_.parties[index]);
     return formats.empty() ? std::string() : formats[0].codec.name();
   };
-  return make_error("rtpengine cannot transcode from {:?} to {:?}", get_name(1 - receiver_index),
-                    get_name(receiver_index));
+  return tl::make_unexpected(format_transcoding_error(get_name(1 - receiver_index), get_name(receiver_index)));
 }
 
 }  // namespace pomona::agent

@@ -33,7 +33,8 @@ class Negotiation {
   enum class Step : std::uint8_t { offer, answer, further_offer, complete };
 
   std::size_t get_offerer_index() const { return further_offer_count_ % kPartyCount; }
-  // Returns the voice codecs of a party that the other party lacks, and its events if the other has none.
+  // Returns the voice codecs of a party that the other party lacks, and its events if the other has none or distinct
+  // ones.
   Codecs list_exclusive_codecs(std::size_t party_index) const;
   void add_transcoding_options(boost::json::object& command) const;
   Result<> handle_codecs(Step step, const Codecs& codecs);
@@ -44,6 +45,7 @@ class Negotiation {
 
   CallRequest request_;
   bool is_transcoded_;
+  bool has_distinct_events_;
   CallBinding binding_;
   Step step_ = Step::offer;
   std::size_t further_offer_count_ = 0;

@@ -132,6 +132,7 @@ void Session::handle_status_change() {
 void Session::start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats) {
   const CallBinding& binding = call_->get_binding();
   digit_filters_.clear();
+  codec_monitors_.clear();
   ssrc_aliases_ = {};
   for (int index = 0; index < int{kPartyCount}; ++index) {
     const packet::TunnelHeader header =
@@ -148,10 +149,12 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     map_payload_types(request_->parties[index], formats, party);
     if (party.closes_gaps == 0) continue;
     if (transcodes_to_g722(request_->parties[index], request_->parties[1 - index])) {
-      ssrc_aliases_[index].emplace(formats);
+      ssrc_aliases_[index].emplace(formats, request_->parties[1 - index].accepted_codecs);
     }
     party.min_input_interval_ns = InputQueue::kMinTranscoderInterval / 1ns;
-    digit_filters_.emplace_back(request_->parties[index], formats, party);
+    digit_filters_.emplace_back(request_->parties[index], formats,
+                                needs_tones(request_->parties[index], request_->parties[1 - index]), party);
+    codec_monitors_.emplace_back(request_->parties[index], request_->parties[1 - index], party);
   }
   recording_status_ = binding.recording_status;
   if (!binding.recording_path.empty()) reporter_.add_recording(binding.recording_path);
@@ -168,6 +171,7 @@ void Session::stop_forwarding() {
 
 void Session::handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
   if (context_.health_check.is_input_blocked()) return;
+  if (!codec_monitors_.empty()) codec_monitors_[tunnel.header.leg_index].inspect_packet(tunnel.payload, now);
   input_queue_.add_packet(tunnel, now);
   if (call_->get_status() == Status::ready) return release_held_packets(now);
   input_queue_.drop_oldest_packets(kMaxSetupPacketCount);
@@ -184,6 +188,7 @@ void Session::send_packet(std::size_t party_index, Bytes packet, TimePoint now) 
   if (!alias) return call_->send_packet(party_index, packet);
   std::vector<std::uint8_t> bytes(packet.begin(), packet.end());
   alias->rewrite_input(bytes, !digit_filters_[party_index].has_open_digit(), now);
+  alias->pad_first_packet(bytes);
   call_->send_packet(party_index, bytes);
 }
 
@@ -227,6 +232,9 @@ void Session::serve_ready_call(TimePoint now) {
   }
   // A recording error tells the relay that the call has audio, so any other error takes precedence.
   std::optional<Result<>> status = prompt_ ? prompt_->player.poll_status(now) : Result<>();
+  for (const CodecMonitor& monitor : codec_monitors_) {
+    if (status && *status) status = monitor.get_status(now);
+  }
   if (status && *status) status = recording_status_;
   if (status) reporter_.report_status(*status, now, *context_.output);
   if (prompt_) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "agent/call_pool.hpp"
+#include "agent/codec_monitor.hpp"
 #include "agent/health_check.hpp"
 #include "agent/input_queue.hpp"
 #include "agent/kernel_forwarder.hpp"
@@ -81,6 +82,7 @@ class Session final : private BackendCall::Observer {
   InputQueue input_queue_;
   // By party. Empty unless the call is transcoded.
   std::vector<DigitFilter> digit_filters_;
+  std::vector<CodecMonitor> codec_monitors_;
   // For each party whose audio is transcoded to G.722. The kernel does not forward such a call.
   std::array<std::optional<SsrcAlias>, kPartyCount> ssrc_aliases_;
   std::optional<PromptSource> prompt_;

@@ -3,7 +3,7 @@
 #include <bitset>
 
 #include "agent/digit_filter.hpp"
-#include "common/payload_formats.hpp"
+#include "agent/payload_mapping.hpp"
 #include "common/time.hpp"
 #include "packet/rtcp.hpp"
 #include "packet/rtp.hpp"
@@ -19,8 +19,14 @@ class SsrcAlias {
  public:
   static constexpr Duration kMinPause = 150ms;
 
-  explicit SsrcAlias(const EngineFormats& formats) {
-    for (const EngineFormat& format : formats) voice_types_[format.engine_payload_type] = is_voice_codec(format.codec);
+  // The engine does not transcode `forwarded_codecs`.
+  explicit SsrcAlias(const EngineFormats& formats, const Codecs& forwarded_codecs = {}) {
+    for (const auto& [codec, type, is_opaque, is_output_only] : formats) {
+      voice_types_[type] = is_voice_codec(codec);
+      if (contains_encoding(forwarded_codecs, codec)) continue;
+      if (equals_ignoring_case(codec.name(), "PCMU") || equals_ignoring_case(codec.name(), "PCMA"))
+        padded_types_.set(type);
+    }
   }
 
   // Rewrites RTP or RTCP for the engine. `can_switch` is false during a digit, which must keep one SSRC.
@@ -40,6 +46,18 @@ class SsrcAlias {
     packet::rewrite_rtp_header(packet.data(), header);
   }
 
+  // Takes a packet after rewrite_input. rtpengine's resampler keeps 2 ms of audio, so the encoder would lack the end of
+  // a talkspurt's last frame. The first G.711 packet of each alias therefore repeats its first sample for that long.
+  void pad_first_packet(std::vector<std::uint8_t>& packet) {
+    const auto rtp = packet::parse_rtp(packet);
+    if (packet::is_rtcp(packet) || !rtp || rtp->payload.empty() || !padded_types_[rtp->header.payload_type] ||
+        std::exchange(padded_alias_, alias_) == alias_) {
+      return;
+    }
+    const std::uint8_t sample = rtp->payload[0];
+    packet.insert(packet.begin() + (rtp->payload.data() - packet.data()), kPaddingSampleCount, sample);
+  }
+
   // Restores the SSRC in the reports that the party gets.
   void rewrite_output(MutableBytes packet) const {
     if (packet::is_rtcp(packet)) replace_ssrc(packet, alias_, ssrc_);
@@ -48,6 +66,7 @@ class SsrcAlias {
  private:
   // Large and odd, so that aliases neither repeat nor meet a party's consecutive SSRCs.
   static constexpr std::uint32_t kOffsetStep = 0x9e3779b9;
+  static constexpr std::size_t kPaddingSampleCount = 16;
 
   // Replaces `from` as the sender of each packet in `compound`, and as the subject of its report blocks.
   static void replace_ssrc(MutableBytes compound, Ssrc from, Ssrc to) {
@@ -72,6 +91,8 @@ class SsrcAlias {
 
   // By the engine's payload type.
   std::bitset<kPayloadTypeCount> voice_types_;
+  std::bitset<kPayloadTypeCount> padded_types_;
+  std::optional<Ssrc> padded_alias_;
   Ssrc ssrc_{};
   Ssrc alias_{};
   std::uint32_t offset_ = 0;

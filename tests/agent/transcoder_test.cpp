@@ -54,20 +54,31 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     header.timestamp += codec.clock_rate() / 10;
   }
 
-  // Starts a bridge, sends audio, a digit and audio on `leg_index`, and returns what the other leg gets from the digit
-  // on.
-  Stream pass_digit(const proto::Leg& sender, const proto::Leg& receiver, int leg_index, bool has_end_packet = true) {
+  // Starts the bridge `last_pin_token`, sends audio on `leg_index` until it passes, and returns the other leg's stream.
+  Stream& start_bridge(const proto::Leg& sender, const proto::Leg& receiver, int leg_index) {
     const std::uint64_t pin_token = ++last_pin_token;
     relay.send_message(
         make_session(pin_token, leg_index == 0 ? make_call({sender, receiver}) : make_call({receiver, sender})));
     Stream& stream = relay.get_stream(pin_token, 1 - leg_index);
+    std::size_t sent_count = 0;
     EXPECT_TRUE(run_until(loop, [&] {
       send_audio(pin_token, leg_index, sender.codec(), 1);
+      ++sent_count;
       return stream.size() >= 3;
     }));
+    // A slow setup leaves a backlog in the transcoder. An encoder keeps up to two packets.
+    run_until(
+        loop, [&] { return stream.size() + 2 >= sent_count; }, 1s);
     stream.clear();
-    send_digit(pin_token, leg_index, sender.codec(), has_end_packet);
-    send_audio(pin_token, leg_index, sender.codec(), 15);
+    return stream;
+  }
+
+  // Starts a bridge, sends audio, a digit and audio on `leg_index`, and returns what the other leg gets from the digit
+  // on.
+  Stream pass_digit(const proto::Leg& sender, const proto::Leg& receiver, int leg_index, bool has_end_packet = true) {
+    const Stream& stream = start_bridge(sender, receiver, leg_index);
+    send_digit(last_pin_token, leg_index, sender.codec(), has_end_packet);
+    send_audio(last_pin_token, leg_index, sender.codec(), 15);
     EXPECT_TRUE(run_until(
         loop, [&] { return stream.size() >= 15; }, 5s));
     return stream;
@@ -76,9 +87,42 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
   static void expect_one_digit(Stream stream, std::uint16_t expected_duration) {
     std::erase_if(stream, [](const auto& rtp) { return rtp.header.payload_type != 101; });
     ASSERT_FALSE(stream.empty());
-    EXPECT_EQ(stream.front().header.timestamp, stream.back().header.timestamp);
+    for (const auto& rtp : stream) EXPECT_EQ(rtp.header.timestamp, stream.front().header.timestamp);
+    // rtpengine's threads can swap the events that it forwards.
+    std::ranges::sort(stream, {},
+                      [](const auto& rtp) { return packet::load_big_endian<std::uint32_t>(rtp.payload.data()); });
     EXPECT_EQ(packet::parse_telephone_event(stream.back().payload).value(),
               (packet::TelephoneEvent{5, true, 10, expected_duration}));
+  }
+
+  // Returns a character for each G.711 packet: `T` for a tone, and `.` for silence.
+  static std::string describe_tones(const Stream& stream) {
+    std::string text;
+    for (const auto& rtp : stream) {
+      EXPECT_THAT(rtp.header.payload_type, testing::AnyOf(0, 8));
+      const auto codec = audio::make_audio_codec(rtp.header.payload_type == 0 ? "PCMU" : "PCMA");
+      text += std::ranges::max(codec->decode_payload(rtp.payload)) > 1000 ? 'T' : '.';
+    }
+    return text;
+  }
+
+  // Sends the digit 1 twice as PCMU audio, for 100 ms each and with no packets in the 100 ms after it. Returns the
+  // payloads.
+  std::vector<Buffer> send_repeated_tone(std::uint64_t pin_token, int leg_index) {
+    audio::Samples samples = generate_sine(697, 800);
+    std::ranges::transform(samples, generate_sine(1209, 800), samples.begin(),
+                           [](int row, int column) { return static_cast<std::int16_t>((row + column) / 2); });
+    const Buffer tone = audio::make_audio_codec("PCMU")->encode_samples(samples);
+    std::vector<Buffer> payloads;
+    for (int count = 0; count < 2; ++count) {
+      for (auto start = tone.begin(); start != tone.end(); start += 160) {
+        send_payload(pin_token, leg_index, 0, payloads.emplace_back(start, start + 160));
+        run_for(20ms);
+      }
+      headers[{pin_token, leg_index}].timestamp += 800;
+      run_for(100ms);
+    }
+    return payloads;
   }
 
   std::uint64_t last_pin_token = 0;
@@ -158,17 +202,49 @@ TEST_P(TranscoderTest, LegWithoutEventsGetsATone) {
   }
 }
 
-TEST_P(TranscoderTest, LegWithSeveralSampleFormatsGetsAllAudioAndNoTone) {
-  const proto::Leg sender = add_codecs(make_leg("PCMU"), {"opus"});
+TEST_P(TranscoderTest, LegWithSeveralSampleFormatsGetsATone) {
   const proto::Leg receiver = add_codecs(make_leg("PCMU", 20, 0), {"opus", "PCMA"});
-  for (const int leg_index : {0, 1}) {
-    SCOPED_TRACE(leg_index);
-    for (const auto& rtp : pass_digit(sender, receiver, leg_index)) {
-      ASSERT_THAT(rtp.header.payload_type, testing::AnyOf(0, 8));
-      const auto codec = audio::make_audio_codec(rtp.header.payload_type == 0 ? "PCMU" : "PCMA");
-      EXPECT_LT(std::ranges::max(codec->decode_payload(rtp.payload)), 1000);
+  for (const proto::Leg& sender : {make_leg("G722"), add_codecs(make_leg("PCMU"), {"opus", "PCMA"})}) {
+    for (const int leg_index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("{} on leg {}", sender.codec().name(), leg_index));
+      EXPECT_NEAR(std::ranges::count(describe_tones(pass_digit(sender, receiver, leg_index)), 'T'), 5, 1);
     }
   }
+}
+
+// An Opus encoder would get tones in the sample format of PCMU, which can crash rtpengine.
+TEST_P(TranscoderTest, FurtherCommonCodecOfALegWithoutEventsHasNoEncoder) {
+  const proto::Codec opus = make_leg("opus").codec();
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    const Stream& stream = start_bridge(add_codecs(make_leg("PCMU"), {"opus"}),
+                                        add_codecs(make_leg("PCMU", 20, 0), {"opus", "PCMA"}), leg_index);
+    send_audio(last_pin_token, leg_index, opus, 10);
+    send_digit(last_pin_token, leg_index, opus);
+    send_audio(last_pin_token, leg_index, opus, 5);
+    const auto is_unchanged = [](const auto& rtp) { return rtp.payload == Buffer{0xf8, 0xff, 0xfe}; };
+    EXPECT_TRUE(run_until(loop, [&] { return std::ranges::count_if(stream, is_unchanged) == 15; }));
+    for (const auto& rtp : stream) EXPECT_EQ(rtp.header.payload_type, is_unchanged(rtp) ? 111 : 0);
+  }
+}
+
+TEST_P(TranscoderTest, KnownIssueLegWithoutEventsGetsNoDigitsInACommonCodecOtherThanG711) {
+  const Stream stream = pass_digit(make_leg("G722"), make_leg("G722", 20, 0), 0);
+  ASSERT_FALSE(stream.empty());
+  const int peak_amplitude = std::ranges::max(decode_packets("G722", stream));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(peak_amplitude, 1000), "peak_amplitude");
+}
+
+TEST_P(TranscoderTest, DigitsWithoutAudioBetweenThemBecomeSeparateTones) {
+  const proto::Leg sender = make_leg("PCMU");
+  const Stream& stream = start_bridge(sender, make_leg("PCMU", 20, 0), 0);
+  for (int count = 0; count < 2; ++count) {
+    send_digit(last_pin_token, 0, sender.codec());
+    headers[{last_pin_token, 0}].timestamp += 800;
+    run_for(100ms);
+  }
+  run_until(loop, [&] { return std::ranges::count(describe_tones(stream), 'T') >= 10; });
+  EXPECT_THAT(describe_tones(stream), testing::HasSubstr("TTT..TTT"));
 }
 
 TEST_P(TranscoderTest, PayloadTypesConvergeWithEventsAtSeveralClockRates) {
@@ -180,35 +256,66 @@ TEST_P(TranscoderTest, PayloadTypesConvergeWithEventsAtSeveralClockRates) {
   }
 }
 
-// rtpengine advances the audio's timestamps by the digit's duration at the sender's clock rate.
-TEST_P(TranscoderTest, KnownIssueAudioOverlapsADigitIfTheReceiverListsTwoClockRates) {
-  const Stream stream = pass_digit(make_leg("PCMA"), add_codecs(make_leg("opus"), {"PCMA"}), 0);
-  expect_one_digit(stream, 4800);
-  const auto event = std::ranges::find_if(stream, [](const auto& rtp) { return rtp.header.payload_type == 101; });
-  ASSERT_NE(event, stream.end());
-  const auto overlap_count = std::ranges::count_if(stream, [&](const auto& rtp) {
-    return rtp.header.payload_type != 101 && rtp.header.timestamp - event->header.timestamp < 4800;
+TEST_P(TranscoderTest, AudioFollowsADigitIfTheReceiverListsTwoClockRates) {
+  // The audio is transcoded to Opus, unless the receiver has the sender's codec.
+  for (const auto& [further_codec, audio_type, digit_duration] : {std::tuple("G722", 111, 4800U), {"PCMA", 8, 800U}}) {
+    for (const int leg_index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("{}, from leg {}", further_codec, leg_index));
+      const Stream stream = pass_digit(make_leg("PCMA"), add_codecs(make_leg("opus"), {further_codec}), leg_index);
+      expect_one_digit(stream, 4800);
+      const auto event = std::ranges::find_if(stream, [](const auto& rtp) { return rtp.header.payload_type == 101; });
+      ASSERT_NE(event, stream.end());
+      for (const auto& rtp : stream) {
+        if (rtp.header.payload_type == 101) continue;
+        EXPECT_EQ(rtp.header.payload_type, audio_type);
+        EXPECT_GE(rtp.header.timestamp - event->header.timestamp, digit_duration);
+      }
+    }
+  }
+}
+
+TEST_P(TranscoderTest, TranscodesToACommonCodecThatBypassesTheTranscoder) {
+  for (const int leg_index : {0, 1}) {
+    const Stream stream = pass_digit(add_codecs(make_leg("PCMA"), {"opus"}), make_leg("opus"), leg_index);
+    expect_one_digit(stream, 4800);
+    EXPECT_GE(std::ranges::count_if(stream, [](const auto& rtp) { return rtp.header.payload_type == 111; }), 10);
+  }
+}
+
+TEST_P(TranscoderTest, DigitFollowsComfortNoiseBesideACodecThatBypassesTheTranscoder) {
+  proto::Leg sender = make_leg("PCMA");
+  proto::Leg receiver = add_codecs(make_leg("PCMA"), {"opus"});
+  for (proto::Leg* leg : {&sender, &receiver}) *leg->add_other_codecs() = make_codec("CN", 13);
+  const Stream& stream = start_bridge(sender, receiver, 0);
+  send_payload(last_pin_token, 0, 13, Buffer{70});
+  run_for(20ms);
+  send_digit(last_pin_token, 0, sender.codec());
+  run_until(loop, [&] {
+    return std::ranges::count_if(stream, [](const auto& rtp) { return rtp.header.payload_type == 101; }) == 5;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overlap_count, 0), "overlap_count");
+  expect_one_digit(stream, 800);
+}
+
+TEST_P(TranscoderTest, TonesInACommonCodecPassUnchanged) {
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMU"), leg_index);
+    const std::vector<Buffer> payloads = send_repeated_tone(last_pin_token, leg_index);
+    ASSERT_TRUE(run_until(loop, [&] {
+      std::erase_if(stream, [](const auto& rtp) { return rtp.payload == Buffer(160, 0xff); });
+      return stream.size() >= payloads.size();
+    }));
+    std::ranges::sort(stream, {}, [](const auto& rtp) { return rtp.header.timestamp; });
+    EXPECT_TRUE(std::ranges::equal(stream, payloads, {}, &MockRelay::ReceivedRtp::payload));
+    EXPECT_EQ(stream[5].header.timestamp - stream[0].header.timestamp, 1600U);
+  }
 }
 
 TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDigit) {
   const proto::Leg sender = make_leg("PCMU", 20, 0);
-  relay.send_message(make_session(1, make_call({sender, make_leg("PCMU")})));
+  relay.send_message(make_session(1, make_call({sender, make_leg("PCMA")})));
   exchange_tone(1, "PCMU", 0, 1);
-  // The digit 1 for 100 ms.
-  audio::Samples samples = generate_sine(697, 800);
-  std::ranges::transform(samples, generate_sine(1209, 800), samples.begin(),
-                         [](int row, int column) { return static_cast<std::int16_t>((row + column) / 2); });
-  const Buffer tone = audio::make_audio_codec("PCMU")->encode_samples(samples);
-  for (int count = 0; count < 2; ++count) {
-    for (std::size_t offset = 0; offset < tone.size(); offset += 160) {
-      send_payload(1, 0, 0, Bytes(tone).subspan(offset, 160));
-      run_for(20ms);
-    }
-    headers[{1, 0}].timestamp += 800;
-    run_for(100ms);
-  }
+  send_repeated_tone(1, 0);
   send_audio(1, 0, sender.codec(), 15);
   const Stream& stream = relay.get_stream(1, 1);
   ASSERT_TRUE(run_until(loop, [&] { return stream.size() >= 35; }));
@@ -216,6 +323,31 @@ TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDi
       stream, [](const auto& rtp) { return rtp.header.payload_type == 101 && rtp.header.marker; });
   ASSERT_GE(digit_count, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(digit_count, 2), "digit_count");
+}
+
+TEST_P(TranscoderTest, ReportsAFurtherCodecThatItCannotTranscodeWhileALegSendsIt) {
+  proto::Leg sender = make_leg("PCMA");
+  proto::Leg evs_leg = make_leg("PCMA");
+  *evs_leg.mutable_codec() = *sender.add_other_codecs() = make_codec("EVS", 96, 16000);
+  const auto wait_for_failure = [&](const proto::Leg& receiver, int leg_index, std::uint8_t payload_type) {
+    const std::uint64_t pin_token = ++last_pin_token;
+    relay.send_message(
+        make_session(pin_token, leg_index == 0 ? make_call({sender, receiver}) : make_call({receiver, sender})));
+    std::string reason;
+    run_until(loop, [&] {
+      send_payload(pin_token, leg_index, payload_type, Buffer(160));
+      run_for(20ms);
+      for (const auto& failure : relay.session_failures) {
+        if (failure.pin_token() == pin_token) reason = failure.reason();
+      }
+      return !reason.empty();
+    });
+    return reason;
+  };
+  for (const int leg_index : {0, 1}) {
+    EXPECT_EQ(wait_for_failure(make_leg("PCMU"), leg_index, 96), R"(rtpengine cannot transcode from "EVS" to "PCMU")");
+    EXPECT_EQ(wait_for_failure(evs_leg, leg_index, 8), R"(rtpengine cannot transcode from "PCMA" to "EVS")");
+  }
 }
 
 TEST_P(TranscoderTest, ComfortNoiseOfOneLegNeitherReachesTheOtherNorDelaysItsAudio) {
@@ -305,6 +437,27 @@ TEST_P(TranscoderTest, TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes) {
   EXPECT_NE(second_talkspurt.at(14).header.ssrc, first_talkspurt.at(0).header.ssrc);
 }
 
+TEST_P(TranscoderTest, TalkspurtTowardG722KeepsItsLastPacket) {
+  const proto::Leg sender = make_leg("PCMU");
+  start_bridge(make_leg("G722"), sender, 1);
+  const Stream& stream = relay.get_stream(last_pin_token, 1);
+  for (const std::size_t expected_count : {5, 10}) {
+    send_audio(last_pin_token, 0, sender.codec(), 5);
+    ASSERT_TRUE(run_until(loop, [&] { return stream.size() == expected_count; })) << stream.size();
+    run_for(300ms);
+  }
+}
+
+TEST_P(TranscoderTest, KnownIssueTalkspurtFromG729TowardG722LosesItsLastPacket) {
+  start_bridge(make_leg("G722"), make_leg("G729"), 1);
+  const Stream& stream = relay.get_stream(last_pin_token, 1);
+  for (int count = 0; count < 5; ++count) send_payload(last_pin_token, 0, 18, Buffer(20, 0x5a));
+  ASSERT_TRUE(run_until(loop, [&] { return !stream.empty(); }));
+  run_for(300ms);
+  const std::size_t packet_count = stream.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 5U), "packet_count");
+}
+
 TEST_P(TranscoderTest, PauseWithComfortNoiseOrDigitsTowardG722GetsANewEncoder) {
   proto::Call call = make_call({make_leg("PCMU"), make_leg("G722")});
   for (proto::Leg& leg : *call.mutable_legs()) *leg.add_other_codecs() = make_codec("CN", 13);
@@ -322,6 +475,26 @@ TEST_P(TranscoderTest, PauseWithComfortNoiseOrDigitsTowardG722GetsANewEncoder) {
     }
     EXPECT_NE(exchange_tone(pin_token, "PCMU", 0, 1).at(14).header.ssrc, first_ssrc) << "has_digits " << has_digits;
   }
+}
+
+TEST(CodecMonitor, ReportsOnlyWhileTheEngineGetsNoOtherInput) {
+  const agent::Codecs codecs{make_codec("PCMU", 0), make_codec("EVS", 96, 16000)};
+  PartyRoute route{};
+  route.types_to_engine[96] = kNoPayloadType;
+  agent::CodecMonitor monitor({.sent_codecs = codecs}, {.accepted_codecs = {codecs[0]}}, route);
+  TimePoint now(1h);
+  const auto send_evs = [&](Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 20ms) {
+      monitor.inspect_packet(make_rtp({.payload_type = 96}, Buffer(33)), now);
+    }
+    return monitor.get_status(now);
+  };
+  EXPECT_TRUE(send_evs(900ms));
+  EXPECT_FALSE(send_evs(200ms));
+  route.last_input_time_ns = now.time_since_epoch() / 1ns - 1;
+  EXPECT_TRUE(send_evs(900ms));
+  EXPECT_FALSE(send_evs(200ms));
+  EXPECT_TRUE(monitor.get_status(now + 1s));
 }
 
 TEST(SsrcAlias, DurationOfADigitIsNoPause) {

@@ -263,9 +263,18 @@ TEST_F(AudioCallTest, LoopsAPromptAndSkipsAPause) {
   write_prompt(directory.get_path() / "menu.wav");
   start_call(make_prompt_call("menu.wav", true));
   prompts.get_prompt("menu.wav", now)->file.value()->decode_all_blocks();
-  now += 3 * kPromptPartDuration;
+  // A pause before the first frame would only delay the start.
   EXPECT_NEAR(measure_prompt(1s), 500, 5);
-  EXPECT_THAT(output.list_rtp(0), SizeIs(50));
+  const std::uint32_t first_timestamp = output.list_rtp(0).at(0).header.timestamp;
+
+  // The pause ends 1 s before the end of the file.
+  now += 3 * kPromptPartDuration - 2s;
+  for (const auto& [frequency, elapsed] :
+       {std::pair(1500, 3 * kPromptPartDuration - 1s), {500, 3 * kPromptPartDuration}}) {
+    EXPECT_NEAR(measure_prompt(1s), frequency, 5);
+    ASSERT_THAT(output.list_rtp(0), SizeIs(50));
+    EXPECT_EQ(output.list_rtp(0)[0].header.timestamp - first_timestamp, audio::count_samples(elapsed));
+  }
 }
 
 TEST_F(AudioCallTest, PlaysAToneIfNoPromptIsNamed) {

@@ -114,8 +114,8 @@ def recording_volume(cluster: Cluster, tmp_path: Path) -> Iterator[Path]:
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
-# Last in the module, because it fails all engines.
-@known_issue("rtpengine writes recordings from its media threads")
+# Last in the module, because it fails all engines. On a busy disk, the freeze can take effect after the last packet.
+@known_issue("rtpengine writes recordings from its media threads", is_race=True)
 def test_stalled_recording_disk_does_not_interrupt_unrecorded_calls(cluster: Cluster, recording_volume: Path) -> None:
     def stall_volume() -> None:
         assert recording_volume.is_mount()

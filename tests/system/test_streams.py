@@ -9,7 +9,6 @@ from dataclasses import replace
 import pytest
 
 from kamailio import run_client_process, wait_until_bound
-from known_issues import check_promise, known_issue
 from lab import wait_until
 from ng_client import NgCall, describe_formats
 from rtp import Format, RtpEndpoint, RtpSource, decode_digits, exchange_packets, is_rtcp, parse_packet
@@ -189,7 +188,6 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
 
 
 @pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
-@known_issue("each talkspurt toward G.722 has its own encoder, which keeps its last packet")
 def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
     wait_until_redundant(shared_cluster)
     call, source = NgCall(shared_cluster), RtpSource()
@@ -199,6 +197,4 @@ def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
         source.add_audio(PCMU, 600)
         source.advance_time(700, PCMU.clock_rate)
     packet_count = len(send_to_callees({call: source.packets})[call])
-    assert packet_count > 125
-    # The encoder keeps the last packet.
-    check_promise(packet_count >= len(source.packets) - 1, f"{packet_count} of {len(source.packets)} packets arrived")
+    assert packet_count >= len(source.packets) - 1
