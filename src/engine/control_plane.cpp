@@ -16,6 +16,8 @@ constexpr Duration kMaxQueryInterval = 1s;
 constexpr Duration kQueryTimeout = 1s;
 // A served group that has neither sessions nor an active relay for this long is replaced by another.
 constexpr Duration kAbsenceTimeout = 5s;
+// Applies instead if the group's next merge may need the engine's records.
+constexpr Duration kLongAbsenceTimeout = 5min;
 // An offer is replaced when it differs from the target by this fraction of the target's unused part.
 constexpr double kOfferTolerance = 0.1;
 
@@ -25,6 +27,10 @@ ControlPlane::ControlPlane(Config config, std::uint64_t seed)
     : config_(std::move(config)), random_(seed), mean_query_interval_(kMinQueryInterval) {}
 
 void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    const auto& [id, group] = *entry++;
+    if (group.needs_renewal && group.membership.is_reconciled()) renew_group(id, now, effects);
+  }
   remove_finished_groups(now, effects);
   add_initial_groups(now, effects);
   if (next_query_time_ <= now) {
@@ -75,10 +81,21 @@ void ControlPlane::set_groups(GroupTable groups, TimePoint now, Effects& effects
 
 void ControlPlane::renew_incarnation(TimePoint now, Effects& effects) {
   run_id_ = generate_identifier();
-  for (auto& [id, group] : std::exchange(groups_, {})) {
-    group.membership.detach(effects);
-    if (group.phase == Phase::serving) add_group(id, Phase::serving, now, effects);
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    auto& [id, group] = *entry++;
+    if (group.membership.has_records() && (group.needs_renewal || !group.membership.has_active_relay())) {
+      group.needs_renewal = true;
+      effects.media_commands.push_back({id, DetachGroup{}});
+    } else {
+      renew_group(id, now, effects);
+    }
   }
+}
+
+void ControlPlane::renew_group(GroupId id, TimePoint now, Effects& effects) {
+  const auto node = groups_.extract(id);
+  node.mapped().membership.detach(effects);
+  if (node.mapped().phase == Phase::serving) add_group(id, Phase::serving, now, effects);
 }
 
 void ControlPlane::limit_capacity(std::uint32_t capacity, Effects& effects) {
@@ -142,7 +159,10 @@ bool ControlPlane::is_finished(const Group& group, TimePoint now) const {
   if (group.phase == Phase::querying) return silence > kQueryTimeout;
   const bool is_absent = !membership.has_active_relay() && !membership.has_sessions() && silence > kAbsenceTimeout;
   const bool is_empty = !membership.has_sessions() && membership.get_held_quota() == 0;
-  if (group.phase == Phase::serving) return is_absent && !(is_empty && can_serve_all_groups());
+  if (group.phase == Phase::serving) {
+    if (config_.groups.size() == 1 || (is_empty && can_serve_all_groups())) return false;
+    return is_absent && (silence > kLongAbsenceTimeout || !membership.has_records());
+  }
   // Only the connection tells the engine when its drain ends.
   if (group.phase == Phase::retiring && membership.is_drained()) return is_absent;
   return is_absent || is_empty || now >= group.leave_deadline;

@@ -44,6 +44,8 @@ class Membership {
   std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
   bool is_drained() const { return is_drained_; }
   bool has_sessions() const { return !sessions_.empty(); }
+  bool has_records() const { return !records_.is_empty(); }
+  bool is_reconciled() const { return has_active_relay() && is_reconciled_; }
   // Returns the last offer to the present active. Without one, the active is waiting for it.
   const std::optional<proto::QuotaOffer>& get_offer() const { return offer_; }
   const std::optional<GroupDemand>& get_demand() const { return demand_; }

@@ -21,6 +21,7 @@ class RecordStore {
   // Erases expired tombstones, and the records of calls that had moved by `stored_revision`.
   void erase_obsolete_entries(GroupTime now, std::uint64_t stored_revision);
 
+  bool is_empty() const { return records_by_pin_token_.empty() && moved_records_.empty() && tombstones_.empty(); }
   void fill_inventory(proto::Inventory& inventory) const;
   // Returns at least one page.
   std::vector<proto::Report> create_report(std::uint64_t known_revision) const;

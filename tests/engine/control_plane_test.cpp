@@ -185,6 +185,44 @@ TEST_F(ControlPlaneTest, KeepsTheCallsOfAGroupThatIsRestoredWhileLeaving) {
   EXPECT_THAT(request_inventory(kActive, 1).pin_tokens(), ElementsAre(5));
 }
 
+TEST_F(ControlPlaneTest, IdleEngineKeepsItsOnlyMembershipDuringAnOutageOfTheRelays) {
+  const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
+  plane.handle_disconnected(kActive);
+  advance_time(1h);
+  EXPECT_EQ(connections.at(kActive).registration.incarnation(), incarnation);
+}
+
+TEST_F(ControlPlaneTest, EngineOfManyGroupsKeepsItsBackupsDuringAnOutageOfTheRelays) {
+  proto::RelayMessage backup = make_session(5);
+  backup.mutable_session_batch()->mutable_sessions(0)->set_role(proto::Session::BACKUP);
+  send_message(kActive, backup);
+  engine::GroupTable groups = kTwoGroups;
+  groups[GroupId{2}] = groups[GroupId{3}] = {kOtherActive.endpoint};
+  set_groups(groups);
+  plane.handle_disconnected(kActive);
+  advance_time(1min);
+  EXPECT_THAT(request_inventory(kActive, 2).pin_tokens(), ElementsAre(5));
+}
+
+TEST_F(ControlPlaneTest, RenewalWithoutAnActiveKeepsTheRecordsUntilOneHasMergedThem) {
+  const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
+  send_message(kActive, make_session(5));
+  plane.handle_disconnected(kActive);
+  plane.renew_incarnation(now, effects);
+  EXPECT_TRUE(std::holds_alternative<engine::DetachGroup>(effects.media_commands.back().body));
+  advance_time(10s);
+  EXPECT_THAT(request_inventory(kStandby, 2).pin_tokens(), ElementsAre(5));
+  advance_time(1s);
+  EXPECT_EQ(connections.at(kStandby).registration.incarnation(), incarnation);
+
+  proto::RelayMessage reconciliation;
+  reconciliation.set_epoch(2);
+  reconciliation.mutable_session_batch()->set_revision(1);
+  send_message(kStandby, reconciliation);
+  advance_time(engine::ControlPlane::kTickInterval);
+  EXPECT_NE(connections.at(kStandby).registration.incarnation(), incarnation);
+}
+
 TEST_F(ControlPlaneTest, RenewingTheIncarnationDropsAllSessions) {
   const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
   send_message(kActive, make_session(5));
