@@ -81,6 +81,7 @@ class CallMerge {
     for (const TableCopy& copy : copies_) {
       if (copy.time_offset != 0s) store_converted_tombstones(copy);
     }
+    if (coverage_ == MergeCoverage::partial && lacks_majority_ && !is_late_) mark_kept_rules_as_stale(finish_step);
     const std::vector<Survivor> survivors = select_survivors(list_candidates());
     std::size_t call_count = 0;
     for (std::size_t first = 0; first < survivors.size(); first += kBatchSize) {
@@ -116,6 +117,28 @@ class CallMerge {
   }
 
   bool is_complete() const { return coverage_ == MergeCoverage::all_engines; }
+
+  // An engine that is cut off does not learn that it is down, so the rosters of a minority may all be obsolete.
+  bool are_most_engines_missing() const {
+    int balance = 0;
+    for (const rules::Engine& engine : table_.get_engines()) {
+      if (!engine.is_present() || engine.record.is_vacated()) continue;
+      const bool has_copy =
+          std::ranges::count(copies_, engine.record.incarnation(), &TableCopy::engine_incarnation) > 0;
+      balance += engine.record.is_unmerged() && !has_copy ? 1 : -1;
+    }
+    return balance > 0;
+  }
+
+  // These are the rules that this relay already had, and on which their engine agrees.
+  void mark_kept_rules_as_stale(absl::FunctionRef<void()> finish_step) {
+    for (const rules::Engine& engine : table_.get_engines()) {
+      for (const rules::Rule* rule : engine.calls.rules) {
+        add_markers(state_, MarkerType::stale_call, std::array{to_underlying(rule->get_key())});
+        finish_step();
+      }
+    }
+  }
 
   std::vector<Candidate> list_candidates() const {
     const TableCopy& newest = find_newest_copy(copies_);
@@ -239,7 +262,7 @@ class CallMerge {
     if (present != nullptr) state.clear_signaling_revision();
     state_.put_rule(state, call.description);
     claim_endpoints(state_, *table_.find_rule(survivor.signaling.key));
-    if (coverage_ == MergeCoverage::partial && !survivor.is_current) {
+    if (coverage_ == MergeCoverage::partial && (!survivor.is_current || lacks_majority_)) {
       add_markers(state_, MarkerType::stale_call, std::array{to_underlying(survivor.signaling.key)});
     }
     return true;
@@ -333,6 +356,7 @@ class CallMerge {
   ReplicatedTable& state_;
   const rules::RuleTable& table_;
   bool is_late_ = has_missed_merge(find_newest_copy(copies_));
+  bool lacks_majority_ = are_most_engines_missing();
   absl::flat_hash_map<std::uint64_t, Revision> reported_revisions_;
   absl::flat_hash_set<CallKey> ended_calls_;
   RecordDecoder decoder_{table_.get_slots().slot_count};

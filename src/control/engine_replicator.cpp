@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/inventory.hpp"
+#include "control/missing_copies.hpp"
 
 namespace pomona::control {
 namespace {
@@ -213,11 +214,13 @@ void EngineReplicator::reconcile_engine(std::uint64_t incarnation, const proto::
   SessionBatch batch;
   // Indexed like the engine's CallSet.
   std::vector<bool> is_current(engine != nullptr ? engine->calls.rules.size() : 0);
+  const bool is_table_complete = !may_lack_calls(state_);
   visit_inventory(inventory, table_, [&](const InventoryEntry& entry) {
     const rules::Rule* rule = entry.rule;
     if (rule == nullptr) {
       batch.fields.add_ended_pin_tokens(to_underlying(entry.pin_token));
-      batch.fields.mutable_tombstones()->add_call_keys(to_underlying(entry.key));
+      // The call may have moved to an engine that is missing.
+      if (is_table_complete) batch.fields.mutable_tombstones()->add_call_keys(to_underlying(entry.key));
     } else if (engine != nullptr && rule->pin.is_set() &&
                rule->pin == rules::Pin{engine->get_index(), entry.pin_token}) {
       // A merge marks legs as unconfirmed without a new revision, and the next merge must see that too.

@@ -188,6 +188,60 @@ TEST_F(MergeTest, SessionsOfAVacatedEngineAreNotAdopted) {
   EXPECT_EQ(get_rule("d").pin.token, pin_token);
 }
 
+TEST_F(MergeTest, VacatedEngineGetsNoTombstoneForACallOfAMissingEngine) {
+  isolate_engine(0);
+  const std::size_t new_engine = engines[1]->sessions.contains(get_rule("a").pin.token) ? 1 : 2;
+  engines[0]->is_running = true;
+  engines[new_engine]->is_running = false;
+  restart_relays();
+  advance_time(200ms);
+  resume_engine(new_engine);
+  ASSERT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  restart_relays();
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(MergeTest, MinorityOfTheEnginesMayHaveMissedItsOwnFailure) {
+  isolate_engine(0);
+  update_call("a", 3000);
+  create_call(describe_call("d", 1000), 1);
+  engines[0]->is_running = true;
+  engines[1]->is_running = engines[2]->is_running = false;
+  restart_relays();
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"a"}).outcome));
+  engines[1]->is_running = true;
+  resume_engine(2);
+  EXPECT_EQ(execute_request(GetCall{"a"}).calls.at(0).version, 2U);
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+  EXPECT_EQ(get_leg("d").remote.port, 1000);
+}
+
+TEST_F(MergeTest, RelayAndEngineThatWereCutOffTogetherDoNotConfirmEachOther) {
+  set_standbys({2});
+  isolate_engine(1);
+  update_call("b", 3000);
+  create_call(describe_call("d", 1002), 2);
+  engines[1]->is_running = true;
+  engines[0]->is_running = engines[2]->is_running = relays[2]->is_running = false;
+  replace_active(1);
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"b"}).outcome));
+  engines[0]->is_running = true;
+  resume_engine(2);
+  EXPECT_EQ(get_leg("b").remote.port, 3000);
+  EXPECT_EQ(get_leg("d").remote.port, 1002);
+}
+
+TEST_F(MergeTest, KnownIssueMajorityOfTheEnginesThatMissedItsFailureIsTakenForCurrent) {
+  engines[0]->is_running = false;
+  isolate_engine(1);
+  advance_time(4s);
+  update_call("a", 3000);
+  engines[0]->is_running = engines[1]->is_running = true;
+  engines[2]->is_running = false;
+  restart_relays();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refusal(execute_request(GetCall{"a"}).outcome)), "is_refusal");
+}
+
 TEST_F(MergeTest, MoveThatReachedOnlyTheOldEngineLosesNoCall) {
   engines[1]->reads_messages = engines[2]->reads_messages = false;
   submit_request(SetEngineDraining{"0"});
