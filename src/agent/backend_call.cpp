@@ -57,9 +57,9 @@ void BackendCall::create_call() {
   name_ = fmt::format("{}.{:08x}", request_->name, driver_.next_call_number_++);
   CallRequest request = *request_;
   request.name = name_;
-  const auto post_result = [&loop = driver_.result_loop_,
-                            weak_self = std::weak_ptr(self_)](Result<CallBinding> result) {
-    loop.post_task([weak_self, result = std::move(result)]() mutable {
+  const auto post_result = [&driver = driver_, weak_self = std::weak_ptr(self_)](Result<CallBinding> result) {
+    driver.result_loop_.post_task([&driver, weak_self, result = std::move(result)]() mutable {
+      driver.has_refusal_ |= !result;
       if (const auto self = weak_self.lock()) (*self)->handle_result(std::move(result));
     });
   };

@@ -29,6 +29,8 @@ class BackendDriver {
   void dispatch_events();
   // Returns whether the engine has sent a packet to any call since the last time.
   bool take_output_flag() { return std::exchange(has_output_, false); }
+  // Returns whether a setup has failed since the last time, even that of a call that has been destroyed.
+  bool take_refusal_flag() { return std::exchange(has_refusal_, false); }
   Result<> get_setup_status(bool is_recorded) const { return backend_->get_setup_status(is_recorded); }
   Result<> get_recording_status() const { return backend_->get_recording_status(); }
 
@@ -48,6 +50,7 @@ class BackendDriver {
   // Starts at a random value, so that the calls of an earlier agent process have other names.
   std::uint32_t next_call_number_;
   bool has_output_ = false;
+  bool has_refusal_ = false;
   engine::SocketSet sockets_;
   net::EventLoop result_loop_;
   net::EventLoop backend_loop_;

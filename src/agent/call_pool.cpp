@@ -66,6 +66,7 @@ void CallPool::handle_restart() {
 }
 
 void CallPool::handle_tick(TimePoint now) {
+  if (driver_.take_refusal_flag()) handle_refusal();
   if (!collect_pending_calls(now)) {
     finish_measurement(false, now);
   } else if (measured_size_ && ready_calls_.size() >= get_target_size()) {

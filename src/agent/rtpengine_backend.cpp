@@ -108,8 +108,10 @@ class RtpengineBackend final : public Backend {
   void finish_setup(Call& call, Result<CallBinding> result) {
     const auto handle_result = std::exchange(call.handle_result, nullptr);
     const CallRequest& request = call.negotiation.get_request();
-    if (call.is_deleted) return send_deletion(request.name, request.is_recorded);
-    handle_result(std::move(result));
+    if (!call.is_deleted) return handle_result(std::move(result));
+    send_deletion(request.name, request.is_recorded);
+    // A refusal for lack of ports stalls rtpengine for so long that the relay has usually moved the call.
+    if (!result) handle_result(std::move(result));
   }
 
   void send_deletion(const std::string& name, bool is_recorded) {

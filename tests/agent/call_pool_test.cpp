@@ -9,9 +9,11 @@ namespace {
 constexpr Ipv4Address kLoopbackAddress{0x7f000001};
 constexpr std::uint32_t kCapacity = 20;
 
-// Accepts every call. No test sends to its endpoints.
+// Accepts every call until one is named "refused". No test sends to its endpoints.
 class AcceptingBackend final : public Backend {
-  void create_call(CallRequest /*request*/, std::function<void(Result<CallBinding>)> handle_result) override {
+  void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) override {
+    if (request.name.starts_with("refused")) has_ports_ = false;
+    if (!has_ports_) return handle_result(make_error("Ran out of ports"));
     CallBinding binding;
     for (PartyBinding& party : binding.parties) party.endpoint = {kLoopbackAddress, next_port_++};
     handle_result(binding);
@@ -22,6 +24,7 @@ class AcceptingBackend final : public Backend {
   Result<> get_recording_status() const override { return {}; }
 
   std::uint16_t next_port_ = 4000;
+  bool has_ports_ = true;
 };
 
 // With a `max_size` of 0, all calls of the capacity check become surplus. Its last tick deletes 16, and leaves 4.
@@ -48,6 +51,15 @@ TEST_F(CallPoolTest, StatusChangeOfASessionDestroysNoCall) {
 TEST_F(CallPoolTest, NewSessionDeletesSurplusCallsAtOnce) {
   pool.set_load({.assigned = 1});
   EXPECT_FALSE(take_call());
+}
+
+TEST_F(CallPoolTest, RefusalOfACallThatWasDeletedMeanwhileLowersTheCapacity) {
+  std::optional<BackendCall> call(std::in_place, driver, std::make_shared<CallRequest>(make_pcmu_request("refused")));
+  call.reset();
+  for (const TimePoint deadline = Clock::now() + 10s; pool.get_usable_capacity() == kCapacity; pool.handle_tick({})) {
+    ASSERT_TRUE(Clock::now() < deadline);
+    driver.dispatch_events();
+  }
 }
 
 // Each of them waits for a setup in the engine, so a re-pin of many misses its deadline.

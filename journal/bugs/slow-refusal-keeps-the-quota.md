@@ -1,0 +1,15 @@
+# An rtpengine without ports kept its quota
+
+**Found by** a review of the known bugs. `test_calls_move_off_an_rtpengine_without_ports_and_new_ones_are_refused` failed in 2 of 20 runs on a busy host.
+
+**Symptom.** In the run whose logs were kept, the engine went on getting new calls. Each made the relay declare it down.
+
+**Cause.** rtpengine tries every port before it refuses, which takes about 200 ms, and its media can stall meanwhile. The relay then
+moved the call before the refusal arrived, and the agent discarded the result of a deleted call. Only a session's refusal started a measurement of the capacity.
+
+**Fix.** Every failed setup starts one, also that of a deleted call or of the health call.
+
+**Not fixed.** The stall itself is rtpengine's. While the ports are exhausted, each measurement can cause one, and the engine's calls are then re-pinned.
+
+**Tests.** `CallPoolTest.RefusalOfACallThatWasDeletedMeanwhileLowersTheCapacity`. The system test now waits for the lower quota: a call
+that is moved does not wait for the refusal, so nothing ordered the measurement before the assertion.
