@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/endian/conversion.hpp>
 #include <future>
@@ -177,6 +178,24 @@ TEST_F(PromptTest, PreloadsTheLargestFilesUpToTheSizeLimit) {
   EXPECT_EQ(cache.open_file("1.wav").value().use_count(), 1);
   remove(directory.get_path() / "3.wav");
   EXPECT_FALSE(cache.open_file("3.wav"));
+}
+
+// A re-pinned call waits while its file is read and resampled, which can exceed the deadline of P3.
+TEST_F(PromptTest, KnownIssueFileBeyondThePreloadLimitWaitsForTheDiskThread) {
+  library.reset();
+  // Each is a sparse file of 50 minutes, and takes 46 MiB once it is decoded.
+  for (const char* name : {"first.wav", "second.wav", "third.wav"}) {
+    constexpr std::uint32_t kDataSize = 3000 * audio::kSampleRate;
+    directory.write_file(name, format_wav(kDataSize + 36, kDataSize));
+    resize_file(directory.get_path() / name, kDataSize + 44);
+  }
+  write_tone("music.wav", 500, 10s, 44100);
+  library.emplace(directory.get_path(), disk_thread);
+  std::promise<void> release;
+  ASSERT_TRUE(disk_thread.post_task([future = release.get_future().share()] { future.wait(); }));
+  const bool is_ready = library->get_prompt("music.wav", now)->is_ready;
+  release.set_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
 }
 
 }  // namespace
