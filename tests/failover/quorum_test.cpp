@@ -246,6 +246,15 @@ TEST_F(GroupTest, SwitchoversStopAtTheLastReservedEpochAndResumeWithTheStore) {
   EXPECT_TRUE(start_switchover());
 }
 
+// The two silent voters could be challenging the others; see journal/bugs/two-hosts-stop-etcd.md.
+TEST_F(GroupTest, KnownIssueLeaseWaitsForAStoreThatFailsTogetherWithTwoRelays) {
+  store.is_reachable = {};
+  kill_node(1);
+  kill_node(2);
+  const Duration outage = measure_outage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 500ms), "outage");
+}
+
 TEST_F(GroupTest, StatusSaysWhichFailuresTheGroupSurvives) {
   const auto list_failures = [&] { return get_coordinator(1).get_status().quorum.list_survived_failures(); };
   EXPECT_THAT(list_failures(), testing::Each(Pair(testing::_, true)));
