@@ -65,7 +65,7 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
-  // Calls `handle_result` once, unless the call is deleted first. delete_call follows, also after an error.
+  // Calls `handle_result` once; after a deletion, only with an error. delete_call follows, also after an error.
   virtual void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) = 0;
   virtual void delete_call(const std::string& name) = 0;
   // Calls `handle_completion` once the engine has executed all requests, or has stopped answering.

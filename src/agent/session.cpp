@@ -124,7 +124,6 @@ void Session::handle_status_change() {
   status_change_time_ = Clock::now();
   update_load(call_->get_status());
   context_.due_sessions.insert(index_);
-  if (call_->get_status() == Status::failed) context_.pool.handle_refusal();
   if (call_->get_status() != Status::ready) return stop_forwarding();
   start_forwarding(call_->get_binding().parties[0].formats, call_->get_binding().parties[1].formats);
 }
