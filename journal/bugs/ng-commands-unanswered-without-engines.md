@@ -6,11 +6,12 @@
 
 **Cause.** A new active holds its responses until a probe reply shows that its predecessor is fenced.
 
-**Fix.** A setup's refusal for lack of capacity is no longer held, since such a call has no packets. After 1 s of the
+**Fix.** A response that describes no call and waits for no drain is no longer held, since it promises nothing about
+packets. That covers refusals, unknown calls and an ng `delete`, whose port the next call waits for. After 1 s of the
 outage, new offers are refused.
 
-**Still open.** Other commands stay unanswered. Success would promise a fence that is unconfirmed, and an error would be
-wrong too, because the command has been applied. ng has no reply for an unknown outcome.
+**Still open.** Commands that keep a call stay unanswered. Success could confirm an endpoint that a request of the
+previous active assigned, and an error would be wrong too, because the command has been applied. Ending the hold after
+a timeout would give up what a guard adds to the lease.
 
-**Tests.** `test_ng_commands_get_replies_while_no_engine_answers_the_new_active` asserts the refusal, and is expected to
-fail at the `delete`.
+**Tests.** `test_ng_commands_get_replies_while_no_engine_answers_the_new_active`, `EngineOutageTest`.

@@ -17,8 +17,9 @@ void ResponseQueue::add_drain(std::vector<Endpoint> endpoints, std::vector<Pendi
 }
 
 void ResponseQueue::add_response(PendingResponse pending) {
-  // A call without an engine has no packets to overtake. And while no engine answers, the hold does not end.
-  if (!is_holding_ || pending.response.outcome == Outcome::no_capacity) return send_response(std::move(pending));
+  // A response without a call or a drain assigns no endpoint, and confirms the release of none, so it needs no fence.
+  // And while no engine answers, the hold does not end.
+  if (!is_holding_ || pending.response.calls.empty()) return send_response(std::move(pending));
   held_responses_.push_back(std::move(pending));
 }
 

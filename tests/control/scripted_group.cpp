@@ -138,6 +138,7 @@ void ScriptedGroupTest::run_relay(std::size_t index) {
     for (const std::string& message : std::exchange(engine.relay_messages[index], {})) {
       get_value_or_throw(relay.controller.handle_engine_message(relay.engine_connections[source], message, now));
     }
+    if (!engine.answers_probes) continue;
     if (const rules::Engine* entry = relay.controller.get_table().find_engine(to_underlying(engine.incarnation))) {
       relay.events.emplace_back(dataplane::ProbeReply{entry->get_index(), engine.incarnation, relay.probe_number,
                                                       relay.role.epoch, engine.consumes_media ? relay.probe_number : 0,
