@@ -15,6 +15,6 @@ call before it handles a 2xx or ACK, and drops the message while that fails.
 **Rejected.** Withholding the reply blocks the proxy's workers, and fails after 2 s all the same.
 
 **Cost.** Such an update is lost if all relays fail before an engine returns. A 2xx or ACK with SDP in an established call takes one
-more ng command. If the relays are unavailable for the 2xx to the first INVITE, that setup still fails.
+more ng command. The 2xx to the first INVITE has [its own fix](outage-ends-ringing-calls.md).
 
 **Tests.** `test_sip_outages.py`, `MergeTest.UpdateWithAFingerprintTakesEffectWhileAllEnginesAreSilent`.

@@ -505,7 +505,7 @@ bool CallService::is_late_setup(const CreateCall& request) const {
     return leg.remote.is_specified() && find_displaced_call(table_, nullptr, leg, leg.remote) != nullptr;
   };
   const bool may_be_late =
-      was_deleted(request.predecessor_key) ||
+      std::ranges::any_of(request.predecessor_keys, was_deleted) ||
       (request.fingerprint != Fingerprint::none &&
        has_tombstone(compute_released_endpoint_key(request.call.get_id(), request.call.legs[0].remote)));
   return was_deleted(request.dialog_key) || (may_be_late && std::ranges::any_of(request.call.legs, displaces_call));

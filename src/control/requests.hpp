@@ -30,10 +30,10 @@ constexpr std::uint32_t get_client_version(std::uint32_t version) { return versi
 struct CreateCall {
   rules::CallDescription call;
   Fingerprint fingerprint = Fingerprint::none;
-  // These two are looked up among the DeleteCall::tombstone_keys of the tombstone time, unless they are 0. A match of
-  // the first yields Outcome::deleted. So does one of the second, if another call holds an endpoint of `call`.
+  // These are looked up among the DeleteCall::tombstone_keys of the tombstone time, unless they are 0. A match of
+  // dialog_key yields Outcome::deleted. So does one of predecessor_keys, if another call holds an endpoint of `call`.
   std::uint64_t dialog_key = 0;
-  std::uint64_t predecessor_key = 0;
+  std::array<std::uint64_t, 2> predecessor_keys{};
 };
 
 // How a leg of an update competes with other calls for its endpoints.

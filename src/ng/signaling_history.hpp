@@ -29,5 +29,7 @@ class SignalingHistory {
 // For control::DeleteCall::tombstone_keys. The order of the tags does not matter.
 std::uint64_t compute_call_key(std::string_view call_id, std::string_view via_branch = "");
 std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view first_tag, std::string_view second_tag);
+// Only a delete that finds no call leaves this one.
+std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch);
 
 }  // namespace pomona::ng

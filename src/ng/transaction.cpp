@@ -68,16 +68,19 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
     if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
-    return delete_call(make_unknown_delete_reply(command_), {compute_call_key(command_.call_id)});
+    return delete_call(
+        make_unknown_delete_reply(command_),
+        {compute_call_key(command_.call_id), compute_unknown_call_key(command_.call_id, command_.keys.via_branch)});
   }
+  if (record == nullptr && command_.type == Type::query && command_.options.is_probe) return make_reply("ok");
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
   // Only a committed read tells whether a merge may still bring the dialog back.
   if (record == nullptr && !command_.is_initial_offer() && std::exchange(is_speculating_, false)) return repeat_read();
   CallSession session = record != nullptr
                             ? CallSession(*record)
                             : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
-  const bool reports_response = command_.options.is_final || command_.options.is_provisional;
-  if (command_.type == Type::query && !reports_response) return make_statistics_reply(session, *record);
+  const bool needs_write = command_.options.is_final || command_.options.is_provisional || command_.options.is_probe;
+  if (command_.type == Type::query && !needs_write) return make_statistics_reply(session, *record);
   if (record != nullptr && session.get_connected_dialog() == nullptr) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
@@ -129,7 +132,7 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   Result<proto::Call> call = std::move(session).build_call(command_.options);
   if (!call) return handle_failed_write(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
-  if (record == nullptr) return control::CreateCall{*call, fingerprint_, get_dialog_key(), get_predecessor_key()};
+  if (record == nullptr) return control::CreateCall{*call, fingerprint_, get_dialog_key(), list_predecessor_keys()};
   return control::UpdateCall{*call,          record->version,         claims,       write_fingerprint_,
                              kWaitsForDrain, std::move(offered_call), may_be_repeat};
 }
@@ -140,10 +143,12 @@ std::uint64_t Transaction::get_dialog_key() const {
   return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
 }
 
-std::uint64_t Transaction::get_predecessor_key() const {
-  if (command_.is_initial_offer()) return compute_call_key(command_.call_id);
+std::array<std::uint64_t, 2> Transaction::list_predecessor_keys() const {
+  const std::string& via_branch = command_.keys.via_branch;
   // The delete for a failed INVITE without SDP finds no call either, and the retry of that INVITE must succeed.
-  return command_.keys.via_branch.empty() ? 0 : compute_call_key(command_.call_id, command_.keys.via_branch);
+  if (!command_.is_initial_offer()) return {via_branch.empty() ? 0 : compute_call_key(command_.call_id, via_branch)};
+  if (via_branch.empty()) return {compute_call_key(command_.call_id)};
+  return {compute_unknown_call_key(command_.call_id, via_branch), compute_unknown_call_key(command_.call_id, "")};
 }
 
 Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys) {

@@ -90,6 +90,13 @@ class TableBackend : public api::Backend, private control::Effects {
     state_.put_engine(engine);
   }
 
+  void mark_engine_down() {
+    const std::lock_guard lock(mutex_);
+    proto::EngineRecord engine = state_.get_table().get_engine(EngineIndex{0}).record;
+    engine.set_is_up(false);
+    state_.put_engine(engine);
+  }
+
   void advance_time(GroupTime duration) {
     const std::lock_guard lock(mutex_);
     state_.take_entry();

@@ -1,4 +1,6 @@
 // SIP call flows, as the ng commands that a proxy sends for them.
+#include <gtest/gtest-spi.h>
+
 #include "tests/ng/dialog_fixture.hpp"
 
 namespace pomona::test {
@@ -220,6 +222,11 @@ TEST_F(Dialog, ZeroAddressAnswerToAHoldIsInactive) {
 
 TEST_F(Dialog, PayloadTypeThatConflictsWithRtcpIsRemoved) {
   EXPECT_THAT(send_offer({"a"}, make_sdp(4000, "0 95\na=rtpmap:95 telephone-event/8000")), HasSubstr("RTP/AVP 0\r\n"));
+}
+
+TEST_F(Dialog, KnownIssueTelephoneEventWithPayloadType95IsRemovedWithoutRtcpMux) {
+  const std::string offer = send_offer({"a"}, make_sdp(4000, "0 95\na=rtpmap:95 telephone-event/8000"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(offer, HasSubstr("telephone-event")), "m=audio");
 }
 
 TEST_F(Dialog, StaticPayloadTypeIgnoresAWrongRtpmap) {

@@ -50,6 +50,29 @@ TEST_F(FrontEnd, AnswersForUnknownCallAsRtpengineDoes) {
   EXPECT_EQ(send_command("delete", {"a"}, "", {{"flags", json::array{"fatal"}}}).at("result"), "error");
 }
 
+TEST_F(FrontEnd, ProbeFailsOnlyIfTheCallCannotBeChanged) {
+  const Dictionary options = {{"flags", json::array{"probe"}}};
+  EXPECT_EQ(send_command("query", {"a", "b"}, "", options), (Dictionary{{"result", "ok"}}));
+  EXPECT_FALSE(backend.find_record(call_id));
+  send_offer({"a"}, make_sdp(4000));
+  EXPECT_EQ(send_command("query", {"a", "b"}, "", options).at("result"), "ok");
+  EXPECT_EQ(backend.find_record(call_id).value().version, 2);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+  backend.add_unmerged_engine();
+  call_id = "unknown";
+  EXPECT_EQ(send_command("query", {"a", "b"}, "", options).at("result"), "error");
+}
+
+TEST_F(FrontEnd, UpdateSucceedsWithAWarningWhileNoEngineIsUp) {
+  send_offer({"a"}, make_sdp(4000));
+  backend.mark_engine_down();
+  const Dictionary reply = send_command("answer", {"a", "b"}, make_sdp(5000));
+  EXPECT_EQ(reply.at("result"), "ok");
+  EXPECT_EQ(reply.at("warning"), "no engine could store the change");
+  EXPECT_THAT(get_sdp(reply), HasSubstr("c=IN IP4 198.18.1.1"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 // rtpengine issue 1634.
 TEST_F(FrontEnd, EqualCookiesDoNotJoinCalls) {
   std::vector<std::string> requests;

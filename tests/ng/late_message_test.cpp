@@ -127,6 +127,24 @@ TEST_F(LateMessage, OfferOfADeletedCallTakesNoEndpointButItsRetryDoes) {
   }
 }
 
+TEST_F(LateMessage, DeleteOfAnUnknownCallAppliesToEveryOfferButOneWithAnotherViaBranch) {
+  for (const auto& [delete_branch, offer_branch] : {std::pair{"", "invite"}, {"invite", ""}, {"invite", "invite"}}) {
+    call_id += 'x';
+    send_command("delete", {"a", "", delete_branch});
+    start_newer_call(4000);
+    EXPECT_THAT(send_offer({"a", "", offer_branch}, make_sdp(4000)), HasSubstr("has ended"));
+  }
+  send_offer({"a", "", "retry"}, make_sdp(4000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+}
+
+// These are the same commands as in OfferThatItsDeleteHasOvertakenTakesNoEndpoint.
+TEST_F(LateMessage, KnownIssueRetryWithoutAViaBranchIsRefusedOnThePortOfAStaleCall) {
+  send_command("delete", {"a"});
+  start_newer_call(4000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(send_offer({"a"}, make_sdp(4000)), HasSubstr("m=audio")), "has ended");
+}
+
 TEST_F(LateMessage, LateOfferOfAFailedInviteTakesNoEndpointButThatOfItsRetryDoes) {
   send_command("delete", {"a", "", "invite"});
   start_newer_call(5000);
@@ -154,6 +172,16 @@ TEST_F(LateMessage, ProvisionalResponseWithUnchangedSdpConnectsItsForkUnconfirme
   send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
   EXPECT_FALSE(is_detached("newer", 0));
+}
+
+TEST_F(LateMessage, RetransmittedProvisionalResponseConnectsItsForkOnlyIfTheOriginalDidNot) {
+  send_offer({"a"}, make_sdp(4000));
+  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
+  send_answer({"a", "c"}, make_sdp(6000), {"provisional", "retransmission"});
+  EXPECT_EQ(find_leg(send_answer({"a", "b"}, make_sdp(5000), {"provisional", "retransmission"})), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+  send_final_command("query", {"a", "b"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }
 
 TEST_F(LateMessage, AnswerWithoutFlagsMayReturnToTheFirstSdpOfItsInvite) {

@@ -96,6 +96,8 @@ def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
             return None
 
     cluster.wait_for_standbys()
+    wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
+               "all engines are up and have a quota")
     wait_until(retransmit_message, "the proxy has forwarded the message")
 
 
@@ -106,4 +108,19 @@ def test_session_refresh_while_all_relays_are_silent(cluster: Cluster) -> None:
     callee.receive_request("INVITE")
     send_during_relay_outage(cluster, lambda: callee.send_response(200, offer), lambda: caller.receive_response(200))
     send_during_relay_outage(cluster, lambda: caller.send_request("ACK", answer), lambda: callee.receive_request("ACK"))
+    check_call_recovers(cluster, caller, callee)
+
+
+@pytest.mark.parametrize("body", ["answer", "offer", "none"])
+def test_first_final_response_while_all_relays_are_silent(cluster: Cluster, body: str) -> None:
+    if body == "none":
+        caller, callee = start_early_media(cluster)
+    else:
+        caller, callee = Phone(cluster), Phone(cluster)
+        caller.start_call(callee.make_uri(), "" if body == "offer" else None)
+        callee.receive_request("INVITE")
+    sdp = "" if body == "none" else callee.make_sdp()
+    send_during_relay_outage(cluster, lambda: callee.send_response(200, sdp), lambda: caller.receive_response(200))
+    caller.send_request("ACK", caller.make_sdp() if body == "offer" else "")
+    callee.receive_request("ACK")
     check_call_recovers(cluster, caller, callee)

@@ -43,6 +43,16 @@ def test_losing_fork_answers_an_update_after_its_port_was_reused(cluster: Cluste
     check_audio(*new_phones)
 
 
+def test_copy_of_an_earlier_forks_response_keeps_the_early_media(cluster: Cluster) -> None:
+    caller, earlier_fork, later_fork = start_forked_call(cluster)
+    sdp = earlier_fork.make_sdp()
+    for fork, body in ((earlier_fork, sdp), (later_fork, later_fork.make_sdp()), (earlier_fork, sdp)):
+        caller.received_texts.clear()
+        fork.send_response(183, body)
+        caller.receive_response(183)
+    check_audio(caller, later_fork)
+
+
 @pytest.mark.parametrize("is_failure_first", [True, False])
 def test_failure_of_an_invite_that_was_forked_before_the_proxy(cluster: Cluster, is_failure_first: bool) -> None:
     caller, second_caller, winner, loser = (Phone(cluster) for _ in range(4))
