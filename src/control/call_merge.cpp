@@ -195,7 +195,7 @@ class CallMerge {
   }
 
   // Returns the calls with the latest signaling first, because they win an identifier, a slot or an endpoint.
-  static std::vector<Survivor> select_survivors(std::vector<Candidate> candidates) {
+  std::vector<Survivor> select_survivors(std::vector<Candidate> candidates) const {
     std::ranges::stable_sort(candidates, {}, &Candidate::key);
     std::vector<Survivor> survivors;
     survivors.reserve(candidates.size());
@@ -206,9 +206,13 @@ class CallMerge {
       const auto get_running_rank = [](const Candidate& entry) {
         return std::pair(entry.running_pin_token != 0, entry.media_revision);
       };
+      const bool has_stale_copy = group.size() > 1 && is_stale(group.front().key);
+      const auto get_signaling_rank = [&](const Candidate& entry) {
+        return std::pair(has_stale_copy ? entry.record->version() : 0, entry.signaling_revision);
+      };
       const Candidate media = std::ranges::max(group, {}, &Candidate::media_revision);
-      survivors.push_back({std::ranges::max(group, {}, &Candidate::signaling_revision), media.record,
-                           media.copy->time_offset, std::ranges::max(group, {}, get_running_rank).running_pin_token,
+      survivors.push_back({std::ranges::max(group, {}, get_signaling_rank), media.record, media.copy->time_offset,
+                           std::ranges::max(group, {}, get_running_rank).running_pin_token,
                            std::ranges::any_of(group, &Candidate::is_current)});
     }
     std::ranges::stable_sort(survivors, std::greater<>(),
@@ -243,7 +247,8 @@ class CallMerge {
     const rules::Rule* present = table_.find_rule(survivor.signaling.key);
     if (present == nullptr && has_missed_merge(*survivor.signaling.copy) && was_deleted(call.description.get_id()))
       return false;
-    if (present != nullptr ? !replaces_rule(*present, survivor, call) : !displace_older_calls(call)) return false;
+    if (present != nullptr ? !replaces_rule(*present, survivor, call) : !displace_older_calls(survivor, call))
+      return false;
 
     const rules::Engine* engine = call.engine_incarnation != 0 ? table_.find_engine(call.engine_incarnation) : nullptr;
     const bool is_newest = is_complete() && (engine == nullptr || engine->record.is_up());
@@ -257,7 +262,7 @@ class CallMerge {
       leg.set_is_unconfirmed(leg.is_unconfirmed() || !is_newest);
     }
     if (present != nullptr) keep_live_state(*present, survivor, call);
-    yield_endpoints(call, present);
+    yield_endpoints(survivor, call, present);
     // The call's present engine has to store the new state.
     if (present != nullptr) state.clear_signaling_revision();
     state_.put_rule(state, call.description);
@@ -274,17 +279,16 @@ class CallMerge {
     return table_.has_tombstone(key, state_.get_time()) || has_marker(state_, MarkerType::deleted_id, key);
   }
 
-  bool is_stale(const rules::Rule& rule) const {
-    return has_marker(state_, MarkerType::stale_call, to_underlying(rule.get_key()));
-  }
+  // A stale call gets no update, but it gets a new revision when one of its legs is detached. So its revision does not
+  // show whether a client's change of it, or of another call, is later.
+  bool is_stale(CallKey key) const { return has_marker(state_, MarkerType::stale_call, to_underlying(key)); }
 
   // Returns whether `call` should replace `present`, which has the same key.
   bool replaces_rule(const rules::Rule& present, const Survivor& survivor, const RecoveredCall& call) const {
     const auto get_slot = [](const proto::LegState& leg) { return LegSlot{leg.slot()}; };
     if (!std::ranges::equal(present.legs, call.state.legs(), {}, &rules::Leg::slot, get_slot)) return false;
-    // A stale rule gets no update, but it gets a new revision when one of its legs is detached.
     return call.state.signaling_revision() > present.signaling_revision ||
-           (is_stale(present) && call.state.version() + (survivor.is_current ? 1 : 0) > present.version);
+           (is_stale(present.get_key()) && call.state.version() + (survivor.is_current ? 1 : 0) > present.version);
   }
 
   // Carries over what has happened to `present` since the merge: its streams continue, and its legs stay detached.
@@ -303,14 +307,19 @@ class CallMerge {
   }
 
   // Erases the calls that have the identifier or a slot of `call`, unless one is newer; returns false then.
-  bool displace_older_calls(const RecoveredCall& call) {
+  bool displace_older_calls(const Survivor& survivor, const RecoveredCall& call) {
     const auto find_rival = [&](int index) {
       return index < 0 ? table_.find_rule(call.description.get_id())
                        : table_.find_rule(LegSlot{call.state.legs(index).slot()});
     };
     for (int index = -1; index < call.state.legs_size(); ++index) {
       const rules::Rule* rival = find_rival(index);
-      if (rival != nullptr && rival->signaling_revision >= call.state.signaling_revision()) return false;
+      if (rival == nullptr) continue;
+      const bool is_newer =
+          is_stale(rival->get_key()) || is_stale(survivor.signaling.key)
+              ? rival->creation_time - survivor.signaling.copy->time_offset >= GroupTime(call.state.creation_time_us())
+              : rival->signaling_revision >= call.state.signaling_revision();
+      if (is_newer) return false;
     }
     for (int index = -1; index < call.state.legs_size(); ++index) {
       if (const rules::Rule* rival = find_rival(index)) state_.erase_rule(*rival);
@@ -331,13 +340,16 @@ class CallMerge {
   }
 
   // Detaches the legs of `call` from the endpoints that a newer call holds.
-  void yield_endpoints(RecoveredCall& call, const rules::Rule* present) const {
+  void yield_endpoints(const Survivor& survivor, RecoveredCall& call, const rules::Rule* present) const {
     const Revision revision = call.state.signaling_revision();
     for (int index = 0; index < call.state.legs_size(); ++index) {
       const rules::LegDescription& description = call.description.legs[index];
       const auto has_newer_holder = [&](Endpoint endpoint) {
         const rules::Rule* holder = find_displaced_call(table_, present, description, endpoint);
-        return holder != nullptr && holder->signaling_revision > revision;
+        if (holder == nullptr || holder->signaling_revision <= revision) return false;
+        const bool was_only_detached = is_late_ && may_be_stale(state_, *holder) &&
+                                       holder->signaling_revision >= table_.get_merge_state().revision();
+        return !was_only_detached || !survivor.is_current;
       };
       proto::LegState& leg = *call.state.mutable_legs(index);
       if (leg.is_detached() || !description.remote.is_specified()) continue;

@@ -225,11 +225,16 @@ void Controller::update_executor(TimePoint now) {
 void Controller::merge_table(TimePoint now) {
   recovery_->merge_table(now);
   std::vector<PendingEvent> events = std::exchange(state_.get_transaction().events, {});
+  // The reconciliation sends the rules to the engines, but not the merge's markers.
+  std::vector<RecordChange> markers = std::exchange(state_.get_transaction().record_changes, {});
+  std::erase_if(markers,
+                [](const RecordChange& change) { return change.type != RecordChange::Type::request_tombstone; });
   advance_time(now);
   update_replica(now);
   needs_merge_ = false;
   update_executor(now);
   state_.get_transaction().events = std::move(events);
+  std::ranges::copy(markers, std::back_inserter(state_.get_transaction().record_changes));
 }
 
 void Controller::advance_time(TimePoint now) {

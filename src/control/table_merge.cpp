@@ -82,13 +82,16 @@ void mark_unconfirmed(const rules::Leg& leg, ReplicatedTable& state) {
   state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
 }
 
-// The SBCs may have ended calls during a long outage, and have given their endpoints to calls of other groups.
+// The SBCs may have ended calls during a long outage, and have given their endpoints to calls of other groups. If
+// most engines are silent, they may have returned since they were vacated, and know of later teardowns.
 void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config, ReplicatedTable& state,
                          absl::FunctionRef<void()> finish_step) {
   const auto is_recent = [](const TableCopy& copy) {
     return copy.engine_incarnation != 0 && copy.revision != 0 && copy.pages.front().record_age_ms() < kMaxRecordAgeMs;
   };
-  if (std::ranges::any_of(copies, is_recent)) return;
+  const auto engine_count = std::ssize(copies) - std::ranges::count(copies, 0U, &TableCopy::engine_incarnation);
+  const bool lacks_majority = 2 * engine_count < find_newest_copy(copies).roster.engines_size();
+  if (!lacks_majority && std::ranges::any_of(copies, is_recent)) return;
   for (std::uint32_t slot = 0; slot < state.get_table().get_slots().slot_count; ++slot) {
     const rules::Rule* rule = state.get_table().find_rule(LegSlot{slot});
     if (rule == nullptr) continue;
@@ -96,7 +99,7 @@ void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config
     const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
     const bool is_foreign =
         leg.holds_endpoint() && find_owner_group(config.group_prefixes, leg.remote.address) != config.replication.group;
-    if (!leg.is_unconfirmed && (is_sending || is_foreign)) mark_unconfirmed(leg, state);
+    if (!leg.is_unconfirmed && (is_sending || is_foreign || lacks_majority)) mark_unconfirmed(leg, state);
     finish_step();
   }
 }

@@ -221,6 +221,7 @@ TEST_F(MergeTest, RelayAndEngineThatWereCutOffTogetherDoNotConfirmEachOther) {
   isolate_engine(1);
   update_call("b", 3000);
   create_call(describe_call("d", 1002), 2);
+  get_active().engine_messages[1].clear();
   engines[1]->is_running = true;
   engines[0]->is_running = engines[2]->is_running = relays[2]->is_running = false;
   replace_active(1);
@@ -490,6 +491,85 @@ TEST_F(MergeTest, StaleCallGivesNoAnswerUntilItsEngineReports) {
   EXPECT_EQ(get_leg("a").remote.port, 3000);
   restart_relays();
   EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(MergeTest, DetachedStaleCallYieldsToItsUpdateInASecondMerge) {
+  set_standbys({});
+  update_call("a", 3000);
+  engines[0]->is_running = false;
+  replace_active(1);
+  update_call("b", 1000);
+  advance_time(500ms);
+  engines[0]->is_running = true;
+  restart_relays();
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(MergeTest, DetachedStaleCallYieldsItsIdentifierToALaterCall) {
+  set_standbys({2});
+  execute_request(DeleteCall{"a"});
+  advance_time(35s);
+  create_call(describe_call("a", 3000), 0);
+  engines[0]->is_running = relays[2]->is_running = false;
+  replace_active(1);
+  update_call("b", 1000);
+  resume_engine(0);
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(MergeTest, DetachedStaleCallYieldsItsOtherEndpointToALaterCall) {
+  proto::Call bridge = describe_call("bridge", 2000);
+  *bridge.add_legs() = describe_call("bridge", 2002).legs(0);
+  create_call(bridge, 0);
+  set_standbys({2});
+  execute_request(DeleteCall{"bridge"});
+  advance_time(35s);
+  create_call(describe_call("d", 2002), 0);
+  engines[0]->is_running = relays[2]->is_running = false;
+  replace_active(1);
+  update_call("b", 2000);
+  resume_engine(0);
+  EXPECT_EQ(get_leg("d").remote.port, 2002);
+}
+
+TEST_F(MergeTest, KnownIssueDeletedStaleCallThatWasRepinnedSurvivesTheLateReport) {
+  set_standbys({});
+  execute_request(DeleteCall{"a"});
+  advance_time(35s);
+  engines[0]->is_running = false;
+  replace_active(1);
+  advance_time(2s);
+  resume_engine(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_calls(), ElementsAre("b", "c")), "list_calls");
+}
+
+TEST_F(MergeTest, LegsWaitForTheirSourcesIfMostEnginesAreSilentEvenThoughVacated) {
+  isolate_engine(1);
+  isolate_engine(2);
+  advance_time(4s);
+  restart_relays();
+  ASSERT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
+}
+
+TEST_F(MergeTest, KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCall) {
+  // A merge skips the 1,024 slots after the newest call that it knows.
+  for (int index = 0; index < 1024; ++index) {
+    execute_request(CreateCall{describe_call(std::to_string(index), 2000)});
+    submit_request(DeleteCall{std::to_string(index)});
+  }
+  create_call(describe_call("held", 3000), 0);
+  advance_time(35s);
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(500ms);
+  for (std::uint16_t port = 4000; port < 4008; port += 2) {
+    ASSERT_EQ(execute_request(CreateCall{describe_emergency_call(std::to_string(port), port)}).outcome, Outcome::ok);
+  }
+  resume_engine(0);
+  ASSERT_TRUE(list_calls().contains("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_calls().contains("held")), "held");
 }
 
 TEST_F(MergeTest, OnlyNewEmergencyCallsAreAdmittedWhileAMissingEngineMayKnowASetup) {

@@ -1,0 +1,22 @@
+# A detached stale call beat the true records
+
+**Found by** an independent check of clients' records under faults.
+
+**Symptom.** A paused standby merged while one engine was silent. After that engine's report, 5 of 60 live calls were gone, and deleted ones
+had their place. After a second merge instead, a call had lost an acknowledged `PATCH`.
+
+**Cause.** Detaching a leg gives its call a new revision, so that the engine stores it again. The merge took that revision for the time of a client's change.
+
+**Fix.** Where a call is marked as stale, the merge compares versions for its description, and creation times for an identifier or a virtual port.
+A revision from a detachment does not hold an endpoint against a current record.
+
+**Wrong guess.** The marks were assumed to be on the engines already. Those of a first merge were only in the relays' tables; they are now stored too.
+
+**Cost.** One 8-byte key on an engine for each stale or recently ended call of an incomplete merge.
+
+**Open.** A deleted stale call that has been re-pinned survives its engine's report once its tombstone has expired. Erasing every stale call that the report
+lacks would also erase one whose re-pin never reached that engine. And a setup can take the virtual port of a missing engine's silent call; only ports
+reserved for this case would prevent that.
+
+**Tests.** `MergeTest.DetachedStaleCallYields*`, `KnownIssueDeletedStaleCallThatWasRepinnedSurvivesTheLateReport`, and
+`KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCall`.
