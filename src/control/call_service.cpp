@@ -149,6 +149,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (was_refused(request.fingerprint)) return {.response = make_repeated_refusal(call)};
   if (is_duplicate(request.fingerprint)) return repeat_result(call.get_id(), rule, request.fingerprint);
   if (rule != nullptr) {
+    if (may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(call.get_id())};
     if (rule->call.get_bytes() == call.serialized.get_bytes()) return describe_result(Outcome::ok, rule);
     return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.get_id())};
   }

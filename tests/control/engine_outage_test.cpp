@@ -1,4 +1,4 @@
-// The requests of the ng front end while no engine processes media.
+// Requests while engines are unreachable.
 #include <gtest/gtest-spi.h>
 
 #include "tests/control/scripted_group.hpp"
@@ -38,6 +38,21 @@ TEST_F(EngineOutageTest, UpdateWithANewEndpointWaitsForTheFence) {
   const RequestId update = submit_request(make_update(2000));
   advance_time(2s);
   EXPECT_FALSE(is_answered(update));
+}
+
+TEST_F(EngineOutageTest, RepeatedSetupOfAStaleCallIsRefusedUntilItsEngineReports) {
+  set_standbys({});
+  execute_request(DeleteCall{"a"});
+  engines[0]->is_running = get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/true);
+  wait_until_serving();
+  ASSERT_THAT(list_calls(), testing::ElementsAre("a"));
+  for (const std::uint16_t port : {1000, 2000}) {
+    EXPECT_EQ(execute_request(CreateCall{describe_call("a", port)}).outcome, Outcome::overloaded);
+  }
+  engines[0]->is_running = true;
+  advance_time(200ms);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("a", 1000)}).outcome, Outcome::deleted);
 }
 
 TEST_F(EngineOutageTest, KnownIssueReofferGetsNoReplyWhileNoEngineAnswersTheNewActive) {
