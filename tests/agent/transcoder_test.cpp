@@ -17,6 +17,14 @@ proto::Leg add_codecs(proto::Leg leg, std::initializer_list<const char*> codec_n
   return leg;
 }
 
+// Returns the digit 1 as PCMU audio.
+Buffer encode_tone(int sample_count) {
+  audio::Samples samples = generate_sine(697, sample_count);
+  std::ranges::transform(samples, generate_sine(1209, sample_count), samples.begin(),
+                         [](int row, int column) { return static_cast<std::int16_t>((row + column) / 2); });
+  return audio::make_audio_codec("PCMU")->encode_samples(samples);
+}
+
 class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<bool> {
  protected:
   TranscoderTest() : RtpengineTest(GetParam()) { engine_config.capacity = 100; }
@@ -109,10 +117,7 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
   // Sends the digit 1 twice as PCMU audio, for 100 ms each and with no packets in the 100 ms after it. Returns the
   // payloads.
   std::vector<Buffer> send_repeated_tone(std::uint64_t pin_token, int leg_index) {
-    audio::Samples samples = generate_sine(697, 800);
-    std::ranges::transform(samples, generate_sine(1209, 800), samples.begin(),
-                           [](int row, int column) { return static_cast<std::int16_t>((row + column) / 2); });
-    const Buffer tone = audio::make_audio_codec("PCMU")->encode_samples(samples);
+    const Buffer tone = encode_tone(800);
     std::vector<Buffer> payloads;
     for (int count = 0; count < 2; ++count) {
       for (auto start = tone.begin(); start != tone.end(); start += 160) {
@@ -323,6 +328,26 @@ TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDi
       stream, [](const auto& rtp) { return rtp.header.payload_type == 101 && rtp.header.marker; });
   ASSERT_GE(digit_count, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(digit_count, 2), "digit_count");
+}
+
+TEST_P(TranscoderTest, KnownIssueToneThatSpansTwoTranscodersBecomesTwoDigits) {
+  const Buffer tone = encode_tone(audio::kSampleRate);
+  const auto count_digits = [&] {
+    return std::ranges::count_if(relay.get_stream(1, 1),
+                                 [](const auto& rtp) { return rtp.header.payload_type == 101 && rtp.header.marker; });
+  };
+  std::size_t offset = 0;
+  // Another ptime replaces the call in rtpengine, as a re-pin does.
+  for (const int call_count : {1, 2}) {
+    relay.send_message(make_session(1, make_call({make_leg("PCMU", 20, 0), make_leg("PCMA", 20 * call_count)})));
+    run_until(loop, [&] {
+      send_payload(1, 0, 0, Bytes(tone).subspan(std::exchange(offset, (offset + 160) % tone.size()), 160));
+      run_for(20ms);
+      return count_digits() >= call_count;
+    });
+    ASSERT_GE(count_digits(), 1);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_digits(), 1), "count_digits");
 }
 
 TEST_P(TranscoderTest, ReportsAFurtherCodecThatItCannotTranscodeWhileALegSendsIt) {
