@@ -27,8 +27,8 @@ struct SteadyState {
   uint16_t epoch;
   // Of the latest audio packet.
   uint8_t payload_type;
-  // 0, unless no packet has been sent since a takeover. It is then the source's packet interval, or
-  // kUnknownPacketInterval, and other members change their meaning:
+  // 0, unless no packet has been sent since a takeover. It is then the source's packet interval,
+  // kUnknownPacketInterval or kFinalPositionMarker, and other members change their meaning:
   // - highest_sequence and highest_timestamp are lower bounds on what the previous active has sent.
   // - audio_time is the highest timestamp whose successor that relay could send, at group time 0.
   uint8_t resume_interval_ms;
@@ -36,6 +36,8 @@ struct SteadyState {
 
 inline constexpr uint32_t kMaxShortStep = (1 << 12) - 1;
 inline constexpr uint8_t kUnknownPacketInterval = 255;
+// The previous active has reported its last packet, so a gap after highest_sequence is a packet that may still arrive.
+inline constexpr uint8_t kFinalPositionMarker = 254;
 
 struct SteadyPacket {
   uint32_t ssrc;
@@ -57,7 +59,7 @@ struct SteadyPacket {
                                                          uint32_t timestamp) {
   const uint32_t timestamp_step = timestamp - state.highest_timestamp;
   return timestamp_step < sequence_step ||
-         (state.resume_interval_ms != kUnknownPacketInterval &&
+         (state.resume_interval_ms < kFinalPositionMarker &&
           timestamp_step > (sequence_step + 1U) * (state.resume_interval_ms * uint32_t{state.clock_rate} / 1000));
 }
 
@@ -78,7 +80,8 @@ struct SteadyPacket {
     return false;
   }
   if (sequence_step != 1) [[unlikely]] {
-    if (sequence_step == 0 || (state.resume_interval_ms == 0 && !skips_missing_packets)) return false;
+    const bool is_position_exact = state.resume_interval_ms == 0 || state.resume_interval_ms == kFinalPositionMarker;
+    if (sequence_step == 0 || (is_position_exact && !skips_missing_packets)) return false;
   }
   if (state.resume_interval_ms != 0) [[unlikely]] {
     if (may_be_overtaken(state, timestamp, takeover_ms) || may_have_stepped_back(state, sequence_step, timestamp)) {

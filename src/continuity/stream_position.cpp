@@ -86,7 +86,10 @@ SteadyState Stream::make_resume_state(StreamTime takeover_time) const {
     state.resume_interval_ms = parameters_.ptime_ms;
     return state;
   }
-  if (has_final_report_) return state;
+  if (has_final_report_) {
+    state.resume_interval_ms = kFinalPositionMarker;
+    return state;
+  }
   state.audio_time = position.timestamp -
                      count_ticks(position.time.extend_near(takeover_time) + get_ptime() - kPositionTimestampWindow);
   const bool was_silent = position.sequence == passed_.sequence &&

@@ -283,6 +283,22 @@ TEST_F(PositionTest, OnePacketPerSecondSurvivesRepeatedFailovers) {
   }
 }
 
+TEST_F(PositionTest, ExportedStateSkipsNoPacketAfterASwitchover) {
+  send_audio(source, 100);
+  switch_over();
+  SteadyState state = stream.export_steady_state({context.now}).value();
+  const auto translate_packet = [&](const packet::RtpHeader& header) {
+    SteadyPacket packet{to_underlying(header.ssrc), header.timestamp, header.sequence_number, 160};
+    return translate_steady_packet(state, packet, context.now.count(), context.predecessor_end_time.count());
+  };
+  const packet::RtpHeader first = source.make_audio(context.now + 20ms).header;
+  context.now += 40ms;
+  const packet::RtpHeader second = source.make_audio(context.now).header;
+  EXPECT_FALSE(translate_packet(second));
+  EXPECT_TRUE(translate_packet(first));
+  EXPECT_TRUE(translate_packet(second));
+}
+
 TEST_F(PositionTest, ExportedStateOfAStandbyResumesTheStream) {
   send_audio(source, 100);
   take_over();
