@@ -1,6 +1,7 @@
 #include "net/multipath_transport.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -122,6 +123,18 @@ TEST_F(MultipathTest, OutlivesItsConnectionUntilDatagramsFailToo) {
   loss = 1;
   run_network(1100ms);
   EXPECT_EQ(client.close_reason, "timeout on both networks");
+}
+
+// Only a new TCP connection could replace the link.
+TEST_F(MultipathTest, KnownIssueShortSilenceEndsALinkWithoutAConnection) {
+  close_connection(kKeepaliveTimeoutReason);
+  run_network(1s);
+  loss = 1;
+  run_network(1500ms);
+  loss = 0;
+  client.send_message("request");
+  run_network(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(server.received_messages, ElementsAre("request")), "received_messages");
 }
 
 TEST_F(MultipathTest, EndsWithAConnectionThatThePeerClosed) {
