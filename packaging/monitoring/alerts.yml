@@ -49,7 +49,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No engine of group {{ $labels.group }} could serve some calls"}
       - alert: PomonaCallsRefused
-        expr: sum by (group, outcome) (rate(pomona_requests_total{outcome=~"no_.*|overloaded"}[1m])) > 0
+        expr: sum by (group, outcome) (rate(pomona_requests_total{outcome=~"no_.*|engine_refused|overloaded"}[1m])) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} refuses requests with {{ $labels.outcome }}"}

@@ -5,7 +5,7 @@
 namespace pomona::failover {
 namespace {
 
-// Returns whether some relay gets a lease if only the voters that satisfy `remains` go on.
+// Returns whether some relay gets a lease, and some can forward, if only the voters that satisfy `remains` go on.
 bool can_continue(const GroupState& state, bool has_store, const LinkPredicate& remains) {
   const VoterSet& set = state.get_record()->sets.back();
   const auto is_available = [&](const VoterLink& link) { return state.is_reachable(&link) && remains(link); };
@@ -13,7 +13,12 @@ bool can_continue(const GroupState& state, bool has_store, const LinkPredicate& 
     const VoterLink* link = state.find_link(voter);
     return !is_witness(voter.id) && link != nullptr && is_available(*link);
   };
-  if (std::ranges::none_of(set.voters, is_available_relay)) return false;
+  const auto can_forward = [&](VoterMember voter) {
+    if (!is_available_relay(voter)) return false;
+    const bool is_self = voter.id == state.get_own_id();
+    return (is_self ? state.health : state.find_link(voter)->get_relay_state().health) > Health::partial_media;
+  };
+  if (std::ranges::none_of(set.voters, can_forward)) return false;
   const std::size_t count = count_voters(state, set, is_available);
   // Among the available voters, or among the others.
   const auto can_challenge = [&](bool expected_availability) {

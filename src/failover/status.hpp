@@ -48,7 +48,7 @@ struct VoterStatus {
   Duration round_trip{};
 };
 
-// As this relay sees it. A failure is survived if some relay holds a lease afterwards.
+// As this relay sees it. A failure is survived if some relay holds a lease and can forward afterwards.
 struct QuorumStatus {
   std::vector<VoterStatus> voters;
   bool has_quorum = false;

@@ -270,6 +270,19 @@ TEST_F(GroupTest, StatusSaysWhichFailuresTheGroupSurvives) {
                                            Pair("control_network", false)));
 }
 
+TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatCanForward) {
+  get_coordinator(1).set_health(Health::no_media);
+  advance_time(100ms);
+  EXPECT_TRUE(get_coordinator(0).get_status().quorum.survives_active);
+  get_coordinator(2).set_health(Health::no_media);
+  advance_time(100ms);
+  for (const int index : {0, 1}) {
+    EXPECT_THAT(
+        get_coordinator(index).get_status().quorum.list_survived_failures(),
+        ElementsAre(Pair("active", false), Pair("active_and_etcd", false), Pair("any_host", false), testing::_));
+  }
+}
+
 TEST_F(ThreeRelaysTest, LossOfAHostWithTheStoresLeaderCostsNoMoreThanThatOfItsRelay) {
   for (const int index : {2, 0}) {
     store.is_reachable = {};

@@ -1,0 +1,12 @@
+# The status promised to survive failures that no standby could forward after
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** With both standbys' media ports down, `ctl status` and `pomona_survives_failure` said that the group would survive the loss of the active.
+The same test found that `PomonaCallsRefused` did not match the outcome `engine_refused`, which its runbook entry describes.
+
+**Cause.** The calculation asked only whether a relay would get a lease. The alert's pattern lacked that outcome.
+
+**Fix.** A remaining relay must also be healthier than `partial_media`. The alert matches `engine_refused`.
+
+**Tests.** `GroupTest.SurvivingAFailureNeedsARelayThatCanForward`; `tests/relay/alerts_test.yml`.
