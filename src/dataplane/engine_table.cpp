@@ -59,6 +59,7 @@ std::uint64_t EngineTable::count_unanswered_probes(std::size_t engine_index, std
 void EngineTable::publish_loss() {
   absl::InlinedVector<double, 64> fractions;
   std::size_t lossy_count = 0;
+  std::uint32_t reachable_count = 0;
   for (std::size_t index = 0; index < index_limit_; ++index) {
     const ProbeHistory& history = histories_[index];
     if (!history.loss.has_recent_reply(context_.now)) continue;
@@ -67,11 +68,13 @@ void EngineTable::publish_loss() {
     const bool has_ended = context_.role.is_active && !history.loss.is_ongoing(context_.now);
     fractions.push_back(has_ended ? 0 : history.loss.estimate_loss_fraction(unanswered_count, context_.now));
     lossy_count += history.loss.is_lossy(context_.now) ? 1 : 0;
+    reachable_count += history.loss.is_reachable(context_.now) ? 1 : 0;
   }
   auto* const median = fractions.begin() + fractions.size() / 2;
   std::ranges::nth_element(fractions, median);
   context_.shared.media_paths.loss_fraction = fractions.empty() ? 0 : *median;
   context_.shared.media_paths.is_lossy = 2 * lossy_count > fractions.size();
+  context_.shared.media_paths.reachable_engine_count = reachable_count;
 }
 
 void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Bytes payload) {

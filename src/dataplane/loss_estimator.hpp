@@ -42,11 +42,14 @@ class LossEstimator {
   // A loss that has ended is a reason to avoid a path, but not to move calls off it.
   bool is_ongoing(TimePoint now) const { return gap_times_.back() > now - kMaxOngoingAge; }
   bool has_recent_reply(TimePoint now) const { return reply_time_ > now - kTimeConstant; }
+  bool is_reachable(TimePoint now) const { return reply_time_ > now - kReachabilityTimeout; }
 
  private:
   static constexpr Duration kTimeConstant = 2s;
   static constexpr Duration kHoldTime = 5s;
   static constexpr Duration kMaxOngoingAge = 1s;
+  // Ten probes of a standby.
+  static constexpr Duration kReachabilityTimeout = 500ms;
   static constexpr double kLossThreshold = 0.05;
   // Hysteresis, so that a loss near kLossThreshold does not alternate between the states.
   static constexpr double kRenewalThreshold = 0.02;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdint>
 #include <optional>
 
 #include "common/time.hpp"
@@ -47,6 +48,7 @@ struct MediaPaths {
   std::atomic<bool> is_lossy = false;
   // The median over those engines. The active leaves out losses that have ended.
   std::atomic<double> loss_fraction = 0;
+  std::atomic<std::uint32_t> reachable_engine_count = 0;
 };
 
 }  // namespace pomona::dataplane

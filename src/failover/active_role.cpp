@@ -14,6 +14,12 @@ constexpr Duration kLossyMediaDelay = 500ms;
 constexpr std::uint32_t kMinLossRatio = 4;
 // Overload also loses probes, and follows the active role.
 constexpr Duration kMinLossySwitchoverInterval = 10s;
+// A new process's loss estimate starts at 0, and needs this long to approach the true loss.
+constexpr Duration kLossWarmupDuration = 3s;
+
+auto get_successor_rank(const VoterLink& standby) {
+  return std::pair(standby.get_relay_state().health, standby.get_relay_state().reachable_engine_count);
+}
 
 }  // namespace
 
@@ -79,7 +85,7 @@ const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const 
     const VoterLink* link = state_.find_link(standby);
     if (state_.is_reachable(link) && !link->get_relay_state().is_leaving &&
         relay.value_or(standby.relay) == standby.relay &&
-        (successor == nullptr || link->get_relay_state().health > successor->get_relay_state().health)) {
+        (successor == nullptr || get_successor_rank(*link) > get_successor_rank(*successor))) {
       successor = link;
     }
   }
@@ -88,6 +94,7 @@ const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const 
 
 void ActiveRole::make_decisions(bool has_lease) {
   verify_exclusion();
+  if (state_.media_loss_permille == 0) lossless_time_ = state_.now;
   followers_.update_unlisted_followers();
   // Each step may propose a view, and only one proposal can be pending.
   if (has_lease && !state_.proposal && has_spare_epoch()) consider_handover();
@@ -103,14 +110,17 @@ void ActiveRole::advance_switchover(bool has_lease) {
   // Until frames are forwarded, waiting for a successor that has stalled costs nothing. A relay that is leaving selects
   // another one instead.
   const bool can_wait = !switchover_->is_draining && !state_.is_leaving;
+  // A standby detects a new engine later than the active, so a lower count is no reason to refuse at once.
+  const bool awaits_engines = can_wait && state_.is_responsive(link) && reaches_fewer_engines(*link);
   if ((is_successor_lost && !can_wait) || state_.now >= switchover_->deadline) {
+    const std::string_view timeout_cause = awaits_engines ? "engines_unreachable" : "timeout";
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
-                      to_underlying(successor.relay), is_successor_lost ? "successor_lost" : "timeout");
+                      to_underlying(successor.relay), is_successor_lost ? "successor_lost" : timeout_cause);
     if (switchover_->is_draining) earliest_switchover_time_ = state_.now + kSwitchoverRetryDelay;
     switchover_.reset();
     return;
   }
-  if (is_successor_lost || !state_.is_responsive(link) || state_.proposal || !has_lease) return;
+  if (is_successor_lost || awaits_engines || !state_.is_responsive(link) || state_.proposal || !has_lease) return;
   if (!switchover_->is_draining) {
     const RelayState& relay = link->get_relay_state();
     switchover_->is_draining = relay.view == state_.view && relay.switchover_id == switchover_id_;
@@ -135,10 +145,11 @@ void ActiveRole::consider_handover() {
   }
   const VoterLink* successor = find_successor(std::nullopt);
   const bool has_silent_path = state_.health == Health::partial_media;
+  // An active with a lossy link still forwards, so it can wait longer, and then hand over without further loss.
+  const bool is_forwarding = state_.health >= Health::lossy_media;
   if (successor == nullptr || successor->get_relay_state().health <= state_.health ||
-      (has_silent_path && !reaches_silent_path(*successor)) ||
-      (state_.health == Health::lossy_media &&
-       successor->get_relay_state().media_loss_permille >= state_.media_loss_permille / kMinLossRatio)) {
+      (has_silent_path && !reaches_silent_path(*successor)) || (is_forwarding && reaches_fewer_engines(*successor)) ||
+      (state_.health == Health::lossy_media && !has_lower_loss(*successor))) {
     degradation_time_.reset();
     return;
   }
@@ -148,8 +159,6 @@ void ActiveRole::consider_handover() {
        (view.cause == EpochCause::switchover && !state_.check_timeout(start_time_, kMinLossySwitchoverInterval)))) {
     return;
   }
-  // An active with a lossy link still forwards, so it can wait longer, and then hand over without further loss.
-  const bool is_forwarding = state_.health >= Health::lossy_media;
   const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
   // A fault that follows the active role must not move it all the time.
   const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;
@@ -163,6 +172,15 @@ void ActiveRole::consider_handover() {
     return;
   }
   state_.add_notice(Notice::Severity::warning, "event=handover cause={}", to_string(state_.health));
+}
+
+bool ActiveRole::reaches_fewer_engines(const VoterLink& standby) const {
+  return standby.get_relay_state().reachable_engine_count < state_.reachable_engine_count;
+}
+
+bool ActiveRole::has_lower_loss(const VoterLink& standby) const {
+  return standby.get_process_reply_time() <= std::max(lossless_time_, state_.now - kLossWarmupDuration) &&
+         standby.get_relay_state().media_loss_permille < state_.media_loss_permille / kMinLossRatio;
 }
 
 bool ActiveRole::reaches_silent_path(const VoterLink& standby) const {

@@ -45,6 +45,9 @@ class ActiveRole {
   // Returns whether `standby` has had an answer on a path after that path fell silent here. Otherwise the engines or
   // the gateway may be down, and the standby merely slower to notice.
   bool reaches_silent_path(const VoterLink& standby) const;
+  bool reaches_fewer_engines(const VoterLink& standby) const;
+  // False while `standby` has measured for too short a time to show this relay's loss.
+  bool has_lower_loss(const VoterLink& standby) const;
   // Returns whether several standbys are listed, and all are silent here while other voters still receive from them.
   bool is_cut_off_from_standbys() const;
 
@@ -59,6 +62,8 @@ class ActiveRole {
   TimePoint earliest_switchover_time_ = TimePoint::min();
   // Since when a standby has been healthier.
   std::optional<RunningTime> degradation_time_;
+  // When media_loss_permille was last 0.
+  TimePoint lossless_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::failover

@@ -107,6 +107,7 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .is_leaving = state_.is_leaving,
                    .reaches_store = !state_.has_lost_store(),
                    .media_loss_permille = state_.media_loss_permille,
+                   .reachable_engine_count = state_.reachable_engine_count,
                    .media_mac = config.media_mac,
                    .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
                    .store_state = state_.get_store_state()};

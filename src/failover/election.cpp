@@ -162,7 +162,8 @@ Duration Election::get_candidate_delay() const {
       return kYieldDelay;
     }
     if (other_fitness == fitness && state_.is_responsive(&link) &&
-        std::pair(other.health, state_.get_own_id()) > std::pair(state_.health, id)) {
+        std::tuple(other.health, other.reachable_engine_count, state_.get_own_id()) >
+            std::tuple(state_.health, state_.reachable_engine_count, id)) {
       delay += turn;
     }
   }

@@ -71,6 +71,7 @@ struct RelayState {
   bool reaches_store = false;
   // Of recent probes of the engines.
   std::uint32_t media_loss_permille = 0;
+  std::uint32_t reachable_engine_count = 0;
   MacAddress media_mac{};
   // The shortest that would have outlasted the stalls which this relay has recently observed.
   Duration lease_duration{};

@@ -21,6 +21,7 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   message.set_is_leaving(state.is_leaving);
   message.set_reaches_store(state.reaches_store);
   message.set_media_loss_permille(state.media_loss_permille);
+  message.set_reachable_engine_count(state.reachable_engine_count);
   message.set_media_mac(state.media_mac.data(), state.media_mac.size());
   message.set_lease_duration_ns(state.lease_duration.count());
   message.set_group_time_us(state.group_time.count());
@@ -99,6 +100,7 @@ class HeartbeatReader : public ProtoReader {
         .is_leaving = message.is_leaving(),
         .reaches_store = message.reaches_store(),
         .media_loss_permille = message.media_loss_permille(),
+        .reachable_engine_count = message.reachable_engine_count(),
         .lease_duration = read_duration("lease_duration_ns", message.lease_duration_ns()),
         .group_time = GroupTime(read_integer("group_time_us", message.group_time_us(), 0, kMaxTime / 1us)),
         .switchover_id = message.switchover_id()};

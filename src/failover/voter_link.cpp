@@ -37,6 +37,7 @@ bool VoterLink::accept_reply(const Heartbeat& reply, Network network, TimePoint 
     incarnation_send_time_ = send_time_;
     relay_state_ = reply.relay.value_or(RelayState{});
     relay_state_timestamp_ = TimePoint::min();
+    process_reply_time_ = now;
     if (is_new_voter) first_reply_time_ = now;
     if (is_new_voter && vote_.waived_generation != 0) previous_vote_ = vote_;
   }

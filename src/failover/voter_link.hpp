@@ -44,6 +44,8 @@ class VoterLink {
   TimePoint get_store_read_time() const { return store_read_time_; }
   // Every earlier incarnation of the voter had ended by this time.
   TimePoint get_first_reply_time() const { return first_reply_time_; }
+  // When the current process first answered. A restart can preserve the voter's incarnation.
+  TimePoint get_process_reply_time() const { return process_reply_time_; }
 
   // Returns for how much longer than the round trip a request has been unanswered.
   Duration get_silence(RunningTime running_time) const;
@@ -83,6 +85,7 @@ class VoterLink {
   TimePoint incarnation_send_time_ = TimePoint::min();
   TimePoint reply_time_;
   TimePoint first_reply_time_;
+  TimePoint process_reply_time_;
   TimePoint store_read_time_ = TimePoint::min();
   TimePoint media_send_time_ = TimePoint::min();
   std::optional<RunningTime> unanswered_request_time_;

@@ -32,6 +32,14 @@ class LossyLinkTest : public ClusterTest {
     }
   }
 
+  // Leaves `host` a path to engine-0 only.
+  void cut_engine_paths(HostIndex host) {
+    for (const std::size_t index : {1, 2, 3}) {
+      faults.cut_link({Plane::media, host, environment.topology.get_engine_host(index)}, 60s);
+    }
+    scheduler.advance_time(1s);
+  }
+
   std::uint32_t count_engine_calls() {
     const std::vector<control::EngineStatus> engines = get_status().engines;
     return std::ranges::find(engines, "engine-0", &control::EngineStatus::name)->call_count;
@@ -65,6 +73,61 @@ TEST_F(LossyLinkTest, SwitchoverAvoidsALossyStandby) {
     cluster.get_relay(active).request_switchover();
     scheduler.advance_time(500ms);
     EXPECT_THAT(cluster.get_active_host(), testing::Not(testing::AnyOf(active, lossy_standby)));
+  }
+}
+
+TEST_F(LossyLinkTest, LossyActiveSelectsTheStandbyThatReachesAllEngines) {
+  const std::vector<HostIndex> standbys = cluster.list_standby_hosts();
+  cut_engine_paths(standbys.front());
+  set_loss(active, 0.1);
+  scheduler.advance_time(4s);
+  EXPECT_EQ(cluster.get_active_host(), standbys.back());
+}
+
+TEST_F(LossyLinkTest, SwitchoverSelectsTheStandbyThatReachesAllEngines) {
+  const std::vector<HostIndex> standbys = cluster.list_standby_hosts();
+  cut_engine_paths(standbys.front());
+  cluster.get_relay(active).request_switchover();
+  scheduler.advance_time(1s);
+  EXPECT_EQ(cluster.get_active_host(), standbys.back());
+}
+
+TEST_F(LossyLinkTest, StandbyThatReachesAllEnginesWinsAfterACrash) {
+  const std::vector<HostIndex> standbys = cluster.list_standby_hosts();
+  cut_engine_paths(std::ranges::min(standbys));
+  faults.restart_host(active, 2s);
+  scheduler.advance_time(1s);
+  EXPECT_EQ(cluster.get_active_host(), std::ranges::max(standbys));
+}
+
+TEST_F(LossyLinkTest, ForwardingActiveStaysIfEveryStandbyReachesFewerEngines) {
+  for (const HostIndex standby : cluster.list_standby_hosts()) cut_engine_paths(standby);
+  cluster.get_relay(active).request_switchover();
+  scheduler.advance_time(1s);
+  ASSERT_EQ(cluster.get_active_host(), active);
+  set_loss(active, 0.1);
+  scheduler.advance_time(4s);
+  ASSERT_EQ(cluster.get_active_host(), active);
+  faults.isolate_host(active, Plane::media, 2s);
+  scheduler.advance_time(500ms);
+  EXPECT_NE(cluster.get_active_host(), active);
+}
+
+TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlySomeEnginesStays) {
+  start_calls(8);
+  cut_engine_paths(active);
+  scheduler.advance_time(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+}
+
+TEST_F(LossyLinkTest, RestartOfAStandbyDuringASharedLossMovesNothing) {
+  for (const std::size_t index : {0, 1, 2, 3}) set_loss(environment.topology.get_engine_host(index), 0.05);
+  scheduler.advance_time(5s);
+  const HostIndex standby = cluster.list_standby_hosts().front();
+  for (int count = 0; count < 8; ++count) {
+    faults.restart_host(standby, 100ms);
+    scheduler.advance_time(4s);
+    ASSERT_EQ(cluster.get_active_host(), active);
   }
 }
 

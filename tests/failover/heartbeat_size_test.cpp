@@ -16,6 +16,8 @@ TEST(HeartbeatCodec, LargestHeartbeatWithChallengersFitsInOneFrame) {
   RelayState relay{.incarnation = Incarnation{1},
                    .is_leaving = true,
                    .reaches_store = true,
+                   .media_loss_permille = 1000,
+                   .reachable_engine_count = 1024,
                    .lease_duration = kMaxLeaseDuration,
                    .group_time = 100'000h,
                    .switchover_id = kCount,

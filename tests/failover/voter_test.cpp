@@ -105,7 +105,8 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrame) {
   const Ballot ballot{kCount, kCount, Incarnation{1}};
   View view{Epoch{kCount}, kCount, EpochCause::switchover, kSecond};
   VoterSet set{kCount, Epoch{kCount}};
-  RelayState relay{Incarnation{1}, {}, Health::healthy, true, true, 1000, {}, kMaxLeaseDuration, 100'000h, kCount};
+  RelayState relay{Incarnation{1}, {}, Health::healthy,   true,     true,  1000,
+                   1024,           {}, kMaxLeaseDuration, 100'000h, kCount};
   VoteReply reply{Incarnation{1}, ballot, ballot, {}, kMaxLeaseDuration, kMaxLeaseDuration, kCount};
   for (std::size_t index = 0; index < kMaxVoterCount; ++index) {
     set.voters.push_back({relay.configured_voters.emplace_back(make_witness_id(index)), Incarnation{1}});

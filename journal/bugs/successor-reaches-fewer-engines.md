@@ -1,0 +1,20 @@
+# A standby that reached only some engines became the active
+
+**Found by** an independent test of the handover on a lossy link.
+
+**Symptom.** One standby had lost its paths to two of three engines. When the active's link became lossy, it selected that standby over a faultless one,
+and 16 of 36 calls were silent until the paths returned. A switchover or a crash could select it too.
+
+**Cause.** Successors were compared by health alone, and a relay is healthy as long as one engine answers without loss.
+
+**Fix.** Heartbeats carry the number of engines that have answered in the last 500 ms. It breaks ties in health, both in the active's choice and in the order of
+candidates. An active that still forwards does not hand over to a standby with a lower number. A switchover waits for the number until its timeout and does not fail at
+once, because a standby detects a new engine later than the active.
+
+**Cost.** One field in the heartbeat. A switchover just after an engine's start can wait for the standby's next probe.
+
+**Not fixed.** A relay that is already active with only some engines in reach keeps the role, and moves the calls as far as there is room
+(`KnownIssueActiveThatReachesOnlySomeEnginesStays`). After a crash the better standby leads by only one heartbeat interval, so a stall can still let the other win.
+
+**Tests.** `LossyLinkTest`: `LossyActiveSelectsTheStandbyThatReachesAllEngines`, `SwitchoverSelectsTheStandbyThatReachesAllEngines`,
+`StandbyThatReachesAllEnginesWinsAfterACrash`, `ForwardingActiveStaysIfEveryStandbyReachesFewerEngines`.
