@@ -165,8 +165,8 @@ bool needs_lossless_tones(const CallRequest& request) {
   return (needs_tones(first, second) && prefers_g711(second)) || (needs_tones(second, first) && prefers_g711(first));
 }
 
-// rtpengine replaces the tones of a party without events by events, and merges equal ones that only a pause without
-// packets separates. So the common codecs are opaque in that direction alone.
+// A transcoder would join the tones of a party without events across a pause without packets. So the common codecs are
+// opaque in that direction alone.
 void bypass_tone_detector(const CallRequest& request, std::size_t party_index, CallBinding& binding) {
   const Party& receiver = request.parties[1 - party_index];
   if (!needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;

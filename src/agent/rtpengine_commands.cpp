@@ -103,11 +103,16 @@ Negotiation::Negotiation(CallRequest request)
 object Negotiation::make_command() const {
   const std::size_t sender_index = step_ == Step::answer ? 1 : get_offerer_index();
   const std::size_t offerer_index = get_offerer_index();
+  EngineFormats formats = binding_.parties[sender_index].formats;
+  // An offer updates only the direction toward its sender. Without events it ends the detection of tones there, which
+  // merges and doubles digits, while the sender's events still become tones.
+  if (step_ == Step::further_offer && needs_tones(request_.parties[sender_index], request_.parties[1 - sender_index])) {
+    std::erase_if(formats, [](const EngineFormat& format) { return is_telephone_event(format.codec); });
+  }
   object command{{"command", step_ == Step::answer ? "answer" : "offer"},
                  {"call-id", request_.name},
                  {"from-tag", kTags[offerer_index]},
-                 {"sdp", format_description(request_.parties[sender_index], binding_.parties[sender_index].formats,
-                                            is_transcoded_)},
+                 {"sdp", format_description(request_.parties[sender_index], formats, is_transcoded_)},
                  {"ICE", "remove"}};
   if (step_ != Step::offer) command["to-tag"] = kTags[1 - offerer_index];
   // With these, rtpengine accepts only the endpoint in the SDP. With `asymmetric`, versions from 11.3 would instead
@@ -191,7 +196,8 @@ Result<> Negotiation::handle_codecs(Step step, const Codecs& codecs) {
     std::erase_if(binding_.parties[0].formats, [](const EngineFormat& format) { return is_voice_codec(format.codec); });
   }
   if (step == Step::answer)
-    return std::ranges::all_of(list_exclusive_codecs(0), std::bind_front(contains_encoding, codecs))
+    return std::ranges::all_of(list_exclusive_codecs(0), std::bind_front(contains_encoding, codecs)) &&
+                   !needs_tones(request_.parties[1], request_.parties[0])
                ? Result<>{}
                : start_further_offer();
   if (const Codecs& accepted = request_.parties[0].accepted_codecs;

@@ -316,38 +316,25 @@ TEST_P(TranscoderTest, TonesInACommonCodecPassUnchanged) {
   }
 }
 
-TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDigit) {
-  const proto::Leg sender = make_leg("PCMU", 20, 0);
-  relay.send_message(make_session(1, make_call({sender, make_leg("PCMA")})));
-  exchange_tone(1, "PCMU", 0, 1);
-  send_repeated_tone(1, 0);
-  send_audio(1, 0, sender.codec(), 15);
-  const Stream& stream = relay.get_stream(1, 1);
-  ASSERT_TRUE(run_until(loop, [&] { return stream.size() >= 35; }));
-  const auto digit_count = std::ranges::count_if(
-      stream, [](const auto& rtp) { return rtp.header.payload_type == 101 && rtp.header.marker; });
-  ASSERT_GE(digit_count, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(digit_count, 2), "digit_count");
+TEST_P(TranscoderTest, TranscodedTonesDoNotBecomeEvents) {
+  for (const int leg_index : {0, 1}) {
+    SCOPED_TRACE(leg_index);
+    const Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMA"), leg_index);
+    send_repeated_tone(last_pin_token, leg_index);
+    EXPECT_TRUE(run_until(loop, [&] { return HasFailure() || std::ranges::count(describe_tones(stream), 'T') == 10; }));
+  }
 }
 
-TEST_P(TranscoderTest, KnownIssueToneThatSpansTwoTranscodersBecomesTwoDigits) {
-  const Buffer tone = encode_tone(audio::kSampleRate);
-  const auto count_digits = [&] {
-    return std::ranges::count_if(relay.get_stream(1, 1),
-                                 [](const auto& rtp) { return rtp.header.payload_type == 101 && rtp.header.marker; });
-  };
-  std::size_t offset = 0;
-  // Another ptime replaces the call in rtpengine, as a re-pin does.
-  for (const int call_count : {1, 2}) {
-    relay.send_message(make_session(1, make_call({make_leg("PCMU", 20, 0), make_leg("PCMA", 20 * call_count)})));
-    run_until(loop, [&] {
-      send_payload(1, 0, 0, Bytes(tone).subspan(std::exchange(offset, (offset + 160) % tone.size()), 160));
-      run_for(20ms);
-      return count_digits() >= call_count;
-    });
-    ASSERT_GE(count_digits(), 1);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_digits(), 1), "count_digits");
+TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDigit) {
+  Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMA"), 0);
+  send_repeated_tone(last_pin_token, 0);
+  ASSERT_TRUE(run_until(loop, [&] {
+    std::erase_if(stream, [](const auto& rtp) { return describe_tones({rtp}) != "T"; });
+    return stream.size() == 10;
+  }));
+  const auto [first, last] = std::ranges::minmax(stream, {}, [](const auto& rtp) { return rtp.header.timestamp; });
+  const std::uint32_t pause_sample_count = last.header.timestamp - first.header.timestamp - 9 * 160;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pause_sample_count, 800U), "pause_sample_count");
 }
 
 TEST_P(TranscoderTest, ReportsAFurtherCodecThatItCannotTranscodeWhileALegSendsIt) {
