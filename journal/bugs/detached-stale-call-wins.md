@@ -11,6 +11,7 @@ had their place. After a second merge instead, a call had lost an acknowledged `
 A revision from a detachment does not hold an endpoint against a current record.
 
 **Wrong guess.** The marks were assumed to be on the engines already. Those of a first merge were only in the relays' tables; they are now stored too.
+They then outlived their wait, and a later merge refused current calls. Each mark now names its wait (`CallIsNoLongerStaleOnceAllEnginesHaveReported`).
 
 **Cost.** One 8-byte key on an engine for each stale or recently ended call of an incomplete merge.
 

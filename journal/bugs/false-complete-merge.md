@@ -8,6 +8,9 @@
 
 **Fix.** If most engines of the roster are silent, each leg waits for a packet from its source.
 
+**Failed attempt.** The first version also counted engines that had been drained and stopped, so a smaller pool silenced receive-only calls at its
+next merge. An independent test of the fix found that (`DrainedEnginesDoNotCountAsSilent`).
+
 **Cost.** After such a merge, a leg whose SBC sends neither RTP nor RTCP gets no audio.
 
 **Test.** `MergeTest.LegsWaitForTheirSourcesIfMostEnginesAreSilentEvenThoughVacated`.

@@ -134,7 +134,7 @@ class CallMerge {
   void mark_kept_rules_as_stale(absl::FunctionRef<void()> finish_step) {
     for (const rules::Engine& engine : table_.get_engines()) {
       for (const rules::Rule* rule : engine.calls.rules) {
-        add_markers(state_, MarkerType::stale_call, std::array{to_underlying(rule->get_key())});
+        add_markers(state_, MarkerType::stale_call, std::array{compute_stale_key(table_, rule->get_key())});
         finish_step();
       }
     }
@@ -268,7 +268,7 @@ class CallMerge {
     state_.put_rule(state, call.description);
     claim_endpoints(state_, *table_.find_rule(survivor.signaling.key));
     if (coverage_ == MergeCoverage::partial && (!survivor.is_current || lacks_majority_)) {
-      add_markers(state_, MarkerType::stale_call, std::array{to_underlying(survivor.signaling.key)});
+      add_markers(state_, MarkerType::stale_call, std::array{compute_stale_key(table_, survivor.signaling.key)});
     }
     return true;
   }
@@ -281,7 +281,9 @@ class CallMerge {
 
   // A stale call gets no update, but it gets a new revision when one of its legs is detached. So its revision does not
   // show whether a client's change of it, or of another call, is later.
-  bool is_stale(CallKey key) const { return has_marker(state_, MarkerType::stale_call, to_underlying(key)); }
+  bool is_stale(CallKey key) const {
+    return has_marker(state_, MarkerType::stale_call, compute_stale_key(table_, key));
+  }
 
   // Returns whether `call` should replace `present`, which has the same key.
   bool replaces_rule(const rules::Rule& present, const Survivor& survivor, const RecoveredCall& call) const {

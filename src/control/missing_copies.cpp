@@ -32,6 +32,10 @@ bool may_lack_tombstones(const ReplicatedTable& state) {
 
 }  // namespace
 
+std::uint64_t compute_stale_key(const rules::RuleTable& table, rules::CallKey key) {
+  return to_underlying(key) ^ compute_marker_key(MarkerType::stale_call, table.get_merge_state().wait_revision());
+}
+
 bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t value) {
   return state.get_table().has_tombstone(compute_marker_key(type, value), state.get_time());
 }
@@ -79,7 +83,7 @@ bool has_only_silent_engines(const ReplicatedTable& state) {
 
 bool may_be_stale(const ReplicatedTable& state, const rules::Rule& rule) {
   return may_lack_changes(state.get_table()) &&
-         has_marker(state, MarkerType::stale_call, to_underlying(rule.get_key()));
+         has_marker(state, MarkerType::stale_call, compute_stale_key(state.get_table(), rule.get_key()));
 }
 
 bool may_be_duplicate(const ReplicatedTable& state, const CreateCall& setup) {

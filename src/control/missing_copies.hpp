@@ -14,7 +14,7 @@ enum class MarkerType : std::uint8_t {
   ended_call = 1,
   // The same by the identifier's tombstone key.
   deleted_id,
-  // By CallKey: a missing engine may have a later description.
+  // By compute_stale_key(): a missing engine may have a later description.
   stale_call,
   // By fingerprint, or else by the identifier's tombstone key: the setup has been answered.
   emergency_setup,
@@ -22,6 +22,8 @@ enum class MarkerType : std::uint8_t {
   overtaken_setup,
 };
 
+// Differs between two waits for missing engines, so that a call's marker ends with its wait.
+std::uint64_t compute_stale_key(const rules::RuleTable& table, rules::CallKey key);
 bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t value);
 void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values,
                  std::chrono::seconds lifetime = kMaxAdoptionTime);

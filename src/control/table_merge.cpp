@@ -89,8 +89,13 @@ void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config
   const auto is_recent = [](const TableCopy& copy) {
     return copy.engine_incarnation != 0 && copy.revision != 0 && copy.pages.front().record_age_ms() < kMaxRecordAgeMs;
   };
+  const auto is_expected = [&](const proto::EngineRecord& record) {
+    return !(record.is_draining() || record.is_leaving()) ||
+           std::ranges::count(copies, record.incarnation(), &TableCopy::engine_incarnation) > 0;
+  };
   const auto engine_count = std::ssize(copies) - std::ranges::count(copies, 0U, &TableCopy::engine_incarnation);
-  const bool lacks_majority = 2 * engine_count < find_newest_copy(copies).roster.engines_size();
+  const bool lacks_majority =
+      2 * engine_count < std::ranges::count_if(find_newest_copy(copies).roster.engines(), is_expected);
   if (!lacks_majority && std::ranges::any_of(copies, is_recent)) return;
   for (std::uint32_t slot = 0; slot < state.get_table().get_slots().slot_count; ++slot) {
     const rules::Rule* rule = state.get_table().find_rule(LegSlot{slot});
@@ -273,7 +278,12 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
     for (TableCopy& copy : copies) copy.convert_clock(newest.roster.merge(), state.get_time(), now);
     state.advance_revision(std::max(newest.revision + 1, rules::get_first_revision(epoch)));
     const Revision merge_revision = table.get_revision();
-    state.execute_command([&](proto::Command& command) { *command.mutable_set_merge_state() = newest.roster.merge(); });
+    state.execute_command([&](proto::Command& command) {
+      proto::MergeState& previous_merge = *command.mutable_set_merge_state() = newest.roster.merge();
+      if (std::ranges::none_of(newest.roster.engines(), &proto::EngineRecord::is_unmerged)) {
+        previous_merge.set_wait_revision(merge_revision);
+      }
+    });
     proto::MergeState merge = describe_merge(copies, config, merge_revision, state);
     merge.set_clock_offset_us(clock_offset.count());
     withdraw_changed_rules(copies, missing_engines.empty(), state, finish_step);

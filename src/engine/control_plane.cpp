@@ -29,7 +29,9 @@ ControlPlane::ControlPlane(Config config, std::uint64_t seed)
 void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     const auto& [id, group] = *entry++;
-    if (group.needs_renewal && group.membership.is_reconciled()) renew_group(id, now, effects);
+    if (group.membership.is_reconciled() && group.membership.get_last_contact_time() > group.session_loss_time) {
+      renew_group(id, now, effects);
+    }
   }
   remove_finished_groups(now, effects);
   add_initial_groups(now, effects);
@@ -83,8 +85,8 @@ void ControlPlane::renew_incarnation(TimePoint now, Effects& effects) {
   run_id_ = generate_identifier();
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     auto& [id, group] = *entry++;
-    if (group.membership.has_records() && (group.needs_renewal || !group.membership.has_active_relay())) {
-      group.needs_renewal = true;
+    if (group.membership.has_records()) {
+      group.session_loss_time = now;
       effects.media_commands.push_back({id, DetachGroup{}});
     } else {
       renew_group(id, now, effects);

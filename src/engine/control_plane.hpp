@@ -26,7 +26,8 @@ class ControlPlane {
   // empty table leaves the pool.
   void set_groups(GroupTable groups, TimePoint now, Effects& effects);
   // Drops all sessions and registers again as a new incarnation. For an engine that has lost its sessions' state.
-  // A group without an active may have no other copy of the records, so its membership lasts until one has merged them.
+  // A group without an active may have no other copy of the records, so a membership lasts until an active that has
+  // merged them sends its next message.
   void renew_incarnation(TimePoint now, Effects& effects);
   // From now on offers at most `capacity`, or Config::capacity if that is less. Sessions beyond it stay.
   void limit_capacity(std::uint32_t capacity, Effects& effects);
@@ -52,7 +53,7 @@ class ControlPlane {
     Membership membership;
     Phase phase;
     TimePoint leave_deadline = TimePoint::max();
-    bool needs_renewal = false;
+    TimePoint session_loss_time = TimePoint::max();
   };
 
   struct ServedGroups {

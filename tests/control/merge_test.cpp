@@ -552,6 +552,28 @@ TEST_F(MergeTest, LegsWaitForTheirSourcesIfMostEnginesAreSilentEvenThoughVacated
   for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
 }
 
+TEST_F(MergeTest, DrainedEnginesDoNotCountAsSilent) {
+  for (const std::size_t index : {1, 2}) {
+    execute_request(SetEngineDraining{std::to_string(index)});
+    advance_time(1s);
+    isolate_engine(index);
+  }
+  advance_time(4s);
+  restart_relays();
+  ASSERT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  for (const std::string& id : list_calls()) EXPECT_FALSE(get_leg(id).awaits_source) << id;
+}
+
+TEST_F(MergeTest, CallIsNoLongerStaleOnceAllEnginesHaveReported) {
+  engines[1]->is_running = engines[2]->is_running = false;
+  restart_relays();
+  engines[1]->is_running = true;
+  resume_engine(2);
+  engines[2]->is_running = false;
+  restart_relays();
+  EXPECT_EQ(execute_request(GetCall{"a"}).outcome, Outcome::ok);
+}
+
 TEST_F(MergeTest, KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCall) {
   // A merge skips the 1,024 slots after the newest call that it knows.
   for (int index = 0; index < 1024; ++index) {

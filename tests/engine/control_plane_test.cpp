@@ -226,8 +226,16 @@ TEST_F(ControlPlaneTest, RenewalWithoutAnActiveKeepsTheRecordsUntilOneHasMergedT
 TEST_F(ControlPlaneTest, RenewingTheIncarnationDropsAllSessions) {
   const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
   send_message(kActive, make_session(5));
+  proto::RelayMessage reconciliation;
+  reconciliation.set_epoch(1);
+  reconciliation.mutable_session_batch()->set_revision(1);
+  send_message(kActive, reconciliation);
   plane.renew_incarnation(now, effects);
-  perform_effects();
+  // The active may have failed silently.
+  advance_time(1s);
+  EXPECT_EQ(connections.at(kActive).registration.incarnation(), incarnation);
+  send_message(kActive, reconciliation);
+  advance_time(engine::ControlPlane::kTickInterval);
   EXPECT_NE(connections.at(kActive).registration.incarnation(), incarnation);
   EXPECT_THAT(request_inventory(kActive, 1).pin_tokens(), IsEmpty());
 }
