@@ -39,7 +39,8 @@ unit-test: test-dependencies build-all
 # The deployment tests run alone, because their containers can stall the other tests' cores. So does the differential
 # test, in which a stall of its own sender counts as a lost packet.
 system-test: SERIAL_TESTS = tests/system/test_differential.py tests/system/test_deployment.py
-system-test: PYTEST = POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5
+system-test: PYTEST = POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
+  -p host_contention
 system-test: test-dependencies build
 	$(PYTEST) -p cpu_partition --numprocesses auto --dist loadgroup $(SERIAL_TESTS:%=--ignore %) \
 	  tests/system tests/audit

@@ -15,6 +15,7 @@ Waiting 5 minutes also without records would withhold an absent group's quota fr
 engine of several groups can still make a merge incomplete.
 
 **Cost.** An idle engine with records keeps an absent group's quota for 5 minutes instead of 5 s. A restarted rtpengine rejoins up to 150 ms later.
+A group without calls now also refuses setups for 32 s if an engine was stopped during an outage of the relays.
 
 **Tests.** `ControlPlaneTest`: `IdleEngineKeepsItsOnlyMembershipDuringAnOutageOfTheRelays`, `EngineOfManyGroupsKeepsItsBackupsDuringAnOutageOfTheRelays`,
 `RenewalWithoutAnActiveKeepsTheRecordsUntilOneHasMergedThem`.
