@@ -34,6 +34,16 @@ TEST_F(StreamLimitTest, KnownIssueSequenceStepExceeds25AfterASlowElection) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_sequence_step(23), 25), "get_sequence_step");
 }
 
+TEST_F(StreamLimitTest, KnownIssueSequenceStepOfASilentStreamExceeds25) {
+  advance_time(330ms);
+  context.now += 140ms;
+  take_over();
+  repin_call();
+  send_audio(second_source, 1);
+  EXPECT_LE(get_sequence_step(23), 29);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_sequence_step(23), 25), "get_sequence_step");
+}
+
 TEST_F(StreamLimitTest, KnownIssueSequenceStepReaches3000AfterASilenceWithFrequentTakeovers) {
   context.reports_positions = false;
   send_audio(source, 3000);
