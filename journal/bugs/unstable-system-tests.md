@@ -9,6 +9,9 @@ It is not the only source: a later run had 10 to 60% of steal time for a minute 
 **Open.** `test_differential.py` with rtpengine once lacked the last two packets of a transcoded stream, beside a compiler and with 4% of
 steal time. That was not traced. It has also failed with both engines at 3 to 23% of steal time, and now runs alone too.
 
+**Python's garbage collector.** A full collection took 37 to 49 ms of CPU time, and one ran while the differential test was sending.
+Collections now run only between tests. No failure was traced to one.
+
 **A race.** The test behind a router asked a restarted relay for its status before that relay listened. It now waits with the helper that
 the other restart tests use.
 

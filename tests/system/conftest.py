@@ -1,3 +1,4 @@
+import gc
 import os
 import subprocess
 import uuid
@@ -15,6 +16,14 @@ from lab import IDLE_SCENARIO, Cluster, run_lab
 def require_root(feature: str) -> None:
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
         pytest.skip(f"{feature} needs root with permission to create network namespaces")
+
+
+@pytest.fixture(autouse=True)
+def defer_garbage_collection() -> Iterator[None]:
+    """A full collection stops a test's senders and receivers for about 50 ms, so it runs only between tests."""
+    gc.disable()
+    yield
+    gc.enable()
 
 
 @pytest.fixture(params=["segment", "xdp"])
