@@ -242,7 +242,10 @@ Result<> Election::start_recovery() {
     return make_error("the group has an active or enough voters, or this relay has only just lost them");
   }
   if (state_.is_store_mismatched) return make_error("etcd.key_prefix or etcd.endpoints differs from that of a peer");
-  if (!state_.is_store_reachable()) return make_error("etcd has not answered");
+  // One late answer makes is_store_reachable() false, but only delays the replacement, which has its own timeout.
+  if (!state_.tracker.get_value() || state_.get_running_time() > state_.tracker.get_answer_time() + kAbsenceTimeout) {
+    return make_error("etcd has not answered");
+  }
   replacement_.emplace(state_);
   is_recovering_ = true;
   return {};

@@ -39,6 +39,7 @@ class RecordTracker {
   TimePoint get_change_time() const { return change_time_; }
   // The stored value was current at this time or later.
   TimePoint get_verification_time() const { return answered_request_time_; }
+  RunningTime get_answer_time() const { return answer_time_; }
   bool is_store_reachable(RunningTime running_time) const;
   bool is_store_read_only() const { return is_read_only_; }
   std::uint64_t get_failure_count() const { return failure_count_; }

@@ -70,6 +70,22 @@ TEST_F(GroupTest, OperatorRecoversAGroupThatHasLostMostVotersForGood) {
   EXPECT_THAT(trace, HasSubstr("recovery: success"));
 }
 
+TEST_F(GroupTest, RecoveryIsRefusedForAStoreOutageButNotForOneLateAnswer) {
+  for (const int index : {0, 2, 3, 4}) kill_node(index);
+  store.is_reachable[1] = false;
+  advance_time(2s);
+  EXPECT_EQ(get_coordinator(1).recover_group(get_local_time(1)).error(), "etcd has not answered");
+  store.is_reachable[1] = true;
+  advance_time(500ms);
+  store.answer_delays[1] = 300ms;
+  advance_time(200ms);
+  store.answer_delays[1] = 0ms;
+  ASSERT_FALSE(get_coordinator(1).get_status().is_store_reachable);
+  ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
+  EXPECT_LT(wait_until_takeover(), kAbsenceTimeout + 10ms);
+  EXPECT_THAT(trace, HasSubstr("recovery: success"));
+}
+
 TEST_F(GroupTest, LiveGroupVetoesTheRecoveryOfAnIsolatedRelay) {
   set_isolated(2, true);
   store.is_reachable[2] = true;
