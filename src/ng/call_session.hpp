@@ -94,7 +94,7 @@ class CallSession {
   // Stores the legs that result from `answer` in the dialog, and returns the stream to forward.
   Result<proto::Media> update_legs(DialogMatch match, const proto::Media& answer, const Options& options);
   // Connects `dialog` unless the answer is a repeat or a losing fork's.
-  void connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, const Options& options,
+  void connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
                                control::EndpointClaims claims);
 
   // In call_session_delete.cpp.

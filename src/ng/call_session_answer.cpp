@@ -65,7 +65,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
     transaction.clear_previous_legs();
     transaction.set_has_final_answer(command.options.is_final || is_accepted(dialog));
   }
-  connect_answered_dialog(dialog, facts, command.options, claims);
+  connect_answered_dialog(dialog, facts, command.options.is_provisional, claims);
   return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
 }
 
@@ -116,7 +116,8 @@ ForwardedMedia CallSession::apply_superseded_answer(DialogMatch match, const Com
     replace_leg(leg, std::move(agreement.answerer_leg), description.audio.endpoint().port());
     for (proto::Party& party : *dialog.mutable_parties()) close_completed_offer(*party.mutable_transaction());
   }
-  connect_answered_dialog(dialog, facts, command.options, select_claims(match, facts, /*has_via_branch=*/false));
+  connect_answered_dialog(dialog, facts, command.options.is_provisional,
+                          select_claims(match, facts, /*has_via_branch=*/false));
   proto::Media& media = agreement.forwarded_answer;
   if (facts.has_new_description)
     return forward_media(std::move(media), description, command.options, dialog, answerer_index);
@@ -155,18 +156,18 @@ Result<proto::Media> CallSession::update_legs(DialogMatch match, const proto::Me
   return std::move(agreement.forwarded_answer);
 }
 
-void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, const Options& options,
+void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
                                           control::EndpointClaims claims) {
   may_be_repeat_ = !facts.has_new_description && !facts.is_first_answer && !facts.is_acceptance;
   if (dialog.is_connected() || facts.is_acceptance) return connect_dialog(dialog, claims);
   if (!is_accepted(dialog) && has_accepted_dialog()) return;
   if (facts.is_in_dialog || is_accepted(dialog)) {
     if (facts.is_first_answer && !(facts.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, claims);
-  } else if (facts.has_new_description || !options.is_provisional) {
+  } else if (facts.has_new_description || !is_provisional) {
     // Without flags, a repeated SDP may be in the 2xx.
     connect_dialog(dialog, claims);
-  } else if (!options.is_retransmission) {
-    // This is a new provisional response, or an unreported retransmission from a fork that may have ended.
+  } else {
+    // This is a new provisional response, or a retransmitted one of a fork that may have ended.
     connect_dialog(dialog, {EndpointClaim::after_first_packet, EndpointClaim::after_first_packet});
   }
 }

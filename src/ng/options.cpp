@@ -21,7 +21,6 @@ const NameTable<bool Options::*> kFlags = {{"replace-origin", &Options::replaces
                                            {"provisional", &Options::is_provisional},
                                            {"tentative", &Options::is_tentative},
                                            {"final", &Options::is_final},
-                                           {"retransmission", &Options::is_retransmission},
                                            {"probe", &Options::is_probe},
                                            {"emergency", &Options::is_emergency},
                                            {"shares-endpoint", &Options::shares_endpoints}};

@@ -62,8 +62,6 @@ struct Options {
   bool is_tentative = false;
   // The command is for a 2xx to the first INVITE, or for a BYE.
   bool is_final = false;
-  // The SIP message is identical to one that the proxy has handled before.
-  bool is_retransmission = false;
   // The query tests whether the relay can store a change of the call now, so an unknown call is no error.
   bool is_probe = false;
   // Set to the reason if the media that the command asks for cannot be carried.

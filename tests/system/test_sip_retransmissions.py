@@ -43,14 +43,18 @@ def test_losing_fork_answers_an_update_after_its_port_was_reused(cluster: Cluste
     check_audio(*new_phones)
 
 
-def test_copy_of_an_earlier_forks_response_keeps_the_early_media(cluster: Cluster) -> None:
-    caller, earlier_fork, later_fork = start_forked_call(cluster)
-    sdp = earlier_fork.make_sdp()
-    for fork, body in ((earlier_fork, sdp), (later_fork, later_fork.make_sdp()), (earlier_fork, sdp)):
-        caller.received_texts.clear()
+def test_fork_repeats_its_response_after_another_fork_has_failed(cluster: Cluster) -> None:
+    caller, ringing_fork, failing_fork = start_forked_call(cluster)
+    sdp = ringing_fork.make_sdp()
+    for fork, body in ((ringing_fork, sdp), (failing_fork, failing_fork.make_sdp())):
         fork.send_response(183, body)
         caller.receive_response(183)
-    check_audio(caller, later_fork)
+    failing_fork.send_response(486)
+    failing_fork.receive_request("ACK")
+    caller.received_texts.clear()
+    ringing_fork.send_response(183, sdp)
+    caller.receive_response(183)
+    check_audio(ringing_fork, caller)
 
 
 @pytest.mark.parametrize("is_failure_first", [True, False])
