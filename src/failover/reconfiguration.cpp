@@ -312,6 +312,9 @@ void compare_stores(GroupState& state) {
 void repair_store(GroupState& state, bool has_lease) {
   if (!state.get_record() || !state.tracker.get_value() || state.is_store_mismatched || state.is_record_stored())
     return;
+  // The majority may have replaced the record of a minority, which could then challenge it unopposed.
+  const auto is_reachable = [&](const auto& entry) { return state.is_reachable(&entry.second); };
+  if (!has_lease && 2 * std::ranges::count_if(state.links, is_reachable) < std::ssize(state.links)) return;
   if (has_lease ||
       (!find_version_1_member(state) && !is_stored_value_unusable(state) && !state.store_disagreement_time &&
        state.check_deadline(state.tracker.get_change_time() + kMaxLeaseDuration))) {

@@ -145,6 +145,22 @@ TEST_F(GroupTest, IsolatedRelayDoesNotMistakeAnEmptiedStoreForANewGroup) {
   EXPECT_EQ(wait_until([&] { return has_lease(2) || !has_lease(0); }), Duration::max());
 }
 
+TEST_F(GroupTest, MinorityDoesNotWriteItsOutdatedRecordIntoAnEmptiedStore) {
+  set_isolated(2, true);
+  set_isolated(4, true);
+  set_cut(2, 4, false);
+  set_cut(4, 2, false);
+  advance_time(3s);
+  store.is_reachable = {false, false, true};
+  restore_store(std::nullopt);
+  EXPECT_EQ(wait_until([&] { return has_lease(2) || !has_lease(0); }), Duration::max());
+
+  // If the others are really gone, the operator can say so.
+  for (const int index : {0, 1, 3}) kill_node(index);
+  ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
+  EXPECT_LT(wait_until([&] { return has_lease(2); }), 2s);
+}
+
 TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
   for (int index = 0; index < size.relay_count; ++index) {
     get_coordinator(index).handle_epoch_hint(Epoch{7000}, get_local_time(index));
