@@ -11,3 +11,4 @@ until the control network returned.
 is a new protocol and has not been tried.
 
 **Test.** `MultipathTest.KnownIssueShortSilenceEndsALinkWithoutAConnection` is expected to fail.
+So are `ControlOutageTest.KnownIssue*`: for the same cause, a relay or engine that restarts during the outage joins only after it.

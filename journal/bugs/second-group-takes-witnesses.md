@@ -15,4 +15,4 @@ voter per range of endpoints would have helped the second group to start, on eng
 **Cost.** After a change of `[virtual_endpoints]`, the witnesses answer 1 s after the last relay has changed. A witness that reboots, or hears nothing
 from its group for 1 s, can still go to the second group. The first then reports it as unreachable and removes it from its voters.
 
-**Tests.** `SharedWitnessTest`.
+**Tests.** `SharedWitnessTest`. `WitnessOwnerTest.KnownIssue*` show the reboot and the cut, and are expected to fail.

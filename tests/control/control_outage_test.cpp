@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -32,6 +34,24 @@ TEST_F(ControlOutageTest, CallsSurviveTheLossOfTheActiveAndAnEngineDuringIt) {
   scheduler.advance_time(2s);
   environment.checker.check_running_gaps();
   EXPECT_GT(get_status().counters.repinned_call_count, 0U);
+}
+
+// A link can only start over TCP, on the control network.
+TEST_F(ControlOutageTest, KnownIssueRelayThatRestartsJoinsOnlyAfterTheOutage) {
+  start_outage(6s);
+  faults.restart_host(cluster.list_standby_hosts().at(0), 200ms);
+  scheduler.advance_time(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.count_table_holders(0), 3U), "count_table_holders");
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(ControlOutageTest, KnownIssueEngineThatRestartsJoinsOnlyAfterTheOutage) {
+  start_outage(6s);
+  faults.restart_host(environment.topology.get_engine_host(0), 200ms);
+  scheduler.advance_time(5s);
+  const auto up_engine_count = std::ranges::count_if(get_status().engines, &control::EngineStatus::is_up);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(up_engine_count, 2), "up_engine_count");
+  EXPECT_TRUE(wait_until_settled());
 }
 
 }  // namespace

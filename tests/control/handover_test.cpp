@@ -48,5 +48,17 @@ TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
 }
 
+// `serving` needs only the active role and a lease, which the control network renews.
+TEST_F(HandoverTest, KnownIssueActiveReportsServingAlthoughNoPacketArrives) {
+  faults.cut_network(Plane::media, 10s);
+  scheduler.advance_time(100ms);
+  const std::uint64_t packet_count = environment.checker.get_packet_count();
+  scheduler.advance_time(5s);
+  ASSERT_EQ(environment.checker.get_packet_count(), packet_count);
+  // A response needs the lease, so may_serve would not correct the controller's status.
+  ASSERT_EQ(execute_request(control::ListCalls{}).outcome, Outcome::ok);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status().is_serving), "is_serving");
+}
+
 }  // namespace
 }  // namespace pomona::simulation

@@ -1,8 +1,10 @@
 #include "failover/voter.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "failover/heartbeat_codec.hpp"
+#include "failover/witness.hpp"
 
 namespace pomona::failover {
 namespace {
@@ -88,6 +90,58 @@ TEST_F(VoterTest, RestartKeepsTheVoteAndTheGrant) {
   now += kGrant - 1ns;
   EXPECT_FALSE(request_promise(kSecond, 2));
   EXPECT_EQ(Voter("damaged", Incarnation{13}, now).get_incarnation(), Incarnation{13});
+}
+
+// Two groups have the same id and differ in `first_port`. The witness serves the first, and refuses the second.
+class WitnessOwnerTest : public testing::Test, protected Witness::Storage {
+ protected:
+  void SetUp() override {
+    second_record.id = {8, Incarnation{20}};
+    second_record.origin = Incarnation{20};
+    second_record.virtual_endpoints.first_port = 8192;
+    ASSERT_EQ(send_request(first_record), "");
+    ASSERT_THAT(send_request(second_record), testing::HasSubstr("check group"));
+  }
+
+  // Returns the reason for the witness's refusal, or an empty string if it replies.
+  std::string send_request(const Record& record) {
+    const Heartbeat request{.destination = make_witness_id(0),
+                            .requester = record.origin,
+                            .timestamp = now,
+                            .record_id = record.id,
+                            .record = record,
+                            .body = VoteRequest{.virtual_endpoints = record.virtual_endpoints}};
+    const Result<std::string> reply = witness->handle_datagram(to_bytes(codec.encode_heartbeat(request)), now);
+    return reply ? "" : reply.error();
+  }
+
+  std::unique_ptr<Witness> make_witness(Incarnation incarnation) {
+    Witness::Storage& storage = *this;
+    return std::make_unique<Witness>("secret", incarnation, storage);
+  }
+
+  std::string load_state(GroupId /*group*/, VoterId /*voter*/) override { return stored_state; }
+  void store_state(GroupId /*group*/, VoterId /*voter*/, const std::string& state) override { stored_state = state; }
+
+  TimePoint now{1h};
+  HeartbeatCodec codec{"secret"};
+  Record first_record = decode_record(kVersion2Record).value();
+  Record second_record = first_record;
+  std::string stored_state;
+  std::unique_ptr<Witness> witness = make_witness(Incarnation{12});
+};
+
+TEST_F(WitnessOwnerTest, KnownIssueSecondGroupTakesAWitnessThatReboots) {
+  stored_state.clear();
+  witness = make_witness(Incarnation{13});
+  send_request(second_record);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send_request(first_record), ""), "check group");
+}
+
+TEST_F(WitnessOwnerTest, KnownIssueSecondGroupTakesAWitnessThatIsCutOffForASecond) {
+  now += 1s;
+  send_request(second_record);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send_request(first_record), ""), "check group");
 }
 
 TEST(Record, EncodesFormatVersion2) {
