@@ -1,5 +1,6 @@
 #include "lab/cluster/supervisor.hpp"
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 
@@ -117,6 +118,11 @@ std::string Supervisor::execute_command(Command command, std::string_view argume
       return read_file_part(record_directory_, decode_json<RecordRequest>(argument), kRecordPartSize);
     case Command::read_record_delta: {
       const auto request = decode_json<RecordRequest>(argument);
+      // A request sent again after a reboot names a file that was lost with the machine. No delta is empty.
+      if (!record_copies_.contains(request.file_name) &&
+          std::ranges::count(list_file_names(record_directory_), request.file_name) == 0) {
+        return {};
+      }
       return make_file_delta(read_file_part(record_directory_, request, std::string::npos),
                              record_copies_[request.file_name]);
     }

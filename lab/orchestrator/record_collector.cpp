@@ -61,6 +61,11 @@ void RecordCollector::fetch_delta(const std::string& file_name, const std::share
       client_.get_supervisor(file->node->host_index), Command::read_record_delta, encode_json(RecordRequest{file_name}),
       [=, this](const std::string& delta) {
         last_progress_time_ = Clock::now();
+        // The machine rebooted after it listed the file. The stored copy and its collection_time remain.
+        if (delta.empty()) {
+          --pending_counts_[file->node->host_index];
+          return;
+        }
         if (const auto stored = files_.find(file_name); file->records.empty() && stored != files_.end()) {
           // The stored copy must stay intact if the machine is lost before the final delta.
           const bool is_replaced = is_final_delta(delta) && file->collection_time > stored->second.collection_time;
