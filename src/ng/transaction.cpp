@@ -67,15 +67,18 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     // A merge may still bring back a call of which this command ends only one fork or offer.
     const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
     if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
+    // The via-branch of a BYE does not identify the INVITE that it has overtaken.
+    const std::string via_branch = command_.options.is_final ? "" : command_.keys.via_branch;
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
-    return delete_call(
-        make_unknown_delete_reply(command_),
-        {compute_call_key(command_.call_id), compute_unknown_call_key(command_.call_id, command_.keys.via_branch)});
+    return delete_call(make_unknown_delete_reply(command_),
+                       {compute_call_key(command_.call_id), compute_unknown_call_key(command_.call_id, via_branch)});
   }
   if (record == nullptr && command_.type == Type::query && command_.options.is_probe) return make_reply("ok");
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
-  // Only a committed read tells whether a merge may still bring the dialog back.
-  if (record == nullptr && !command_.is_initial_offer() && std::exchange(is_speculating_, false)) return repeat_read();
+  // Only a committed read tells whether a merge may still bring the dialog back. An offer in the 2xx to the first
+  // INVITE starts its dialog, although it has a to-tag.
+  const bool starts_dialog = command_.is_initial_offer() || command_.options.is_final;
+  if (record == nullptr && !starts_dialog && std::exchange(is_speculating_, false)) return repeat_read();
   CallSession session = record != nullptr
                             ? CallSession(*record)
                             : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include <future>
@@ -61,6 +63,27 @@ TEST_F(FrontEnd, ProbeFailsOnlyIfTheCallCannotBeChanged) {
   backend.add_unmerged_engine();
   call_id = "unknown";
   EXPECT_EQ(send_command("query", {"a", "b"}, "", options).at("result"), "error");
+}
+
+TEST_F(FrontEnd, LateOfferStartsACallWhileAnEngineIsMissing) {
+  backend.add_unmerged_engine();
+  EXPECT_THAT(send_offer({"a", "b"}, make_sdp(4000)), HasSubstr("has not reported its calls"));
+  const Dictionary reply = send_command("offer", {"a", "b"}, make_sdp(4000), {{"flags", json::array{"final"}}});
+  EXPECT_THAT(get_sdp(reply), HasSubstr("c=IN IP4 198.18.1.1"));
+}
+
+// A probe does not tell whether its call is new, or may be on the missing engine.
+TEST_F(FrontEnd, KnownIssueProbeDelaysALateOfferWhileAnEngineIsMissing) {
+  backend.add_unmerged_engine();
+  const Dictionary reply = send_command("query", {"a", "b"}, "", {{"flags", json::array{"probe"}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.at("result"), "ok"), "result");
+}
+
+TEST_F(FrontEnd, KnownIssueProbeSucceedsBeforeALateOfferThatIsRefused) {
+  backend.mark_engine_down();
+  const Dictionary reply = send_command("query", {"a", "b"}, "", {{"flags", json::array{"probe"}}});
+  ASSERT_NE(send_command("offer", {"a", "b"}, make_sdp(4000), {{"flags", json::array{"final"}}}).at("result"), "ok");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.at("result"), "error"), "result");
 }
 
 TEST_F(FrontEnd, UpdateSucceedsWithAWarningWhileNoEngineIsUp) {

@@ -138,6 +138,21 @@ TEST_F(LateMessage, DeleteOfAnUnknownCallAppliesToEveryOfferButOneWithAnotherVia
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
 }
 
+TEST_F(LateMessage, OfferThatAByeWithAViaBranchHasOvertakenTakesNoEndpoint) {
+  send_final_command("delete", {"a", "b", "bye"});
+  start_newer_call(4000);
+  EXPECT_THAT(send_offer({"a", "", "invite"}, make_sdp(4000)), HasSubstr("has ended"));
+  EXPECT_FALSE(is_detached("newer", 0));
+}
+
+// Without flags, a failed INVITE and its retry yield the same commands.
+TEST_F(LateMessage, KnownIssueOfferThatAByeHasOvertakenTakesAnEndpointWithoutFlags) {
+  send_command("delete", {"a", "b", "bye"});
+  start_newer_call(4000);
+  send_offer({"a", "", "invite"}, make_sdp(4000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_detached("newer", 0)), "is_detached");
+}
+
 // These are the same commands as in OfferThatItsDeleteHasOvertakenTakesNoEndpoint.
 TEST_F(LateMessage, KnownIssueRetryWithoutAViaBranchIsRefusedOnThePortOfAStaleCall) {
   send_command("delete", {"a"});
