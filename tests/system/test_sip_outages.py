@@ -82,7 +82,7 @@ def test_final_responses_while_all_engines_are_silent(cluster: Cluster) -> None:
 
 
 def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
-                             receive_message: Callable[[], object]) -> None:
+                             receive_message: Callable[[], object], creates_call: bool = False) -> None:
     with pause_nodes(cluster, "relays"):
         send_message()
         # The example's ng timeout is 2 s.
@@ -96,8 +96,10 @@ def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
             return None
 
     cluster.wait_for_standbys()
-    wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
-               "all engines are up and have a quota")
+    if creates_call:
+        # The proxy does not wait for admission; see KnownIssueProbeSucceedsBeforeALateOfferThatIsRefused.
+        wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
+                   "all engines are up and have a quota")
     wait_until(retransmit_message, "the proxy has forwarded the message")
 
 
@@ -120,7 +122,8 @@ def test_first_final_response_while_all_relays_are_silent(cluster: Cluster, body
         caller.start_call(callee.make_uri(), "" if body == "offer" else None)
         callee.receive_request("INVITE")
     sdp = "" if body == "none" else callee.make_sdp()
-    send_during_relay_outage(cluster, lambda: callee.send_response(200, sdp), lambda: caller.receive_response(200))
+    send_during_relay_outage(cluster, lambda: callee.send_response(200, sdp), lambda: caller.receive_response(200),
+                             creates_call=body == "offer")
     caller.send_request("ACK", caller.make_sdp() if body == "offer" else "")
     callee.receive_request("ACK")
     check_call_recovers(cluster, caller, callee)
