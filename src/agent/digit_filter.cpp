@@ -71,6 +71,8 @@ Bytes DigitFilter::make_pause_packet(packet::RtpHeader header, const packet::Tel
       static_cast<std::uint16_t>(header.sequence_number - digit_->header.sequence_number) != 1) {
     return {};
   }
+  // RFC 4733 section 2.5.1.3: a long digit continues under a new timestamp, without an end packet or a marker.
+  if (has_open_digit() && !header.marker && event.code == digit_->event.code) return {};
   const auto duration = static_cast<std::uint16_t>(kTonePause * clock_rate / 1s);
   // rtpengine ignores an end packet with the timestamp of the previous digit.
   --header.timestamp;
