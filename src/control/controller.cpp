@@ -188,6 +188,16 @@ void Controller::step_down() {
   }
 }
 
+void Controller::update_drained_engines() {
+  std::vector<EngineIndex> engines;
+  for (const rules::Engine& engine : get_table().get_engines()) {
+    if (engine.is_emptying() && engine.calls.rules.empty()) engines.push_back(engine.get_index());
+  }
+  if (engines == drained_engines_) return;
+  drained_engines_ = engines;
+  effects_.send_to_dataplane(dataplane::SetDrainedEngines{std::move(engines)});
+}
+
 void Controller::update_replica(TimePoint now) {
   failover::Assignment assignment = assignment_;
   assignment.needs_merge = needs_merge_;
@@ -287,6 +297,7 @@ Duration Controller::get_round_interval() const {
 }
 
 void Controller::run_round(TimePoint now) {
+  update_drained_engines();
   // Wake-up latency does not accumulate over the rounds of a timeout, but the rounds that a stall skipped are lost.
   const Duration interval = get_round_interval();
   next_round_time_ = std::max(next_round_time_, now - interval / 4) + interval;

@@ -79,6 +79,7 @@ class Controller {
   void merge_table(TimePoint now);
   void advance_time(TimePoint now);
   void update_dataplane_role(TimePoint now);
+  void update_drained_engines();
   replication::Message::EngineCoverage get_engine_coverage() const;
   Duration get_probe_interval() const;
   Duration get_round_interval() const;
@@ -139,6 +140,8 @@ class Controller {
   std::optional<GroupClock> table_clock_;
   failover::Progress progress_;
   dataplane::SetRole dataplane_role_;
+  // As last sent to the data plane.
+  std::vector<EngineIndex> drained_engines_;
   Epoch last_served_epoch_{};
   std::deque<Transaction> uncommitted_transactions_;
   TimePoint commit_notice_time_;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "common/address.hpp"
 #include "common/encoded_mapping.hpp"
@@ -55,6 +56,12 @@ struct ClearAll {};
 struct SetEngine {
   EngineIndex engine{};
   Ipv4Address address{};
+};
+
+// Replaces the list of engines that neither have calls nor accept any. They do not count as reachable.
+struct SetDrainedEngines {
+  // In ascending order.
+  std::vector<EngineIndex> engines;
 };
 
 // The calls of a silent engine are about to be re-pinned. For a short time, their RTP waits for that.
@@ -120,8 +127,9 @@ struct ControlDatagram {
   TimePoint request_deadline = TimePoint::max();
 };
 
-using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
-                             SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram>;
+using Command =
+    std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
+                 SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram, SetDrainedEngines>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
 // is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.

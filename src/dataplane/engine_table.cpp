@@ -68,7 +68,8 @@ void EngineTable::publish_loss() {
     const bool has_ended = context_.role.is_active && !history.loss.is_ongoing(context_.now);
     fractions.push_back(has_ended ? 0 : history.loss.estimate_loss_fraction(unanswered_count, context_.now));
     lossy_count += history.loss.is_lossy(context_.now) ? 1 : 0;
-    reachable_count += history.loss.is_reachable(context_.now) ? 1 : 0;
+    const bool is_drained = std::ranges::binary_search(drained_engines_, static_cast<EngineIndex>(index));
+    reachable_count += !is_drained && history.loss.is_reachable(context_.now) ? 1 : 0;
   }
   auto* const median = fractions.begin() + fractions.size() / 2;
   std::ranges::nth_element(fractions, median);

@@ -21,6 +21,7 @@ class EngineTable {
       : context_(context), transmitter_(transmitter), neighbors_(neighbors), link_monitor_(link_monitor) {}
 
   void set_engine(const SetEngine& command);
+  void set_drained_engines(const SetDrainedEngines& command) { drained_engines_ = command.engines; }
   std::size_t get_index_limit() const { return index_limit_; }
   const Engine& get_engine(EngineIndex index) const { return engines_[to_underlying(index)]; }
 
@@ -52,6 +53,7 @@ class EngineTable {
   std::array<Engine, kMaxEngineCount> engines_{};
   // By engine, up to index_limit_.
   std::vector<ProbeHistory> histories_;
+  std::vector<EngineIndex> drained_engines_;
 };
 
 }  // namespace pomona::dataplane

@@ -94,6 +94,8 @@ void Worker::apply_command(const SetEngine& command) {
   if (kernel_flows_) kernel_flows_->update_engine(command.engine);
 }
 
+void Worker::apply_command(const SetDrainedEngines& command) { engines_.set_drained_engines(command); }
+
 void Worker::apply_command(const ExpectRepin& command) {
   repin_hold_.add_engine(command.engine);
   if (kernel_flows_) kernel_flows_->hold_engine(command.engine, context_.now + RepinHold::kDuration);

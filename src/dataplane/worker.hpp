@@ -32,6 +32,7 @@ class Worker {
   void apply_command(const ClearLeg& command) { legs_.clear_leg(command.slot); }
   void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
   void apply_command(const SetEngine& command);
+  void apply_command(const SetDrainedEngines& command);
   void apply_command(const ExpectRepin& command);
   void apply_command(const SetGroupClock& command) { context_.group_clock = command.clock; }
   void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }

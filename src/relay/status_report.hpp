@@ -25,7 +25,9 @@ inline bool is_standby_healthy(const failover::Status& status, failover::Member 
 // Returns the response to a switchover to `successor`, or to any standby, that has ended in `status`.
 inline control::Response describe_switchover_result(const failover::Status& status, std::optional<RelayId> successor) {
   using control::Outcome;
-  if (status.role == failover::Role::active) return {Outcome::no_standby, "the successor did not become ready"};
+  if (status.role == failover::Role::active) {
+    return {Outcome::no_standby, "the successor did not become ready; see switchover_cancelled in the active's log"};
+  }
   if (!successor || (status.view && status.view->active.relay == *successor)) return {};
   return {Outcome::no_standby, fmt::format("another relay than {} has taken over", format_relay_name(*successor))};
 }

@@ -113,6 +113,46 @@ TEST_F(LossyLinkTest, ForwardingActiveStaysIfEveryStandbyReachesFewerEngines) {
   EXPECT_NE(cluster.get_active_host(), active);
 }
 
+TEST_F(LossyLinkTest, UnreachableEngineBlocksASwitchoverOnlyUntilItIsDrained) {
+  for (const HostIndex standby : cluster.list_standby_hosts()) {
+    faults.cut_link({Plane::media, standby, engine_host}, 60s);
+  }
+  execute_request(control::SetEngineDraining{"engine-0"});
+  scheduler.advance_time(1s);
+  for (const bool is_draining : {false, true}) {
+    ASSERT_EQ(execute_request(control::SetEngineDraining{"engine-0", is_draining}).outcome, Outcome::ok);
+    scheduler.advance_time(1s);
+    cluster.get_relay(active).request_switchover();
+    scheduler.advance_time(1s);
+    ASSERT_EQ(cluster.get_active_host() != active, is_draining);
+  }
+}
+
+TEST_F(LossyLinkTest, LossyActiveHandsOverToAStandbyThatCannotReachADrainedEngine) {
+  execute_request(control::SetEngineDraining{"engine-0"});
+  for (const HostIndex standby : cluster.list_standby_hosts()) {
+    faults.cut_link({Plane::media, standby, engine_host}, 60s);
+  }
+  scheduler.advance_time(1s);
+  set_loss(active, 0.1);
+  scheduler.advance_time(4s);
+  EXPECT_NE(cluster.get_active_host(), active);
+}
+
+TEST_F(LossyLinkTest, UnreachableEngineBlocksASwitchoverWhileItsDrainIsIncomplete) {
+  for (const HostIndex standby : cluster.list_standby_hosts()) {
+    faults.cut_link({Plane::media, standby, engine_host}, 60s);
+  }
+  for (const char* name : {"engine-3", "engine-2", "engine-1", "engine-0"}) {
+    execute_request(control::SetEngineDraining{name});
+  }
+  scheduler.advance_time(1s);
+  ASSERT_GT(count_engine_calls(), 0U);
+  cluster.get_relay(active).request_switchover();
+  scheduler.advance_time(1s);
+  EXPECT_EQ(cluster.get_active_host(), active);
+}
+
 TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlySomeEnginesStays) {
   start_calls(8);
   cut_engine_paths(active);
