@@ -233,6 +233,8 @@ std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
          std::ranges::any_of(sender.sent_codecs, std::bind_front(is_same_codec, PayloadFormat(codec)))))
       codecs.push_back(codec);
   }
+  // Toward a party that gets tones in G.711, every other common codec is opaque.
+  if (needs_tones(sender, receiver) && prefers_g711(receiver)) std::erase_if(codecs, std::not_fn(can_repacketize));
   const std::int64_t requested_ms = receiver.ptime_ms != 0 ? receiver.ptime_ms : sdp::kDefaultPtimeMs;
   return std::ranges::min(std::views::iota(sdp::kMinPtimeMs, sdp::kMaxPtimeMs + 1), {}, [&](std::uint32_t ptime_ms) {
     const auto unsupported =

@@ -195,11 +195,14 @@ Result<> Negotiation::handle_codecs(Step step, const Codecs& codecs) {
     // rtpengine knows none of the common codecs, so restore_common_codecs must pass them and their events.
     std::erase_if(binding_.parties[0].formats, [](const EngineFormat& format) { return is_voice_codec(format.codec); });
   }
-  if (step == Step::answer)
-    return std::ranges::all_of(list_exclusive_codecs(0), std::bind_front(contains_encoding, codecs)) &&
-                   !needs_tones(request_.parties[1], request_.parties[0])
-               ? Result<>{}
-               : start_further_offer();
+  if (step == Step::answer) {
+    const bool has_tone_detector =
+        needs_tones(request_.parties[1], request_.parties[0]) &&
+        std::ranges::any_of(binding_.parties[0].formats, is_voice_codec, &EngineFormat::codec);
+    const bool has_all_codecs =
+        std::ranges::all_of(list_exclusive_codecs(0), std::bind_front(contains_encoding, codecs));
+    return has_all_codecs && !has_tone_detector ? Result<>{} : start_further_offer();
+  }
   if (const Codecs& accepted = request_.parties[0].accepted_codecs;
       step == Step::offer && !accepted.empty() && std::ranges::none_of(accepted, is_listed)) {
     return make_transcoding_error(0);

@@ -233,6 +233,43 @@ TEST_P(TranscoderTest, FurtherCommonCodecOfALegWithoutEventsHasNoEncoder) {
   }
 }
 
+TEST_P(TranscoderTest, UnknownCommonCodecReachesALegWithoutEvents) {
+  proto::Leg receiver = make_leg("PCMU", 20, 0);
+  proto::Leg sender = add_codecs(make_leg("PCMU"), {"PCMA"});
+  *receiver.mutable_codec() = *sender.mutable_codec() = make_codec("G726-32", 96);
+  relay.send_message(make_session(1, make_call({receiver, sender})));
+  const Buffer payload(80, 0x5a);
+  ASSERT_TRUE(run_until(loop, [&] {
+    send_payload(1, 1, 96, payload);
+    return !relay.get_stream(1, 0).empty() || !relay.session_failures.empty();
+  }));
+  ASSERT_TRUE(relay.session_failures.empty()) << relay.session_failures.front().reason();
+  EXPECT_EQ(relay.get_stream(1, 0)[0].payload, payload);
+}
+
+TEST_P(TranscoderTest, FurtherCommonCodecDoesNotChangeThePtimeOfALegWithoutEvents) {
+  proto::Leg sender = make_leg("PCMU");
+  proto::Leg receiver = make_leg("PCMU", 20, 0);
+  for (proto::Leg* leg : {&sender, &receiver}) *leg->add_other_codecs() = make_codec("G723", 4);
+  for (const int leg_index : {0, 1}) {
+    const Stream& stream = start_bridge(sender, receiver, leg_index);
+    send_digit(last_pin_token, leg_index, sender.codec());
+    send_audio(last_pin_token, leg_index, sender.codec(), 10);
+    ASSERT_TRUE(run_until(loop, [&] { return stream.size() >= 8; }));
+    EXPECT_EQ(stream.back().payload.size(), 160U);
+    EXPECT_THAT(describe_tones(stream), testing::HasSubstr("TTT"));
+  }
+}
+
+TEST_P(TranscoderTest, KnownIssueG711IsNotRepacketizedIfALegListsTwoClockRates) {
+  const proto::Leg sender = add_codecs(make_leg("PCMA"), {"opus"});
+  const Stream& stream = start_bridge(sender, make_leg("PCMA", 40), 0);
+  send_audio(last_pin_token, 0, sender.codec(), 6);
+  ASSERT_TRUE(run_until(loop, [&] { return !stream.empty(); }));
+  const std::size_t payload_size = stream.back().payload.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload_size, 320U), "payload_size");
+}
+
 TEST_P(TranscoderTest, KnownIssueLegWithoutEventsGetsNoDigitsInACommonCodecOtherThanG711) {
   const Stream stream = pass_digit(make_leg("G722"), make_leg("G722", 20, 0), 0);
   ASSERT_FALSE(stream.empty());
