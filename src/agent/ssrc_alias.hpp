@@ -14,7 +14,8 @@ namespace pomona::agent {
 //
 // rtpengine 10.5 shifts the send times of its G.722 encoder by twice the length of a pause, because it confuses the
 // sample rate with the clock rate. The next talkspurt would be late by the whole pause, and the relay would drop it.
-// A pause is the time between two voice packets that no digit covers: comfort noise does not advance the encoder.
+// A pause is the time between two voice packets that no digit covers: comfort noise and opaque audio do not advance
+// the encoder.
 class SsrcAlias {
  public:
   static constexpr Duration kMinPause = 150ms;
@@ -22,7 +23,7 @@ class SsrcAlias {
   // The engine does not transcode `forwarded_codecs`.
   explicit SsrcAlias(const EngineFormats& formats, const Codecs& forwarded_codecs = {}) {
     for (const auto& [codec, type, is_opaque, is_output_only] : formats) {
-      voice_types_[type] = is_voice_codec(codec);
+      voice_types_[type] = is_voice_codec(codec) && !is_opaque;
       if (contains_encoding(forwarded_codecs, codec)) continue;
       if (equals_ignoring_case(codec.name(), "PCMU") || equals_ignoring_case(codec.name(), "PCMA"))
         padded_types_.set(type);

@@ -556,6 +556,16 @@ TEST(SsrcAlias, DurationOfADigitIsNoPause) {
   }
 }
 
+TEST(SsrcAlias, OpaqueAudioIsAPause) {
+  agent::SsrcAlias alias({{make_codec("opus", 111, 48000), 111}, {make_codec("PCMA", 8), 35, /*is_opaque=*/true}});
+  for (int index = 0; index <= 20; ++index) {
+    const std::uint8_t payload_type = index % 20 == 0 ? 111 : 35;
+    Buffer bytes = make_rtp({.payload_type = payload_type, .ssrc = Ssrc{7}}, Buffer(4));
+    alias.rewrite_input(bytes, /*can_switch=*/true, TimePoint(index * 20ms));
+    EXPECT_EQ(packet::read_rtp_header(bytes.data()).ssrc != Ssrc{7}, index == 20);
+  }
+}
+
 TEST(SsrcAlias, ChangesAfterTheDigitThatFollowsAPauseAndAppliesToReports) {
   agent::SsrcAlias alias(agent::EngineFormats{{make_codec("PCMU", 0), 0}});
   const auto rewrite_rtp = [&](bool can_switch, Duration time) {
