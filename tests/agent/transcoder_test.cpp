@@ -97,8 +97,9 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     ASSERT_FALSE(stream.empty());
     for (const auto& rtp : stream) EXPECT_EQ(rtp.header.timestamp, stream.front().header.timestamp);
     // rtpengine's threads can swap the events that it forwards.
-    std::ranges::sort(stream, {},
-                      [](const auto& rtp) { return packet::load_big_endian<std::uint32_t>(rtp.payload.data()); });
+    std::ranges::stable_sort(stream, {}, [first_number = stream.front().header.sequence_number](const auto& rtp) {
+      return static_cast<std::int16_t>(rtp.header.sequence_number - first_number);
+    });
     EXPECT_EQ(packet::parse_telephone_event(stream.back().payload).value(),
               (packet::TelephoneEvent{5, true, 10, expected_duration}));
   }
