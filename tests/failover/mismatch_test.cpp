@@ -26,6 +26,7 @@ INSTANTIATE_TEST_SUITE_P(WitnessCount, MismatchTest, testing::Values(0, 2));
 
 TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsIsRefusedUntilItsFileIsCorrected) {
   edit_config = change_first_port;
+  allows_witness_refusals = true;
   start_node(2);
   EXPECT_TRUE(stays_excluded(2));
   EXPECT_THAT(get_coordinator(2).get_status().store_error, HasSubstr("first_port = 8192"));
@@ -39,6 +40,7 @@ TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsIsRefusedUntilItsFileIsCorrec
 
 TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsDoesNotTakeOver) {
   edit_config = change_first_port;
+  allows_witness_refusals = true;
   start_node(2);
   kill_node(0);
   kill_node(1);
@@ -47,6 +49,7 @@ TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsDoesNotTakeOver) {
 
 TEST_P(MismatchTest, VirtualEndpointsChangeOnceAllRelaysAgree) {
   edit_config = change_first_port;
+  allows_witness_refusals = true;
   for (const int index : {2, 1}) {
     start_node(index);
     EXPECT_TRUE(stays_excluded(index));
@@ -132,9 +135,7 @@ class SharedWitnessTest : public GroupTest {
  protected:
   static constexpr int kSecondGroupIndex = 5;
 
-  SharedWitnessTest() {
-    edit_config = [](Config&) {};
-  }
+  SharedWitnessTest() { allows_witness_refusals = true; }
 
   // Until `end_time`, a relay with this group's id, other virtual endpoints and a newer record polls both witnesses.
   void poll_from_second_group(TimePoint end_time) {
