@@ -30,6 +30,8 @@ constexpr std::size_t kDrainBatchSize = 32;
 constexpr double kMinLossRatio = 4;
 // An engine stays lossy while its loss decays, and the ratio of two small losses is noise.
 constexpr double kMinDrainLoss = 0.05;
+// An engine has accepted or refused a drained call within this time.
+constexpr Duration kDrainSourceRetention = 10s;
 constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
 
 }  // namespace
@@ -211,7 +213,15 @@ void EngineSupervisor::finish_repin() {
   if (repin_event_.event.call_count > 0) state_.get_transaction().events.push_back(std::exchange(repin_event_, {}));
 }
 
-// A call that no other engine can take stays where it is, and its engine keeps trying.
+const rules::Engine* EngineSupervisor::find_drain_source(const rules::Rule& rule) const {
+  const auto entry = drain_sources_.find(rule.get_key());
+  if (entry == drain_sources_.end() || entry->second.call_version != rule.version) return nullptr;
+  const rules::Engine* engine = state_.get_table().find_engine(entry->second.engine_incarnation);
+  return engine != nullptr && engine->record.is_up() ? engine : nullptr;
+}
+
+// A call that no other engine can take returns to the source of its drain. Otherwise it stays where it is, and its
+// engine keeps trying.
 void EngineSupervisor::move_refused_calls(TimePoint now) {
   refusals_.remove_old_entries(now);
   const std::map<LegSlot, SessionFailure> failures = links_.take_session_failures();
@@ -219,6 +229,7 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
   const rules::RuleTable& table = state_.get_table();
   placement::CapacityPlan plan(table.get_engines());
   std::map<std::string, std::vector<placement::Move>> moves_by_engine_name;
+  std::map<EngineIndex, std::uint64_t> returned_loads;
   for (const auto& [slot, failure] : failures) {
     const rules::Rule* rule = table.find_rule(slot);
     if (rule == nullptr || rule->pin != failure.pin) continue;
@@ -227,8 +238,15 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     const auto allocation = plan.assign_calls(rule->cost, 1, [&](EngineIndex engine) {
       return !history.engine_incarnations.contains(table.get_engine(engine).record.incarnation());
     });
+    const rules::Engine* source = find_drain_source(*rule);
     if (allocation) {
+      history.has_returned = source != nullptr && source->get_index() == allocation->engine;
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
+    } else if (source != nullptr && source->is_emptying() && !refusals_.has_refused(*source, *rule) &&
+               source->calls.load + returned_loads[source->get_index()] + rule->cost <= source->record.quota()) {
+      history.has_returned = true;
+      returned_loads[source->get_index()] += rule->cost;
+      moves_by_engine_name[record.name()].push_back({rule, source->get_index()});
     } else if (!std::exchange(history.is_reported, true)) {
       report_call_event(Event::Type::call_failed, *rule, failure.reason);
     }
@@ -258,12 +276,22 @@ std::vector<placement::Move> EngineSupervisor::plan_drain(const rules::Engine& s
     return source.is_emptying() || has_better_link(table.get_engine(index), source);
   };
   placement::CapacityPlan plan(table.get_engines());
-  std::vector<placement::Move> moves = placement::plan_moves(calls, plan, is_target);
+  std::vector<const rules::Rule*> refused_calls;
+  std::vector<const rules::Rule*> other_calls;
+  for (const rules::Rule* rule : calls) (refusals_.contains(*rule) ? refused_calls : other_calls).push_back(rule);
+  std::vector<placement::Move> moves = placement::plan_moves(other_calls, plan, is_target);
   std::erase_if(moves, [&](const placement::Move& move) { return !move.engine || !is_target(*move.engine); });
+  for (const rules::Rule* rule : refused_calls) {
+    const auto allocation = plan.assign_calls(rule->cost, 1, [&](EngineIndex index) {
+      return is_target(index) && !refusals_.has_refused(table.get_engine(index), *rule);
+    });
+    if (allocation) moves.push_back({rule, allocation->engine});
+  }
   return moves;
 }
 
 void EngineSupervisor::drain_engines(TimePoint now) {
+  if (now >= last_drain_time_ + kDrainSourceRetention) drain_sources_.clear();
   const auto engines = state_.get_table().get_engines();
   for (const rules::Engine& engine : engines) {
     const std::vector<rules::Rule*>& rules = engine.calls.rules;
@@ -277,6 +305,10 @@ void EngineSupervisor::drain_engines(TimePoint now) {
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
     const std::vector<placement::Move> moves =
         plan_drain(engine, std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size));
+    for (const placement::Move& move : moves) {
+      drain_sources_[move.rule->get_key()] = {engine.record.incarnation(), move.rule->version};
+      last_drain_time_ = now;
+    }
     std::size_t& call_count = drained_call_counts_[engine.get_index()];
     call_count += execute_moves(moves, now);
     if (!rules.empty()) continue;

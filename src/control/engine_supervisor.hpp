@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
 #include "control/engine_replicator.hpp"
@@ -54,11 +56,18 @@ class EngineSupervisor {
     std::optional<EngineIndex> engine;
   };
 
+  struct DrainSource {
+    std::uint64_t engine_incarnation = 0;
+    std::uint32_t call_version = 0;
+  };
+
   // Returns whether any engine changed.
   bool update_health(Duration probe_interval, TimePoint now);
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
   void move_refused_calls(TimePoint now);
+  // Returns the engine from which a drain has recently taken this version of `rule`, if it is up.
+  const rules::Engine* find_drain_source(const rules::Rule& rule) const;
   bool needs_repin(const rules::Engine& engine) const {
     return !engine.record.is_up() && !health_.is_recovering(engine);
   }
@@ -71,7 +80,7 @@ class EngineSupervisor {
   void finish_repin();
   // Returns whether `target` should get the calls of the lossy engine `source`.
   bool has_better_link(const rules::Engine& target, const rules::Engine& source) const;
-  // Returns the moves of those `calls` of `source` that fit elsewhere.
+  // Returns the moves of those `calls` of `source` that fit on an engine which has not refused them.
   std::vector<placement::Move> plan_drain(const rules::Engine& source, std::span<rules::Rule* const> calls) const;
   void drain_engines(TimePoint now);
   void erase_unused_engines(TimePoint now);
@@ -101,6 +110,8 @@ class EngineSupervisor {
   // Hops through the calls of a draining engine, so that some that fit nowhere do not block the rest.
   std::size_t drain_offset_ = 0;
   std::map<EngineIndex, std::size_t> drained_call_counts_;
+  absl::btree_map<rules::CallKey, DrainSource> drain_sources_;
+  TimePoint last_drain_time_;
 };
 
 }  // namespace pomona::control

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "rules/rule.hpp"
+#include "rules/rule_table.hpp"
 
 namespace pomona::control {
 
@@ -14,6 +14,8 @@ class RefusalHistory {
   struct Entry {
     std::set<std::uint64_t> engine_incarnations;
     bool is_reported = false;
+    // The call is back on the engine that a drain took it from.
+    bool has_returned = false;
     // Of the latest refusal.
     rules::Pin pin;
     std::string reason;
@@ -26,12 +28,20 @@ class RefusalHistory {
     Entry& entry = entries_[make_key(rule)];
     entry.pin = rule.pin;
     entry.reason = reason;
+    entry.has_returned = false;
     entry.engine_incarnations.insert(engine_incarnation);
     entry.last_refusal_time = now;
     return entry;
   }
 
   bool is_empty() const { return entries_.empty(); }
+
+  bool contains(const rules::Rule& rule) const { return entries_.contains(make_key(rule)); }
+
+  bool has_refused(const rules::Engine& engine, const rules::Rule& rule) const {
+    const auto entry = entries_.find(make_key(rule));
+    return entry != entries_.end() && entry->second.engine_incarnations.contains(engine.record.incarnation());
+  }
 
   bool is_final(const rules::Rule& rule) const {
     const auto entry = entries_.find(make_key(rule));
@@ -49,12 +59,16 @@ class RefusalHistory {
   void remove_old_entries(TimePoint now) {
     if (now < next_removal_time_) return;
     next_removal_time_ = now + kRetention;
-    std::erase_if(entries_, [now](const auto& entry) { return is_expired(entry.second, now); });
+    std::erase_if(entries_, [now](const auto& entry) {
+      return now - entry.second.last_refusal_time > (entry.second.has_returned ? kDrainRetryDelay : kRetention);
+    });
   }
 
  private:
   // Several times the interval at which an engine repeats a SessionFailure.
   static constexpr Duration kRetention = 5s;
+  // Each attempt to drain a refused call interrupts its audio and starts a recording part.
+  static constexpr Duration kDrainRetryDelay = 1min;
 
   using Key = std::tuple<LegSlot, GroupTime, std::uint32_t>;
 

@@ -102,6 +102,42 @@ TEST_F(RefusalTest, RefusalOutlastsALapseOfTheLease) {
   EXPECT_NE(wait_for_response(setup).outcome, Outcome::ok);
 }
 
+// Call "b" records on engine 0, which is about to be drained.
+class RefusedDrainTest : public RefusalTest {
+ protected:
+  RefusedDrainTest() {
+    engines[0]->recording_error.reset();
+    create_call(describe_recording("b", 2000), 0);
+  }
+
+  std::string get_engine_name(const std::string& id) {
+    return get_table().get_engine(get_rule(id).pin.engine).record.name();
+  }
+
+  void expect_stable_pin_on_first_engine() {
+    advance_time(200ms);
+    EXPECT_NE(get_engine_name("a"), "0");
+    const rules::Pin pin = get_rule("b").pin;
+    advance_time(20s);
+    EXPECT_EQ(get_rule("b").pin, pin);
+    EXPECT_TRUE(engines[0]->sessions.contains(pin.token));
+  }
+};
+
+TEST_F(RefusedDrainTest, LossyEngineKeepsACallThatTheOthersRefuse) {
+  engines[0]->loss.fraction = 0.2;
+  engines[0]->loss.is_lossy = engines[0]->loss.is_ongoing = true;
+  expect_stable_pin_on_first_engine();
+}
+
+TEST_F(RefusedDrainTest, DrainingEngineKeepsACallUntilAnotherAcceptsIt) {
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  expect_stable_pin_on_first_engine();
+  engines[2]->recording_error.reset();
+  advance_time(50s);
+  EXPECT_EQ(get_engine_name("b"), "2");
+}
+
 class RefusalAfterTakeoverTest : public RefusalTest {
  protected:
   RefusalAfterTakeoverTest() {

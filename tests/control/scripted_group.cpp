@@ -142,7 +142,7 @@ void ScriptedGroupTest::run_relay(std::size_t index) {
     if (const rules::Engine* entry = relay.controller.get_table().find_engine(to_underlying(engine.incarnation))) {
       relay.events.emplace_back(dataplane::ProbeReply{entry->get_index(), engine.incarnation, relay.probe_number,
                                                       relay.role.epoch, engine.consumes_media ? relay.probe_number : 0,
-                                                      true});
+                                                      true, engine.loss});
     }
   }
   for (const dataplane::Event& event : std::exchange(relay.events, {})) {

@@ -52,6 +52,7 @@ struct ScriptedEngine {
   // While false, it still answers probes.
   bool reads_messages = true;
   bool consumes_media = true;
+  dataplane::ProbeReply::Loss loss;
   bool answers_probes = true;
   // What it answers to a call that records. No answer comes while `is_deciding`.
   std::optional<std::string> recording_error;
