@@ -58,15 +58,20 @@ Result<> Controller::handle_copy_message(std::string_view payload, TimePoint now
   if (message.has_page()) return recovery_ ? recovery_->handle_copy_page(std::move(message), now) : Result<>{};
   const Epoch epoch{message.epoch()};
   const rules::RuleTable& table = state_.get_complete_table();
-  if (epoch < assignment_.epoch || table.get_revision() >= rules::get_first_revision(epoch)) return {};
-  // The previous active may have acknowledged entries without telling this relay of their commit.
-  replica_.apply_all_entries();
+  if (epoch < assignment_.epoch || rules::get_epoch(table.get_revision()) > epoch) return {};
   proto::CopyMessage reply;
   reply.set_epoch(message.epoch());
   reply.set_request_time_us(message.request_time_us());
   reply.set_first_slot(message.first_slot());
-  reply.set_next_slot(read_copy_page(table, message.request(), message.first_slot(), *reply.mutable_page()));
-  if (table_clock_) reply.mutable_page()->set_group_time_us(table_clock_->to_group_time(now).count());
+  if (table.get_revision() >= rules::get_first_revision(epoch)) {
+    // The table comes from the requester. An empty copy ends its wait for this relay.
+    reply.mutable_page()->set_is_last_page(true);
+  } else {
+    // The previous active may have acknowledged entries without telling this relay of their commit.
+    replica_.apply_all_entries();
+    reply.set_next_slot(read_copy_page(table, message.request(), message.first_slot(), *reply.mutable_page()));
+    if (table_clock_) reply.mutable_page()->set_group_time_us(table_clock_->to_group_time(now).count());
+  }
   send_copy_message(config_, static_cast<RelayId>(message.sender_relay()), std::move(reply), effects_);
   return {};
 }

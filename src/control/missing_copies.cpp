@@ -89,8 +89,11 @@ bool may_be_stale(const ReplicatedTable& state, const rules::Rule& rule) {
 bool may_be_duplicate(const ReplicatedTable& state, const CreateCall& setup) {
   // The first copy is on its way. Without it, no tombstone and no virtual port in use is known.
   if (lacks_roster(state) && state.get_table().has_unmerged_engine()) return true;
-  return may_lack_tombstones(state) &&
-         (!setup.call.is_emergency || has_marker(state, MarkerType::emergency_setup, compute_setup_key(setup)));
+  if (!may_lack_tombstones(state)) return false;
+  // An offer within a dialog was first executed as an update, which leaves no emergency_setup marker.
+  return !setup.call.is_emergency || has_marker(state, MarkerType::emergency_setup, compute_setup_key(setup)) ||
+         (setup.dialog_key != 0 &&
+          has_marker(state, MarkerType::deleted_id, rules::compute_tombstone_key(setup.call.get_id())));
 }
 
 void record_emergency_setup(ReplicatedTable& state, const CreateCall& setup) {

@@ -224,6 +224,7 @@ void Recovery::add_copy(TableCopy copy) {
     silence_ = {};
   }
   copies_.push_back(std::move(copy));
+  if (is_collecting_) complete_newest_roster(copies_, start_time_);
 }
 
 bool Recovery::is_late_merge_due() const {

@@ -92,6 +92,25 @@ const TableCopy& find_newest_copy(std::span<const TableCopy> copies) {
   return *std::ranges::max_element(copies, {}, &TableCopy::revision);
 }
 
+void complete_newest_roster(std::span<TableCopy> copies, TimePoint now) {
+  TableCopy& newest = *std::ranges::max_element(copies, {}, &TableCopy::revision);
+  const proto::MergeState& merge = newest.roster.merge();
+  if (newest.clock && newest.clock->to_group_time(now) >= GroupTime(merge.adoption_deadline_us())) return;
+  const auto& engines = newest.roster.engines();
+  for (const TableCopy& copy : copies) {
+    if (&copy == &newest || copy.revision <= merge.source_revision() || copy.revision >= merge.revision()) continue;
+    for (proto::EngineRecord record : copy.roster.engines()) {
+      if (std::ranges::count(engines, record.incarnation(), &proto::EngineRecord::incarnation) > 0) continue;
+      std::uint32_t index = 0;
+      while (std::ranges::count(engines, index, &proto::EngineRecord::index) > 0) ++index;
+      if (index >= kMaxEngineCount) return;
+      record.set_index(index);
+      record.set_is_up(false);
+      *newest.roster.add_engines() = std::move(record);
+    }
+  }
+}
+
 std::vector<const proto::Tombstones*> list_tombstones(std::span<const TableCopy> copies) {
   std::vector<const proto::Tombstones*> list;
   for (const TableCopy& copy : copies) {

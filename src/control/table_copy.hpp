@@ -39,6 +39,8 @@ struct TableCopy {
 
 // `copies` is not empty.
 const TableCopy& find_newest_copy(std::span<const TableCopy> copies);
+// Adds to the newest copy's roster, as down, the engines that are known only to copies which its last merge missed.
+void complete_newest_roster(std::span<TableCopy> copies, TimePoint now);
 // Returns them by deadline.
 std::vector<const proto::Tombstones*> list_tombstones(std::span<const TableCopy> copies);
 // Returns the highest in any roster. The newest roster can descend from a merge that missed it.

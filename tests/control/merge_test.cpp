@@ -647,6 +647,60 @@ TEST_F(MergeTest, TimeForLateCopiesStartsWithTheFirstEngine) {
   EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
 }
 
+TEST_F(MergeTest, SecondMergeAdoptsTheEnginesThatAMergeWithoutCopiesMissed) {
+  restart_relays_without_engines();
+  start_epoch(0, /*needs_merge=*/true);
+  for (const auto& engine : engines) engine->is_running = true;
+  wait_until_serving();
+  advance_time(200ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(MergeTest, KnownIssueCallDeletedWhileItsEngineWasMissingReturnsInASecondMerge) {
+  engines[0]->is_running = false;
+  restart_relays();
+  advance_time(500ms);
+  execute_request(DeleteCall{"a"});
+  get_active().engine_messages[0].clear();
+  for (const auto& engine : engines) engine->is_running = !engine->is_running;
+  restart_relays();
+  ASSERT_THAT(list_calls(), ElementsAre("a"));
+  resume_engine(1);
+  resume_engine(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_calls(), ElementsAre("b", "c")), "list_calls");
+}
+
+TEST_F(MergeTest, DuplicateReofferDoesNotReviveAnEmergencyCallOfAMissingEngine) {
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(500ms);
+  execute_request(DeleteCall{"a", Fingerprint{2}});
+  const CreateCall reoffer{.call = describe_emergency_call("a", 1000), .fingerprint = Fingerprint{1}, .dialog_key = 1};
+  EXPECT_TRUE(is_refusal(execute_request(reoffer).outcome));
+  EXPECT_EQ(execute_request(CreateCall{reoffer.call, Fingerprint{3}}).outcome, Outcome::ok);
+}
+
+TEST_F(MergeTest, StandbyAnswersACopyRequestOfItsOwnEpochWithAnEmptyCopy) {
+  proto::CopyMessage message;
+  message.set_epoch(to_underlying(get_active().role.epoch));
+  message.mutable_request();
+  relays[1]->peer_messages[0].clear();
+  ASSERT_TRUE(relays[1]->controller.handle_peer_message(kCopyMessagePrefix + message.SerializeAsString(), now));
+  ASSERT_EQ(relays[1]->peer_messages[0].size(), 1U);
+  ASSERT_TRUE(message.ParseFromString(relays[1]->peer_messages[0].front().substr(1)));
+  EXPECT_TRUE(message.page().is_last_page());
+  EXPECT_EQ(message.page().revision(), 0U);
+  EXPECT_THAT(message.page().records(), IsEmpty());
+}
+
+TEST_F(MergeTest, KnownIssueTeardownOfAMissingEnginesCallGetsNotFound) {
+  engines[0]->is_running = false;
+  restart_relays();
+  const Outcome outcome = execute_request(DeleteCall{"a"}).outcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::not_found), "outcome");
+}
+
 class SharedHostMergeTest : public MergeTest {
  protected:
   SharedHostMergeTest() : MergeTest(/*shares_hosts=*/true) {}

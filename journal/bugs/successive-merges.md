@@ -1,0 +1,15 @@
+# Successive merges lost calls, revived them or never settled
+
+**Found by** the simulation's random restarts, in about one seed of 1,500.
+
+| Cause | Fix | Test in `MergeTest` |
+|---|---|---|
+| A merge without copies left a roster that named no engine. The next merge took it for the newest, and ignored the engines' records | The roster gains the engines of the copies that its own merge missed | `SecondMergeAdoptsTheEnginesThatAMergeWithoutCopiesMissed` |
+| A relay whose table came from the active ignored its request for a copy, so the wait for a restarted engine went on | It answers with an empty copy | `StandbyAnswersACopyRequestOfItsOwnEpochWithAnEmptyCopy` |
+| A duplicate re-offer of a deleted emergency call counted as a new emergency setup | It is refused if the identifier was deleted during the wait | `DuplicateReofferDoesNotReviveAnEmergencyCallOfAMissingEngine` |
+
+**Cost.** None measured.
+
+**Open.** A call that is deleted while its engine is missing returns if a second merge reaches only that engine
+(`KnownIssueCallDeletedWhileItsEngineWasMissingReturnsInASecondMerge`). Erasing late-adopted calls when their identifier's tombstone arrives did not
+cover that case. Erasing every such call would also end a ringing call that reuses an identifier.
