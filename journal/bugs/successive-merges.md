@@ -1,6 +1,6 @@
 # Successive merges lost calls, revived them or never settled
 
-**Found by** the simulation's random restarts, in about one seed of 1,500.
+**Found by** about 2,000 seeds of the simulation's `chaotic_restart` episode.
 
 | Cause | Fix | Test in `MergeTest` |
 |---|---|---|
@@ -13,3 +13,6 @@
 **Open.** A call that is deleted while its engine is missing returns if a second merge reaches only that engine
 (`KnownIssueCallDeletedWhileItsEngineWasMissingReturnsInASecondMerge`). Erasing late-adopted calls when their identifier's tombstone arrives did not
 cover that case. Erasing every such call would also end a ringing call that reuses an identifier.
+
+A `DELETE` of a missing engine's call still gets 404 (`KnownIssueTeardownOfAMissingEnginesCallGetsNotFound`). The relay cannot tell it from
+a call that never existed, for which 204 would be wrong.

@@ -17,3 +17,7 @@ the other restart tests use.
 
 **Another race.** `AudioCallTest.LoopsAPromptAndSkipsAPause` failed in 3 of 20 runs. It plays a prompt in virtual time, which could overtake the
 thread that decodes the file. It now decodes the file first, with the same assertions.
+
+**Contention on the host.** Steal time comes in bursts of minutes; one of 20 to 45% failed nine tests. Keeping the vCPUs awake with idle-priority
+loops lowered the steal counter, but in alternating periods it made late wake-ups more frequent. A test now starts only once the CPUs respond promptly.
+A burst that begins during a test still fails it.
