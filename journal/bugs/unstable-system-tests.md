@@ -19,5 +19,6 @@ the other restart tests use.
 thread that decodes the file. It now decodes the file first, with the same assertions.
 
 **Contention on the host.** Steal time comes in bursts of minutes; one of 20 to 45% failed nine tests. Keeping the vCPUs awake with idle-priority
-loops lowered the steal counter, but in alternating periods it made late wake-ups more frequent. A test now starts only once the CPUs respond promptly.
+loops lowered the steal counter, but in alternating periods it made late wake-ups more frequent. Waiting until idle CPUs woke promptly did not help either:
+they did so throughout a burst that failed 19 tests. A test now starts only once a small cluster shows little steal time.
 A burst that begins during a test still fails it.

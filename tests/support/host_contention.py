@@ -4,18 +4,19 @@ It never skips, repeats or excuses a test: one that has started counts, whatever
 """
 
 import os
+import subprocess
+import tempfile
 import time
 import warnings
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-MAX_STEAL_RATIO = 0.1
-MAX_WAKEUP_DELAY_S = 0.015
-PROBE_DURATION_S = 3
+MAX_STEAL_RATIO = 0.2
 # For all tests of one process together.
-MAX_TOTAL_WAIT_S = 900
+MAX_TOTAL_WAIT_S = 1200
+# An idle CPU shows no steal time, so a small cluster without faults provides the load.
+PROBE_SCENARIO = "duration_s = 4\n[traffic]\ncalls = 400\n"
 
 
 def read_cpu_ticks():
@@ -25,19 +26,18 @@ def read_cpu_ticks():
     return sum(int(row[8]) for row in rows), sum(int(value) for row in rows for value in row[1:4] + row[6:8])
 
 
-def measure_cpu_wakeup_delay(cpu_index):
-    os.sched_setaffinity(0, [cpu_index])
-    end_time, max_delay_s = time.monotonic() + PROBE_DURATION_S, 0
-    while (start_time := time.monotonic()) < end_time:
-        time.sleep(0.001)
-        max_delay_s = max(max_delay_s, time.monotonic() - start_time)
-    return max_delay_s
+def compute_steal_ratio(start_ticks):
+    steal_ticks, busy_ticks = (end - start for start, end in zip(start_ticks, read_cpu_ticks()))
+    return steal_ticks / max(busy_ticks, os.sysconf("SC_CLK_TCK"))
 
 
-def measure_wakeup_delay():
-    cpu_indexes = os.sched_getaffinity(0)
-    with ThreadPoolExecutor(len(cpu_indexes)) as executor:
-        return max(executor.map(measure_cpu_wakeup_delay, cpu_indexes))
+def probe_steal_ratio():
+    start_ticks = read_cpu_ticks()
+    lab_path = Path(os.environ["POMONA_BIN_DIRECTORY"], "pomona-lab").resolve()
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "probe.toml").write_text(PROBE_SCENARIO)
+        subprocess.run([lab_path, "run", "probe.toml"], cwd=directory, capture_output=True)
+    return compute_steal_ratio(start_ticks)
 
 
 class ContentionMonitor:
@@ -47,15 +47,13 @@ class ContentionMonitor:
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_setup(self):
-        # An idle CPU shows no steal time, so only the probe can tell when the contention has ended.
-        steal_ticks, busy_ticks = read_cpu_ticks()
-        if self.previous_ticks:
-            steal_ticks -= self.previous_ticks[0]
-            busy_ticks -= self.previous_ticks[1]
-        if not self.previous_ticks or steal_ticks > MAX_STEAL_RATIO * max(busy_ticks, os.sysconf("SC_CLK_TCK")):
-            while self.total_wait_s < MAX_TOTAL_WAIT_S and measure_wakeup_delay() > MAX_WAKEUP_DELAY_S:
-                self.total_wait_s += PROBE_DURATION_S
-                warnings.warn(f"postponed by {PROBE_DURATION_S} s: a CPU was over {MAX_WAKEUP_DELAY_S} s late")
+        if not self.previous_ticks or compute_steal_ratio(self.previous_ticks) > MAX_STEAL_RATIO:
+            start_time = time.monotonic()
+            deadline = start_time + MAX_TOTAL_WAIT_S - self.total_wait_s
+            # Contention has short lulls, so two successive probes must be quiet.
+            while time.monotonic() < deadline and any(probe_steal_ratio() > MAX_STEAL_RATIO for _ in range(2)):
+                warnings.warn(f"postponed: steal time exceeded {MAX_STEAL_RATIO} of the busy time")
+            self.total_wait_s += time.monotonic() - start_time
         self.previous_ticks = read_cpu_ticks()
 
 
