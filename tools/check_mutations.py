@@ -66,7 +66,7 @@ MUTATIONS = [
                 "return effects_.send_to_dataplane(dataplane::SetMapping{proposal.slot, proposal.mapping});",
             )
         ],
-        "RequestTest.ListingContinuesAcrossATakeover",
+        "ControlOutageTest.CallsSurviveTheLossOfTheActiveAndAnEngineDuringIt",
         "P4: ",
     ),
     Mutation(
