@@ -9,6 +9,10 @@ disk on one target, a third of the packets were in no recording. An operator's d
 
 **Fix.** A drain skips the engines that have refused the call. If all have, the call returns to its source.
 
+**Failed attempt.** The first version also held back a call that its own engine had refused, so that drain never ended.
+
+**Open.** The engine is empty while the others decide, so `drain --wait` can return early. A call that a pause has moved does not return.
+
 **Cost.** Such a call keeps its engine from emptying. It is tried again every minute, which briefly interrupts it.
 
 **Tests.** `RefusedDrainTest`.

@@ -278,7 +278,11 @@ std::vector<placement::Move> EngineSupervisor::plan_drain(const rules::Engine& s
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> refused_calls;
   std::vector<const rules::Rule*> other_calls;
-  for (const rules::Rule* rule : calls) (refusals_.contains(*rule) ? refused_calls : other_calls).push_back(rule);
+  for (const rules::Rule* rule : calls) {
+    // A call that `source` has refused too loses nothing by moving.
+    const bool needs_other_target = refusals_.contains(*rule) && !refusals_.has_refused(source, *rule);
+    (needs_other_target ? refused_calls : other_calls).push_back(rule);
+  }
   std::vector<placement::Move> moves = placement::plan_moves(other_calls, plan, is_target);
   std::erase_if(moves, [&](const placement::Move& move) { return !move.engine || !is_target(*move.engine); });
   for (const rules::Rule* rule : refused_calls) {

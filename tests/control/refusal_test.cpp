@@ -138,6 +138,34 @@ TEST_F(RefusedDrainTest, DrainingEngineKeepsACallUntilAnotherAcceptsIt) {
   EXPECT_EQ(get_engine_name("b"), "2");
 }
 
+TEST_F(RefusedDrainTest, DrainMovesACallThatEveryEngineHasRefused) {
+  engines[0]->is_running = false;
+  advance_time(2s);
+  const std::string source_name = get_engine_name("b");
+  ASSERT_NE(source_name, "0");
+  ASSERT_EQ(execute_request(SetEngineDraining{source_name, true}).outcome, Outcome::ok);
+  advance_time(200ms);
+  EXPECT_NE(get_engine_name("b"), source_name);
+}
+
+TEST_F(RefusedDrainTest, KnownIssueDrainingEngineIsEmptyBeforeARefusedCallReturns) {
+  const EngineIndex source = get_rule("b").pin.engine;
+  engines[1]->is_deciding = engines[2]->is_deciding = true;
+  submit_request(SetEngineDraining{"0", true});
+  advance_time(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_table().get_engine(source).calls.rules.empty()), "empty");
+}
+
+TEST_F(RefusedDrainTest, KnownIssueRefusedCallDoesNotReturnAfterAPauseOfTheDrainingEngine) {
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  expect_stable_pin_on_first_engine();
+  engines[0]->is_running = false;
+  advance_time(400ms);
+  engines[0]->is_running = true;
+  advance_time(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_engine_name("b"), "0"), "get_engine_name");
+}
+
 class RefusalAfterTakeoverTest : public RefusalTest {
  protected:
   RefusalAfterTakeoverTest() {
