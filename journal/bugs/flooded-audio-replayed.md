@@ -15,6 +15,6 @@ the active had stalled before its first position report, so its successor had no
 
 **Cost.** If the active's switch port goes down, the flooded audio and ng commands of the outage are lost, as they are after any other crash.
 
-The listing test then no longer noticed the mutation "without anchor commit". Seventeen other tests do, and the check now names one of them.
+The listing test then no longer noticed the mutation "without anchor commit". At least 17 other tests do, and the check now names one of them.
 
 **Test.** `VirtualMacTest.TakeoverDropsTheFramesThatWereFloodedToTheStandby`.

@@ -12,11 +12,13 @@ from pathlib import Path
 
 import pytest
 
-MAX_STEAL_RATIO = 0.2
+MAX_STEAL_RATIO = 0.3
 # For all tests of one process together.
 MAX_TOTAL_WAIT_S = 1200
 # An idle CPU shows no steal time, so a small cluster without faults provides the load.
-PROBE_SCENARIO = "duration_s = 4\n[traffic]\ncalls = 400\n"
+PROBE_SCENARIO = "duration_s = 3\n[cluster]\nengines = 3\n[traffic]\ncalls = 100\nsetups_per_s = 10\n"
+# Keeps the probes of several workers from causing contention themselves.
+PROBE_INTERVAL_S = 10
 
 
 def read_cpu_ticks():
@@ -36,7 +38,8 @@ def probe_steal_ratio():
     lab_path = Path(os.environ["POMONA_BIN_DIRECTORY"], "pomona-lab").resolve()
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "probe.toml").write_text(PROBE_SCENARIO)
-        subprocess.run([lab_path, "run", "probe.toml"], cwd=directory, capture_output=True)
+        subprocess.run(["timeout", "--kill-after=10", "60", lab_path, "run", "probe.toml"],
+                       cwd=directory, capture_output=True)
     return compute_steal_ratio(start_ticks)
 
 
@@ -53,6 +56,7 @@ class ContentionMonitor:
             # Contention has short lulls, so two successive probes must be quiet.
             while time.monotonic() < deadline and any(probe_steal_ratio() > MAX_STEAL_RATIO for _ in range(2)):
                 warnings.warn(f"postponed: steal time exceeded {MAX_STEAL_RATIO} of the busy time")
+                time.sleep(PROBE_INTERVAL_S)
             self.total_wait_s += time.monotonic() - start_time
         self.previous_ticks = read_cpu_ticks()
 
