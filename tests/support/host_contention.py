@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-MAX_STEAL_RATIO = 0.3
+MAX_STEAL_RATIO = 0.25
 # For all tests of one process together.
 MAX_TOTAL_WAIT_S = 1200
 # An idle CPU shows no steal time, so a small cluster without faults provides the load.
