@@ -3,6 +3,10 @@ pomona_add_program(pomona-simulation pomona_simulation pomona_allocator CLI11::C
 
 foreach(first_seed RANGE 1 200 25)
   add_test(NAME simulation_from_seed_${first_seed} COMMAND pomona-simulation --seed ${first_seed} --count 25 --jobs 1)
+  add_test(NAME simulation_http_from_seed_${first_seed}
+    COMMAND pomona-simulation --http-only --seed ${first_seed} --count 25 --jobs 1)
+  add_test(NAME simulation_basic_faults_from_seed_${first_seed}
+    COMMAND pomona-simulation --basic-faults --http-only --seed ${first_seed} --count 25 --jobs 1)
 endforeach()
 
 foreach(episode crash_after_loss crash_after_control_outage crash_after_standby_pause crash_after_standby_restart

@@ -125,8 +125,7 @@ void Episode::switch_over() {
 }
 
 void Episode::drain_engine() {
-  // One packet may be lost, and the next waits for a commit.
-  expect_service(kPtime + 1ms, /*forbids_refusals=*/true);
+  expect_service(kPtime, /*forbids_refusals=*/true);
   faults_.drain_engine(group_, engine_index_, duration_);
 }
 

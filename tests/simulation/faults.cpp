@@ -101,12 +101,16 @@ void FaultInjector::inject_random_fault() {
   const Topology& topology = environment_.topology;
   const Duration duration = draw_fault_duration();
   const std::size_t group = scheduler_.draw_index(topology.group_count);
-  const HostIndex process_host = scheduler_.draw_event(0.35) ? cluster_.get_active_host(group)
-                                                             : scheduler_.draw_index(topology.get_border_host(0));
+  const HostIndex host_count = has_only_basic_faults_ ? topology.get_witness_host(0) : topology.get_border_host(0);
+  const HostIndex process_host =
+      scheduler_.draw_event(0.35) ? cluster_.get_active_host(group) : scheduler_.draw_index(host_count);
   const HostIndex other_host =
       scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_store_host() + 1);
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
-  switch (scheduler_.draw_index(33)) {
+  constexpr std::size_t kFirstCompoundFaultIndex = 16;
+  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 33);
+  if (has_only_basic_faults_ && fault_index >= kFirstCompoundFaultIndex) return crash_host(process_host, duration);
+  switch (fault_index) {
     case 0:
       cut_link({plane, other_host, process_host}, duration);
       [[fallthrough]];

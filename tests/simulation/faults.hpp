@@ -7,8 +7,12 @@ namespace pomona::simulation {
 // Applies faults, each of which ends by itself after its duration.
 class FaultInjector {
  public:
-  explicit FaultInjector(Cluster& cluster)
-      : cluster_(cluster), environment_(cluster.environment), scheduler_(environment_.scheduler) {}
+  // With `has_only_basic_faults`, a random fault is neither compound nor aimed at a witness.
+  explicit FaultInjector(Cluster& cluster, bool has_only_basic_faults = false)
+      : cluster_(cluster),
+        environment_(cluster.environment),
+        scheduler_(environment_.scheduler),
+        has_only_basic_faults_(has_only_basic_faults) {}
 
   // A reboot also erases the state of the host's voters.
   void restart_host(HostIndex host, Duration duration, bool is_reboot = false);
@@ -53,6 +57,7 @@ class FaultInjector {
   Cluster& cluster_;
   Environment& environment_;
   Scheduler& scheduler_;
+  bool has_only_basic_faults_;
   TimePoint end_time_;
 };
 

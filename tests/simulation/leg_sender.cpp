@@ -52,9 +52,10 @@ void LegSender::send_packets(const proto::Leg& leg, TimePoint media_time, const 
   }
   const Duration clock_delay = clock_speed_ == 1 ? 0ms : kWrongClockDelay;
   environment_.checker.record_sender_delay(call_, leg_index_, clock_delay);
-  // Audio that is over 10 ms earlier than its source's first packet waits up to 10 ms. Only after a digit is that a
-  // gap.
-  if (std::exchange(was_audio_replaced_, update && update->mode == DigitMode::replaces_audio) && !update) {
+  // An irregular sender's audio that is over 10 ms earlier than its source's first packet waits up to 10 ms. Only
+  // after a digit is that a gap.
+  if (std::exchange(was_audio_replaced_, update && update->mode == DigitMode::replaces_audio) && !update &&
+      is_irregular_) {
     environment_.checker.record_sender_delay(call_, leg_index_, kEarlyPacketDelay);
   }
   const auto send_delayed_packet = [&] {

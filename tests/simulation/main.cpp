@@ -19,6 +19,9 @@ int main(int argument_count, char** arguments) {
   std::string episode_name;
   app.add_option("--episode", episode_name, "Run only episodes of this kind")
       ->check(CLI::IsMember(pomona::simulation::list_episode_names()));
+  pomona::simulation::RunOptions options;
+  app.add_flag("--http-only", options.is_http_only, "Make no ng calls");
+  app.add_flag("--basic-faults", options.has_only_basic_faults, "Draw only basic faults, and a guard in most seeds");
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::off);
 
@@ -27,7 +30,7 @@ int main(int argument_count, char** arguments) {
   std::atomic<std::uint64_t> packet_count = 0;
   const auto run_seeds = [&] {
     for (std::uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
-      const pomona::simulation::RunResult result = pomona::simulation::run_seed(seed, episode_name);
+      const pomona::simulation::RunResult result = pomona::simulation::run_seed(seed, episode_name, options);
       packet_count += result.packet_count;
       if (seed_count == 1) fmt::print("{}", result.trace);
       if (result.violation.empty()) continue;

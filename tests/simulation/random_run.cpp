@@ -11,13 +11,16 @@ constexpr Duration kJitter = 3ms;
 constexpr Duration kRecoveryTimeout = 5s;
 // No promise covers a request that is retried for longer.
 constexpr Duration kMaxRequestAge = 32s;
+constexpr auto kBasicEpisodeNames =
+    std::to_array<std::string_view>({"two_relay_crash", "active_crash", "standby_crash", "etcd_outage", "etcd_restore",
+                                     "switchover", "engine_crash", "active_and_engine_crash", "drain"});
 
-Topology draw_topology(Scheduler& scheduler, bool is_capacity_short) {
+Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions options) {
   Topology topology{.group_count = scheduler.draw_event(0.15) ? 2 + scheduler.draw_index(2) : 1,
                     .relay_count = scheduler.draw_event(0.25) ? 2U : 3U,
                     .witness_count = scheduler.draw_event(0.35) ? scheduler.draw_index(2) : 2,
                     .worker_count = scheduler.draw_event(0.25) ? 2U : 1U,
-                    .has_guard = scheduler.draw_event(0.2),
+                    .has_guard = scheduler.draw_event(options.has_only_basic_faults ? 0.7 : 0.2),
                     .virtual_port_count = 8192,
                     .has_mixed_media = true};
   topology.shares_machines = topology.group_count == 1 && topology.relay_count == 3 && scheduler.draw_event(0.4);
@@ -36,10 +39,11 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short) {
 // After each episode, the cluster must settle again and have exactly the calls that it should.
 class RandomRun {
  public:
-  explicit RandomRun(Scheduler& scheduler)
+  RandomRun(Scheduler& scheduler, RunOptions options)
       : scheduler_(scheduler),
+        options_(options),
         is_capacity_short_(scheduler.draw_event(0.25)),
-        cluster_(scheduler, draw_topology(scheduler, is_capacity_short_)) {
+        cluster_(scheduler, draw_topology(scheduler, is_capacity_short_, options)) {
     scheduler.add_trace("groups={} relays={} witnesses={} shares_machines={} workers={} guard={} capacities={}",
                         topology_.group_count, topology_.relay_count, topology_.witness_count,
                         topology_.shares_machines, topology_.worker_count, topology_.has_guard,
@@ -75,9 +79,19 @@ class RandomRun {
   const Episode::Kind& select_episode_kind(std::string_view name) {
     const std::span<const Episode::Kind> kinds = Episode::list_kinds();
     if (!name.empty()) return *std::ranges::find(kinds, name, &Episode::Kind::name);
+    if (options_.has_only_basic_faults) return scheduler_.draw_event(0.5) ? kinds.front() : draw_basic_timed_kind();
     if (scheduler_.draw_event(0.45)) return kinds.front();
     const Episode::Kind& kind = kinds[scheduler_.draw_index(kinds.size())];
     return kind.needs_capacity && is_capacity_short_ ? kinds.front() : kind;
+  }
+
+  const Episode::Kind& draw_basic_timed_kind() {
+    std::vector<const Episode::Kind*> candidates;
+    for (const Episode::Kind& kind : Episode::list_kinds()) {
+      if (kind.needs_capacity && is_capacity_short_) continue;
+      if (std::ranges::count(kBasicEpisodeNames, kind.name) > 0) candidates.push_back(&kind);
+    }
+    return *candidates.at(scheduler_.draw_index(candidates.size()));
   }
 
   Duration change_calls(Border& border) {
@@ -107,7 +121,8 @@ class RandomRun {
             cluster_.trace_status();
             throw Violation(fmt::format("liveness: call {} failed: {}", id, response.message));
           },
-          call.legs_size() == 2 && scheduler_.draw_event(0.6) ? Signaling::ng : Signaling::http);
+          !options_.is_http_only && call.legs_size() == 2 && scheduler_.draw_event(0.6) ? Signaling::ng
+                                                                                        : Signaling::http);
     }
     return scheduler_.draw_duration(60ms);
   }
@@ -142,12 +157,13 @@ class RandomRun {
   }
 
   Scheduler& scheduler_;
+  RunOptions options_;
   // Calls then exceed the engines' capacity, so refusals are justified, and so are gaps after an engine fails.
   bool is_capacity_short_;
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;
-  FaultInjector faults_{cluster_};
+  FaultInjector faults_{cluster_, options_.has_only_basic_faults};
   std::optional<Episode> episode_;
 };
 
@@ -159,11 +175,11 @@ std::vector<std::string> list_episode_names() {
   return names;
 }
 
-RunResult run_seed(std::uint64_t seed, std::string_view episode_name) {
+RunResult run_seed(std::uint64_t seed, std::string_view episode_name, RunOptions options) {
   Scheduler scheduler(seed);
   RunResult result;
   try {
-    RandomRun(scheduler).run_episodes(episode_name, result);
+    RandomRun(scheduler, options).run_episodes(episode_name, result);
   } catch (const Violation& violation) {
     result.violation = violation.what();
     scheduler.add_trace("{}", result.violation);
