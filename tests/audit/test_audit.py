@@ -93,6 +93,16 @@ class RecordEditor:
         self.record.datagrams = [datagram for datagram in self.record.datagrams
                                  if datagram.is_sent or not start <= datagram.time <= start + duration_s]
 
+    def drop_sent_packets(self, fault_name: str, duration_s: float) -> None:
+        """Selects packets by their send times, because a stalled client neither sends nor receives for a while."""
+        fault_time = next(fault.start_time for fault in self.record.list_events(Fault) if fault.name == fault_name)
+        packets = [packet for call in self.calls for leg in call.legs for packet in leg.sent_rtp
+                   if packet.time >= fault_time and not is_digit(packet)]
+        end_time = min(packet.time for packet in packets) + duration_s
+        payloads = {get_rtp_payload(packet) for packet in packets if packet.time <= end_time}
+        self.record.datagrams = [datagram for datagram in self.record.datagrams
+                                 if datagram.is_sent or get_rtp_payload(datagram) not in payloads]
+
     def reuse_port(self) -> None:
         """Adds a call that was acknowledged on the same ports while the packets of `call` went on."""
         self.record.events += [replace(self.call.call, number=0), replace(
@@ -181,7 +191,7 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P3 gap", lambda editor: editor.drop_packets("wrong_source", 0.16)),
     # Within the deadline, but also on the calls of the other engines.
     ("P3 gap", lambda editor: editor.drop_packets("engine_kill", 0.2)),
-    ("P3 loss in planned work", lambda editor: editor.drop_packets("switchover", 0.05)),
+    ("P3 loss in planned work", lambda editor: editor.drop_sent_packets("switchover", 0.05)),
     ("P3 prompt keeps its offset", RecordEditor.shift_prompt),
     ("P4 one SSRC", lambda editor: editor.add_to_field(8, 4, 1)),
     ("P4 RTCP identity", lambda editor: editor.add_to_field(4, 4, 1, editor.call.legs[0].received_rtcp[0])),
