@@ -35,16 +35,11 @@ unit-test: test-dependencies build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($(CORE_COUNT) + 1) / 2 )) $(CTEST_OPTIONS)
 	@grep -h -A1 ': Skipped$$' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log || true
 
-# Each test starts a whole cluster and checks real deadlines, so each gets eight cores of its own.
-# The deployment tests run alone, because their containers can stall the other tests' cores. So does the differential
-# test, in which a stall of its own sender counts as a lost packet.
-system-test: SERIAL_TESTS = tests/system/test_differential.py tests/system/test_deployment.py
-system-test: PYTEST = POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
-  -p host_contention
+# Each test starts a whole cluster and checks real deadlines, so they run one at a time. On a virtual machine,
+# concurrent clusters stall each other even on separate CPUs.
 system-test: test-dependencies build
-	$(PYTEST) -p cpu_partition --numprocesses auto --dist loadgroup $(SERIAL_TESTS:%=--ignore %) \
-	  tests/system tests/audit
-	$(PYTEST) $(SERIAL_TESTS)
+	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
+	  -p host_contention tests/system tests/audit
 
 mutation-test: dependencies
 	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations

@@ -3,62 +3,64 @@
 It never skips, repeats or excuses a test: one that has started counts, whatever the host does.
 """
 
+import math
 import os
 import subprocess
 import tempfile
+import threading
 import time
 import warnings
 from pathlib import Path
 
 import pytest
 
-MAX_STEAL_RATIO = 0.25
-# For all tests of one process together.
-MAX_TOTAL_WAIT_S = 1200
+SAMPLE_INTERVAL_S = 0.1
+# More steal time of one CPU in one sample is a stall.
+MAX_STEAL_TIME_MS = 40
+QUIET_PERIOD_S = 10
+# For all tests together.
+MAX_TOTAL_WAIT_S = 2400
 # An idle CPU shows no steal time, so a small cluster without faults provides the load.
-PROBE_SCENARIO = "duration_s = 3\n[cluster]\nengines = 3\n[traffic]\ncalls = 100\nsetups_per_s = 10\n"
-# Keeps the probes of several workers from causing contention themselves.
-PROBE_INTERVAL_S = 10
+PROBE_SCENARIO = "duration_s = 3\n[cluster]\nengines = 4\n[traffic]\ncalls = 150\nsetups_per_s = 50\n"
 
 
-def read_cpu_ticks():
-    """Returns the steal time and the busy time of this process's CPUs."""
-    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
-    rows = [row for row in map(str.split, Path("/proc/stat").read_text().splitlines()) if row[0] in names]
-    return sum(int(row[8]) for row in rows), sum(int(value) for row in rows for value in row[1:4] + row[6:8])
+def read_steal_times_ms():
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()[1:] if line.startswith("cpu")]
+    return [int(row[8]) * 1000 // os.sysconf("SC_CLK_TCK") for row in rows]
 
 
-def compute_steal_ratio(start_ticks):
-    steal_ticks, busy_ticks = (end - start for start, end in zip(start_ticks, read_cpu_ticks()))
-    return steal_ticks / max(busy_ticks, os.sysconf("SC_CLK_TCK"))
-
-
-def probe_steal_ratio():
-    start_ticks = read_cpu_ticks()
+def run_probe():
     lab_path = Path(os.environ["POMONA_BIN_DIRECTORY"], "pomona-lab").resolve()
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "probe.toml").write_text(PROBE_SCENARIO)
         subprocess.run(["timeout", "--kill-after=10", "60", lab_path, "run", "probe.toml"],
                        cwd=directory, capture_output=True)
-    return compute_steal_ratio(start_ticks)
 
 
 class ContentionMonitor:
     def __init__(self):
-        self.previous_ticks = None
+        self.last_stall_time = -math.inf
         self.total_wait_s = 0
+        threading.Thread(target=self.detect_stalls, daemon=True).start()
+
+    def detect_stalls(self):
+        steal_times_ms = read_steal_times_ms()
+        while True:
+            time.sleep(SAMPLE_INTERVAL_S)
+            previous_times_ms, steal_times_ms = steal_times_ms, read_steal_times_ms()
+            if any(end - start > MAX_STEAL_TIME_MS for start, end in zip(previous_times_ms, steal_times_ms)):
+                self.last_stall_time = time.monotonic()
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_setup(self):
-        if not self.previous_ticks or compute_steal_ratio(self.previous_ticks) > MAX_STEAL_RATIO:
-            start_time = time.monotonic()
-            deadline = start_time + MAX_TOTAL_WAIT_S - self.total_wait_s
-            # Contention has short lulls, so two successive probes must be quiet.
-            while time.monotonic() < deadline and any(probe_steal_ratio() > MAX_STEAL_RATIO for _ in range(2)):
-                warnings.warn(f"postponed: steal time exceeded {MAX_STEAL_RATIO} of the busy time")
-                time.sleep(PROBE_INTERVAL_S)
-            self.total_wait_s += time.monotonic() - start_time
-        self.previous_ticks = read_cpu_ticks()
+        start_time = now = time.monotonic()
+        deadline = start_time + MAX_TOTAL_WAIT_S - self.total_wait_s
+        while now < min(self.last_stall_time + QUIET_PERIOD_S, deadline):
+            run_probe()
+            now = time.monotonic()
+        if now > start_time:
+            self.total_wait_s += now - start_time
+            warnings.warn(f"postponed by {now - start_time:.0f} s, because the hypervisor withheld a CPU")
 
 
 def pytest_configure(config):
