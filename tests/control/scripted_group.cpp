@@ -177,6 +177,7 @@ void ScriptedGroupTest::run_engine(std::size_t index) {
   }
   for (; !engine.is_deciding && !engine.results.empty(); engine.results.pop_back()) {
     engine.results.back().error = engine.recording_error;
+    engine.last_result = engine.results.back();
     engine.plane.handle_session_result(engine.results.back(), engine.effects);
   }
   for (const auto& [relay, body] : std::exchange(engine.effects.relay_effects, {})) {

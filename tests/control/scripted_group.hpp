@@ -26,6 +26,7 @@ struct ScriptedRelay final : DiscardedEffects {
   bool has_lease(Epoch /*epoch*/) override { return holds_lease; }
   void send_response(RequestId id, Response response) override { responses[id] = std::move(response); }
   void report_progress(failover::Progress value) override { progress = std::move(value); }
+  void report_event(Event event) override { reported_events.push_back(std::move(event)); }
 
   failover::Member member;
   Controller controller;
@@ -42,6 +43,7 @@ struct ScriptedRelay final : DiscardedEffects {
   std::map<LegSlot, EncodedMapping> mappings;
   std::map<RequestId, Response> responses;
   failover::Progress progress;
+  std::vector<Event> reported_events;
 };
 
 struct ScriptedEngine {
@@ -58,6 +60,7 @@ struct ScriptedEngine {
   std::optional<std::string> recording_error;
   bool is_deciding = false;
   std::vector<engine::SessionResult> results;
+  engine::SessionResult last_result;
   std::map<PinToken, proto::Call> sessions;
   std::array<std::vector<std::string>, kNodeCount> relay_messages;
 };
