@@ -85,11 +85,11 @@ void Border::audit_call(CallNumber number) {
   Call& call = calls_[number];
   if (call.signaling == Signaling::http || std::exchange(call.is_negotiating, true)) {
     return send_request(control::GetCall{call.description.id(), scheduler_.draw_event(0.5)},
-                        std::bind_front(&Border::check_audit, this, number));
+                        std::bind_front(&Border::check_audit, this, number, Signaling::http));
   }
   ng_client_.negotiate_media(call.description, 1, [this, number, &call](const Response& response) {
     call.is_negotiating = false;
-    call.is_abandoned ? delete_call(number) : check_audit(number, response);
+    call.is_abandoned ? delete_call(number) : check_audit(number, Signaling::ng, response);
   });
 }
 
@@ -137,17 +137,19 @@ void Border::finish_setup(CallNumber number, const Response& response) {
   call.record = response.calls.at(0);
   scheduler_.add_trace("call {} starts on port {} with {}", number, call.remotes[0].port,
                        call.signaling == Signaling::ng ? "ng" : call.record.engine_name);
-  environment_.checker.record_acknowledgment(number, call.remotes, call.record);
+  environment_.checker.record_acknowledgment(number, call.remotes, call.record,
+                                             /*has_ssrcs=*/call.signaling == Signaling::http);
   live_calls_.insert(number);
   for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) call.streams.emplace_back(number, leg, scheduler_);
   send_media(number);
 }
 
-void Border::check_audit(CallNumber number, const Response& response) {
+void Border::check_audit(CallNumber number, Signaling signaling, const Response& response) {
   if (!live_calls_.contains(number)) return;
   if (control::is_refusal(response.outcome)) return environment_.checker.check_refusal(response);
   check_promise(response.outcome == Outcome::ok, "P1: call {} was forgotten: {}", number, response.message);
-  environment_.checker.record_acknowledgment(number, calls_[number].remotes, response.calls.at(0));
+  environment_.checker.record_acknowledgment(number, calls_[number].remotes, response.calls.at(0),
+                                             /*has_ssrcs=*/signaling == Signaling::http);
 }
 
 void Border::stop_media(CallNumber number) {

@@ -15,7 +15,11 @@ Tag get_tag(Bytes packet) {
   return *tag;
 }
 
-bool is_same_ssrc(Ssrc first, Ssrc second) { return first == second || first == Ssrc{} || second == Ssrc{}; }
+// Sets `expected` if it is absent.
+bool match_ssrc(std::optional<Ssrc>& expected, Ssrc ssrc) {
+  if (!expected) expected = ssrc;
+  return expected == ssrc;
+}
 
 }  // namespace
 
@@ -26,14 +30,14 @@ void Checker::set_expectations(Expectations expectations) {
 }
 
 void Checker::record_acknowledgment(CallNumber call, const std::vector<Endpoint>& remotes,
-                                    const control::CallRecord& record) {
+                                    const control::CallRecord& record, bool has_ssrcs) {
   Call& state = calls_[call];
   for (std::size_t index = 0; index < remotes.size(); ++index) {
     Leg& leg = state.legs[index];
     const control::LegRecord& answer = record.legs.at(index);
+    check_promise(!has_ssrcs || match_ssrc(leg.ssrc, answer.ssrc), "P1: call {} changed its SSRC", call);
     if (state.leg_count > 0) {
-      check_promise(answer.local == leg.record.local && is_same_ssrc(answer.ssrc, leg.record.ssrc),
-                    "P1: call {} changed its virtual endpoint or SSRC", call);
+      check_promise(answer.local == leg.record.local, "P1: call {} changed its virtual endpoint", call);
       continue;
     }
     if (const auto owner = endpoint_owners_.find(answer.local); owner != endpoint_owners_.end()) {
@@ -51,14 +55,14 @@ void Checker::record_acknowledgment(CallNumber call, const std::vector<Endpoint>
 void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
 
 void Checker::record_deletion(CallNumber call, bool is_drained) {
-  calls_[call].is_drained = is_drained;
+  calls_[call].drain_deadline = scheduler_.get_time() + (is_drained ? 0s : control::Config{}.drain_interval);
   calls_[call].deletion_time = scheduler_.get_time();
 }
 
 void Checker::record_state_loss(CallNumber call) { calls_[call].deletion_time.reset(); }
 
 void Checker::record_merge(CallNumber call, bool has_lost_state) {
-  if (calls_[call].leg_count == 0) calls_[call].legs = {};
+  if (may_miss_engines_ && calls_[call].leg_count == 0) calls_[call].legs = {};
   if (!has_lost_state) return;
   for (Leg& leg : calls_[call].legs) leg.continuity.forget_position();
 }
@@ -120,7 +124,8 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
   source.port -= is_rtcp;
   destination.port -= is_rtcp;
   Call& call = calls_[tag.call];
-  check_promise(!call.is_drained, "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
+  check_promise(scheduler_.get_time() < call.drain_deadline,
+                "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
   // Media may overtake the acknowledgment of its own setup.
   if (call.leg_count == 0) return;
   Leg& leg = call.legs.at(tag.leg);
@@ -129,7 +134,7 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
                 "P2: a packet of call {} leg {} from {} reached call {} leg {}", tag.call, tag.leg, to_string(source),
                 owner_call, owner_leg);
   if (is_rtcp || call.is_lost) return;
-  check_promise(is_same_ssrc(packet::parse_rtp(packet).value().header.ssrc, leg.record.ssrc),
+  check_promise(match_ssrc(leg.ssrc, packet::parse_rtp(packet).value().header.ssrc),
                 "P4: call {} does not have its acknowledged SSRC", tag.call);
   record_arrival(tag, leg.to_border, "border");
 }
@@ -142,7 +147,10 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
 }
 
 void Checker::check_refusal(const control::Response& response) const {
-  check_promise(!expectations_.forbids_refusals, "liveness: a request was refused: {}", response.message);
+  const bool names_missing_engine = response.message.ends_with("no engine could store the change") ||
+                                    response.message.ends_with("has not reported its calls yet");
+  check_promise(!expectations_.forbids_refusals && may_miss_engines_ && names_missing_engine,
+                "liveness: a request was refused: {}", response.message);
 }
 
 void Checker::check_running_gaps() const {

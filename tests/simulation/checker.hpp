@@ -25,15 +25,18 @@ class Checker {
   void set_expectations(Expectations expectations);
   const Expectations& get_expectations() const { return expectations_; }
 
-  // Records a successful response that describes the call, whose legs have the SBC endpoints `remotes`. An SSRC of 0 is
-  // unknown.
-  void record_acknowledgment(CallNumber call, const std::vector<Endpoint>& remotes, const control::CallRecord& record);
+  // Records a successful response that describes the call, whose legs have the SBC endpoints `remotes`.
+  void record_acknowledgment(CallNumber call, const std::vector<Endpoint>& remotes, const control::CallRecord& record,
+                             bool has_ssrcs);
   // The border has stopped sending; it is about to delete the call or to lose its teardown.
   void record_call_end(CallNumber call);
-  // With `is_drained`, the acknowledgment promises that no packet follows it.
+  // With `is_drained`, the acknowledgment promises that no packet follows it. Otherwise none may follow the drain
+  // interval.
   void record_deletion(CallNumber call, bool is_drained);
   // The call's engine and all listed relays are dead, so its newest state may exist nowhere.
   void record_state_loss(CallNumber call);
+  // Says whether the present faults can keep an engine out of a merge, or cut the active off from all engines.
+  void set_may_miss_engines(bool may_miss_engines) { may_miss_engines_ = may_miss_engines; }
   // If the merge misses the engine of an unacknowledged setup, the retry of that setup starts another stream.
   // With `has_lost_state`, at most a stale copy of the call's anchors is left.
   void record_merge(CallNumber call, bool has_lost_state);
@@ -52,7 +55,7 @@ class Checker {
   void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
   // A listing that was requested at `request_time` has the call.
   void check_listed_call(CallNumber call, TimePoint request_time);
-  // For a request other than a setup.
+  // For a request other than a setup, which may be refused only while no engine is up or a merge lacks one.
   void check_refusal(const control::Response& response) const;
   // Checks the gaps that no packet has ended yet.
   void check_running_gaps() const;
@@ -74,6 +77,8 @@ class Checker {
 
   struct Leg {
     control::LegRecord record;
+    // From the first response that states it, or from the first packet.
+    std::optional<Ssrc> ssrc;
     Stream to_border;
     Stream to_engine;
     ContinuityChecker continuity;
@@ -84,7 +89,8 @@ class Checker {
     std::array<Leg, kMaxLegCount> legs;
     // 0 until the setup is acknowledged.
     std::size_t leg_count = 0;
-    bool is_drained = false;
+    // From then on, no packet may reach the border.
+    TimePoint drain_deadline = TimePoint::max();
     bool is_lost = false;
     // Absent if the deletion has not been acknowledged, or if no node can know of it any more.
     std::optional<TimePoint> deletion_time;
@@ -105,6 +111,7 @@ class Checker {
 
   Scheduler& scheduler_;
   Expectations expectations_;
+  bool may_miss_engines_ = true;
   TimePoint expectations_time_;
   std::map<CallNumber, Call> calls_;
   std::set<CallNumber> live_calls_;

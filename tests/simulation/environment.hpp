@@ -27,6 +27,7 @@ class Environment {
 
   // `transmit_delay` has passed since a relay's last check of the frame. Like network delay, it is beyond its control.
   void send_frame(HostIndex source, Frame frame, Duration transmit_delay = {});
+  void record_relay_arrival(HostIndex relay, const Frame& frame);
   // Over the control network.
   void send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload);
   void record_chosen_view(std::size_t group, const failover::View& view);
@@ -53,6 +54,8 @@ class Environment {
   std::map<std::pair<CallNumber, std::size_t>, DigitSource> digit_sources;
   // By group: when the newest state of a call, which may be its tombstone, last died with all its holders.
   std::map<std::size_t, TimePoint> state_loss_times;
+  // By relay and call: when the last RTP or RTCP packet of the border arrived.
+  std::map<std::pair<HostIndex, CallNumber>, TimePoint> last_border_packet_times;
   // A firewall on the media network, which leaves replication and engine control with only the control network.
   bool drops_link_datagrams = false;
   double duplicate_probability = 0;
@@ -60,7 +63,7 @@ class Environment {
   TimePoint silent_until;
   bool changes_source_during_digits = true;
   std::function<void(std::size_t group)> handle_view_change;
-  // A relay has reaped a call whose SBC cannot reach it. No promise covers an outage as long as the idle timeout.
+  // A relay has reaped a call whose SBC has not reached it for the idle timeout. No promise covers such an outage.
   std::function<void(std::size_t group, CallNumber call)> handle_unreachable_call;
   Duration max_store_delay = 3ms;
   // RTP that the guard has dropped.

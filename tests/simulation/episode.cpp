@@ -51,6 +51,7 @@ Episode::Episode(Cluster& cluster, FaultInjector& faults)
 
 void Episode::inject_random_faults() {
   expect_service(kNoDeadline);
+  cluster_.environment.checker.set_may_miss_engines(true);
   // As tasks, the faults also begin while a thread is preempted.
   Duration delay{};
   for (std::size_t count = 2 + scheduler_.draw_index(7); count > 0; --count) {

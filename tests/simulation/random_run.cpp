@@ -74,7 +74,10 @@ class RandomRun {
   }
 
  private:
-  void expect_full_service() { checker_.set_expectations({kJitter, /*forbids_loss=*/true, /*forbids_refusals=*/true}); }
+  void expect_full_service() {
+    checker_.set_may_miss_engines(false);
+    checker_.set_expectations({kJitter, /*forbids_loss=*/true, /*forbids_refusals=*/true});
+  }
 
   const Episode::Kind& select_episode_kind(std::string_view name) {
     const std::span<const Episode::Kind> kinds = Episode::list_kinds();
