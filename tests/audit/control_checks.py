@@ -7,7 +7,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from history import History
-from record import FORGED_EPOCH, Assertion, Exchange, Fault, Status
+from record import FORGED_EPOCH, Assertion, Exchange, Fault, Status, Takeover
 from verdict import Verdict
 
 # 198.18.1.0/24 holds the lab's virtual IPs of group 0.
@@ -28,6 +28,9 @@ def check_responses(history: History, verdict: Verdict) -> None:
         else:
             is_answered = exchange.outcome != "error" or exchange.is_duplicate
         verdict.judge_item("request is answered", is_answered, *context)
+        if exchange.is_refused_for_missing_engine() and not exchange.is_duplicate:
+            scopes = {fault.allowed_refusals for fault in faults if fault.is_outage_at(exchange.end_time)}
+            verdict.judge_item("refusal is justified", "all" in scopes, *context)
         if exchange.is_duplicate or exchange.outcome == "unanswered":
             continue
         if exchange.operation == "create" or exchange.outcome == "refused":
@@ -89,14 +92,16 @@ def check_epochs(history: History, verdict: Verdict) -> None:
 def check_senders(history: History, verdict: Verdict) -> None:
     senders: dict[int, bytes] = {}
     start_times: dict[int, float] = {}
+    unplanned_epochs = {event.epoch for event in history.record.list_events(Takeover) if event.cause != "switchover"}
     for time, frame in history.record.frames:
-        # A switch that has restarted also floods the engines' probes, which always have the relay's own MAC.
-        if (epoch := parse_epoch(frame)) is None or (is_virtual_ipv4(frame) and frame[30:33] == ENGINE_PREFIX):
+        if (epoch := parse_epoch(frame)) is None:
             continue
-        # The successor in a switchover sends from its own MAC before it claims the virtual MAC.
         source, epoch_age_s = frame[6:12], time - start_times.setdefault(epoch, time)
-        is_expected = source == VIRTUAL_MAC or (
-            senders.setdefault(epoch, source) == source and epoch_age_s <= MAX_MAC_CLAIM_DELAY_S)
+        # A switch that has restarted also floods the engines' probes, which always have the relay's own MAC.
+        is_probe = is_virtual_ipv4(frame) and frame[30:33] == ENGINE_PREFIX
+        # The successor in a switchover sends from its own MAC before it claims the virtual MAC.
+        may_use_own_mac = is_probe or (epoch not in unplanned_epochs and epoch_age_s <= MAX_MAC_CLAIM_DELAY_S)
+        is_expected = source == VIRTUAL_MAC or (may_use_own_mac and senders.setdefault(epoch, source) == source)
         if frame[12:14] == b"\x08\x06":
             is_expected &= frame[22:28] == VIRTUAL_MAC
         verdict.judge_item("P5 one sender per epoch", is_expected, time, "epoch {} has a second MAC address", epoch)

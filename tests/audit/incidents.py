@@ -19,7 +19,7 @@ from cluster import ETCDCTL, Cluster, run_command
 from compound_incidents import CompoundIncidentGenerator
 from incident_steps import ENGINE_TIMEOUT_S, REJOIN_TIMEOUT_S, RELAY_TIMEOUT_S, Incident, Step, make_relay_fault
 from pauses import PauseRunner
-from record import Assertion, Fault, Status
+from record import Assertion, Fault, Status, Takeover
 from signaling import format_http_request
 
 
@@ -135,8 +135,11 @@ class IncidentRunner:
 
     def check_logged_takeovers(self) -> None:
         """Frames cannot show that two relays served one epoch, because both would send from the virtual MAC."""
-        relay_counts = Counter(epoch for log in self._read_relay_logs()
-                               for epoch in re.findall(r"event=takeover epoch=(\d+)", log))
+        takeovers = [Takeover(int(epoch), cause) for log in self._read_relay_logs()
+                     for epoch, cause in re.findall(r'event=takeover epoch=(\d+) cause="(\w*)"', log)]
+        for takeover in takeovers:
+            self._client.recorder.add_event(takeover)
+        relay_counts = Counter(takeover.epoch for takeover in takeovers)
         self._client.recorder.add_event(Assertion(
             time.time(), f"each epoch has one takeover: {dict(relay_counts)}", set(relay_counts.values()) == {1}))
 

@@ -13,6 +13,7 @@ SAMPLE_RATE = 8000
 PACKET_SAMPLE_COUNT = 160
 DTMF_PAYLOAD_TYPE = 101
 DIGIT_PACKET_COUNT = 8
+MISSING_ENGINE_CAUSES = ("has not reported its calls", "no engine could store")
 RTP_HEADER = struct.Struct("!BBHII")
 # Call number, leg index and packet number. An audio payload is ten copies of it.
 PAYLOAD_TAG = struct.Struct("!IIQ")
@@ -65,7 +66,7 @@ class Exchange:
     # Time, server and raw response or error of each attempt.
     attempts: list[tuple[float, str, str]] = field(default_factory=list)
     has_unanswered_http_attempt: bool = False
-    # Or ok, refused, not_found, error. A refusal of anything but a setup states no result, and counts as unanswered.
+    # Or ok, refused, not_found, error. A refusal for a missing engine states no result, and counts as unanswered.
     outcome: str = "unanswered"
     engine: str | None = None
     local_endpoints: list[str | None] = field(default_factory=list)
@@ -79,6 +80,11 @@ class Exchange:
 
     def is_late_duplicate(self) -> bool:
         return self.retry_deadline is not None
+
+    def is_refused_for_missing_engine(self) -> bool:
+        """Only this cause may refuse a request other than a setup: no engine is up, or a merge lacks one."""
+        return self.operation != "create" and any(
+            cause in response for _, _, response in self.attempts[-1:] for cause in MISSING_ENGINE_CAUSES)
 
     def has_unknown_effect(self) -> bool:
         # An HTTP refusal is not remembered, so an earlier attempt that a paused relay still holds can be admitted.
@@ -116,6 +122,14 @@ class Pause:
     end_time: float = 0
     thread: str | None = None
     ends_in_restart: bool = False
+
+
+@dataclass
+class Takeover:
+    """From a relay's log."""
+
+    epoch: int
+    cause: str
 
 
 @dataclass
@@ -157,7 +171,7 @@ class Frame(NamedTuple):
     content: bytes
 
 
-Event = Timers | Call | Exchange | Fault | Pause | Status | Assertion | SchedulingDelay
+Event = Timers | Call | Exchange | Fault | Pause | Takeover | Status | Assertion | SchedulingDelay
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {type_.__name__: type_ for type_ in get_args(Event)}
 

@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from cluster import Cluster
-from record import Endpoint, Exchange, parse_endpoint
+from record import MISSING_ENGINE_CAUSES, Endpoint, Exchange, parse_endpoint
 
 REQUEST_TIMEOUT_S = 10
 # Above the 500 ms for which a setup may wait for admission.
@@ -15,7 +15,7 @@ HTTP_ATTEMPT_TIMEOUT_S = 0.7
 NG_ATTEMPT_TIMEOUT_S = 0.15
 REFUSAL_CODES = ("no_standby", "no_capacity", "no_ports", "overloaded")
 # For anything but a setup, ng states a refusal only in the text of an error.
-NG_REFUSAL_PATTERN = re.compile("has not reported its calls|no confirmed standby|no engine could store")
+NG_REFUSAL_PATTERN = re.compile("|".join([*MISSING_ENGINE_CAUSES, "no confirmed standby"]))
 NG_TAGS = ("caller", "callee")
 
 
@@ -56,7 +56,8 @@ class HttpClient:
         while may_send_attempt(exchange):
             status, body, response = await self.send_request(server, exchange.request)
             exchange.attempts.append((time.time(), str(server), response))
-            exchange.has_unanswered_http_attempt |= status == 0
+            # A refused connection has carried no request.
+            exchange.has_unanswered_http_attempt |= status == 0 and not response.startswith("ConnectionRefusedError")
             if location := re.search(r"(?i)location: (http://[^/]+)", response):
                 server = parse_endpoint(location[1])
             elif status == 0 or (status == 503 and body["code"] not in REFUSAL_CODES):

@@ -13,12 +13,12 @@ from pathlib import Path
 import pytest
 
 from checker import judge_record, print_violations
-from control_checks import is_virtual_ipv4, parse_epoch
+from control_checks import ENGINE_PREFIX, is_virtual_ipv4, parse_epoch
 from digit_checks import group_digits
 from history import CallHistory, History
 from media_checks import get_rtp_payload, is_digit
 from record import (FORGED_EPOCH, RTP_HEADER, Assertion, Datagram, Exchange, Fault, Frame, Pause, Record, Status,
-                    Timers, read_record)
+                    Takeover, Timers, read_record)
 
 INCIDENTS = ["relay_kill", "engine_kill", "switchover", "wrong_source", "forged_epochs", "engine_address_conflict"]
 
@@ -69,6 +69,13 @@ class RecordEditor:
         identification = ((parse_epoch(frame) or 0) + epoch_step).to_bytes(2, "big")
         self.record.frames.append(
             Frame(time, frame[:6] + (source_mac or frame[6:12]) + frame[12:18] + identification + frame[20:]))
+
+    def replace_source_mac_after_crash(self) -> None:
+        epochs = {event.epoch for event in self.record.list_events(Takeover) if event.cause != "switchover"}
+        index = next(index for index, (_, frame) in enumerate(self.record.frames)
+                     if parse_epoch(frame) in epochs and frame[30:33] != ENGINE_PREFIX)
+        time, frame = self.record.frames[index]
+        self.record.frames[index] = Frame(time, frame[:6] + bytes(6) + frame[12:])
 
     def append_conflicting_announcement(self) -> None:
         time, frame = next(frame for frame in reversed(self.record.frames) if frame.content[42:46] == b"POM1")
@@ -206,6 +213,7 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P4 digit is complete", RecordEditor.drop_digit_ends),
     ("P5 no older epoch", lambda editor: editor.append_frame(-1)),
     ("P5 one sender per epoch", lambda editor: editor.append_frame(0, bytes(6))),
+    ("P5 one sender per epoch", RecordEditor.replace_source_mac_after_crash),
     ("P5 one sender per epoch", RecordEditor.append_conflicting_announcement),
     ("P5 forged epoch is ignored", lambda editor: editor.append_frame(FORGED_EPOCH)),
     ("P6 acknowledged load", lambda editor: setattr(editor.call.call, "cost", 10**6)),

@@ -1,5 +1,6 @@
 """The checker must accept each effect that an unanswered request can have, and nothing else. Needs no lab."""
 
+from dataclasses import replace
 from typing import Any
 
 import pytest
@@ -101,6 +102,13 @@ def test_safety_verdict(protocol: str, items: list[Item], expected_check: str | 
 @pytest.mark.parametrize("time, is_excused", [(0, False), (14, True), (15.1, False)])
 def test_request_may_fail_only_in_an_outage(outcome: str, check: str, time: float, is_excused: bool) -> None:
     assert (check not in list_failed_checks("http", [OUTAGE, make_exchange(time, "create", outcome)])) == is_excused
+
+
+@pytest.mark.parametrize("allowed_refusals, is_excused", [("all", True), ("none", False)])
+def test_missing_engine_excuses_a_refused_teardown_only_with_setups(allowed_refusals: str, is_excused: bool) -> None:
+    teardown = make_exchange(2, "delete", "unanswered", attempts=[(2.5, "", "no engine could store the change")])
+    outage = replace(OUTAGE, allowed_refusals=allowed_refusals)
+    assert (REFUSAL not in list_failed_checks("http", [outage, SETUP, teardown])) == is_excused
 
 
 def test_outage_excuses_no_error_response() -> None:
