@@ -7,9 +7,11 @@ after 130 s, those of emergency calls too.
 
 **Cause.** Such an offer has a to-tag, so the relay took it for a re-offer of a call that the missing engine might have.
 
-**Fix.** An offer with the flag `final` is admitted like a first offer.
+**Fix.** An offer with the flag `final` or `provisional` is admitted like a first offer. That alone left a delay of 20 s, because the
+example proxy's probe before the 2xx still failed. A probe that succeeded for every unknown call would end the calls that a late copy restores.
+So the proxy remembers which INVITEs have no offer yet, and adds the flag `new-call` and their priority to the probe. For an unknown
+call, that probe fails only during an outage that would refuse its setup.
 
-**Still open.** The probe before that offer fails, so the example proxy drops the 2xx for 20 s first. A probe that succeeded for every
-unknown call would end the calls that a late copy restores. An offer in a 1xx, or without flags, is still refused.
+**Limit.** An offer with a to-tag and without flags cannot be distinguished from a re-offer, and is refused.
 
-**Tests.** `FrontEnd.LateOfferStartsACallWhileAnEngineIsMissing`, `FrontEnd.KnownIssueProbeDelaysALateOfferWhileAnEngineIsMissing`.
+**Tests.** `FrontEnd.*StartsACallWhileAnEngineIsMissing`, `FrontEnd.ProbeOfANewCall*`.

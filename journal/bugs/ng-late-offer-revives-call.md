@@ -14,3 +14,7 @@ offer that would take another call's endpoint: an overtaken offer and a retry af
 [ng-retried-invite-refused.md](ng-retried-invite-refused.md) narrows both tombstones.
 
 **Tests.** `LateMessage.ReinviteThatCrossesTheByeCreatesNoCall`, `LateMessage.OfferThatItsDeleteHasOvertakenTakesNoEndpoint`, `RandomFlows`.
+
+**Open.** A copy of an offer that arrives after the tombstones have expired creates its call again
+(`FrontEnd.KnownIssueOfferThatIsRepeatedAfterTheTombstoneLifetimeRevivesItsCall`). An ng command has no timestamp, and its cookie has no
+defined order, so only a tombstone distinguishes the copy from a new call. A longer lifetime would cost memory and only move the limit.

@@ -15,7 +15,8 @@ neither an engine nor a standby. The example sends it before every 2xx to an INV
 **Cost.** One more ng command and replicated update per call.
 
 **Remaining limit.** The call still ends if the outage lasts over 20 s, or starts between the two commands. SIP retransmits a 2xx for only 32 s.
-An independent test found that a 2xx with the call's first offer also ends it while the group admits no call, because the probe of an
-unknown call tests no admission (`FrontEnd.KnownIssueProbeSucceedsBeforeALateOfferThatIsRefused`).
+An independent test found that a 2xx with the call's first offer also ended it while no engine or standby was up, because the probe of an
+unknown call tested neither. With the [flag `new-call`](ng-late-offer-refused-while-engine-is-missing.md) it does.
+A pause of all engines for 3 s then ended 2 of 30 such calls instead of 15: an engine that was up refused those two.
 
 **Tests.** `test_first_final_response_while_all_relays_are_silent`, `FrontEnd.ProbeFailsOnlyIfTheCallCannotBeChanged`.

@@ -27,6 +27,14 @@ Response make_no_capacity(const rules::CallDescription& call) {
   return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost);
 }
 
+Response make_no_standby() { return make_failure(Outcome::no_standby, "the group has no confirmed standby"); }
+
+Response make_missing_engine_refusal() {
+  return make_failure(Outcome::overloaded, "an engine has not reported its calls yet");
+}
+
+Response make_media_outage_refusal() { return make_failure(Outcome::no_capacity, "no engine processes media"); }
+
 Response make_repeated_refusal(const rules::CallDescription& call) {
   return make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id());
 }
@@ -163,11 +171,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
-  if (!has_standby_) return {.response = make_failure(Outcome::no_standby, "the group has no confirmed standby")};
-  if (may_be_duplicate(state_, request)) {
-    return {.response = make_failure(Outcome::overloaded, "an engine has not reported its calls yet")};
-  }
-  if (has_media_outage_) return {.response = make_failure(Outcome::no_capacity, "no engine processes media")};
+  if (!has_standby_) return {.response = make_no_standby()};
+  if (may_be_duplicate(state_, request)) return {.response = make_missing_engine_refusal()};
+  if (has_media_outage_) return {.response = make_media_outage_refusal()};
   const std::optional<rules::Pin> pin = admit_call(call, nullptr);
   if (!pin) return {.response = make_no_capacity(call)};
 
@@ -291,6 +297,7 @@ PendingResponse CallService::execute(const DeleteCall& request) {
 PendingResponse CallService::execute(const GetCall& request) const {
   const rules::Rule* rule = table_.find_rule(request.id);
   if (rule == nullptr) {
+    if (request.precedes_setup) return {.response = describe_new_call(request)};
     return {.response = request.is_speculative ? make_not_found(request.id) : describe_missing_call(request.id)};
   }
   if (!request.is_speculative && may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(request.id)};
@@ -498,6 +505,14 @@ Response CallService::describe_missing_call(std::string_view id) const {
     return make_not_found(id);
   }
   return make_failure(Outcome::overloaded, "call {:?} is unknown, but an engine has not reported its calls yet", id);
+}
+
+Response CallService::describe_new_call(const GetCall& request) const {
+  if (!has_standby_) return make_no_standby();
+  if (blocks_setups(state_, request.is_emergency)) return make_missing_engine_refusal();
+  const auto has_quota = [](const rules::Engine& engine) { return engine.record.is_up() && engine.record.quota() > 0; };
+  if (has_media_outage_ || std::ranges::none_of(table_.get_engines(), has_quota)) return make_media_outage_refusal();
+  return make_not_found(request.id);
 }
 
 bool CallService::is_late_setup(const CreateCall& request) const {

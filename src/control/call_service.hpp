@@ -68,6 +68,8 @@ class CallService {
 
   bool has_tombstone(std::uint64_t key) const { return table_.has_tombstone(key, state_.get_time()); }
   Response describe_missing_call(std::string_view id) const;
+  // Answers a `request` with precedes_setup for an unknown call.
+  Response describe_new_call(const GetCall& request) const;
   bool is_late_setup(const CreateCall& request) const;
   bool was_refused(Fingerprint fingerprint) const;
   bool is_duplicate(Fingerprint fingerprint) const;

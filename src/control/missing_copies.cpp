@@ -86,12 +86,17 @@ bool may_be_stale(const ReplicatedTable& state, const rules::Rule& rule) {
          has_marker(state, MarkerType::stale_call, compute_stale_key(state.get_table(), rule.get_key()));
 }
 
-bool may_be_duplicate(const ReplicatedTable& state, const CreateCall& setup) {
+bool blocks_setups(const ReplicatedTable& state, bool is_emergency) {
   // The first copy is on its way. Without it, no tombstone and no virtual port in use is known.
   if (lacks_roster(state) && state.get_table().has_unmerged_engine()) return true;
+  return !is_emergency && may_lack_tombstones(state);
+}
+
+bool may_be_duplicate(const ReplicatedTable& state, const CreateCall& setup) {
+  if (blocks_setups(state, setup.call.is_emergency)) return true;
   if (!may_lack_tombstones(state)) return false;
   // An offer within a dialog was first executed as an update, which leaves no emergency_setup marker.
-  return !setup.call.is_emergency || has_marker(state, MarkerType::emergency_setup, compute_setup_key(setup)) ||
+  return has_marker(state, MarkerType::emergency_setup, compute_setup_key(setup)) ||
          (setup.dialog_key != 0 &&
           has_marker(state, MarkerType::deleted_id, rules::compute_tombstone_key(setup.call.get_id())));
 }

@@ -38,6 +38,8 @@ bool may_lack_calls(const ReplicatedTable& state);
 bool has_only_silent_engines(const ReplicatedTable& state);
 // Returns whether a missing engine may have an acknowledged update that `rule` lacks.
 bool may_be_stale(const ReplicatedTable& state, const rules::Rule& rule);
+// Returns whether every setup with `is_emergency` must wait for a missing engine.
+bool blocks_setups(const ReplicatedTable& state, bool is_emergency);
 // Returns whether `setup` may repeat a request of which only a missing engine knows.
 bool may_be_duplicate(const ReplicatedTable& state, const CreateCall& setup);
 

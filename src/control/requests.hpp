@@ -86,6 +86,10 @@ struct GetCall {
   bool is_speculative = false;
   // The response cannot overtake a packet that was sent under an earlier version of the call.
   bool waits_for_drain = false;
+  // The client is about to create the call with `is_emergency`. The read of an unknown call is then refused during an
+  // outage that would refuse that setup, and not because a missing engine may have the call.
+  bool precedes_setup = false;
+  bool is_emergency = false;
 };
 
 // The largest ListCalls::limit.

@@ -22,6 +22,7 @@ const NameTable<bool Options::*> kFlags = {{"replace-origin", &Options::replaces
                                            {"tentative", &Options::is_tentative},
                                            {"final", &Options::is_final},
                                            {"probe", &Options::is_probe},
+                                           {"new-call", &Options::is_new_call},
                                            {"emergency", &Options::is_emergency},
                                            {"shares-endpoint", &Options::shares_endpoints}};
 

@@ -64,6 +64,8 @@ struct Options {
   bool is_final = false;
   // The query tests whether the relay can store a change of the call now, so an unknown call is no error.
   bool is_probe = false;
+  // The probe precedes the first offer of its call.
+  bool is_new_call = false;
   // Set to the reason if the media that the command asks for cannot be carried.
   std::optional<std::string> refusal;
   std::vector<std::string> ignored_flags;

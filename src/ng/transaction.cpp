@@ -30,8 +30,12 @@ Transaction::Step Transaction::get_first_step() const {
     return control::ListCalls{
         .limit = std::min(command_.options.list_limit.value_or(kDefaultListLimit), control::kMaxPageSize)};
   }
-  return control::GetCall{command_.call_id, command_.type == Type::query || command_.type == Type::delete_call,
-                          is_speculating_};
+  return control::GetCall{
+      .id = command_.call_id,
+      .includes_statistics = command_.type == Type::query || command_.type == Type::delete_call,
+      .is_speculative = is_speculating_,
+      .precedes_setup = command_.type == Type::query && command_.options.is_probe && command_.options.is_new_call,
+      .is_emergency = command_.options.is_emergency};
 }
 
 Transaction::Step Transaction::handle_response(const control::Response& response) {
@@ -75,9 +79,10 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   }
   if (record == nullptr && command_.type == Type::query && command_.options.is_probe) return make_reply("ok");
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
-  // Only a committed read tells whether a merge may still bring the dialog back. An offer in the 2xx to the first
+  // Only a committed read tells whether a merge may still bring the dialog back. An offer in a response to the first
   // INVITE starts its dialog, although it has a to-tag.
-  const bool starts_dialog = command_.is_initial_offer() || command_.options.is_final;
+  const bool starts_dialog =
+      command_.is_initial_offer() || command_.options.is_final || command_.options.is_provisional;
   if (record == nullptr && !starts_dialog && std::exchange(is_speculating_, false)) return repeat_read();
   CallSession session = record != nullptr
                             ? CallSession(*record)

@@ -90,6 +90,21 @@ class TableBackend : public api::Backend, private control::Effects {
     state_.put_engine(engine);
   }
 
+  // For `duration`, an unmerged engine may have tombstones that the table lacks.
+  void mark_tombstones_missing(GroupTime duration) {
+    const std::lock_guard lock(mutex_);
+    state_.execute_command([&](proto::Command& command) {
+      proto::MergeState& merge = *command.mutable_set_merge_state();
+      merge.set_may_lack_changes(true);
+      merge.set_duplicate_deadline_us((state_.get_time() + duration).count());
+    });
+  }
+
+  void remove_standby() {
+    const std::lock_guard lock(mutex_);
+    calls_.set_has_standby(false);
+  }
+
   void mark_engine_down() {
     const std::lock_guard lock(mutex_);
     proto::EngineRecord engine = state_.get_table().get_engine(EngineIndex{0}).record;

@@ -13,7 +13,13 @@ namespace json = boost::json;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class FrontEnd : public testing::Test, protected Proxy {};
+class FrontEnd : public testing::Test, protected Proxy {
+ protected:
+  Dictionary probe_new_call(json::array flags = {}) {
+    flags.insert(flags.end(), {"probe", "new-call"});
+    return send_command("query", {"a", "b"}, "", {{"flags", flags}});
+  }
+};
 
 TEST_F(FrontEnd, RepliesInTheEncodingOfTheRequest) {
   EXPECT_EQ(send_datagram("77_3 d7:command4:pinge"), "77_3 d6:result4:ponge");
@@ -72,18 +78,47 @@ TEST_F(FrontEnd, LateOfferStartsACallWhileAnEngineIsMissing) {
   EXPECT_THAT(get_sdp(reply), HasSubstr("c=IN IP4 198.18.1.1"));
 }
 
-// A probe does not tell whether its call is new, or may be on the missing engine.
-TEST_F(FrontEnd, KnownIssueProbeDelaysALateOfferWhileAnEngineIsMissing) {
+TEST_F(FrontEnd, OfferInAProvisionalResponseStartsACallWhileAnEngineIsMissing) {
   backend.add_unmerged_engine();
-  const Dictionary reply = send_command("query", {"a", "b"}, "", {{"flags", json::array{"probe"}}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.at("result"), "ok"), "result");
+  EXPECT_THAT(send_offer({"a", "b"}, make_sdp(4000), {"provisional"}), HasSubstr("c=IN IP4 198.18.1.1"));
 }
 
-TEST_F(FrontEnd, KnownIssueProbeSucceedsBeforeALateOfferThatIsRefused) {
+TEST_F(FrontEnd, ProbeOfANewCallSucceedsWhileAnEngineIsMissing) {
+  backend.add_unmerged_engine();
+  EXPECT_EQ(probe_new_call(), (Dictionary{{"result", "ok"}}));
+}
+
+TEST_F(FrontEnd, ProbeOfANewCallSucceedsOnlyForAnEmergencyWhileTombstonesAreMissing) {
+  backend.add_unmerged_engine();
+  backend.mark_tombstones_missing(32s);
+  EXPECT_EQ(probe_new_call()["error-reason"], "an engine has not reported its calls yet");
+  EXPECT_EQ(probe_new_call({"emergency"}).at("result"), "ok");
+  backend.advance_time(32s);
+  EXPECT_EQ(probe_new_call().at("result"), "ok");
+}
+
+TEST_F(FrontEnd, ProbeOfANewCallFailsWhileNoEngineIsUp) {
   backend.mark_engine_down();
-  const Dictionary reply = send_command("query", {"a", "b"}, "", {{"flags", json::array{"probe"}}});
-  ASSERT_NE(send_command("offer", {"a", "b"}, make_sdp(4000), {{"flags", json::array{"final"}}}).at("result"), "ok");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.at("result"), "error"), "result");
+  EXPECT_EQ(probe_new_call()["error-reason"], "no engine processes media");
+}
+
+TEST_F(FrontEnd, ProbeOfANewCallFailsWithoutAStandby) {
+  backend.remove_standby();
+  EXPECT_EQ(probe_new_call()["error-reason"], "the group has no confirmed standby");
+}
+
+// An offer has no timestamp, so without its tombstone it cannot be distinguished from that of a new call.
+TEST_F(FrontEnd, KnownIssueOfferThatIsRepeatedAfterTheTombstoneLifetimeRevivesItsCall) {
+  const std::string offer = encode_command("offer", {"a"}, make_sdp(4000));
+  ASSERT_THAT(send_datagram(offer), HasSubstr("m=audio"));
+  send_command("delete", {"a"});
+  send_datagram(offer);
+  ASSERT_FALSE(backend.find_record(call_id));
+  // A step of 1 s or more counts as a stall, during which no tombstone expires.
+  for (auto elapsed = 0ms; elapsed <= control::Config().tombstone_lifetime; elapsed += 500ms)
+    backend.advance_time(500ms);
+  send_datagram(offer);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(backend.find_record(call_id)), "find_record");
 }
 
 TEST_F(FrontEnd, UpdateSucceedsWithAWarningWhileNoEngineIsUp) {

@@ -97,7 +97,7 @@ def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
 
     cluster.wait_for_standbys()
     if creates_call:
-        # The proxy does not wait for admission; see KnownIssueProbeSucceedsBeforeALateOfferThatIsRefused.
+        # The probe tests neither free capacity nor whether an engine accepts the call.
         wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
                    "all engines are up and have a quota")
     wait_until(retransmit_message, "the proxy has forwarded the message")
