@@ -227,7 +227,10 @@ std::string format_transcoding_error(std::string_view source_name, std::string_v
 std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
   // The engine encodes to the first codec, and also to a common one if the parties' ptimes differ.
   Codecs codecs;
+  const bool has_any_encoder = std::ranges::any_of(receiver.accepted_codecs, has_encoder);
   for (const proto::Codec& codec : receiver.accepted_codecs.empty() ? receiver.sent_codecs : receiver.accepted_codecs) {
+    // A common codec without an encoder is opaque, so it does not limit the ptime of the others.
+    if (has_any_encoder && !has_encoder(codec) && contains_encoding(sender.sent_codecs, codec)) continue;
     if (is_voice_codec(codec) &&
         (codecs.empty() ||
          std::ranges::any_of(sender.sent_codecs, std::bind_front(is_same_codec, PayloadFormat(codec)))))

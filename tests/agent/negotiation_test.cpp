@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <boost/json/serialize.hpp>
 
 #include "agent/payload_mapping.hpp"
@@ -39,6 +41,26 @@ TEST(Negotiation, TranscodesBetweenPackingsButNotForAnotherPtimeOfACodecWithoutA
   request.parties[1].ptime_ms = 40;
   request.has_unequal_ptimes = true;
   EXPECT_FALSE(needs_transcoding(request));
+}
+
+// Returns the ptime toward a party with PCMA and `common_codec` from one with PCMU and `common_codec`, both at 20 ms.
+std::uint32_t select_g711_ptime(const proto::Codec& common_codec) {
+  agent::CallRequest request = make_request(make_codec("PCMA", 8), make_codec("PCMU", 0));
+  for (agent::Party& party : request.parties) {
+    party.sent_codecs.push_back(common_codec);
+    party.accepted_codecs.push_back(common_codec);
+    party.ptime_ms = 20;
+  }
+  return select_encoder_ptime(request.parties[0], request.parties[1]);
+}
+
+TEST(Negotiation, CommonCodecWithoutAnEncoderDoesNotChangeThePtimeOfG711) {
+  EXPECT_EQ(select_g711_ptime(make_codec("iLBC", 96)), 20U);
+}
+
+TEST(Negotiation, KnownIssueCommonG723ChangesThePtimeOfG711) {
+  const std::uint32_t ptime_ms = select_g711_ptime(make_codec("G723", 4));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ptime_ms, 20U), "30");
 }
 
 TEST(Negotiation, NeverLetsTheEngineLearnASource) {
