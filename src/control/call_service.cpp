@@ -524,7 +524,8 @@ bool CallService::is_late_setup(const CreateCall& request) const {
       std::ranges::any_of(request.predecessor_keys, was_deleted) ||
       (request.fingerprint != Fingerprint::none &&
        has_tombstone(compute_released_endpoint_key(request.call.get_id(), request.call.legs[0].remote)));
-  return was_deleted(request.dialog_key) || (may_be_late && std::ranges::any_of(request.call.legs, displaces_call));
+  return was_deleted(request.dialog_key) || was_deleted(request.early_dialog_key) ||
+         (may_be_late && std::ranges::any_of(request.call.legs, displaces_call));
 }
 
 bool CallService::was_refused(Fingerprint fingerprint) const {

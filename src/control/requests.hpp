@@ -34,6 +34,8 @@ struct CreateCall {
   // dialog_key yields Outcome::deleted. So does one of predecessor_keys, if another call holds an endpoint of `call`.
   std::uint64_t dialog_key = 0;
   std::array<std::uint64_t, 2> predecessor_keys{};
+  // A match has the same effect as one of dialog_key.
+  std::uint64_t early_dialog_key = 0;
 };
 
 // How a leg of an update competes with other calls for its endpoints.

@@ -45,7 +45,14 @@ std::vector<std::uint64_t> CallSession::list_dialog_keys() const {
       keys.push_back(compute_dialog_key(call_.id(), first_tag, second_tag));
   };
   for (const proto::Dialog& dialog : state_.dialogs()) {
-    if (dialog.state() != proto::Dialog::OFFERED) add_key(dialog.parties(0).tag(), dialog.parties(1).tag());
+    const std::string& first_tag = dialog.parties(0).tag();
+    const std::string& second_tag = dialog.parties(1).tag();
+    if (call_.is_ringing() && dialog.state() == proto::Dialog::EARLY && !dialog.via_branch().empty()) {
+      keys.push_back(compute_early_dialog_key(call_.id(), {first_tag, second_tag, dialog.via_branch()}));
+      keys.push_back(compute_early_dialog_key(call_.id(), {first_tag, second_tag}));
+    } else if (dialog.state() != proto::Dialog::OFFERED) {
+      add_key(first_tag, second_tag);
+    }
   }
   for (const proto::EndedDialog& ended : state_.ended_dialogs()) {
     if (!ended.tags().empty()) add_key(ended.tags(0), ended.tags(1));

@@ -39,7 +39,7 @@ class CallSession {
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
   // Returns the offer that `command` answers, which is empty if it answers none.
   const proto::Offer& get_answered_offer(const Command& command) const;
-  // Returns compute_dialog_key() of each dialog that was answered or accepted, or has ended.
+  // Returns the tombstone keys of each dialog that was answered or accepted, or has ended.
   std::vector<std::uint64_t> list_dialog_keys() const;
 
   // An offer within an answered dialog changes no leg until its own answer, so a rejected re-INVITE has no effect.
@@ -81,6 +81,8 @@ class CallSession {
   std::optional<DialogMatch> find_reoffer_dialog(const DialogKeys& keys) const;
   // `command` has an SDP that is not new. Returns its dialog if it is a retransmission, and not a new offer.
   std::optional<DialogMatch> find_repeated_offer(const Command& command, const sdp::Description& description) const;
+  // Whether `command` is the first 2xx of an unanswered dialog, and has another SDP than its last 1xx.
+  bool replaces_early_offer(const Command& command, const sdp::Description& description) const;
   void record_reoffer(DialogMatch match, std::optional<proto::Offer> offer, const std::string& via_branch);
   Result<DialogMatch> record_initial_offer(const Command& command, proto::Offer offer);
 

@@ -43,9 +43,16 @@ std::optional<DialogMatch> CallSession::find_repeated_offer(const Command& comma
   return is_first_invite ? match : std::nullopt;
 }
 
+bool CallSession::replaces_early_offer(const Command& command, const sdp::Description& description) const {
+  const auto match =
+      command.options.is_final && !command.is_initial_offer() ? dialogs_.find_dialog(command.keys) : std::nullopt;
+  return match && match->dialog->state() == proto::Dialog::OFFERED &&
+         match->get_from_party().forwarded_version().received_hash() != hash_description(description);
+}
+
 Result<ForwardedMedia> CallSession::apply_offer(const Command& command, const sdp::Description& description) {
   const DialogKeys& keys = command.keys;
-  const bool has_new_description = history_.add_description(command);
+  const bool has_new_description = history_.add_description(command) || replaces_early_offer(command, description);
   if (const auto repeated = has_new_description ? std::nullopt : find_repeated_offer(command, description)) {
     const auto legs = find_current_legs(history_.has_request(keys.via_branch) ? repeated : std::nullopt);
     return negotiate_offer(description.audio, command.options, legs).map([&](const NegotiatedOffer& negotiated) {

@@ -50,6 +50,11 @@ std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view firs
   return hash_fields({call_id, std::min(first_tag, second_tag), std::max(first_tag, second_tag)});
 }
 
+std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKeys& keys) {
+  return hash_fields(
+      {call_id, std::min(keys.from_tag, keys.to_tag), std::max(keys.from_tag, keys.to_tag), keys.via_branch});
+}
+
 std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch) {
   return hash_fields({call_id, via_branch, ""});
 }

@@ -140,7 +140,9 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   Result<proto::Call> call = std::move(session).build_call(command_.options);
   if (!call) return handle_failed_write(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
-  if (record == nullptr) return control::CreateCall{*call, fingerprint_, get_dialog_key(), list_predecessor_keys()};
+  if (record == nullptr) {
+    return control::CreateCall{*call, fingerprint_, get_dialog_key(), list_predecessor_keys(), get_early_dialog_key()};
+  }
   return control::UpdateCall{*call,          record->version,         claims,       write_fingerprint_,
                              kWaitsForDrain, std::move(offered_call), may_be_repeat};
 }
@@ -149,6 +151,14 @@ std::uint64_t Transaction::get_dialog_key() const {
   const DialogKeys& keys = command_.keys;
   if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
   return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
+}
+
+std::uint64_t Transaction::get_early_dialog_key() const {
+  const DialogKeys& keys = command_.keys;
+  if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
+  const bool is_in_response = command_.options.is_provisional || command_.options.is_final;
+  return compute_early_dialog_key(command_.call_id,
+                                  {keys.from_tag, keys.to_tag, is_in_response ? keys.via_branch : ""});
 }
 
 std::array<std::uint64_t, 2> Transaction::list_predecessor_keys() const {

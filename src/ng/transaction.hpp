@@ -34,8 +34,9 @@ class Transaction {
   Step execute_delete(CallSession&& session, const control::CallRecord& record);
   Result<ForwardedMedia> apply_description(CallSession& session);
   Step write_call(CallSession&& session, const control::CallRecord* record);
-  // Returns 0 unless the command has both tags.
+  // These two return 0 unless the command has both tags.
   std::uint64_t get_dialog_key() const;
+  std::uint64_t get_early_dialog_key() const;
   // A delete that overtakes this offer leaves one of these keys. They are 0 if no delete can identify the offer.
   std::array<std::uint64_t, 2> list_predecessor_keys() const;
   Step delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys);

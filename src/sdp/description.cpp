@@ -57,7 +57,10 @@ Lines get_section(const std::vector<Line>& lines, std::uint32_t section_index) {
 Result<Ipv4Address> parse_connection(const Line& line, std::string_view text) {
   take_word(text);
   if (equals_ignoring_case(take_word(text), "IP6")) return reject_line(line, "IPv4; IPv6 is not supported");
-  const Result<Ipv4Address> address = parse_ipv4_address(take_field(text, '/'));
+  const std::string_view host = take_field(text, '/');
+  // Third-party call control uses this domain for the unspecified address (RFC 6157, section 4.1).
+  if (host.ends_with(".invalid")) return Ipv4Address{};
+  const Result<Ipv4Address> address = parse_ipv4_address(host);
   if (!address) return reject_line(line, "IN IP4 followed by a numeric address");
   return *address;
 }

@@ -229,6 +229,15 @@ TEST_F(Dialog, KnownIssueTelephoneEventWithPayloadType95IsRemovedWithoutRtcpMux)
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(offer, HasSubstr("telephone-event")), "m=audio");
 }
 
+TEST_F(Dialog, NameInTheInvalidDomainIsTheUnspecifiedAddress) {
+  send_offer({"b", "a"}, make_sdp(5000));
+  EXPECT_THAT(send_answer({"b", "a"}, make_sdp(9, "0\na=inactive", "rtp.invalid")), HasSubstr("a=inactive"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 0));
+  send_offer({"a", "b"}, make_sdp(4000));
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+}
+
 TEST_F(Dialog, StaticPayloadTypeIgnoresAWrongRtpmap) {
   send_offer({"a"}, make_sdp(4000, "4 0"));
   const std::string formats = "4 0\na=rtpmap:4 G723.1/8000\na=rtpmap:0 G711 u-law/0";

@@ -176,6 +176,32 @@ TEST_F(LateMessage, RetryMayReuseTheTagsOfAnUnansweredLateOffer) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
 }
 
+TEST_F(LateMessage, RetryMayReuseTheTagsOfAnAnsweredEarlyDialog) {
+  for (const char* flag : {"provisional", "final"}) {
+    call_id += 'x';
+    send_offer({"b", "a", "invite"}, make_sdp(5000), {"provisional"});
+    send_answer({"b", "a", "prack"}, make_sdp(4000));
+    send_command("delete", {"a", "", "invite"});
+    EXPECT_THAT(send_offer({"b", "a", "invite"}, make_sdp(5000), {flag}), HasSubstr("has ended"));
+    EXPECT_THAT(send_offer({"a", "b", "update"}, make_sdp(4000)), HasSubstr("has ended"));
+    send_offer({"b", "a", "retry"}, make_sdp(5000), {flag});
+    send_answer({"b", "a", "ack"}, make_sdp(4000));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+    send_command("delete");
+  }
+}
+
+TEST_F(LateMessage, FinalOfferMayReturnToTheSdpOfAnEarlierProvisionalOne) {
+  send_offer({"b", "a", "invite"}, make_sdp(5000), {"provisional"});
+  send_offer({"b", "a", "invite"}, make_versioned_sdp(5002, 2), {"provisional"});
+  const std::string forwarded = send_offer({"b", "a", "invite"}, make_sdp(5000), {"final"});
+  send_offer({"b", "a", "invite"}, make_versioned_sdp(5002, 2), {"provisional"});
+  EXPECT_EQ(send_offer({"b", "a", "invite"}, make_sdp(5000), {"final"}), forwarded);
+  send_answer({"b", "a", "ack"}, make_sdp(4000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
+  EXPECT_FALSE(backend.is_leg_unconfirmed(call_id, 0));
+}
+
 TEST_F(LateMessage, ProvisionalResponseWithUnchangedSdpConnectsItsForkUnconfirmed) {
   send_offer({"a"}, make_sdp(4000));
   send_answer({"a", "b"}, make_sdp(5000), {"provisional"});

@@ -86,7 +86,7 @@ TEST(Description, RefusalsNameLineAndCause) {
            {edit_offer("RTP/AVP", "UDP/TLS/RTP/SAVPF"), "SRTP is not supported"},
            {edit_offer("RTP/AVP", "TCP/RTP/AVP"), "is not RTP/AVP or RTP/AVPF"},
            {edit_offer("c=IN IP4 192.0.2.1", "c=IN IP6 2001:db8::1"), "IPv6 is not supported"},
-           {edit_offer("c=IN IP4 192.0.2.1", "c=IN IP4 sbc.invalid"), R"(c="IN IP4 sbc.invalid" is not)"},
+           {edit_offer("c=IN IP4 192.0.2.1", "c=IN IP4 sbc.example"), R"(c="IN IP4 sbc.example" is not)"},
            {edit_offer("c=IN IP4 192.0.2.1\n", ""), "c= line"},
            {edit_offer("4000", "70000"), "70000"},
            {edit_offer("9 18 101", "128"), "payload types from 0 to 127"},

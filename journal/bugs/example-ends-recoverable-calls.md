@@ -1,0 +1,11 @@
+# The example proxy ended calls that a re-INVITE would have restored
+
+**Found by** an independent test of the example proxy.
+
+**Symptom.** The proxy sent BYE after a T.38 offer in a re-INVITE's 200, and after an ACK with `c=IN IP4 rtp.invalid`.
+
+**Cause.** It ends a call whenever the relay refuses the SDP of a 2xx or an ACK.
+
+**Fix.** It only declines a T.38 re-offer and its answer. The relay reads a name in `.invalid` as `0.0.0.0`.
+
+**Test.** `Dialog.NameInTheInvalidDomainIsTheUnspecifiedAddress`. The T.38 flow was checked by hand through Kamailio, and has no test in the suite.
