@@ -1,0 +1,14 @@
+# A drain during a digit can exceed one ptime (open)
+
+**Found** by a review that compared the fault tests with those of release 0.1.0. The simulation's limit for a drain had been
+raised from 20 to 21 ms. It is 20 ms again.
+
+**Symptom.** Seeds 936, 977, 1272, 1305 and 1506 of the first 1,750 with `--episode drain` have a gap of 20.04 to 20.37 ms.
+
+**Cause**, as far as the traces show it. The call moves during a digit that replaces its audio. The new engine's first packet
+does not reach the SBC, and its second waits for the commit of its anchor. The digit's durations and the sequence numbers have no hole.
+
+**Not fixed.** Sending an event packet before the commit could double the digit at a takeover.
+
+**Test.** `simulation_known_issue_drain_during_digit` expects seed 936 to fail. A scripted series of drains in phase with the
+packets did not reproduce it.
