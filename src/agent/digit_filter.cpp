@@ -85,6 +85,8 @@ Bytes DigitFilter::filter_audio(MutableBytes packet, const packet::RtpHeader& he
   const bool ends_digit = has_open_digit() && ++digit_->later_audio_count >= 2 && now - digit_->time >= kDigitTimeout;
   const bool interrupts_digit = has_open_digit() && header.ssrc == digit_->header.ssrc;
   if (ends_digit) digit_->event.is_end = true;
+  // rtpengine mutes only the digit's own SSRC, so the audio of another one would alternate with the tone.
+  if (has_tone_output_ && has_open_digit() && !interrupts_digit) return {};
   if (!interrupts_digit) audio_ssrc_ = header.ssrc;
   // A source's first audio would move the rest of the digit to the encoder's timestamps, and so double it.
   if (!interrupts_digit || !ends_digit) return audio_ssrc_ == header.ssrc ? packet : Bytes{};

@@ -93,13 +93,20 @@ void add_format(EngineFormats& formats, const proto::Codec& codec) {
   formats.push_back({codec, static_cast<std::uint8_t>(type)});
 }
 
+bool uses_payload_type(const CallBinding& binding, std::uint32_t type) {
+  return std::ranges::any_of(binding.parties, [&](const PartyBinding& party) {
+    return std::ranges::count(party.formats, type, &EngineFormat::engine_payload_type) != 0;
+  });
+}
+
+bool is_static_g711(const proto::Codec& codec) {
+  return has_name(codec, {"PCMU", "PCMA"}) && codec.payload_type() < kFirstUnassignedType;
+}
+
 // Adds `codec` to both parties, unless the unassigned payload types are all in use.
 void add_opaque_format(CallBinding& binding, const proto::Codec& codec) {
   std::uint8_t type = kFirstUnassignedType;
-  const auto uses_type = [&](const PartyBinding& party) {
-    return std::ranges::count(party.formats, type, &EngineFormat::engine_payload_type) != 0;
-  };
-  while (std::ranges::any_of(binding.parties, uses_type)) ++type;
+  while (uses_payload_type(binding, type)) ++type;
   if (type > kLastUnassignedType) return;
   for (PartyBinding& party : binding.parties) party.formats.push_back({codec, type, /*is_opaque=*/true});
 }
@@ -111,7 +118,10 @@ void bypass_transcoder(CallBinding& binding, const proto::Codec& codec,
     for (EngineFormat& format : binding.parties[index].formats)
       format.is_output_only |= has_same_encoding(format.codec, codec);
   }
-  add_opaque_format(binding, codec);
+  if (!is_static_g711(codec) || uses_payload_type(binding, codec.payload_type()))
+    return add_opaque_format(binding, codec);
+  for (PartyBinding& party : binding.parties)
+    party.formats.push_back({codec, static_cast<std::uint8_t>(codec.payload_type()), /*is_opaque=*/true});
 }
 
 Codecs list_voice_codecs(const Party& party) {
@@ -166,10 +176,10 @@ bool needs_lossless_tones(const CallRequest& request) {
 }
 
 // A transcoder would join the tones of a party without events across a pause without packets. So the common codecs are
-// opaque in that direction alone.
+// opaque in that direction alone, unless a recording needs their declared payload types.
 void bypass_tone_detector(const CallRequest& request, std::size_t party_index, CallBinding& binding) {
   const Party& receiver = request.parties[1 - party_index];
-  if (!needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;
+  if (request.is_recorded || !needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;
   for (const EngineFormat& format : EngineFormats(binding.parties[party_index].formats)) {
     if (format.is_opaque || format.is_output_only || !is_voice_codec(format.codec)) continue;
     if (contains_encoding(receiver.accepted_codecs, format.codec))
@@ -281,6 +291,26 @@ EngineFormats list_sent_formats(const CallRequest& request) {
   return formats;
 }
 
+void reserve_g711_payload_types(const CallRequest& request, CallBinding& binding) {
+  for (const proto::Codec& codec : list_paired_codecs(request.parties[0], request.parties[1])) {
+    std::uint8_t type = sdp::kMaxPayloadType;
+    while (type >= sdp::kFirstDynamicPayloadType && uses_payload_type(binding, type)) --type;
+    if (!is_static_g711(codec) || type < sdp::kFirstDynamicPayloadType) continue;
+    for (PartyBinding& party : binding.parties) {
+      for (EngineFormat& format : party.formats) {
+        if (has_same_encoding(format.codec, codec)) format.engine_payload_type = type;
+      }
+    }
+  }
+}
+
+void restore_recorded_events(const CallRequest& request, CallBinding& binding) {
+  if (!request.is_recorded || !request.parties[1].accepted_codecs.empty()) return;
+  for (const proto::Codec& codec : request.parties[0].sent_codecs) {
+    if (is_telephone_event(codec)) add_format(binding.parties[0].formats, codec);
+  }
+}
+
 void restore_common_codecs(const CallRequest& request, CallBinding& binding) {
   const bool has_distinct_events = needs_distinct_events(request);
   const bool has_lossless_tones = needs_lossless_tones(request);
@@ -288,7 +318,8 @@ void restore_common_codecs(const CallRequest& request, CallBinding& binding) {
     for (const proto::Codec& codec : request.parties[index].sent_codecs) {
       const auto is_match = [&](const EngineFormat& format) { return has_same_encoding(format.codec, codec); };
       const auto has_codec = [&](const PartyBinding& party) { return std::ranges::any_of(party.formats, is_match); };
-      if (!is_voice_codec(codec) || !contains_encoding(request.parties[1 - index].accepted_codecs, codec)) continue;
+      const bool carries_audio = is_voice_codec(codec) || has_name(codec, {"red"});
+      if (!carries_audio || !contains_encoding(request.parties[1 - index].accepted_codecs, codec)) continue;
       if (!has_encoder(codec) || !std::ranges::all_of(binding.parties, has_codec)) {
         for (PartyBinding& party : binding.parties) std::erase_if(party.formats, is_match);
         add_opaque_format(binding, codec);

@@ -33,6 +33,12 @@ EngineFormats list_sent_formats(const CallRequest& request);
 // the transcoder because of tones or distinct events.
 void restore_common_codecs(const CallRequest& request, CallBinding& binding);
 
+// Declares common G.711 under dynamic types, so that its static types are free for bypassing the transcoder. A
+// recording has the types of the engine's input, and its readers cannot identify an unassigned one.
+void reserve_g711_payload_types(const CallRequest& request, CallBinding& binding);
+// Lets the first party's events reach the recording, as undeclared types, if the second party receives nothing.
+void restore_recorded_events(const CallRequest& request, CallBinding& binding);
+
 // Fills the payload type tables of `route`. A type that was not negotiated passes unchanged, as it does through an
 // engine, unless it has a meaning on the other side or the call is transcoded.
 void map_payload_types(const Party& party, const EngineFormats& formats, PartyRoute& route);

@@ -90,6 +90,7 @@ Negotiation::Negotiation(CallRequest request)
       if (is_telephone_event(format.codec)) format.codec.set_channel_count(index + 1);
     }
   }
+  if (has_distinct_events_ && request_.is_recorded) reserve_g711_payload_types(request_, binding_);
   // The engine must not get events that neither pass nor become tones.
   for (std::size_t index = 0; index < kPartyCount; ++index) {
     if (!needs_tones(request_.parties[index], request_.parties[1 - index]) &&
@@ -182,7 +183,9 @@ Result<> Negotiation::handle_reply(const object& reply) {
   }
   if (!is_transcoded_) return {};
   return handle_codecs(step, {media->codecs().begin(), media->codecs().end()}).map([this] {
-    if (is_complete()) restore_common_codecs(request_, binding_);
+    if (!is_complete()) return;
+    restore_common_codecs(request_, binding_);
+    restore_recorded_events(request_, binding_);
   });
 }
 

@@ -5,18 +5,23 @@
 namespace pomona::agent {
 namespace {
 
-// Returns whether a pause replaces a packet of the digit 5 with a new timestamp that follows `previous_event`.
-bool inserts_pause(const packet::TelephoneEvent& previous_event, bool has_marker) {
-  constexpr std::uint8_t kEventType = 101;
+constexpr std::uint8_t kEventType = 101;
+
+DigitFilter make_filter(PartyRoute& route, bool has_tone_output) {
   proto::Codec codec;
   codec.set_name("telephone-event");
   codec.set_payload_type(kEventType);
   codec.set_clock_rate(48000);
   Party party;
   party.sent_codecs = {codec};
-  PartyRoute route{};
   route.types_to_engine[kEventType] = kEventType;
-  DigitFilter filter(party, {{codec, kEventType}}, /*has_tone_output=*/true, route);
+  return {party, {{codec, kEventType}}, has_tone_output, route};
+}
+
+// Returns whether a pause replaces a packet of the digit 5 with a new timestamp that follows `previous_event`.
+bool inserts_pause(const packet::TelephoneEvent& previous_event, bool has_marker) {
+  PartyRoute route{};
+  DigitFilter filter = make_filter(route, /*has_tone_output=*/true);
 
   std::array<std::uint8_t, packet::kRtpHeaderSize + packet::kTelephoneEventSize> buffer{};
   const auto filter_event = [&](const packet::RtpHeader& header, const packet::TelephoneEvent& event) {
@@ -35,6 +40,20 @@ TEST(DigitFilter, InsertsAPauseAfterAnEndPacketOrBeforeAMarkerOrAnotherCode) {
   EXPECT_TRUE(inserts_pause({5, true, 10, UINT16_MAX}, /*has_marker=*/false));
   EXPECT_TRUE(inserts_pause({5, false, 10, UINT16_MAX}, /*has_marker=*/true));
   EXPECT_TRUE(inserts_pause({6, false, 10, UINT16_MAX}, /*has_marker=*/false));
+}
+
+TEST(DigitFilter, DropsAudioOfAnotherSsrcOnlyDuringATone) {
+  for (const bool has_tone_output : {false, true}) {
+    PartyRoute route{};
+    DigitFilter filter = make_filter(route, has_tone_output);
+    std::array<std::uint8_t, packet::kRtpHeaderSize + packet::kTelephoneEventSize> buffer{};
+    packet::write_telephone_event(packet::write_rtp_header(buffer.data(), {true, kEventType, 1, 0, Ssrc{2}}),
+                                  {5, false, 10, 960});
+    filter.filter_input(buffer, kEventType, TimePoint{});
+    packet::write_rtp_header(buffer.data(), {false, 0, 1, 0, Ssrc{1}});
+    EXPECT_EQ(filter.filter_input(buffer, 0, TimePoint{} + 20ms).empty(), has_tone_output);
+    EXPECT_FALSE(filter.filter_input(buffer, 0, TimePoint{} + DigitFilter::kDigitTimeout).empty());
+  }
 }
 
 }  // namespace

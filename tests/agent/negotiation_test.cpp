@@ -63,6 +63,81 @@ TEST(Negotiation, KnownIssueCommonG723ChangesThePtimeOfG711) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ptime_ms, 20U), "30");
 }
 
+agent::CallRequest make_list_request(const agent::Codecs& first, const agent::Codecs& second,
+                                     bool is_recorded = false) {
+  return {.name = "call", .parties = {{{first, first}, {second, second}}}, .is_recorded = is_recorded};
+}
+
+// Negotiates `request` with an engine that keeps every payload type. Returns the type under which that engine gets
+// the first party's `payload_type`.
+int get_engine_input_type(const agent::CallRequest& request, std::uint8_t payload_type) {
+  agent::Negotiation negotiation(request);
+  while (!negotiation.is_complete()) {
+    const boost::json::object command = negotiation.make_command();
+    const int receiver_index = command.at("command") == "offer" && command.at("from-tag") == "party0" ? 1 : 0;
+    agent::EngineFormats formats = negotiation.get_binding().parties[receiver_index].formats;
+    // The reply to the first offer also lists the offerer's first codec, which shows that the engine can encode it.
+    const agent::EngineFormat& first_format = negotiation.get_binding().parties[0].formats.at(0);
+    if (!command.contains("to-tag") &&
+        std::ranges::count(formats, first_format.engine_payload_type, &agent::EngineFormat::engine_payload_type) == 0) {
+      formats.push_back(first_format);
+    }
+    std::string types;
+    std::string attributes;
+    for (const agent::EngineFormat& format : formats) {
+      types += fmt::format(" {}", format.engine_payload_type);
+      attributes += fmt::format("a=rtpmap:{} {}/{}/{}\r\n", format.engine_payload_type, format.codec.name(),
+                                format.codec.clock_rate(), std::max(format.codec.channel_count(), 1U));
+    }
+    get_value_or_throw(negotiation.handle_reply(make_reply(fmt::format("{}\r\n{}", types, attributes))));
+  }
+  PartyRoute route{.closes_gaps = static_cast<std::uint8_t>(needs_transcoding(request))};
+  map_payload_types(request.parties[0], negotiation.get_binding().parties[0].formats, route);
+  return std::span(route.types_to_engine)[payload_type];
+}
+
+TEST(Negotiation, RecordsG711FromALegWithoutEventsUnderItsStaticType) {
+  const proto::Codec pcma = make_codec("PCMA", 8);
+  const auto request = make_list_request({pcma}, {pcma, make_codec("telephone-event", 101)}, /*is_recorded=*/true);
+  EXPECT_EQ(get_engine_input_type(request, 8), 8);
+}
+
+agent::CallRequest make_recorded_request_with_two_clock_rates(const proto::Codec& common_codec) {
+  const proto::Codec events = make_codec("telephone-event", 101);
+  return make_list_request({common_codec, events}, {common_codec, make_codec("opus", 111, 48000), events},
+                           /*is_recorded=*/true);
+}
+
+TEST(Negotiation, RecordsG711ThatBypassesTheTranscoderUnderItsStaticType) {
+  EXPECT_EQ(get_engine_input_type(make_recorded_request_with_two_clock_rates(make_codec("PCMA", 8)), 8), 8);
+}
+
+TEST(Negotiation, KnownIssueOtherCodecThatBypassesTheTranscoderIsRecordedUnderAnUndeclaredType) {
+  const int recorded_type = get_engine_input_type(make_recorded_request_with_two_clock_rates(make_codec("G722", 9)), 9);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded_type, 9), "35");
+}
+
+TEST(Negotiation, RecordsTheDigitsOfATranscodedPromptCall) {
+  auto request = make_list_request({make_codec("G729", 18), make_codec("telephone-event", 101)},
+                                   {make_codec("PCMU", 0)}, /*is_recorded=*/true);
+  request.parties[1].accepted_codecs.clear();
+  EXPECT_EQ(get_engine_input_type(request, 101), 101);
+}
+
+TEST(Negotiation, CommonRedundantAudioBypassesTheTranscoder) {
+  const proto::Codec redundancy = make_codec("red", 99, 8000, "8/8");
+  const proto::Codec pcma = make_codec("PCMA", 8);
+  const auto request = make_list_request({pcma, redundancy}, {pcma, make_codec("PCMU", 0), redundancy});
+  EXPECT_EQ(get_engine_input_type(request, 99), 35);
+}
+
+TEST(Negotiation, KnownIssueUnlistedComfortNoiseIsDroppedIfALegHasNoEvents) {
+  const proto::Codec pcma = make_codec("PCMA", 8);
+  const int input_type =
+      get_engine_input_type(make_list_request({pcma, make_codec("telephone-event", 101)}, {pcma}), 13);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(input_type, 13), "255");
+}
+
 TEST(Negotiation, NeverLetsTheEngineLearnASource) {
   const agent::Negotiation negotiation(agent::make_pcmu_request("call"));
   EXPECT_THAT(serialize(negotiation.make_command().at("flags")),

@@ -1,0 +1,14 @@
+# Redundant audio was dropped in a transcoded call
+
+**Found by** an independent test of the ng protocol.
+
+**Symptom.** Both sides listed and sent `red` (RFC 2198). If anything else needed the transcoder, the call was silent.
+
+**Cause.** rtpengine removes the format, and the agent restored only voice codecs.
+
+**Fix.** A common `red` bypasses the transcoder too.
+
+**Test.** `Negotiation.CommonRedundantAudioBypassesTheTranscoder`.
+
+**Open.** Comfort noise that the legs do not list is dropped in such a call, even if it is transcoded only to insert tones
+(`KnownIssueUnlistedComfortNoiseIsDroppedIfALegHasNoEvents`). The transcoder would take it for a lost packet, and withhold the next ones.
