@@ -10,8 +10,9 @@ leg's validation. The answer's direction did not depend on the offer's.
 
 **Fix.** Every assigned static type ignores its `a=rtpmap`, types 64 to 95 are removed, and the two directions are intersected.
 
-**Cost.** A side that offers events only on such a type has to send its digits in band. Carrying type 95 would take more than a
-change of the SDP: the relay, its kernel program, the agent and rtpengine each take a digit's first packet for RTCP, because the path to an
-engine multiplexes the two. `Dialog.KnownIssueTelephoneEventWithPayloadType95IsRemovedWithoutRtcpMux` shows it.
+**Cost.** A side that offers events only on such a type has to send its digits in band.
+
+**Type 95.** Without `rtcp-mux`, events keep this type. RTCP type 223 is unassigned, so the relay, the agent and their kernel programs take
+it for RTP, and the agent renumbers it for rtpengine (`Dialog.TelephoneEventWithPayloadType95IsKeptWithoutRtcpMux`).
 
 **Tests.** `Dialog.StaticPayloadTypeIgnoresAWrongRtpmap`, `Dialog.PayloadTypeThatConflictsWithRtcpIsRemoved`, `Dialog.ZeroAddressAnswerToAHoldIsInactive`.

@@ -83,7 +83,8 @@ const Entry* find_destination(const std::vector<Entry>& entries, const PayloadFo
 // Omits `codec` if the dynamic and the unassigned payload types are all in use. RFC 5761 reserves 64 to 95.
 void add_format(EngineFormats& formats, const proto::Codec& codec) {
   const auto is_used = [&](int type) {
-    return std::ranges::count(formats, type, &EngineFormat::engine_payload_type) != 0;
+    return (type > kLastUnassignedType && type < sdp::kFirstDynamicPayloadType) ||
+           std::ranges::count(formats, type, &EngineFormat::engine_payload_type) != 0;
   };
   int type = static_cast<int>(codec.payload_type() % kPayloadTypeCount);
   for (int candidate = 127; is_used(type); candidate = candidate == 96 ? kLastUnassignedType : candidate - 1) {

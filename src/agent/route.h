@@ -104,7 +104,7 @@ struct Route {
 };
 
 static inline __attribute__((always_inline)) int has_rtcp_type(const __u8* packet) {
-  return packet[1] >= 192 && packet[1] <= 223;
+  return packet[1] >= 192 && packet[1] < 223;
 }
 
 static inline __attribute__((always_inline)) int translate_payload_type(const __u8* types, __u8* packet) {

@@ -15,6 +15,7 @@ Result<> validate_leg(const proto::Leg& leg, int index) {
     return make_error("legs[{}].remote: port 65535 leaves no port for RTCP", index);
   }
   for (const std::uint32_t payload_type : {leg.codec().payload_type(), leg.dtmf_payload_type()}) {
+    if (payload_type == 95 && payload_type == leg.dtmf_payload_type() && !leg.rtcp_mux()) continue;
     if (payload_type >= 64 && payload_type < sdp::kFirstDynamicPayloadType) {
       return make_error("legs[{}]: payload type {} is in the range 64 to 95, which conflicts with RTCP (RFC 5761)",
                         index, payload_type);

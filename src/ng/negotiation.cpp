@@ -173,6 +173,11 @@ Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options
   if (sdp::is_disabled(received)) return result;
 
   remove_codecs(*received.mutable_codecs(), options.codecs.stripped, options.codecs);
+  // A side that multiplexes would take this type for RTCP.
+  if (auto& offered = *received.mutable_codecs(); options.rtcp_mux.offers) {
+    const auto events = std::ranges::find(offered, 95U, &proto::Codec::payload_type);
+    if (events != offered.end()) offered.erase(events);
+  }
   Result<Codecs> codecs = select_forwarded_codecs(received.codecs(), options.codecs, legs);
   if (!codecs) return tl::make_unexpected(codecs.error());
   if (!std::ranges::equal(PayloadFormats(*codecs), PayloadFormats(received.codecs()))) {

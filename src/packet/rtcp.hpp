@@ -24,8 +24,9 @@ inline constexpr std::size_t kRtcpHeaderSize = 4;
 inline constexpr std::size_t kRtcpSenderInfoSize = 20;
 inline constexpr std::size_t kRtcpReportBlockSize = 24;
 
-// Distinguishes RTCP from RTP on a multiplexed port (RFC 5761 section 4).
-inline bool is_rtcp(Bytes bytes) { return bytes.size() >= 2 && bytes[1] >= 192 && bytes[1] <= 223; }
+// Distinguishes RTCP from RTP on a multiplexed port (RFC 5761 section 4). The unassigned type 223 counts as RTP,
+// because some devices send digits as payload type 95.
+inline bool is_rtcp(Bytes bytes) { return bytes.size() >= 2 && bytes[1] >= 192 && bytes[1] < 223; }
 
 // One packet of a compound packet.
 struct RtcpPacket {

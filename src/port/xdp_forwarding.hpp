@@ -181,7 +181,7 @@ inline bool parse_media(xdp_md* context, Config& config, MediaPacket& packet) {
 
   const uint8_t* const media = ipv4 + sizeof(UdpHeaders) + kTunnelSize;
   const auto& rtp = *reinterpret_cast<const RtpHeader*>(media);
-  const bool is_rtcp = rtp.marker_and_type >= 192 && rtp.marker_and_type <= 223;
+  const bool is_rtcp = rtp.marker_and_type >= 192 && rtp.marker_and_type < 223;
   if ((rtp.flags & 0xe0) != 0x80 || is_rtcp) return false;
   uint32_t header_size = sizeof(RtpHeader) + 4 * (rtp.flags & 0x0f);
   if ((rtp.flags & 0x10) != 0) {

@@ -206,8 +206,9 @@ Result<> read_media(Lines session, Lines section, const Codecs& offer, proto::Me
     }
   }
   resolve_unmapped_codecs(offer, media);
-  // With the marker bit, these look like RTCP (RFC 5761, section 4).
-  erase_elements(*media.mutable_codecs(), [](const proto::Codec& codec) {
+  // With the marker bit, these look like RTCP (RFC 5761, section 4). The relay itself can distinguish 95.
+  erase_elements(*media.mutable_codecs(), [&](const proto::Codec& codec) {
+    if (codec.payload_type() == 95 && is_telephone_event(codec) && !media.rtcp_mux()) return false;
     return codec.payload_type() >= 64 && codec.payload_type() < kFirstDynamicPayloadType;
   });
   if (std::ranges::none_of(media.codecs(), is_voice_codec))

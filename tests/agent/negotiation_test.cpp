@@ -138,6 +138,11 @@ TEST(Negotiation, KnownIssueUnlistedComfortNoiseIsDroppedIfALegHasNoEvents) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(input_type, 13), "255");
 }
 
+TEST(Negotiation, RenumbersAPayloadTypeThatTheEngineTakesForRtcp) {
+  const agent::Codecs codecs{make_codec("PCMA", 8), make_codec("telephone-event", 95)};
+  EXPECT_EQ(get_engine_input_type(make_list_request(codecs, codecs), 95), 127);
+}
+
 TEST(Negotiation, NeverLetsTheEngineLearnASource) {
   const agent::Negotiation negotiation(agent::make_pcmu_request("call"));
   EXPECT_THAT(serialize(negotiation.make_command().at("flags")),

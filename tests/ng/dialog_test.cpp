@@ -221,12 +221,16 @@ TEST_F(Dialog, ZeroAddressAnswerToAHoldIsInactive) {
 }
 
 TEST_F(Dialog, PayloadTypeThatConflictsWithRtcpIsRemoved) {
-  EXPECT_THAT(send_offer({"a"}, make_sdp(4000, "0 95\na=rtpmap:95 telephone-event/8000")), HasSubstr("RTP/AVP 0\r\n"));
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000, "0 94\na=rtpmap:94 telephone-event/8000")), HasSubstr("RTP/AVP 0\r\n"));
+  const std::string offer = make_sdp(4000, "0 95\na=rtpmap:95 telephone-event/8000");
+  EXPECT_THAT(send_offer({"a"}, offer + "a=rtcp-mux\r\n"), HasSubstr("RTP/AVP 0\r\n"));
+  EXPECT_THAT(send_offer({"a"}, offer, {"rtcp-mux-offer"}), HasSubstr("RTP/AVP 0\r\n"));
 }
 
-TEST_F(Dialog, KnownIssueTelephoneEventWithPayloadType95IsRemovedWithoutRtcpMux) {
-  const std::string offer = send_offer({"a"}, make_sdp(4000, "0 95\na=rtpmap:95 telephone-event/8000"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(offer, HasSubstr("telephone-event")), "m=audio");
+TEST_F(Dialog, TelephoneEventWithPayloadType95IsKeptWithoutRtcpMux) {
+  constexpr std::string_view kFormats = "0 95\na=rtpmap:95 telephone-event/8000";
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000, kFormats)), HasSubstr("RTP/AVP 0 95\r\n"));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, kFormats)), HasSubstr("RTP/AVP 0 95\r\n"));
 }
 
 TEST_F(Dialog, NameInTheInvalidDomainIsTheUnspecifiedAddress) {

@@ -160,6 +160,11 @@ TEST(Rtcp, IteratesOverACompoundPacket) {
                                             std::tuple{RtcpType::goodbye, 1, decode_hex("00000002")}));
 }
 
+TEST(Rtcp, MarkedPacketOfPayloadType95IsRtp) {
+  EXPECT_TRUE(is_rtcp(decode_hex("80de")));
+  EXPECT_FALSE(is_rtcp(decode_hex("80df")));
+}
+
 TEST(Rtcp, ValidatesEveryPacket) {
   const auto parse_hex = [](const std::string& text) { return get_error_name(parse_rtcp(decode_hex(text))); };
   EXPECT_EQ(parse_hex(""), "truncated_rtcp");

@@ -53,7 +53,7 @@ def parse_packet(data: bytes, time_s: float) -> Packet:
 
 
 def is_rtcp(data: bytes) -> bool:
-    return 192 <= data[1] <= 223
+    return 192 <= data[1] < 223
 
 
 class RtpEndpoint:
