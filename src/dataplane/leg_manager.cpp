@@ -71,6 +71,10 @@ void LegManager::set_mapping(const SetMapping& command) {
   const auto mapping = continuity::decode_mapping(command.mapping);
   if (!mapping) return context_.count_drop(DropReason::malformed_mapping);
   leg->stream.install_mapping(*mapping);
+  // A late copy restores its legs after their engine has reported its outage.
+  if (const auto end_time = find_media_end_time(*leg); end_time && *end_time < context_.role.election_time) {
+    late_mapping_slots_.push_back(command.slot);
+  }
   release_held_frames(*leg);
 }
 
@@ -178,18 +182,28 @@ void LegManager::sweep_legs() {
 }
 
 void LegManager::apply_media_outages() {
+  for (const LegSlot slot : late_mapping_slots_) {
+    if (Leg* const leg = find_leg(slot)) apply_media_outage(*leg);
+  }
+  late_mapping_slots_.clear();
   const std::uint32_t outage_count = context_.shared.media_outage_count;
   if (std::exchange(media_outage_count_, outage_count) == outage_count) return;
   for (Leg& leg : table_.get_entries()) {
-    if (!leg.slot) continue;
-    const auto end_time =
-        context_.shared.media_end_times[to_underlying(leg.outbound.engine)].find_deadline(context_.role.epoch);
-    if (!end_time) continue;
-    table_.find_leg(*leg.slot);
-    leg.stream.record_outage(std::chrono::floor<continuity::StreamTime>(context_.now - *end_time),
-                             context_.stream_context);
-    if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
+    if (leg.slot) apply_media_outage(leg);
   }
+}
+
+std::optional<TimePoint> LegManager::find_media_end_time(const Leg& leg) const {
+  return context_.shared.media_end_times[to_underlying(leg.outbound.engine)].find_deadline(context_.role.epoch);
+}
+
+void LegManager::apply_media_outage(Leg& leg) {
+  const std::optional<TimePoint> end_time = find_media_end_time(leg);
+  if (!end_time) return;
+  table_.find_leg(*leg.slot);
+  leg.stream.record_outage(std::chrono::floor<continuity::StreamTime>(context_.now - *end_time),
+                           context_.stream_context);
+  if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
 }
 
 void LegManager::sweep_leg(Leg& leg) {

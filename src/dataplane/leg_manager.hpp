@@ -40,7 +40,8 @@ class LegManager {
 
   // Visits the legs that are due, to check their windows and report the idle ones. Call it only while forwarding.
   void sweep_legs();
-  // Stops the inherited windows of the legs whose engines have reported an outage since the previous call.
+  // Stops the inherited windows of the legs whose engines have reported an outage since the previous call, and of
+  // those whose mappings have arrived after such a report.
   void apply_media_outages();
 
  private:
@@ -48,6 +49,9 @@ class LegManager {
   void release_next_hops(const Leg& leg);
   void release_held_frames(Leg& leg);
   void sweep_leg(Leg& leg);
+  // Returns the start of the outage that the engine of `leg` has reported in this epoch, if any.
+  std::optional<TimePoint> find_media_end_time(const Leg& leg) const;
+  void apply_media_outage(Leg& leg);
 
   WorkerContext& context_;
   FlowTable& table_;
@@ -63,6 +67,8 @@ class LegManager {
   // One byte per slot, which identifies the second of its latest OrphanPacket.
   MemoryRegion orphan_report_seconds_{context_.config.endpoint_space.get_slot_count()};
   std::uint32_t media_outage_count_ = 0;
+  // The legs whose mappings have arrived after their engine's outage report, until the next apply_media_outages().
+  std::vector<LegSlot> late_mapping_slots_;
   TimePoint sweep_time_ = context_.now;
   // Idle time counts only from here: before it, this worker may have missed packets.
   TimePoint reception_start_time_ = context_.now;
