@@ -7,11 +7,12 @@ disk on one target, a third of the packets were in no recording. An operator's d
 
 **Cause.** A drain ignored which engines had refused a call, so it undid each move back.
 
-**Fix.** A drain skips the engines that have refused the call. If all have, the call returns to its source.
+**Fix.** A drain skips the engines that have refused the call. If all have, the call returns to its source. The status counts the call for
+its source until another engine has accepted it. Otherwise `drain --wait` returned early, and the operator stopped the only engine that could run the call.
 
 **Failed attempt.** The first version also held back a call that its own engine had refused, so that drain never ended.
 
-**Open.** The engine is empty while the others decide, so `drain --wait` can return early. A call that a pause has moved does not return.
+**Open.** A call does not return if a pause has moved it, or if a takeover interrupts its move.
 
 **Cost.** Such a call keeps its engine from emptying. It is tried again every minute, which briefly interrupts it.
 

@@ -12,6 +12,9 @@ Status Controller::get_status() const {
                 .admissible_cost =
                     get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
                 .counters = counters_};
+  const std::vector<std::int32_t> call_count_offsets = executor_
+                                                           ? executor_->engines.compute_call_count_offsets()
+                                                           : std::vector<std::int32_t>(table.get_engines().size());
   for (const rules::Engine& engine : table.get_engines()) {
     if (!engine.is_present()) continue;
     // The table keeps a replaced incarnation until another engine has its records. Its metrics would be duplicates.
@@ -21,6 +24,7 @@ Status Controller::get_status() const {
         })) {
       continue;
     }
+    const std::int64_t call_count = std::ssize(engine.calls.rules) + call_count_offsets[engine.record.index()];
     status.engines.push_back({.name = engine.record.name(),
                               .failure_domain = engine.record.failure_domain(),
                               .media_address = Ipv4Address{engine.record.media_address()},
@@ -30,7 +34,7 @@ Status Controller::get_status() const {
                               .capacity = engine.record.capacity(),
                               .quota = engine.record.quota(),
                               .load = static_cast<std::uint32_t>(engine.calls.load),
-                              .call_count = static_cast<std::uint32_t>(engine.calls.rules.size())});
+                              .call_count = static_cast<std::uint32_t>(call_count)});
   }
   return status;
 }

@@ -48,7 +48,10 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
 
 void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
   const bool is_repin_due = now >= next_repin_time_ && planned_moves_.empty();
-  if (is_repin_due) overdue_leg_count_ = 0;
+  if (is_repin_due) {
+    overdue_leg_count_ = 0;
+    absl::erase_if(undecided_drains_, [&](rules::CallKey key) { return !is_drain_undecided(key); });
+  }
   if (update_health(probe_interval, now) || is_repin_due) {
     if (overdue_leg_count_ == 0) next_repin_time_ = now + kRepinRetryInterval;
     erase_unused_engines(now);
@@ -220,6 +223,25 @@ const rules::Engine* EngineSupervisor::find_drain_source(const rules::Rule& rule
   return engine != nullptr && engine->record.is_up() ? engine : nullptr;
 }
 
+bool EngineSupervisor::is_drain_undecided(rules::CallKey key) const {
+  const rules::Rule* rule = state_.get_table().find_rule(key);
+  if (rule == nullptr || !rule->pin.is_set() || refusals_.is_final(*rule)) return false;
+  const rules::Engine* source = find_drain_source(*rule);
+  return source != nullptr && source->get_index() != rule->pin.engine &&
+         (!replicator_.is_stored(*rule, rule->get_revision()) || replicator_.is_pending(rule->pin));
+}
+
+std::vector<std::int32_t> EngineSupervisor::compute_call_count_offsets() const {
+  std::vector<std::int32_t> offsets(state_.get_table().get_engines().size());
+  for (const rules::CallKey key : undecided_drains_) {
+    if (!is_drain_undecided(key)) continue;
+    const rules::Rule& rule = *state_.get_table().find_rule(key);
+    ++offsets[find_drain_source(rule)->record.index()];
+    --offsets[to_underlying(rule.pin.engine)];
+  }
+  return offsets;
+}
+
 // A call that no other engine can take returns to the source of its drain. Otherwise it stays where it is, and its
 // engine keeps trying.
 void EngineSupervisor::move_refused_calls(TimePoint now) {
@@ -311,6 +333,7 @@ void EngineSupervisor::drain_engines(TimePoint now) {
         plan_drain(engine, std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size));
     for (const placement::Move& move : moves) {
       drain_sources_[move.rule->get_key()] = {engine.record.incarnation(), move.rule->version};
+      undecided_drains_.insert(move.rule->get_key());
       last_drain_time_ = now;
     }
     std::size_t& call_count = drained_call_counts_[engine.get_index()];

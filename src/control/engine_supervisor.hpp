@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 
@@ -38,6 +39,9 @@ class EngineSupervisor {
     return refusals_.is_final(rule) ? refusals_.find_reason(rule, now) : std::nullopt;
   }
 
+  // Returns what to add to each engine's number of rules, by EngineIndex, so that a drained call counts for its source
+  // for as long as it may return there.
+  std::vector<std::int32_t> compute_call_count_offsets() const;
   // Returns whether no engine has processed this relay's media for a second. The table then still lists them as up.
   bool has_media_outage() const { return has_media_outage_; }
   bool has_planned_moves() const { return !planned_moves_.empty(); }
@@ -68,6 +72,8 @@ class EngineSupervisor {
   void move_refused_calls(TimePoint now);
   // Returns the engine from which a drain has recently taken this version of `rule`, if it is up.
   const rules::Engine* find_drain_source(const rules::Rule& rule) const;
+  // Returns whether the call has left its drain source, and no engine has accepted or finally refused it since.
+  bool is_drain_undecided(rules::CallKey key) const;
   bool needs_repin(const rules::Engine& engine) const {
     return !engine.record.is_up() && !health_.is_recovering(engine);
   }
@@ -111,6 +117,8 @@ class EngineSupervisor {
   std::size_t drain_offset_ = 0;
   std::map<EngineIndex, std::size_t> drained_call_counts_;
   absl::btree_map<rules::CallKey, DrainSource> drain_sources_;
+  // The keys of drain_sources_ for which is_drain_undecided may still hold.
+  absl::btree_set<rules::CallKey> undecided_drains_;
   TimePoint last_drain_time_;
 };
 

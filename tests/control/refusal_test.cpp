@@ -114,6 +114,11 @@ class RefusedDrainTest : public RefusalTest {
     return get_table().get_engine(get_rule(id).pin.engine).record.name();
   }
 
+  std::uint32_t get_reported_call_count(const std::string& engine_name) {
+    const Status status = get_active().controller.get_status();
+    return std::ranges::find(status.engines, engine_name, &EngineStatus::name)->call_count;
+  }
+
   void expect_stable_pin_on_first_engine() {
     advance_time(200ms);
     EXPECT_NE(get_engine_name("a"), "0");
@@ -146,14 +151,32 @@ TEST_F(RefusedDrainTest, DrainMovesACallThatEveryEngineHasRefused) {
   ASSERT_EQ(execute_request(SetEngineDraining{source_name, true}).outcome, Outcome::ok);
   advance_time(200ms);
   EXPECT_NE(get_engine_name("b"), source_name);
+  EXPECT_EQ(get_reported_call_count(source_name), 0U);
 }
 
-TEST_F(RefusedDrainTest, KnownIssueDrainingEngineIsEmptyBeforeARefusedCallReturns) {
-  const EngineIndex source = get_rule("b").pin.engine;
-  engines[1]->is_deciding = engines[2]->is_deciding = true;
+TEST_F(RefusedDrainTest, DrainingEngineIsNeverReportedEmptyBeforeARefusedCallReturns) {
+  set_deciding(true);
+  submit_request(SetEngineDraining{"0", true});
+  for (Duration elapsed_time{}; elapsed_time < 400ms; elapsed_time += 1ms) {
+    if (elapsed_time == 200ms) set_deciding(false);
+    advance_time(1ms);
+    ASSERT_GT(get_reported_call_count("0"), 0U);
+  }
+  EXPECT_EQ(get_engine_name("b"), "0");
+  EXPECT_EQ(get_reported_call_count("0"), 1U);
+}
+
+TEST_F(RefusedDrainTest, DrainedCallCountsForItsSourceUntilTheTargetAcceptsIt) {
+  set_engine_error(std::nullopt);
+  set_deciding(true);
   submit_request(SetEngineDraining{"0", true});
   advance_time(200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_table().get_engine(source).calls.rules.empty()), "empty");
+  EXPECT_EQ(get_reported_call_count("0"), 1U);
+  EXPECT_EQ(get_reported_call_count("1") + get_reported_call_count("2"), 1U);
+  set_deciding(false);
+  advance_time(20ms);
+  EXPECT_EQ(get_reported_call_count("0"), 0U);
+  EXPECT_EQ(get_reported_call_count("1") + get_reported_call_count("2"), 2U);
 }
 
 TEST_F(RefusedDrainTest, KnownIssueRefusedCallDoesNotReturnAfterAPauseOfTheDrainingEngine) {
