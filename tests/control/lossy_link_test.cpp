@@ -1,6 +1,7 @@
 // Media links that lose a share of their packets, or flap.
 #include <gtest/gtest-spi.h>
 
+#include "relay/status_report.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -43,6 +44,13 @@ class LossyLinkTest : public ClusterTest {
   std::uint32_t count_engine_calls() {
     const std::vector<control::EngineStatus> engines = get_status().engines;
     return std::ranges::find(engines, "engine-0", &control::EngineStatus::name)->call_count;
+  }
+
+  // `ctl wait` uses the result of the active, and /healthz that of the standby itself.
+  bool is_standby_healthy(HostIndex reporting_host, HostIndex standby) {
+    const RelayProcess& reporter = cluster.get_relay(reporting_host);
+    return relay::is_standby_healthy(reporter.get_failover_status(), reporter.get_member(),
+                                     cluster.get_relay(standby).get_member());
   }
 
   const HostIndex engine_host = environment.topology.get_engine_host(0);
@@ -158,6 +166,22 @@ TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlySomeEnginesStays) {
   cut_engine_paths(active);
   scheduler.advance_time(3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+}
+
+TEST_F(LossyLinkTest, KnownIssueStandbyThatReachesOnlySomeEnginesCountsAsReady) {
+  const HostIndex standby = cluster.list_standby_hosts().front();
+  start_calls(8);
+  cut_engine_paths(standby);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_standby_healthy(active, standby)), "is_standby_healthy");
+}
+
+TEST_F(LossyLinkTest, KnownIssueStandbyIsUnhealthyUnderASharedLoss) {
+  const HostIndex standby = cluster.list_standby_hosts().front();
+  ASSERT_TRUE(is_standby_healthy(standby, standby));
+  set_loss(Network::kAnyHost, 0.1);
+  scheduler.advance_time(5s);
+  ASSERT_THAT(cluster.list_standby_hosts(), testing::Contains(standby));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_standby_healthy(standby, standby)), "is_standby_healthy");
 }
 
 TEST_F(LossyLinkTest, RestartOfAStandbyDuringASharedLossMovesNothing) {

@@ -65,6 +65,25 @@ TEST_F(MergeTest, KnownIssueAnchorThatOnlyANewActiveHasUsedIsLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_mapping("b"), ElementsAre(7)), "get_mapping");
 }
 
+// See journal/bugs/merge-resumes-from-an-older-anchor.md.
+TEST_F(MergeTest, KnownIssueSequenceStepsBackIfOnlyASilentEngineHasTheNewestAnchor) {
+  const auto get_sequence_limit = [&] {
+    const continuity::Mapping mapping = continuity::decode_mapping(get_mapping("a")).value();
+    return mapping.checkpoint.sequence + mapping.get_sequence_window();
+  };
+  continuity::Mapping mapping{.checkpoint = {.clock_rate = 8000}};
+  propose_mapping("a", continuity::encode_mapping(mapping));
+  advance_time(100ms);
+  set_standbys({});
+  mapping.anchor.first_sequence = mapping.checkpoint.sequence = get_sequence_limit() + 1;
+  propose_mapping("a", continuity::encode_mapping(mapping));
+  advance_time(100ms);
+  ASSERT_GT(get_sequence_limit(), mapping.anchor.first_sequence);
+  engines[0]->is_running = false;
+  replace_active(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_sequence_limit(), mapping.anchor.first_sequence), "get_sequence_limit");
+}
+
 TEST_F(MergeTest, RestartOfAllRelaysRestoresEveryCallAsItWas) {
   propose_mapping("b", 7);
   advance_time(5s);
@@ -592,6 +611,16 @@ TEST_F(MergeTest, KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCal
   resume_engine(0);
   ASSERT_TRUE(list_calls().contains("a"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_calls().contains("held")), "held");
+}
+
+TEST_F(MergeTest, KnownIssueNewSetupIsRefusedAfterAMergeThatLacksAnEngine) {
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(5s);
+  ASSERT_GT(get_active().controller.get_status().admissible_cost, 0U);
+  const Outcome outcome = execute_request(CreateCall{describe_call("new", 2000)}).outcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::ok), "outcome");
 }
 
 TEST_F(MergeTest, OnlyNewEmergencyCallsAreAdmittedWhileAMissingEngineMayKnowASetup) {
