@@ -12,6 +12,8 @@ constexpr Duration kHistoryRetention = 2 * CallIsolator::kProbationTime;
 constexpr Duration kEngineReturnTimeout = 10s;
 // The same for calls that have seen only two failures. It exceeds the time that a restart takes.
 constexpr Duration kInitialReturnTimeout = 3s;
+// An engine that is up again this soon may only have been paused, and such failures do not empty the pool.
+constexpr Duration kMaxPauseDuration = 2s;
 // Before the next attempt of a call to which 1, 2, or more failures are attributed.
 constexpr auto kRetryDelays = std::to_array<Duration>({2s, 1min, 1h});
 
@@ -48,7 +50,10 @@ const rules::Rule* CallIsolator::record_engine_failure(const rules::Engine& engi
     IsolatedCall& call = calls_.at(keys[index]);
     call.cohort = last_cohort_ + 1 + index % 2;
     call.other_engine_time = call.last_engine_time = now + kEngineReturnTimeout;
-    call.failed_engine_name = engine.record.name();
+    call.is_failure_repeated = std::exchange(call.failed_engine_name, engine.record.name()) == engine.record.name();
+    call.failed_engine_incarnation = keys.size() > 1 ? engine.record.incarnation() : 0;
+    call.failure_time = now;
+    call.was_failure_a_pause = false;
   }
   last_cohort_ += 2;
   if (keys.size() != 1) return nullptr;
@@ -88,6 +93,9 @@ void CallIsolator::release_calls(TimePoint now) {
       // An engine that recovers resumes its calls without a move.
       call.start_time = std::min(call.start_time, now);
       cohorts_by_engine_[rule->pin.engine] = call.cohort;
+    } else if (call.failed_engine_incarnation != 0 && now < call.failure_time + kMaxPauseDuration) {
+      const rules::Engine* engine = table_.find_engine(call.failed_engine_incarnation);
+      call.was_failure_a_pause |= engine != nullptr && engine->record.is_up();
     }
     ++entry;
   }
@@ -128,13 +136,22 @@ std::optional<EngineIndex> CallIsolator::assign_engine(std::uint32_t cost, const
   const auto is_unaffected = [&](const rules::Engine& engine) {
     return engine.accepts_calls() && has_no_cohort(engine.get_index());
   };
+  const auto is_other_failed_engine = [&](const rules::Engine& engine) {
+    return engine.accepts_calls() && engine.record.name() != call.failed_engine_name &&
+           failure_times_.contains(engine.record.name());
+  };
+  const auto may_use_unaffected_engine = [&] {
+    // After a pause, the call does not wait for an engine that is down.
+    if (call.was_failure_a_pause && std::ranges::none_of(table_.get_engines(), is_other_failed_engine)) return true;
+    return now >= (std::ranges::count_if(table_.get_engines(), is_unaffected) > 1 ? call.other_engine_time
+                                                                                  : call.last_engine_time);
+  };
+  const bool may_return = plan.get_engine_count() == 1 || now >= call.other_engine_time ||
+                          (call.was_failure_a_pause && !call.is_failure_repeated);
   std::optional<Allocation> allocation = plan.assign_calls(cost, 1, has_same_cohort);
   if (!allocation) allocation = plan.assign_calls(cost, 1, has_failed_before);
-  if (!allocation && now >= (std::ranges::count_if(table_.get_engines(), is_unaffected) > 1 ? call.other_engine_time
-                                                                                            : call.last_engine_time)) {
-    allocation = plan.assign_calls(cost, 1, is_conclusive);
-  }
-  if (!allocation && (plan.get_engine_count() == 1 || now >= call.other_engine_time)) {
+  if (!allocation && may_use_unaffected_engine()) allocation = plan.assign_calls(cost, 1, is_conclusive);
+  if (!allocation && may_return) {
     allocation = plan.assign_calls(cost, 1, [&](EngineIndex engine) {
       return has_no_cohort(engine) && table_.get_engine(engine).record.name() == call.failed_engine_name;
     });

@@ -59,6 +59,13 @@ class CallIsolator {
     TimePoint last_engine_time;
     // Of the engine that failed last while it ran this call.
     std::string failed_engine_name;
+    // The rest describes the failure that has halved its cohort. The incarnation is 0 if there is none.
+    std::uint64_t failed_engine_incarnation = 0;
+    TimePoint failure_time;
+    // The same engine had also failed before that.
+    bool is_failure_repeated = false;
+    // The engine was up again within kMaxPauseDuration, without a restart.
+    bool was_failure_a_pause = false;
   };
 
   struct Repin {

@@ -80,6 +80,41 @@ class UnrelatedFailureTest : public CallIsolationTest {
   }
 };
 
+// The calls of the first engine meet several failures, 700 ms apart.
+class ShortPauseTest : public CallIsolationTest {
+ protected:
+  void pause_engine_of_target_call() {
+    faults.pause_host(get_host(get_engine_index(target_call)), 200ms);
+    scheduler.advance_time(700ms);
+  }
+};
+
+TEST_P(ShortPauseTest, TwoPausesAroundACrashKeepTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 300ms});
+  pause_engine_of_target_call();
+  cluster.kill_process(get_host(get_engine_index(target_call)));
+  scheduler.advance_time(700ms);
+  pause_engine_of_target_call();
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_P(ShortPauseTest, ThreePausesKeepTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 300ms});
+  for (int count = 0; count < 3; ++count) pause_engine_of_target_call();
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_P(ShortPauseTest, KnownIssueLongSeriesOfPausesMissesTheDeadline) {
+  Duration longest_silence{};
+  for (int count = 0; count < 5 && !get_call(target_call).engine_name.empty(); ++count) {
+    pause_engine_of_target_call();
+    longest_silence = std::max(longest_silence, environment.checker.get_longest_silence());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_silence, 300ms), "longest_silence");
+}
+
+INSTANTIATE_TEST_SUITE_P(EngineCounts, ShortPauseTest, testing::Values(3, 4));
+
 TEST_P(UnrelatedFailureTest, TwoCrashesKeepTheDeadline) {
   environment.checker.set_expectations({.max_gap = 100ms});
   crash_engines_of_target_call(2);
