@@ -216,9 +216,16 @@ void EngineSupervisor::finish_repin() {
   if (repin_event_.event.call_count > 0) state_.get_transaction().events.push_back(std::exchange(repin_event_, {}));
 }
 
+void EngineSupervisor::record_drain_source(const rules::Rule& rule, const rules::Engine& source, TimePoint now) {
+  drain_sources_[rule.get_key()] = {source.record.incarnation(), rule.version};
+  undecided_drains_.insert(rule.get_key());
+  last_drain_time_ = now;
+}
+
 const rules::Engine* EngineSupervisor::find_drain_source(const rules::Rule& rule) const {
   const auto entry = drain_sources_.find(rule.get_key());
-  if (entry == drain_sources_.end() || entry->second.call_version != rule.version) return nullptr;
+  if (entry == drain_sources_.end()) return nullptr;
+  if (entry->second.call_version != rule.version && !undecided_drains_.contains(rule.get_key())) return nullptr;
   const rules::Engine* engine = state_.get_table().find_engine(entry->second.engine_incarnation);
   return engine != nullptr && engine->record.is_up() ? engine : nullptr;
 }
@@ -242,8 +249,8 @@ std::vector<std::int32_t> EngineSupervisor::compute_call_count_offsets() const {
   return offsets;
 }
 
-// A call that no other engine can take returns to the source of its drain. Otherwise it stays where it is, and its
-// engine keeps trying.
+// A call that no other engine can take returns to one on which it had audio, or to the source of its drain. Otherwise
+// it stays where it is, and its engine keeps trying.
 void EngineSupervisor::move_refused_calls(TimePoint now) {
   refusals_.remove_old_entries(now);
   const std::map<LegSlot, SessionFailure> failures = links_.take_session_failures();
@@ -255,16 +262,20 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
   for (const auto& [slot, failure] : failures) {
     const rules::Rule* rule = table.find_rule(slot);
     if (rule == nullptr || rule->pin != failure.pin) continue;
-    const proto::EngineRecord& record = table.get_engine(rule->pin.engine).record;
-    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, record.incarnation(), failure.reason, now);
-    const auto allocation = plan.assign_calls(rule->cost, 1, [&](EngineIndex engine) {
-      return !history.engine_incarnations.contains(table.get_engine(engine).record.incarnation());
-    });
+    const rules::Engine& engine = table.get_engine(rule->pin.engine);
+    const proto::EngineRecord& record = engine.record;
+    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, engine, failure.reason, now);
+    const auto get_severity = [&](EngineIndex index) { return refusals_.get_severity(table.get_engine(index), *rule); };
+    const auto is_untried = [&](EngineIndex index) { return get_severity(index) == RefusalHistory::Severity::none; };
+    const auto is_better = [&](EngineIndex index) { return get_severity(index) < get_severity(rule->pin.engine); };
+    auto allocation = plan.assign_calls(rule->cost, 1, is_untried);
+    if (!allocation) allocation = plan.assign_calls(rule->cost, 1, is_better);
     const rules::Engine* source = find_drain_source(*rule);
     if (allocation) {
       history.has_returned = source != nullptr && source->get_index() == allocation->engine;
+      if (engine.is_emptying()) record_drain_source(*rule, engine, now);
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
-    } else if (source != nullptr && source->is_emptying() && !refusals_.has_refused(*source, *rule) &&
+    } else if (source != nullptr && source->is_emptying() && is_better(source->get_index()) &&
                source->calls.load + returned_loads[source->get_index()] + rule->cost <= source->record.quota()) {
       history.has_returned = true;
       returned_loads[source->get_index()] += rule->cost;
@@ -301,15 +312,17 @@ std::vector<placement::Move> EngineSupervisor::plan_drain(const rules::Engine& s
   std::vector<const rules::Rule*> refused_calls;
   std::vector<const rules::Rule*> other_calls;
   for (const rules::Rule* rule : calls) {
-    // A call that `source` has refused too loses nothing by moving.
-    const bool needs_other_target = refusals_.contains(*rule) && !refusals_.has_refused(source, *rule);
+    // A call that has no audio on `source` loses nothing by moving.
+    const bool needs_other_target =
+        refusals_.contains(*rule) && refusals_.get_severity(source, *rule) != RefusalHistory::Severity::no_audio;
     (needs_other_target ? refused_calls : other_calls).push_back(rule);
   }
   std::vector<placement::Move> moves = placement::plan_moves(other_calls, plan, is_target);
   std::erase_if(moves, [&](const placement::Move& move) { return !move.engine || !is_target(*move.engine); });
   for (const rules::Rule* rule : refused_calls) {
     const auto allocation = plan.assign_calls(rule->cost, 1, [&](EngineIndex index) {
-      return is_target(index) && !refusals_.has_refused(table.get_engine(index), *rule);
+      return is_target(index) &&
+             refusals_.get_severity(table.get_engine(index), *rule) <= refusals_.get_severity(source, *rule);
     });
     if (allocation) moves.push_back({rule, allocation->engine});
   }
@@ -331,11 +344,7 @@ void EngineSupervisor::drain_engines(TimePoint now) {
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
     const std::vector<placement::Move> moves =
         plan_drain(engine, std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size));
-    for (const placement::Move& move : moves) {
-      drain_sources_[move.rule->get_key()] = {engine.record.incarnation(), move.rule->version};
-      undecided_drains_.insert(move.rule->get_key());
-      last_drain_time_ = now;
-    }
+    for (const placement::Move& move : moves) record_drain_source(*move.rule, engine, now);
     std::size_t& call_count = drained_call_counts_[engine.get_index()];
     call_count += execute_moves(moves, now);
     if (!rules.empty()) continue;

@@ -70,7 +70,9 @@ class EngineSupervisor {
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
   void move_refused_calls(TimePoint now);
-  // Returns the engine from which a drain has recently taken this version of `rule`, if it is up.
+  void record_drain_source(const rules::Rule& rule, const rules::Engine& source, TimePoint now);
+  // Returns the engine from which a drain has recently taken `rule`, if it is up. An update ends that, unless the
+  // drain is undecided.
   const rules::Engine* find_drain_source(const rules::Rule& rule) const;
   // Returns whether the call has left its drain source, and no engine has accepted or finally refused it since.
   bool is_drain_undecided(rules::CallKey key) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/media_settings.hpp"
+#include "control/refusal_history.hpp"
 
 namespace pomona::control {
 namespace {
@@ -19,16 +20,15 @@ bool is_setup_without_engine(const PendingResponse& pending, const rules::Rule& 
 // Returns whether the refusal of `rule` for `reason` fails `pending`. It does not if the call has the same failure
 // without the request.
 bool is_caused_by_request(const PendingResponse& pending, const rules::Rule& rule, std::string_view reason) {
-  const bool is_recording_error = reason.starts_with("service.record:");
   // The original of a repeated request may have been acknowledged, so it fails only if the call has no audio.
-  if (!pending.rollback) return !is_recording_error;
+  if (!pending.rollback) return !is_recording_error(reason);
   proto::Call previous;
   proto::Call call;
   if (pending.rollback->previous_call.empty() || !previous.ParseFromString(pending.rollback->previous_call) ||
       !call.ParseFromString(std::string(rule.call.get_bytes()))) {
     return true;
   }
-  if (is_recording_error) return !previous.service().record();
+  if (is_recording_error(reason)) return !previous.service().record();
   return serialize_media_settings(previous) != serialize_media_settings(call);
 }
 

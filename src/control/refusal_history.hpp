@@ -1,18 +1,29 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
 
+// Returns whether a session that fails for `reason` still has audio.
+inline bool is_recording_error(std::string_view reason) { return reason.starts_with("service.record:"); }
+
 // Remembers which engines have refused a call, so that it tries each only once. It is not replicated: an engine
 // repeats its SessionFailure, and a new active starts over.
 class RefusalHistory {
  public:
+  // What a call lacks on an engine, in ascending order.
+  enum class Severity : std::uint8_t { none, no_recording, no_audio };
+
+  struct Refusal {
+    Severity severity = Severity::none;
+    TimePoint time;
+  };
+
   struct Entry {
-    std::set<std::uint64_t> engine_incarnations;
+    // By engine incarnation.
+    std::map<std::uint64_t, Refusal> refusals;
     bool is_reported = false;
     // The call is back on the engine that a drain took it from.
     bool has_returned = false;
@@ -23,13 +34,19 @@ class RefusalHistory {
   };
 
   // Records a refusal of the present version of `rule`. The result is valid until remove_old_entries.
-  Entry& record_refusal(const rules::Rule& rule, std::uint64_t engine_incarnation, const std::string& reason,
+  Entry& record_refusal(const rules::Rule& rule, const rules::Engine& engine, const std::string& reason,
                         TimePoint now) {
     Entry& entry = entries_[make_key(rule)];
     entry.pin = rule.pin;
     entry.reason = reason;
     entry.has_returned = false;
-    entry.engine_incarnations.insert(engine_incarnation);
+    const Severity severity = is_recording_error(reason) ? Severity::no_recording : Severity::no_audio;
+    entry.refusals[engine.record.incarnation()] = {severity, now};
+    // The other engines may have been repaired. A call with audio tries them again only for a drain.
+    if (severity == Severity::no_audio || engine.is_emptying()) {
+      std::erase_if(entry.refusals,
+                    [now](const auto& refusal) { return now - refusal.second.time > kDrainRetryDelay; });
+    }
     entry.last_refusal_time = now;
     return entry;
   }
@@ -38,9 +55,11 @@ class RefusalHistory {
 
   bool contains(const rules::Rule& rule) const { return entries_.contains(make_key(rule)); }
 
-  bool has_refused(const rules::Engine& engine, const rules::Rule& rule) const {
+  Severity get_severity(const rules::Engine& engine, const rules::Rule& rule) const {
     const auto entry = entries_.find(make_key(rule));
-    return entry != entries_.end() && entry->second.engine_incarnations.contains(engine.record.incarnation());
+    if (entry == entries_.end()) return Severity::none;
+    const auto refusal = entry->second.refusals.find(engine.record.incarnation());
+    return refusal == entry->second.refusals.end() ? Severity::none : refusal->second.severity;
   }
 
   bool is_final(const rules::Rule& rule) const {

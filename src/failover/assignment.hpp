@@ -62,6 +62,8 @@ struct Assignment {
   // the new entries, so only the epoch's first entry may commit.
   bool is_commit_suspended = false;
   GroupClock clock;
+  // Only in the other roles: no heartbeat of the active has set `clock`, which may thus be unrelated to the group's.
+  bool lacks_clock_sample = false;
   SwitchoverPhase switchover_phase = SwitchoverPhase::none;
   // Valid in the phases `draining` and `forwarding`.
   RelayId successor{};

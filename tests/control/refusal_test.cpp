@@ -179,6 +179,47 @@ TEST_F(RefusedDrainTest, DrainedCallCountsForItsSourceUntilTheTargetAcceptsIt) {
   EXPECT_EQ(get_reported_call_count("1") + get_reported_call_count("2"), 2U);
 }
 
+TEST_F(RefusedDrainTest, CallThatIsUpdatedDuringItsMoveReturns) {
+  set_deciding(true);
+  submit_request(SetEngineDraining{"0", true});
+  advance_time(100ms);
+  ASSERT_NE(get_engine_name("b"), "0");
+  submit_request(UpdateCall{describe_recording("b", 3000), 1});
+  advance_time(100ms);
+  set_deciding(false);
+  expect_stable_pin_on_first_engine();
+}
+
+TEST_F(RefusedDrainTest, CallReturnsToTheEngineOnWhichOnlyItsRecordingFails) {
+  engines[0]->recording_error = "service.record: the recording disk is full";
+  ASSERT_EQ(update_call(describe_recording("b", 3000)), Outcome::ok);
+  advance_time(200ms);
+  EXPECT_EQ(get_engine_name("b"), "0");
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  expect_stable_pin_on_first_engine();
+}
+
+TEST_F(RefusedDrainTest, CallReturnsToADrainingEngineOnWhichOnlyItsRecordingFails) {
+  engines[0]->recording_error = "service.record: the recording disk is full";
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  expect_stable_pin_on_first_engine();
+  advance_time(50s);
+  expect_stable_pin_on_first_engine();
+  engines[2]->recording_error.reset();
+  advance_time(40s);
+  EXPECT_EQ(get_engine_name("b"), "2");
+}
+
+TEST_F(RefusedDrainTest, CallWithoutAudioTriesARepairedEngine) {
+  engines[0]->is_running = false;
+  advance_time(2s);
+  const std::size_t other_index = get_engine_name("b") == "1" ? 2 : 1;
+  engines[other_index]->recording_error.reset();
+  advance_time(62s);
+  EXPECT_EQ(get_engine_name("b"), std::to_string(other_index));
+  EXPECT_EQ(get_active().controller.get_status().counters.failed_call_count, 1U);
+}
+
 TEST_F(RefusedDrainTest, KnownIssueRefusedCallDoesNotReturnAfterAPauseOfTheDrainingEngine) {
   ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
   expect_stable_pin_on_first_engine();

@@ -89,6 +89,9 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
         assignment.followers.push_back({relays[standby]->member, failover::FollowerStage::listed});
       }
       if (joining_relay) assignment.followers.push_back({relays[*joining_relay]->member});
+    } else if (const std::optional<Duration> lead = relays[index]->clock_lead) {
+      assignment.clock.origin -= *lead;
+      assignment.lacks_clock_sample = true;
     }
     if (relays[index]->is_running) relays[index]->controller.handle_assignment(assignment, now);
   }
@@ -175,9 +178,14 @@ void ScriptedGroupTest::run_engine(std::size_t index) {
       if (session.call.service().record()) engine.results.push_back({session.address, session.version});
     }
   }
+  for (auto& failures = engine.failures_by_retry_time; !failures.empty() && failures.begin()->first <= now;) {
+    const engine::SessionResult result = failures.extract(failures.begin()).mapped();
+    if (engine.sessions.contains(result.address.pin_token)) engine.results.push_back(result);
+  }
   for (; !engine.is_deciding && !engine.results.empty(); engine.results.pop_back()) {
     engine.results.back().error = engine.recording_error;
     engine.last_result = engine.results.back();
+    if (engine.recording_error) engine.failures_by_retry_time.emplace(now + 1s, engine.results.back());
     engine.plane.handle_session_result(engine.results.back(), engine.effects);
   }
   for (const auto& [relay, body] : std::exchange(engine.effects.relay_effects, {})) {

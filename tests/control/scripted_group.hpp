@@ -32,6 +32,8 @@ struct ScriptedRelay final : DiscardedEffects {
   Controller controller;
   bool is_running = true;
   bool holds_lease = true;
+  // If set, it has no heartbeat of the active, and its own clock is this far ahead of the group's.
+  std::optional<Duration> clock_lead;
   std::array<std::vector<std::string>, kNodeCount> peer_messages;
   std::array<std::vector<std::string>, kNodeCount> engine_messages;
   std::array<ConnectionId, kNodeCount> engine_connections{};
@@ -61,6 +63,8 @@ struct ScriptedEngine {
   bool is_deciding = false;
   std::vector<engine::SessionResult> results;
   engine::SessionResult last_result;
+  // Answered again after a second, as the engine protocol requires.
+  std::multimap<TimePoint, engine::SessionResult> failures_by_retry_time;
   std::map<PinToken, proto::Call> sessions;
   std::array<std::vector<std::string>, kNodeCount> relay_messages;
 };
