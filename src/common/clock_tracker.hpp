@@ -32,6 +32,7 @@ class ClockTracker {
   }
 
   GroupClock get_clock() const { return clock_; }
+  bool is_valid() const { return is_valid_; }
 
  private:
   // Each correction costs a relay a new assignment, so smaller errors stay.

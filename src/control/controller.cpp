@@ -254,7 +254,7 @@ void Controller::advance_time(TimePoint now) {
   state_.advance_time(clock.to_group_time(now));
   const rules::RuleTable& table = state_.get_complete_table();
   if (&table == &state_.get_table() && table.get_revision() != 0 &&
-      rules::get_epoch(table.get_revision()) == assignment_.epoch) {
+      rules::get_epoch(table.get_revision()) == assignment_.epoch && !assignment_.lacks_clock_sample) {
     table_clock_ = clock;
   }
 }

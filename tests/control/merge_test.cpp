@@ -103,6 +103,17 @@ TEST_F(MergeTest, RestartOfAllRelaysRestoresEveryCallAsItWas) {
   EXPECT_LE(std::chrono::abs(get_active().clock.origin - previous_clock.origin), 2ms);
 }
 
+TEST_F(MergeTest, RelayWithASnapshotButNoHeartbeatDoesNotSetTheGroupClock) {
+  const GroupClock previous_clock = get_active().clock;
+  start_relay(1);
+  relays[1]->clock_lead = 1h;
+  set_standbys({2}, 1);
+  advance_time(200ms);
+  ASSERT_EQ(relays[1]->controller.get_table().get_call_count(), 3U);
+  replace_active(1);
+  EXPECT_LE(std::chrono::abs(get_active().clock.origin - previous_clock.origin), 2ms);
+}
+
 TEST_F(MergeTest, LegsWaitForTheirSourcesAfterALongOutage) {
   for (const auto& relay : relays) relay->is_running = false;
   advance_time(2100ms);
