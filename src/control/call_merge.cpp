@@ -65,8 +65,13 @@ void convert_times(const Survivor& survivor, proto::PutRule& state) {
 
 class CallMerge {
  public:
-  CallMerge(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state)
-      : copies_(copies), coverage_(coverage), state_(state), table_(state.get_table()) {
+  CallMerge(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state,
+            UnconfirmedLegs& unconfirmed_legs)
+      : copies_(copies),
+        coverage_(coverage),
+        state_(state),
+        table_(state.get_table()),
+        unconfirmed_legs_(unconfirmed_legs) {
     for (const TableCopy& copy : copies) reported_revisions_[copy.engine_incarnation] = copy.revision;
     for (std::size_t index = 0; index < table_.get_ended_calls().get_size(); ++index) {
       ended_calls_.insert(CallKey{table_.get_ended_calls().get_value(index)});
@@ -244,6 +249,11 @@ class CallMerge {
   }
 
   bool restore_call(const Survivor& survivor, RecoveredCall& call) {
+    for (const proto::LegState& leg : call.state.legs()) {
+      if (!survivor.is_current || leg.is_unconfirmed()) continue;
+      unconfirmed_legs_.add_leg(survivor.signaling.key, call.state.version(), LegSlot{leg.slot()},
+                                call.engine_incarnation);
+    }
     const rules::Rule* present = table_.find_rule(survivor.signaling.key);
     if (present == nullptr && has_missed_merge(*survivor.signaling.copy) && was_deleted(call.description.get_id()))
       return false;
@@ -369,6 +379,7 @@ class CallMerge {
   MergeCoverage coverage_;
   ReplicatedTable& state_;
   const rules::RuleTable& table_;
+  UnconfirmedLegs& unconfirmed_legs_;
   bool is_late_ = has_missed_merge(find_newest_copy(copies_));
   bool lacks_majority_ = are_most_engines_missing();
   absl::flat_hash_map<std::uint64_t, Revision> reported_revisions_;
@@ -380,8 +391,8 @@ class CallMerge {
 }  // namespace
 
 std::size_t merge_calls(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state,
-                        absl::FunctionRef<void()> finish_step) {
-  return CallMerge(copies, coverage, state).merge_calls(finish_step);
+                        UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
+  return CallMerge(copies, coverage, state, unconfirmed_legs).merge_calls(finish_step);
 }
 
 }  // namespace pomona::control

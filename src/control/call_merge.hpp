@@ -1,7 +1,6 @@
 #pragma once
 
-#include "control/replicated_table.hpp"
-#include "control/table_copy.hpp"
+#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 
@@ -16,6 +15,6 @@ enum class MergeCoverage : std::uint8_t {
 // Merges the records and tombstones of `copies` into a table that has the roster already, and returns the number of
 // calls that it added or changed. It calls `finish_step` after every few commands.
 std::size_t merge_calls(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state,
-                        absl::FunctionRef<void()> finish_step);
+                        UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step);
 
 }  // namespace pomona::control

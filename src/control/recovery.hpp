@@ -5,7 +5,7 @@
 #include <set>
 
 #include "control/engine_links.hpp"
-#include "control/table_copy.hpp"
+#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 
@@ -47,6 +47,9 @@ class Recovery {
   bool request_late_report(std::uint64_t incarnation, const proto::Inventory& inventory);
   // Called once per `interval`.
   void finish_round(Duration interval);
+  void record_released_endpoints(std::span<const Endpoint> endpoints) {
+    unconfirmed_legs_.record_released_endpoints(endpoints);
+  }
 
   // Returns whether a snapshot would erase a copy that may still add calls.
   bool needs_copy(RelayId peer) const;
@@ -106,6 +109,7 @@ class Recovery {
   // By incarnation: when its late report was requested.
   std::map<std::uint64_t, GroupTime> late_requests_;
   std::set<std::uint64_t> replaced_engines_;
+  UnconfirmedLegs unconfirmed_legs_;
   // Doubles with each rejected clock, so that a slow path delivers its copy too.
   GroupTime max_clock_delay_ = 50ms;
 };

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "control/call_merge.hpp"
 #include "control/call_record_codec.hpp"
@@ -19,8 +20,6 @@ constexpr GroupTime kMaxReportDelay = 50ms;
 // The newest calls of a missing engine have the slots just after those of the newest known call.
 constexpr std::uint32_t kUnknownSlotCount = 1024;
 constexpr std::size_t kMaxEntrySize = std::size_t{4} << 20;
-// After an outage of this length, a client may have stopped repeating a teardown.
-constexpr std::uint64_t kMaxRecordAgeMs = 2000;
 
 absl::flat_hash_set<CallKey> list_reported_calls(std::span<const TableCopy> copies) {
   absl::flat_hash_set<CallKey> keys;
@@ -85,9 +84,10 @@ void mark_unconfirmed(const rules::Leg& leg, ReplicatedTable& state) {
 // The SBCs may have ended calls during a long outage, and have given their endpoints to calls of other groups. If
 // most engines are silent, they may have returned since they were vacated, and know of later teardowns.
 void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config, ReplicatedTable& state,
-                         absl::FunctionRef<void()> finish_step) {
+                         UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
   const auto is_recent = [](const TableCopy& copy) {
-    return copy.engine_incarnation != 0 && copy.revision != 0 && copy.pages.front().record_age_ms() < kMaxRecordAgeMs;
+    return copy.engine_incarnation != 0 && copy.revision != 0 &&
+           std::cmp_less(copy.pages.front().record_age_ms(), kMaxRecordAge.count());
   };
   const auto is_expected = [&](const proto::EngineRecord& record) {
     return !(record.is_draining() || record.is_leaving()) ||
@@ -97,14 +97,13 @@ void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config
   const bool lacks_majority =
       2 * engine_count < std::ranges::count_if(find_newest_copy(copies).roster.engines(), is_expected);
   if (!lacks_majority && std::ranges::any_of(copies, is_recent)) return;
+  unconfirmed_legs.cancel_confirmation();
   for (std::uint32_t slot = 0; slot < state.get_table().get_slots().slot_count; ++slot) {
     const rules::Rule* rule = state.get_table().find_rule(LegSlot{slot});
     if (rule == nullptr) continue;
     const rules::Leg& leg = rule->get_leg(LegSlot{slot});
-    const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
-    const bool is_foreign =
-        leg.holds_endpoint() && find_owner_group(config.group_prefixes, leg.remote.address) != config.replication.group;
-    if (!leg.is_unconfirmed && (is_sending || is_foreign || lacks_majority)) mark_unconfirmed(leg, state);
+    if (!leg.is_unconfirmed && (needs_source_packet(leg, config, /*is_outdated=*/true) || lacks_majority))
+      mark_unconfirmed(leg, state);
     finish_step();
   }
 }
@@ -112,7 +111,7 @@ void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config
 // Leaves in the table only the rules and engines that the merge would put back as they are, so that its cost depends on
 // how stale the table is.
 void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, ReplicatedTable& state,
-                            absl::FunctionRef<void()> finish_step) {
+                            UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
   const rules::RuleTable& table = state.get_table();
   const std::vector<bool> is_unchanged = select_unchanged_rules(copies, table);
   const auto withdraw_rules = [&](const rules::CallSet& calls) {
@@ -123,7 +122,11 @@ void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, Repli
       if (!is_unchanged[first_slot]) {
         state.execute_command([&](proto::Command& command) { command.set_withdraw_rule(first_slot); });
       } else if (!is_complete) {
-        for (const rules::Leg& leg : rule->legs) mark_unconfirmed(leg, state);
+        const std::uint64_t incarnation = table.get_engine(rule->pin.engine).record.incarnation();
+        for (const rules::Leg& leg : rule->legs) {
+          if (!leg.is_unconfirmed) unconfirmed_legs.add_leg(rule->get_key(), rule->version, leg.slot, incarnation);
+          mark_unconfirmed(leg, state);
+        }
       }
       finish_step();
     });
@@ -268,10 +271,11 @@ std::vector<const rules::Rule*> list_refuted_calls(std::span<const TableCopy> co
 }  // namespace
 
 void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch, GroupClock clock, TimePoint now,
-                  ReplicatedTable& state, absl::FunctionRef<void()> finish_step) {
+                  ReplicatedTable& state, UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
   const TableCopy& newest = find_newest_copy(copies);
   const std::vector<const proto::EngineRecord*> missing_engines = list_missing_engines(copies);
   const GroupTime clock_offset = compute_clock_offset(copies, clock, now);
+  unconfirmed_legs.start_merge(copies, now);
   state.rewrite_table([&] {
     const rules::RuleTable& table = state.get_table();
     state.advance_time(clock.to_group_time(now) + clock_offset);
@@ -286,7 +290,7 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
     });
     proto::MergeState merge = describe_merge(copies, config, merge_revision, state);
     merge.set_clock_offset_us(clock_offset.count());
-    withdraw_changed_rules(copies, missing_engines.empty(), state, finish_step);
+    withdraw_changed_rules(copies, missing_engines.empty(), state, unconfirmed_legs, finish_step);
     for (const proto::EngineRecord& entry : newest.roster.engines()) {
       proto::EngineRecord record = entry;
       record.set_is_unmerged(std::ranges::count(missing_engines, &entry) > 0);
@@ -296,8 +300,9 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
 
     if (missing_engines.empty()) discard_relay_tombstones(copies, state);
     const MergeCoverage coverage = merge.may_lack_changes() ? MergeCoverage::partial : MergeCoverage::all_changes;
-    merge_calls(copies, missing_engines.empty() ? MergeCoverage::all_engines : coverage, state, finish_step);
-    mark_outdated_rules(copies, config, state, finish_step);
+    merge_calls(copies, missing_engines.empty() ? MergeCoverage::all_engines : coverage, state, unconfirmed_legs,
+                finish_step);
+    mark_outdated_rules(copies, config, state, unconfirmed_legs, finish_step);
 
     for (const rules::Engine& engine : table.get_engines()) {
       if (!engine.is_present()) continue;
@@ -314,7 +319,7 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
 }
 
 std::size_t merge_late_copies(std::span<TableCopy> copies, GroupClock clock, TimePoint now, ReplicatedTable& state,
-                              absl::FunctionRef<void()> append_entry) {
+                              UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> append_entry) {
   const rules::RuleTable& table = state.get_table();
   const auto finish_entry = [&] {
     state.execute_command([](proto::Command& command) { command.set_rebuild_free_slots(true); });
@@ -322,6 +327,7 @@ std::size_t merge_late_copies(std::span<TableCopy> copies, GroupClock clock, Tim
   };
   const GroupTime time = clock.to_group_time(now) + GroupTime(table.get_merge_state().clock_offset_us());
   for (TableCopy& copy : copies) copy.convert_clock(table.get_merge_state(), time, now);
+  unconfirmed_legs.record_late_copies(copies, now);
   merge_late_rosters(copies, state);
   const bool lacks_engine = std::ranges::any_of(table.get_engines(), [&](const rules::Engine& engine) {
     return engine.record.is_unmerged() &&
@@ -329,7 +335,7 @@ std::size_t merge_late_copies(std::span<TableCopy> copies, GroupClock clock, Tim
   });
   const MergeCoverage coverage =
       lacks_engine && table.get_merge_state().may_lack_changes() ? MergeCoverage::partial : MergeCoverage::all_changes;
-  const std::size_t call_count = merge_calls(copies, coverage, state, [&] {
+  const std::size_t call_count = merge_calls(copies, coverage, state, unconfirmed_legs, [&] {
     if (state.get_entry_size() >= kMaxEntrySize) finish_entry();
   });
   // Otherwise a call may have moved to the engine that is still missing.

@@ -26,7 +26,6 @@ TEST_F(CallFailureTest, AcknowledgedCallThatEveryEngineRefusesIsReportedOnce) {
     ASSERT_EQ(execute_request(GetCall{"accepted"}).calls.at(0).engine_error, std::nullopt);
     for (const std::size_t index : {1, 2}) {
       ASSERT_EQ(engines[index]->last_result.error, reason);
-      engines[index]->results.push_back(engines[index]->last_result);
     }
   }
 }

@@ -582,6 +582,82 @@ TEST_F(MergeTest, LegsWaitForTheirSourcesIfMostEnginesAreSilentEvenThoughVacated
   for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
 }
 
+TEST_F(MergeTest, LegsResumeOnceTheMissingEngineHasReported) {
+  for (const bool has_stale_table : {true, false}) {
+    SCOPED_TRACE(has_stale_table);
+    set_standbys({});
+    engines[0]->is_running = false;
+    has_stale_table ? replace_active(1) : restart_relays();
+    advance_time(200ms);
+    ASSERT_TRUE(get_leg("b").awaits_source);
+    resume_engine(0);
+    for (const char* id : {"a", "b", "c"}) EXPECT_FALSE(get_leg(id).awaits_source) << id;
+    advance_time(1s);
+  }
+}
+
+TEST_F(MergeTest, OnlyReceiveOnlyLegsResumeIfTheMissingEngineReportsAfterTwoSeconds) {
+  proto::Call call = describe_call("held", 2000);
+  call.mutable_legs(0)->set_direction(proto::RECVONLY);
+  create_call(call, 1);
+  engines[0]->is_running = false;
+  restart_relays();
+  advance_time(2100ms);
+  resume_engine(0);
+  EXPECT_FALSE(get_leg("held").awaits_source);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+}
+
+TEST_F(MergeTest, DeletedStaleCallDoesNotResumeWithTheOthers) {
+  set_standbys({});
+  execute_request(DeleteCall{"a"});
+  advance_time(40s);
+  engines[0]->is_running = false;
+  replace_active(1);
+  advance_time(500ms);
+  resume_engine(0);
+  EXPECT_FALSE(get_leg("b").awaits_source);
+  EXPECT_TRUE(!list_calls().contains("a") || get_leg("a").awaits_source);
+}
+
+TEST_F(MergeTest, LegDoesNotResumeIfAnotherCallHadItsEndpointWhileItsEngineWasMissing) {
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  ASSERT_EQ(execute_request(CreateCall{describe_emergency_call("new", 1000)}).outcome, Outcome::ok);
+  ASSERT_EQ(execute_request(DeleteCall{"new"}).outcome, Outcome::ok);
+  resume_engine(0);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+  EXPECT_FALSE(get_leg("b").awaits_source);
+}
+
+TEST_F(MergeTest, NoLegResumesIfTheMissingEngineHasAnotherRoster) {
+  isolate_engine(1);
+  isolate_engine(2);
+  get_active().engine_messages[1].clear();
+  execute_request(DeleteCall{"c"});
+  advance_time(40s);
+  for (const auto& engine : engines) engine->is_running = !engine->is_running;
+  restart_relays();
+  propose_mapping("c", 7);
+  advance_time(100ms);
+  resume_engine(0);
+  for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
+}
+
+TEST_F(MergeTest, KnownIssueLegsStillWaitIfTheMissingEngineReportsAfterAnotherTakeover) {
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(200ms);
+  get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/false);
+  wait_until_serving();
+  resume_engine(0);
+  ASSERT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("b").awaits_source), "awaits_source");
+}
+
 TEST_F(MergeTest, DrainedEnginesDoNotCountAsSilent) {
   for (const std::size_t index : {1, 2}) {
     execute_request(SetEngineDraining{std::to_string(index)});
