@@ -220,6 +220,15 @@ TEST_F(RefusedDrainTest, CallWithoutAudioTriesARepairedEngine) {
   EXPECT_EQ(get_active().controller.get_status().counters.failed_call_count, 1U);
 }
 
+// An agent that gets SIGTERM waits 30 s for its calls to move.
+TEST_F(RefusedDrainTest, KnownIssueDrainIsNotRetriedWithinTheLeaveTimeout) {
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  advance_time(1s);
+  set_engine_error(std::nullopt);
+  advance_time(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_engine_name("b"), "0"), "get_engine_name");
+}
+
 TEST_F(RefusedDrainTest, KnownIssueRefusedCallDoesNotReturnAfterAPauseOfTheDrainingEngine) {
   ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
   expect_stable_pin_on_first_engine();
