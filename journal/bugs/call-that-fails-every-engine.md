@@ -17,6 +17,9 @@ showed it, and re-pins now avoid an engine for 2 s after its failure.
 That version also never used the last unaffected engine, and counted each failure of one flapping engine against the same calls. An independent
 test showed ordinary calls that stayed silent for good in both cases. Calls now wait 3 s for an engine to return, and avoid the engine of their latest failure.
 
+**Failed attempt.** Waiting 200 ms instead of 3 s for the last engine keeps the deadline after two unrelated crashes. But one call then crashes all three
+engines, and 46 calls lose their audio instead of at most 8. Both cases look the same until the third engine has been tried.
+
 **Cost.** The relay cannot tell such a call from unrelated failures in quick succession. If two of three engines fail within 2 s, the calls
 that were on both have no audio for up to 3 s, and after a third failure for 10 s or more. If no engine is restarted, the call still takes the
 remaining ones down. Identifying one call among n takes about log2(n) further failures. A takeover forgets the history.

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "relay/status_report.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -58,6 +59,29 @@ TEST_F(HandoverTest, KnownIssueActiveReportsServingAlthoughNoPacketArrives) {
   // A response needs the lease, so may_serve would not correct the controller's status.
   ASSERT_EQ(execute_request(control::ListCalls{}).outcome, Outcome::ok);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status().is_serving), "is_serving");
+}
+
+// The active removes a voter that has been silent for 1 s, and only an active adds it again.
+TEST_F(HandoverTest, KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOver) {
+  for (const HostIndex standby : cluster.list_standby_hosts()) faults.pause_host(standby, 1500ms);
+  scheduler.advance_time(1499ms);
+  cluster.kill_process(active);
+  cluster.kill_process(environment.topology.get_witness_host(0));
+  scheduler.advance_time(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+}
+
+TEST_F(HandoverTest, KnownIssueStandbyThatIsTheLastVoterReportsThatItIsHealthy) {
+  const std::vector<HostIndex> standbys = cluster.list_standby_hosts();
+  const Topology& topology = environment.topology;
+  for (const HostIndex host : {active, standbys.front(), topology.get_witness_host(0), topology.get_witness_host(1)}) {
+    cluster.kill_process(host);
+  }
+  scheduler.advance_time(5s);
+  const failover::Member member = cluster.get_relay(standbys.back()).get_member();
+  const failover::Status status = cluster.get_relay(standbys.back()).get_failover_status();
+  const bool is_healthy = status.role == failover::Role::standby && relay::is_standby_healthy(status, member, member);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_healthy), "is_healthy");
 }
 
 }  // namespace
