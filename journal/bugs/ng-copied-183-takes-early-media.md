@@ -15,6 +15,7 @@ than the effect of a duplicate, so the hash and the flag were removed, and the b
 the first of two 1xx. Comparing `o=` versions fixed the first and silenced the second. Only the media shows which port is alive, but a leg
 has one source in the workers, the kernel program and the replicated rule, and the control plane cannot read dialog state. The same
 change would be needed to accept media from a re-INVITE's new port before its answer. Release 0.1.0 behaves alike in both cases.
+A second attempt looked for the SIP status in the command, but the module of Kamailio 5.6 has no key for it.
 
 **Tests.** `LateMessage.KnownIssueCopyOfAnEarlierForksResponseTakesTheEarlyMedia` shows the bug, and
 `test_fork_repeats_its_response_after_another_fork_has_failed` fails with the attempt.
