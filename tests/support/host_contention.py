@@ -19,7 +19,7 @@ SAMPLE_INTERVAL_S = 0.1
 MAX_STEAL_TIME_MS = 40
 QUIET_PERIOD_S = 10
 # For all tests together.
-MAX_TOTAL_WAIT_S = 2400
+MAX_TOTAL_WAIT_S = 2100
 # An idle CPU shows no steal time, so a small cluster without faults provides the load.
 PROBE_SCENARIO = "duration_s = 3\n[cluster]\nengines = 4\n[traffic]\ncalls = 150\nsetups_per_s = 50\n"
 
