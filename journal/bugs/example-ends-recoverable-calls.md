@@ -8,4 +8,4 @@
 
 **Fix.** It only declines a T.38 re-offer and its answer. The relay reads a name in `.invalid` as `0.0.0.0`.
 
-**Test.** `Dialog.NameInTheInvalidDomainIsTheUnspecifiedAddress`. The T.38 flow was checked by hand through Kamailio, and has no test in the suite.
+**Test.** `Dialog.NameInTheInvalidDomainIsTheUnspecifiedAddress`, and `test_declined_fax_offer_in_a_final_response_keeps_the_call`.

@@ -1,13 +1,16 @@
 """The example Kamailio configuration leaves no call connected whose media the relay has refused."""
 
+import os
+import subprocess
 from collections.abc import Iterator
 
 import pytest
 
 from kamailio import run_kamailio
+from known_issues import check_promise, known_issue
 from lab import Cluster
 from phone import Phone
-from sip_calls import accept_invite, check_audio, connect_call, end_call, start_forked_call
+from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
 
@@ -43,6 +46,20 @@ def test_refused_answer_in_a_final_response(cluster: Cluster) -> None:
     assert "m=audio 0 " in caller.receive_response(200).text
     caller.send_request("ACK")
     check_call_ends(cluster, caller, callee)
+
+
+def test_fast_response_to_the_first_bye_does_not_suppress_the_second(cluster: Cluster) -> None:
+    # On one CPU, the caller and the worker that gets its response often preempt the worker that sends the BYEs.
+    pids = [0, *map(int, subprocess.check_output(["pgrep", "--full", f"kamailio.*{cluster.state_directory}"]).split())]
+    cpus = os.sched_getaffinity(0)
+    try:
+        for pid in pids:
+            os.sched_setaffinity(pid, [min(cpus)])
+        for _ in range(100):
+            test_refused_answer_in_a_final_response(cluster)
+    finally:
+        for pid in pids:
+            os.sched_setaffinity(pid, cpus)
 
 
 def test_refused_early_answer_and_a_final_response_without_sdp(cluster: Cluster) -> None:
@@ -115,3 +132,35 @@ def test_refused_late_offer_of_a_second_fork_keeps_the_first(cluster: Cluster) -
         caller.send_request("ACK", caller.make_sdp())
         fork.receive_request("ACK")
     check_audio(caller, winner)
+
+
+def test_declined_fax_offer_in_a_final_response_keeps_the_call(cluster: Cluster) -> None:
+    def make_fax_sdp(phone: Phone, port: int) -> str:
+        return phone.make_sdp().partition("m=audio")[0] + f"m=image {port} udptl t38\r\n"
+
+    caller, callee = connect_call(Phone(cluster), Phone(cluster))
+    callee.receive_request("ACK")
+    caller.send_request("INVITE")
+    callee.receive_request("INVITE")
+    callee.send_response(200, make_fax_sdp(callee, 4000))
+    assert "m=image 0 " in caller.receive_response(200).text
+    caller.send_request("ACK", make_fax_sdp(caller, 0))
+    callee.receive_request("ACK")
+    send_reinvite(callee, caller)
+    accept_invite(callee, caller)
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+@known_issue("the example ends a call whose 2xx has no answer, although a re-INVITE could still connect it")
+def test_final_response_without_any_answer_keeps_the_call(cluster: Cluster) -> None:
+    caller, callee = start_call(cluster)
+    callee.send_response(200)
+    caller.receive_response(200)
+    caller.send_request("ACK")
+    try:
+        check_call_ends(cluster, caller, callee)
+        has_ended = True
+    except TimeoutError:
+        has_ended = False
+    check_promise(not has_ended, "the proxy sent BYE to both sides")
