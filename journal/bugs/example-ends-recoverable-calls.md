@@ -8,4 +8,7 @@
 
 **Fix.** It only declines a T.38 re-offer and its answer. The relay reads a name in `.invalid` as `0.0.0.0`.
 
+**Failed attempt.** At first every ACK with only T.38 was spared. An independent test found that this kept a call whose first answer had no audio
+(`test_first_answer_with_only_fax_in_an_ack`).
+
 **Test.** `Dialog.NameInTheInvalidDomainIsTheUnspecifiedAddress`, and `test_declined_fax_offer_in_a_final_response_keeps_the_call`.

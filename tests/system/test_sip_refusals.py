@@ -25,6 +25,10 @@ def make_refused_sdp(phone: Phone) -> str:
     return phone.make_sdp().replace("RTP/AVP", "RTP/SAVP")
 
 
+def make_fax_sdp(phone: Phone, port: int) -> str:
+    return phone.make_sdp().partition("m=audio")[0] + f"m=image {port} udptl t38\r\n"
+
+
 def start_call(cluster: Cluster, sdp: str | None = None) -> tuple[Phone, Phone]:
     caller, callee = Phone(cluster), Phone(cluster)
     caller.expects_declined_media = callee.expects_declined_media = True
@@ -92,6 +96,14 @@ def test_refused_answer_in_an_ack(cluster: Cluster) -> None:
     check_call_ends(cluster, caller, callee)
 
 
+def test_first_answer_with_only_fax_in_an_ack(cluster: Cluster) -> None:
+    caller, callee = start_call(cluster, sdp="")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", make_fax_sdp(caller, 4000))
+    check_call_ends(cluster, caller, callee)
+
+
 @pytest.mark.parametrize("method", ["INVITE", "UPDATE"])
 def test_refused_answer_within_a_call(cluster: Cluster, method: str) -> None:
     for step in (1, -1):
@@ -135,9 +147,6 @@ def test_refused_late_offer_of_a_second_fork_keeps_the_first(cluster: Cluster) -
 
 
 def test_declined_fax_offer_in_a_final_response_keeps_the_call(cluster: Cluster) -> None:
-    def make_fax_sdp(phone: Phone, port: int) -> str:
-        return phone.make_sdp().partition("m=audio")[0] + f"m=image {port} udptl t38\r\n"
-
     caller, callee = connect_call(Phone(cluster), Phone(cluster))
     callee.receive_request("ACK")
     caller.send_request("INVITE")
