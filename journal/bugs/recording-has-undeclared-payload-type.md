@@ -6,8 +6,11 @@
 
 **Cause.** Such audio bypassed the transcoder under an unassigned type, and rtpengine records its input.
 
-**Fix.** In a recorded call, the audio of a leg without events takes no bypass. With two clock rates, common G.711 is declared under a
+**Fix.** In a recorded call, the G.711 of a leg without events takes no bypass, if the receiver prefers G.711. With two clock rates, common G.711 is declared under a
 dynamic type, and bypasses the transcoder under its static one.
+
+**Failed attempt.** At first no codec of such a leg took the bypass. An independent test found that rtpengine then encoded it to the receiver's first codec,
+such as G.729 (`Negotiation.RecordingDoesNotCompressACommonG711`).
 
 **Cost.** In a recorded call, two equal in-band tones that only a pause without packets separates can become one.
 

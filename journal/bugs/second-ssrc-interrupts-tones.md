@@ -8,4 +8,6 @@
 
 **Fix.** While a digit that becomes a tone is open, the agent drops the audio of other SSRCs. None of the 72 calls fails now.
 
+**Cost.** A recording lacks that audio too, as it already did for audio on the digit's own SSRC.
+
 **Test.** `DigitFilter.DropsAudioOfAnotherSsrcOnlyDuringATone`.

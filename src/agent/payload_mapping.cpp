@@ -177,12 +177,14 @@ bool needs_lossless_tones(const CallRequest& request) {
 }
 
 // A transcoder would join the tones of a party without events across a pause without packets. So the common codecs are
-// opaque in that direction alone, unless a recording needs their declared payload types.
+// opaque in that direction alone, except for recorded G.711 that the transcoder would keep as G.711.
 void bypass_tone_detector(const CallRequest& request, std::size_t party_index, CallBinding& binding) {
   const Party& receiver = request.parties[1 - party_index];
-  if (request.is_recorded || !needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;
+  if (!needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;
   for (const EngineFormat& format : EngineFormats(binding.parties[party_index].formats)) {
     if (format.is_opaque || format.is_output_only || !is_voice_codec(format.codec)) continue;
+    // A recording's readers need the declared payload type.
+    if (request.is_recorded && is_static_g711(format.codec) && prefers_g711(receiver)) continue;
     if (contains_encoding(receiver.accepted_codecs, format.codec))
       bypass_transcoder(binding, format.codec, {party_index});
   }

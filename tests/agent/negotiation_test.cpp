@@ -102,6 +102,14 @@ TEST(Negotiation, RecordsG711FromALegWithoutEventsUnderItsStaticType) {
   EXPECT_EQ(get_engine_input_type(request, 8), 8);
 }
 
+TEST(Negotiation, RecordingDoesNotCompressACommonG711) {
+  const proto::Codec pcma = make_codec("PCMA", 8);
+  const auto request = make_list_request({pcma}, {make_codec("G729", 18), pcma, make_codec("telephone-event", 101)},
+                                         /*is_recorded=*/true);
+  EXPECT_GE(get_engine_input_type(request, 8), 35);
+  EXPECT_LE(get_engine_input_type(request, 8), 63);
+}
+
 agent::CallRequest make_recorded_request_with_two_clock_rates(const proto::Codec& common_codec) {
   const proto::Codec events = make_codec("telephone-event", 101);
   return make_list_request({common_codec, events}, {common_codec, make_codec("opus", 111, 48000), events},
