@@ -11,3 +11,6 @@
 **Cost.** A call that has audio on no engine is re-pinned once per engine and minute.
 
 **Tests.** `RefusedDrainTest`: `CallReturnsTo*`, `CallWithoutAudioTriesARepairedEngine` and `CallThatIsUpdatedDuringItsMoveReturns`.
+
+**Open.** An independent test of the fix drained the only engine with a call's prompt, and then changed the prompt to a missing one. The change was refused,
+and 6 of 10 calls stayed silent on other engines; before the fix, 5 of 5 did. The same steps with scripted engines return the call, so the cause is not confirmed and there is no test.

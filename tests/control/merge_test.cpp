@@ -658,6 +658,21 @@ TEST_F(MergeTest, KnownIssueLegsStillWaitIfTheMissingEngineReportsAfterAnotherTa
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("b").awaits_source), "awaits_source");
 }
 
+TEST_F(MergeTest, KnownIssueLegOfACallThatIsUpdatedBeforeTheLateReportStillWaits) {
+  proto::Call call = describe_call("held", 2000);
+  call.mutable_legs(0)->set_direction(proto::RECVONLY);
+  create_call(call, 1);
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(200ms);
+  call.set_signaling_state("updated");
+  ASSERT_EQ(execute_request(UpdateCall{call, get_rule("held").version}).outcome, Outcome::ok);
+  resume_engine(0);
+  ASSERT_FALSE(get_leg("b").awaits_source);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("held").awaits_source), "awaits_source");
+}
+
 TEST_F(MergeTest, DrainedEnginesDoNotCountAsSilent) {
   for (const std::size_t index : {1, 2}) {
     execute_request(SetEngineDraining{std::to_string(index)});
