@@ -36,8 +36,13 @@ and the four workers' probes prolonged it. One scenario of 400 calls, run altern
 
 Compilers ran on some CPUs throughout. Why the host treats four clusters so much worse is not known.
 
-**Fix.** The system tests run one at a time again, on all CPUs, as in release 0.1.0. The wait remains for contention from outside, and now
+**Fix.** The system tests run one at a time again, as in release 0.1.0. The wait remains for contention from outside, and now
 looks at the length of a stall, because an average does not tell many short delays from a long one. A stall that begins during a test still fails it.
+
+**All CPUs were too many.** With 32, one run of the suite passed. In the next, the differential test lost one packet in each of nine streams at the same
+instant, with a stall of 50 ms in the same two seconds. Where they were dropped was not traced; a lapsed lease would do it. An earlier stall had fallen into the start of its cluster, after the wait.
+In seven alternating runs each, without any wait, the longest stalls were 70 ms on 32 CPUs, 40 ms on 8 and 30 ms on 4, and that test failed once, never and once.
+The tests now use eight CPUs, wait after a stall of over 30 instead of 40 ms, and also wait after a module's cluster has started.
 
 **A planted defect that removed nothing.** The audit's test for loss in a switchover removed what the client received in the 50 ms after it.
 A stalled client received nothing then. The test now removes the packets of the first 50 ms in which the client sent.

@@ -14,9 +14,11 @@ from pathlib import Path
 
 import pytest
 
+# On a busy host, stalls grow with the number of virtual CPUs in use.
+CPU_COUNT = 8
 SAMPLE_INTERVAL_S = 0.1
 # More steal time of one CPU in one sample is a stall.
-MAX_STEAL_TIME_MS = 40
+MAX_STEAL_TIME_MS = 30
 QUIET_PERIOD_S = 10
 # For all tests together.
 MAX_TOTAL_WAIT_S = 2100
@@ -53,6 +55,13 @@ class ContentionMonitor:
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_setup(self):
+        self.wait_for_quiet_period()
+
+    @pytest.fixture(autouse=True)
+    def wait_after_module_fixtures(self):
+        self.wait_for_quiet_period()
+
+    def wait_for_quiet_period(self):
         start_time = now = time.monotonic()
         deadline = start_time + MAX_TOTAL_WAIT_S - self.total_wait_s
         while now < min(self.last_stall_time + QUIET_PERIOD_S, deadline):
@@ -64,4 +73,5 @@ class ContentionMonitor:
 
 
 def pytest_configure(config):
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CPU_COUNT])
     config.pluginmanager.register(ContentionMonitor())
