@@ -17,4 +17,7 @@ call before it handles a 2xx or ACK, and drops the message while that fails.
 **Cost.** Such an update is lost if all relays fail before an engine returns. A 2xx or ACK with SDP in an established call takes one
 more ng command. The 2xx to the first INVITE has [its own fix](outage-ends-ringing-calls.md).
 
+**Still open.** An outage of over 2 s that starts between the probe and the command ends the call. Kamailio 5.6 can drop a 2xx only before it has
+restored the transaction's flags, which the command needs. `test_outage_between_the_probe_and_the_answer_keeps_the_call` shows it.
+
 **Tests.** `test_sip_outages.py`, `MergeTest.UpdateWithAFingerprintTakesEffectWhileAllEnginesAreSilent`.

@@ -49,6 +49,9 @@ class CallSession {
   Result<ForwardedMedia> apply_answer(const Command& command, const sdp::Description& description);
   // Gives the dialog of a 2xx without SDP its early answer, and fails if there is none and no late offer.
   Result<> adopt_early_answer(const DialogKeys& keys);
+  // Takes a 2xx that has no answer at all for one with port 0, so that a re-INVITE can connect its dialog. Returns
+  // false if the dialog has ended, or another one has accepted the call.
+  bool decline_unanswered_offer(DialogKeys keys);
   // Applies the flags "provisional" and "final" of a command other than delete.
   void record_response(const Command& command);
   DeleteEffect apply_delete(DialogKeys keys, bool is_bye);

@@ -69,6 +69,18 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
   return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
 }
 
+bool CallSession::decline_unanswered_offer(DialogKeys keys) {
+  // For a query in a response, Kamailio sends the caller's tag as the to-tag.
+  if (keys.to_tag == state_.dialogs(0).parties(0).tag()) std::swap(keys.from_tag, keys.to_tag);
+  if (keys.to_tag.empty() || dialogs_.get_caller_index() != 0 || has_accepted_dialog()) return false;
+  const Result<DialogMatch> match = dialogs_.select_answer_dialog(keys);
+  if (!match || !update_legs(*match, proto::Media(), {})) return false;
+  record_answer(*match->dialog);
+  complete_offer(*match->get_from_party().mutable_transaction(), *match->get_to_party().mutable_transaction(),
+                 keys.via_branch);
+  return true;
+}
+
 // A re-offer without a to-tag looks like a new fork, until its answer names an existing dialog.
 void CallSession::adopt_untagged_reoffer(const DialogKeys& keys) {
   const auto fork = dialogs_.find_untagged_reoffer(keys);

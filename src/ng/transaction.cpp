@@ -95,8 +95,11 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   if (command_.type == Type::delete_call) return execute_delete(std::move(session), *record);
   if (command_.type == Type::query) {
     const Result<> result = command_.options.is_final ? session.adopt_early_answer(command_.keys) : Result<>();
-    if (!result) return make_error_reply(result.error());
+    if (!result && (command_.options.is_fatal || !session.decline_unanswered_offer(command_.keys))) {
+      return make_error_reply(result.error());
+    }
     reply_ = make_statistics_reply(session, *record);
+    if (!result) reply_->get_object()["warning"] = result.error();
   } else if (command_.type != Type::offer && command_.type != Type::answer) {
     reply_ = make_reply("ok");
   } else if (Result<ForwardedMedia> forwarded = apply_description(session)) {

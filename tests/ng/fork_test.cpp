@@ -228,9 +228,34 @@ TEST_F(Dialog, ByeEndsACallWhoseCalleeChangedItsTag) {
   }
 }
 
-TEST_F(Dialog, FinalResponseWithoutAnyAnswerIsAnError) {
+TEST_F(Dialog, ReinviteConnectsADialogWhoseFinalResponseHasNoAnswer) {
+  for (const bool is_from_caller : {true, false}) {
+    call_id = is_from_caller ? "first" : "second";
+    send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
+    const Dictionary reply = send_final_command("query", {"a", "b", "invite"});
+    EXPECT_EQ(reply.at("result"), "ok");
+    EXPECT_THAT(std::string(reply.at("warning").as_string()), HasSubstr("has no answer"));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+    const DialogKeys keys = is_from_caller ? DialogKeys{"a", "b", "reinvite"} : DialogKeys{"b", "a", "reinvite"};
+    send_offer(keys, make_sdp(is_from_caller ? 4000 : 5000));
+    send_answer(keys, make_sdp(is_from_caller ? 5000 : 4000));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+    send_final_command("delete", {"a", "b"});
+    EXPECT_THAT(get_remote_ports(), IsEmpty());
+  }
+}
+
+TEST_F(Dialog, ByeEndsADialogWhoseFinalResponseHasNoAnswer) {
+  send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
+  send_final_command("query", {"b", "a", "invite"});
+  send_final_command("delete", {"b", "a"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, FinalResponseWithoutAnyAnswerIsAnErrorIfFatal) {
   send_offer({"a"}, make_sdp(4000));
-  EXPECT_THAT(get_sdp(send_final_command("query", {"a", "b"})), HasSubstr("has no answer"));
+  EXPECT_THAT(get_sdp(send_command("query", {"a", "b"}, "", {{"flags", boost::json::array{"final", "fatal"}}})),
+              HasSubstr("has no answer"));
   send_answer({"a", "b"}, make_sdp(5000));
   EXPECT_EQ(send_final_command("query", {"a", "changed-tag"}).at("result"), "ok");
 }

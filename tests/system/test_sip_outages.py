@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from contextlib import contextmanager
 import pytest
 
 from kamailio import run_kamailio
+from known_issues import check_promise, known_issue
 from lab import Cluster, wait_until
 from phone import Phone
 from rtp import RtpEndpoint
@@ -24,8 +26,8 @@ def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
 
 
 @contextmanager
-def pause_nodes(cluster: Cluster, node_type: str) -> Iterator[None]:
-    pids = [node["pid"] for node in cluster.description[node_type]]
+def pause_nodes(cluster: Cluster, node_type: str, excluded_name: str = "") -> Iterator[None]:
+    pids = [node["pid"] for node in cluster.description[node_type] if node["name"] != excluded_name]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
@@ -81,13 +83,7 @@ def test_final_responses_while_all_engines_are_silent(cluster: Cluster) -> None:
         check_call_recovers(cluster, *phones)
 
 
-def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
-                             receive_message: Callable[[], object], creates_call: bool = False) -> None:
-    with pause_nodes(cluster, "relays"):
-        send_message()
-        # The example's ng timeout is 2 s.
-        time.sleep(3)
-
+def retransmit_until_forwarded(send_message: Callable[[], None], receive_message: Callable[[], object]) -> None:
     def retransmit_message() -> object:
         send_message()
         try:
@@ -95,12 +91,21 @@ def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
         except TimeoutError:
             return None
 
+    wait_until(retransmit_message, "the proxy has forwarded the message")
+
+
+def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
+                             receive_message: Callable[[], object], creates_call: bool = False) -> None:
+    with pause_nodes(cluster, "relays"):
+        send_message()
+        # The example's ng timeout is 2 s.
+        time.sleep(3)
     cluster.wait_for_standbys()
     if creates_call:
         # The probe tests neither free capacity nor whether an engine accepts the call.
         wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
                    "all engines are up and have a quota")
-    wait_until(retransmit_message, "the proxy has forwarded the message")
+    retransmit_until_forwarded(send_message, receive_message)
 
 
 def test_session_refresh_while_all_relays_are_silent(cluster: Cluster) -> None:
@@ -127,3 +132,39 @@ def test_first_final_response_while_all_relays_are_silent(cluster: Cluster, body
     caller.send_request("ACK", caller.make_sdp() if body == "offer" else "")
     callee.receive_request("ACK")
     check_call_recovers(cluster, caller, callee)
+
+
+def test_late_offer_waits_while_the_group_has_no_standby(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), "")
+    callee.receive_request("INVITE")
+    offer = callee.make_sdp()
+    with pause_nodes(cluster, "relays", excluded_name=cluster.get_status()["active"]):
+        wait_until(lambda: not cluster.get_status()["standbys"], "the active has no standby")
+        callee.send_response(200, offer)
+        with pytest.raises(TimeoutError):
+            caller.receive_response(200)
+    cluster.wait_for_standbys()
+    retransmit_until_forwarded(lambda: callee.send_response(200, offer), lambda: caller.receive_response(200))
+    caller.send_request("ACK", caller.make_sdp())
+    callee.receive_request("ACK")
+    check_call_recovers(cluster, caller, callee)
+
+
+@known_issue("the example cannot drop a 2xx once its probe has succeeded")
+def test_outage_between_the_probe_and_the_answer_keeps_the_call(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    caller.expects_declined_media = True
+    # The padding makes the answer command longer than every probe.
+    answer = callee.make_sdp("a=x-padding:" + "0" * 600)
+    rule = "table ip fault { chain out { type filter hook output priority 0; udp dport 2223 ip length > 600 drop; }; }"
+    subprocess.run(cluster.make_client_command("nft", rule), check=True)
+    try:
+        callee.send_response(200, answer)
+        time.sleep(3)
+    finally:
+        subprocess.run(cluster.make_client_command("nft", "delete table ip fault"), check=True)
+    callee.send_response(200, answer)
+    check_promise("m=audio 0 " not in caller.receive_response(200).text, "the proxy declined the answer's media")

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 import pytest
 
 from kamailio import run_kamailio
-from known_issues import check_promise, known_issue
 from lab import Cluster
 from phone import Phone
 from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
@@ -161,15 +160,17 @@ def test_declined_fax_offer_in_a_final_response_keeps_the_call(cluster: Cluster)
     end_call(cluster, caller, callee)
 
 
-@known_issue("the example ends a call whose 2xx has no answer, although a re-INVITE could still connect it")
-def test_final_response_without_any_answer_keeps_the_call(cluster: Cluster) -> None:
-    caller, callee = start_call(cluster)
+@pytest.mark.parametrize("offerer", ["caller", "callee"])
+def test_reinvite_connects_a_call_whose_final_response_has_no_answer(cluster: Cluster, offerer: str) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
     callee.send_response(200)
     caller.receive_response(200)
     caller.send_request("ACK")
-    try:
-        check_call_ends(cluster, caller, callee)
-        has_ended = True
-    except TimeoutError:
-        has_ended = False
-    check_promise(not has_ended, "the proxy sent BYE to both sides")
+    callee.receive_request("ACK")
+    phones = (caller, callee) if offerer == "caller" else (callee, caller)
+    send_reinvite(*phones)
+    accept_invite(*phones)
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
