@@ -91,6 +91,7 @@ class CallSession {
 
   // In call_session_answer.cpp.
   void adopt_untagged_reoffer(const DialogKeys& keys);
+  void adopt_preceding_reoffer(const DialogKeys& keys);
   bool is_current_answer(DialogMatch match, const Command& command, const sdp::Description& description,
                          const AnswerFacts& facts) const;
   ForwardedMedia apply_superseded_answer(DialogMatch match, const Command& command, const sdp::Description& description,

@@ -26,6 +26,7 @@ void apply_zero_address(proto::Party& party, const proto::Media& media, Endpoint
 Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const sdp::Description& description) {
   const std::string& via_branch = command.keys.via_branch;
   adopt_untagged_reoffer(command.keys);
+  adopt_preceding_reoffer(command.keys);
   const Result<DialogMatch> selected = dialogs_.select_answer_dialog(command.keys);
   if (!selected) return tl::make_unexpected(selected.error());
   const DialogMatch match = resolve_equal_tags(*selected, command, description);
@@ -59,6 +60,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
   const bool may_be_in_request = facts.is_in_dialog || match.from_index != dialogs_.get_caller_index();
   if (may_be_in_request && !dialogs_.has_fork(via_branch)) history_.add_request(via_branch);
   record_answer(dialog);
+  dialog.clear_precedes_answer();
   complete_offer(transaction, *match.get_to_party().mutable_transaction(), via_branch);
   transaction.set_answer_hash(hash_description(description));
   if (!command.options.is_provisional) {
@@ -89,6 +91,18 @@ void CallSession::adopt_untagged_reoffer(const DialogKeys& keys) {
   record_reoffer(*match, fork->get_from_party().transaction().offer(), keys.via_branch);
   *match->get_from_party().mutable_forwarded_version() = fork->get_from_party().forwarded_version();
   dialogs_.remove_dialog(fork->dialog);
+}
+
+// A re-offer that has overtaken its sender's first answer looks like a new fork too. That answer names the real one.
+void CallSession::adopt_preceding_reoffer(const DialogKeys& keys) {
+  const auto fork = dialogs_.find_dialog(keys);
+  if (!fork || !fork->dialog->precedes_answer() || fork->from_index != 0) return;
+  const proto::Offer offer = fork->get_to_party().transaction().offer();
+  const std::string via_branch = fork->dialog->via_branch();
+  dialogs_.remove_dialog(fork->dialog);
+  if (const Result<DialogMatch> match = dialogs_.select_answer_dialog(keys)) {
+    record_reoffer({match->dialog, 1}, offer, via_branch);
+  }
 }
 
 bool CallSession::is_current_answer(DialogMatch match, const Command& command, const sdp::Description& description,

@@ -102,6 +102,9 @@ Result<DialogMatch> CallSession::record_initial_offer(const Command& command, pr
   match->dialog->clear_initial_offerer();
   match->dialog->set_may_be_reoffer(is_call_answered && match->get_to_party().tag().empty() &&
                                     !command.options.is_provisional);
+  match->dialog->set_precedes_answer(match->from_index == 1 && dialogs_.get_caller_index() == 0 &&
+                                     !match->get_to_party().transaction().has_offer() &&
+                                     !command.options.is_provisional && !command.options.is_final);
   start_initial_offer(*match->get_from_party().mutable_transaction(), std::move(offer));
   return match;
 }

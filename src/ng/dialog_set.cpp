@@ -168,7 +168,10 @@ const proto::EndedDialog* DialogSet::find_ended_dialog(const DialogKeys& keys, b
 
 void DialogSet::end_dialog(const Dialog* dialog, bool ends_fork) {
   proto::EndedDialog& ended = *state_.add_ended_dialogs();
-  for (const proto::Party& party : dialog->parties()) ended.add_tags(party.tag());
+  // The rejection of a re-offer does not end the dialog whose first answer is still to come.
+  if (!ends_fork || !dialog->precedes_answer()) {
+    for (const proto::Party& party : dialog->parties()) ended.add_tags(party.tag());
+  }
   ended.set_via_branch(dialog->via_branch());
   ended.set_has_fork_ended(ends_fork);
   remove_dialog(dialog);

@@ -245,6 +245,33 @@ TEST_F(Dialog, ReinviteConnectsADialogWhoseFinalResponseHasNoAnswer) {
   }
 }
 
+TEST_F(Dialog, ReofferOvertakesTheAnswerOfItsSender) {
+  fork_call();
+  EXPECT_EQ(find_leg(send_offer({"b", "a", "update"}, make_sdp(5002))), 0);
+  EXPECT_EQ(find_leg(get_sdp(send_final_command("answer", {"a", "b", "via-1"}, make_sdp(5000)))), 0);
+  send_command("delete", {"a", "", "via-2"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_EQ(find_leg(send_answer({"b", "a", "update"}, make_sdp(4002))), 1);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+  send_final_command("delete", {"a", "b"});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(Dialog, RejectedReofferOvertakesTheAnswerOfItsSender) {
+  for (const bool is_rejected_first : {false, true}) {
+    call_id = is_rejected_first ? "first" : "second";
+    send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
+    send_answer({"a", "c", "invite"}, make_sdp(6000), {"provisional"});
+    send_offer({"b", "a", "update"}, make_sdp(5002));
+    if (is_rejected_first) send_command("delete", {"b", "", "update"});
+    send_final_command("answer", {"a", "b", "invite"}, make_sdp(5000));
+    send_command("delete", {"b", "", "update"});
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+    send_final_command("delete", {"a", "b"});
+    EXPECT_THAT(get_remote_ports(), IsEmpty());
+  }
+}
+
 TEST_F(Dialog, ByeEndsADialogWhoseFinalResponseHasNoAnswer) {
   send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
   send_final_command("query", {"b", "a", "invite"});
