@@ -10,8 +10,5 @@
 
 **Test.** `Negotiation.CommonRedundantAudioBypassesTheTranscoder`.
 
-**Open.** Comfort noise that the legs do not list is dropped in such a call, even if it is transcoded only to insert tones
-(`KnownIssueUnlistedComfortNoiseIsDroppedIfALegHasNoEvents`). The transcoder would take it for a lost packet, and withhold the next ones.
-
 **Open.** An independent test of the fix found that a digit after a `red` packet does not reach a leg without `telephone-event`, as with any codec that bypasses
 the transcoder. The fix stays, because the call had no audio at all before.

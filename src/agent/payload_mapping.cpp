@@ -203,9 +203,13 @@ bool changes_ptime(const CallRequest& request) {
          });
 }
 
-bool needs_tones(const Party& sender, const Party& receiver) {
+bool lacks_events(const Party& sender, const Party& receiver) {
   return std::ranges::any_of(sender.sent_codecs, is_telephone_event) && !receiver.accepted_codecs.empty() &&
-         std::ranges::none_of(receiver.accepted_codecs, is_telephone_event) && can_receive_tones(sender, receiver);
+         std::ranges::none_of(receiver.accepted_codecs, is_telephone_event);
+}
+
+bool needs_tones(const Party& sender, const Party& receiver) {
+  return lacks_events(sender, receiver) && can_receive_tones(sender, receiver);
 }
 
 bool needs_distinct_events(const CallRequest& request) {
@@ -229,8 +233,7 @@ bool needs_transcoding(const CallRequest& request) {
     });
   };
   const auto& [first, second] = request.parties;
-  return has_unaccepted_codec(first, second) || has_unaccepted_codec(second, first) || needs_lossless_tones(request) ||
-         changes_ptime(request);
+  return has_unaccepted_codec(first, second) || has_unaccepted_codec(second, first) || changes_ptime(request);
 }
 
 std::string format_transcoding_error(std::string_view source_name, std::string_view destination_name) {

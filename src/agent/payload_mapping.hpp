@@ -10,7 +10,9 @@ namespace pomona::agent {
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
 
 bool changes_ptime(const CallRequest& request);
-// Returns whether the sender's digits can reach the receiver only as audio, and the engine can convert them.
+// Returns whether the sender's digits can reach the receiver only as audio.
+bool lacks_events(const Party& sender, const Party& receiver);
+// Returns whether that is so, and a transcoder can convert them.
 bool needs_tones(const Party& sender, const Party& receiver);
 // Returns whether a transcoder must take the parties' events for different formats. It converts those to the clock rate
 // of its encoder, but forwards equal ones at their own rate. It then has no events for a codec that it forwards.

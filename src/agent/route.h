@@ -40,8 +40,8 @@ enum InputAction {
   kInputWait,
 };
 
-// The packets that the kernel leaves to the agent's DigitFilter.
-enum FilterFlag { kFilterInput = 1, kFilterOutput = 2 };
+// The kernel leaves the packets with kFilterInput or kFilterOutput to the agent. kVoiceOutput marks a voice codec.
+enum FilterFlag { kFilterInput = 1, kFilterOutput = 2, kVoiceOutput = 4 };
 
 enum InputOrder {
   kOrderNext,
@@ -57,6 +57,15 @@ struct Numbering {
   __u32 ssrc;
   __u16 highest_number;
   __u16 offset;
+};
+
+// The newest RTP packet that a party has got, after translation.
+struct OutputPosition {
+  // On CLOCK_MONOTONIC, or 0 before the first packet.
+  __s64 time_ns;
+  __u8 header[kFixedRtpHeaderSize];
+  // The engine's payload type of the last packet with kVoiceOutput.
+  __u8 voice_type;
 };
 
 // Addresses and ports are in host byte order.
@@ -93,6 +102,13 @@ struct PartyRoute {
   __u8 filter_flags[kPayloadTypeCount];
   // The engine's payload type of a transcoder's last input without kFilterInput.
   __u8 last_audio_type;
+
+  // The party has a ToneInserter, which uses the following fields.
+  __u8 inserts_tones;
+  // The kernel sets this at an event, and then leaves all of the party's output to the agent.
+  __u16 filters_all_output;
+  __u16 output_number_offset;
+  struct OutputPosition last_output;
 };
 
 struct Route {
@@ -190,12 +206,32 @@ static inline __attribute__((always_inline)) enum InputAction translate_input(st
   return translate_payload_type(party->types_to_engine, packet) ? kInputForward : kInputDrop;
 }
 
+// Renumbers an RTP packet around the inserted tones, and makes it the last output unless it is late.
+static inline __attribute__((always_inline)) void advance_output(struct PartyRoute* party, __u8* packet, __s64 now_ns) {
+  struct OutputPosition* last = &party->last_output;
+  const __u16 number = (packet[2] << 8 | packet[3]) + party->output_number_offset;
+  packet[2] = number >> 8;
+  packet[3] = number & 0xff;
+  const __u16 age = (last->header[2] << 8 | last->header[3]) - number;
+  int is_late = last->time_ns != 0 && age < kMaxOvertakenCount;
+  for (__u32 index = kSsrcOffset; index < kFixedRtpHeaderSize; ++index) is_late &= packet[index] == last->header[index];
+  if (is_late) return;
+  __builtin_memcpy(last->header, packet, kFixedRtpHeaderSize);
+  last->time_ns = now_ns;
+}
+
 // Rewrites RTP or RTCP of `size` bytes from the engine, of which `packet` has at least the first 12 or all. Returns
 // whether the relay gets it.
-static inline __attribute__((always_inline)) int translate_output(const struct PartyRoute* party, __u8* packet,
-                                                                  __u32 size) {
+static inline __attribute__((always_inline)) int translate_output(struct PartyRoute* party, __u8* packet, __u32 size,
+                                                                  __s64 now_ns) {
   if (party->output == kOutputNothing) return 0;
-  if (!has_rtcp_type(packet)) return translate_payload_type(party->types_from_engine, packet);
+  if (!has_rtcp_type(packet)) {
+    const __u8 type = packet[1] & 0x7f;
+    if (!translate_payload_type(party->types_from_engine, packet)) return 0;
+    if (party->filter_flags[type] & kVoiceOutput) party->last_output.voice_type = type;
+    if (party->inserts_tones && size >= kFixedRtpHeaderSize) advance_output(party, packet, now_ns);
+    return 1;
+  }
   const __u8 keepalive[] = {POMONA_KEEPALIVE_BYTES};
   int is_keepalive = size == sizeof(keepalive) && packet[1] == keepalive[1];
   // A transcoder may replace the SSRC, which precedes the name.

@@ -133,6 +133,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
   digit_filters_.clear();
   codec_monitors_.clear();
   ssrc_aliases_ = {};
+  tone_inserters_ = {};
   for (int index = 0; index < int{kPartyCount}; ++index) {
     const packet::TunnelHeader header =
         description_.address.make_header(std::min(index, description_.call.legs_size() - 1), packet::TunnelType::rtp);
@@ -146,7 +147,13 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     packet::write_tunnel_header(std::data(party.tunnel_header), header);
     const EngineFormats& formats = index == 0 ? first_formats : second_formats;
     map_payload_types(request_->parties[index], formats, party);
-    if (party.closes_gaps == 0) continue;
+    if (party.closes_gaps == 0) {
+      if (ToneInserter::is_applicable(request_->parties[1 - index], request_->parties[index])) {
+        tone_inserters_[index] =
+            std::make_unique<ToneInserter>(request_->parties[1 - index], request_->parties[index], formats, party);
+      }
+      continue;
+    }
     if (transcodes_to_g722(request_->parties[index], request_->parties[1 - index])) {
       ssrc_aliases_[index].emplace(formats, request_->parties[1 - index].accepted_codecs);
     }
@@ -192,10 +199,19 @@ void Session::send_packet(std::size_t party_index, Bytes packet, TimePoint now) 
 }
 
 void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet) {
-  const PartyRoute& party = route_->parties[party_index];
   if (const std::optional<SsrcAlias>& alias = ssrc_aliases_[party_index]) alias->rewrite_output(packet);
   if (!digit_filters_.empty()) digit_filters_[party_index].filter_output(packet);
-  if (packet.size() < kMinRoutedPacketSize || translate_output(&party, packet.data(), packet.size()) == 0) return;
+  const TimePoint now = Clock::now();
+  if (!tone_inserters_[party_index]) return send_output(party_index, packet, now);
+  tone_inserters_[party_index]->filter_output(packet, now,
+                                              [&](MutableBytes bytes) { send_output(party_index, bytes, now); });
+}
+
+void Session::send_output(std::size_t party_index, MutableBytes packet, TimePoint now) {
+  PartyRoute& party = route_->parties[party_index];
+  if (packet.size() < kMinRoutedPacketSize ||
+      translate_output(&party, packet.data(), packet.size(), now.time_since_epoch() / 1ns) == 0)
+    return;
   packet::TunnelHeader header = packet::parse_tunnel(party.tunnel_header)->header;
   if (has_rtcp_type(packet.data()) != 0) header.type = packet::TunnelType::rtcp;
   context_.output->send_packet(header, packet);

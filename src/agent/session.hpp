@@ -9,6 +9,7 @@
 #include "agent/input_queue.hpp"
 #include "agent/kernel_forwarder.hpp"
 #include "agent/ssrc_alias.hpp"
+#include "agent/tone_inserter.hpp"
 #include "audio/prompt_player.hpp"
 #include "engine/result_reporter.hpp"
 #include "packet/rtp.hpp"
@@ -65,6 +66,7 @@ class Session final : private BackendCall::Observer {
   void stop_forwarding();
   void release_held_packets(TimePoint now);
   void send_packet(std::size_t party_index, Bytes packet, TimePoint now);
+  void send_output(std::size_t party_index, MutableBytes packet, TimePoint now);
   void serve_ready_call(TimePoint now);
   void send_prompt(TimePoint now);
 
@@ -85,6 +87,8 @@ class Session final : private BackendCall::Observer {
   std::vector<CodecMonitor> codec_monitors_;
   // For each party whose audio is transcoded to G.722. The kernel does not forward such a call.
   std::array<std::optional<SsrcAlias>, kPartyCount> ssrc_aliases_;
+  // For each party that gets tones in a call that is not transcoded.
+  std::array<std::unique_ptr<ToneInserter>, kPartyCount> tone_inserters_;
   std::optional<PromptSource> prompt_;
   // The first error of the present call's recording.
   Result<> recording_status_;

@@ -228,7 +228,7 @@ int add_tunnel_header(struct __sk_buff* frame) {
   if (!route || size > kMaxRoutedPacketSize || now_ns > state.deadline_ns) return TC_ACT_UNSPEC;
 
   const __u32 generation = read_generation(route);
-  const struct PartyRoute* party = &route->parties[party_number % kRoutePartyCount];
+  struct PartyRoute* party = &route->parties[party_number % kRoutePartyCount];
   struct TunnelPacket output = {.tunnel = *(const struct TunnelHeader*)party->tunnel_header};
   __u64 group_id = bpf_ntohs(output.tunnel.group);
   barrier_var(group_id);
@@ -238,13 +238,18 @@ int add_tunnel_header(struct __sk_buff* frame) {
       party->engine_port != bpf_ntohs(input.headers.udp.source)) {
     return TC_ACT_UNSPEC;
   }
-  if (party->filter_flags[input.payload[1] & 0x7f] & kFilterOutput) return TC_ACT_UNSPEC;
+  if (party->filter_flags[input.payload[1] & 0x7f] & kFilterOutput) {
+    party->filters_all_output = party->inserts_tones;
+    return TC_ACT_UNSPEC;
+  }
+  if (party->filters_all_output) return TC_ACT_UNSPEC;
   // All CPUs share this cache line, so it is written only when it changes.
   if (!state.has_output) state.has_output = 1;
-  if (size == sizeof(input.payload)) bpf_skb_load_bytes(frame, kPayloadOffset, input.payload, sizeof(input.payload));
+  if (size == sizeof(input.payload) || (party->inserts_tones && size > sizeof(input.payload)))
+    bpf_skb_load_bytes(frame, kPayloadOffset, input.payload, sizeof(input.payload));
   write_headers(&output.headers, state.media_address, party->tunnel_port, group->relay_address, party->tunnel_port,
                 kRouteHeaderSize + size);
-  if (!translate_output(party, input.payload, size) || read_generation(route) != generation) return TC_ACT_SHOT;
+  if (!translate_output(party, input.payload, size, now_ns) || read_generation(route) != generation) return TC_ACT_SHOT;
   output.tunnel.epoch = bpf_htonl(group->epoch);
   if (has_rtcp_type(input.payload)) output.tunnel.version_and_type |= kRtcpTypeBit;
   __builtin_memcpy(output.payload, input.payload, sizeof(output.payload));

@@ -139,11 +139,11 @@ TEST(Negotiation, CommonRedundantAudioBypassesTheTranscoder) {
   EXPECT_EQ(get_engine_input_type(request, 99), 35);
 }
 
-TEST(Negotiation, KnownIssueUnlistedComfortNoiseIsDroppedIfALegHasNoEvents) {
+TEST(Negotiation, UnlistedComfortNoisePassesIfALegHasNoEvents) {
   const proto::Codec pcma = make_codec("PCMA", 8);
   const int input_type =
       get_engine_input_type(make_list_request({pcma, make_codec("telephone-event", 101)}, {pcma}), 13);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(input_type, 13), "255");
+  EXPECT_EQ(input_type, 13);
 }
 
 TEST(Negotiation, RenumbersAPayloadTypeThatTheEngineTakesForRtcp) {

@@ -249,7 +249,7 @@ TEST_P(TranscoderTest, UnknownCommonCodecReachesALegWithoutEvents) {
 }
 
 TEST_P(TranscoderTest, FurtherCommonCodecDoesNotChangeThePtimeOfALegWithoutEvents) {
-  proto::Leg sender = make_leg("PCMU");
+  proto::Leg sender = add_codecs(make_leg("PCMU"), {"PCMA"});
   proto::Leg receiver = make_leg("PCMU", 20, 0);
   for (proto::Leg* leg : {&sender, &receiver}) *leg->add_other_codecs() = make_codec("G723", 4);
   for (const int leg_index : {0, 1}) {
@@ -271,23 +271,53 @@ TEST_P(TranscoderTest, KnownIssueG711IsNotRepacketizedIfALegListsTwoClockRates) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload_size, 320U), "payload_size");
 }
 
-TEST_P(TranscoderTest, KnownIssueLegWithoutEventsGetsNoDigitsInACommonCodecOtherThanG711) {
+TEST_P(TranscoderTest, LegWithoutEventsGetsAToneInACommonG722) {
   const Stream stream = pass_digit(make_leg("G722"), make_leg("G722", 20, 0), 0);
   ASSERT_FALSE(stream.empty());
-  const int peak_amplitude = std::ranges::max(decode_packets("G722", stream));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(peak_amplitude, 1000), "peak_amplitude");
+  EXPECT_GT(std::ranges::max(decode_packets("G722", stream)), 1000);
+}
+
+TEST_P(TranscoderTest, KnownIssueLegWithoutEventsGetsNoDigitsInACommonCodecOtherThanG711) {
+  const proto::Leg sender = make_leg("opus");
+  Stream& stream = start_bridge(sender, make_leg("opus", 20, 0), 0);
+  send_digit(last_pin_token, 0, sender.codec());
+  run_for(100ms);
+  const auto tone_count = std::ranges::count_if(stream, [](const auto& rtp) {
+    return rtp.payload != Buffer{0xf8, 0xff, 0xfe};
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tone_count, 0), "tone_count");
+}
+
+TEST_P(TranscoderTest, CommonG711PassesUnchangedAroundTheTonesForALegWithoutEvents) {
+  const proto::Leg sender = make_leg("PCMA");
+  for (const int leg_index : {0, 1}) {
+    Stream& stream = start_bridge(sender, make_leg("PCMA", 20, 0), leg_index);
+    run_for(100ms);
+    stream.clear();
+    send_digit(last_pin_token, leg_index, sender.codec());
+    // A transcoder would drop the unlisted comfort noise, and repacketize the short packet.
+    const std::vector<Buffer> payloads{Buffer{70}, Buffer(80, 0x5a)};
+    for (const Buffer& payload : payloads) {
+      send_payload(last_pin_token, leg_index, payload.size() == 1 ? 13 : 8, payload);
+      run_for(20ms);
+    }
+    ASSERT_TRUE(run_until(loop, [&] { return stream.size() == 7; })) << stream.size();
+    EXPECT_EQ(describe_tones({stream.begin(), stream.begin() + 5}), "TTTTT");
+    EXPECT_THAT((std::vector{stream[5].payload, stream[6].payload}), testing::UnorderedElementsAreArray(payloads));
+  }
 }
 
 TEST_P(TranscoderTest, DigitsWithoutAudioBetweenThemBecomeSeparateTones) {
-  const proto::Leg sender = make_leg("PCMU");
-  const Stream& stream = start_bridge(sender, make_leg("PCMU", 20, 0), 0);
-  for (int count = 0; count < 2; ++count) {
-    send_digit(last_pin_token, 0, sender.codec());
-    headers[{last_pin_token, 0}].timestamp += 800;
-    run_for(100ms);
+  for (const proto::Leg& sender : {make_leg("PCMU"), make_leg("PCMA")}) {
+    const Stream& stream = start_bridge(sender, make_leg("PCMU", 20, 0), 0);
+    for (int count = 0; count < 2; ++count) {
+      send_digit(last_pin_token, 0, sender.codec());
+      headers[{last_pin_token, 0}].timestamp += 800;
+      run_for(100ms);
+    }
+    run_until(loop, [&] { return std::ranges::count(describe_tones(stream), 'T') >= 10; });
+    EXPECT_THAT(describe_tones(stream), testing::HasSubstr("TTT..TTT")) << sender.codec().name();
   }
-  run_until(loop, [&] { return std::ranges::count(describe_tones(stream), 'T') >= 10; });
-  EXPECT_THAT(describe_tones(stream), testing::HasSubstr("TTT..TTT"));
 }
 
 TEST_P(TranscoderTest, PayloadTypesConvergeWithEventsAtSeveralClockRates) {
@@ -342,7 +372,7 @@ TEST_P(TranscoderTest, DigitFollowsComfortNoiseBesideACodecThatBypassesTheTransc
 TEST_P(TranscoderTest, TonesInACommonCodecPassUnchanged) {
   for (const int leg_index : {0, 1}) {
     SCOPED_TRACE(leg_index);
-    Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMU"), leg_index);
+    Stream& stream = start_bridge(make_leg("PCMU", 20, 0), add_codecs(make_leg("PCMU"), {"PCMA"}), leg_index);
     const std::vector<Buffer> payloads = send_repeated_tone(last_pin_token, leg_index);
     ASSERT_TRUE(run_until(loop, [&] {
       std::erase_if(stream, [](const auto& rtp) { return rtp.payload == Buffer(160, 0xff); });
