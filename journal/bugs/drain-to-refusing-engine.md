@@ -12,8 +12,6 @@ its source until another engine has accepted it. Otherwise `drain --wait` return
 
 **Failed attempt.** The first version also held back a call that its own engine had refused, so that drain never ended.
 
-**Open.** A call does not return if a pause has moved it, or if a takeover interrupts its move.
-
 **Cost.** Such a call keeps its engine from emptying. It is tried again every minute, which briefly interrupts it.
 
 **Tests.** `RefusedDrainTest`.

@@ -12,5 +12,4 @@
 
 **Tests.** `RefusedDrainTest`: `CallReturnsTo*`, `CallWithoutAudioTriesARepairedEngine` and `CallThatIsUpdatedDuringItsMoveReturns`.
 
-**Open.** An independent test of the fix drained the only engine with a call's prompt, and then changed the prompt to a missing one. The change was refused,
-and 6 of 10 calls stayed silent on other engines; before the fix, 5 of 5 did. The same steps with scripted engines return the call, so the cause is not confirmed and there is no test.
+[Further cases](refused-call-misses-the-draining-engine.md) involved a draining engine.

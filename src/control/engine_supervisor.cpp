@@ -250,13 +250,15 @@ std::vector<std::int32_t> EngineSupervisor::compute_call_count_offsets() const {
 }
 
 // A call that no other engine can take returns to one on which it had audio, or to the source of its drain. Otherwise
-// it stays where it is, and its engine keeps trying.
+// it stays where it is, and its engine keeps trying. If it still has no audio then, it tries every draining engine,
+// because a re-pin or a takeover leaves no drain source. By then the request that caused the refusal has been undone.
 void EngineSupervisor::move_refused_calls(TimePoint now) {
   refusals_.remove_old_entries(now);
   const std::map<LegSlot, SessionFailure> failures = links_.take_session_failures();
   if (failures.empty()) return;
   const rules::RuleTable& table = state_.get_table();
-  placement::CapacityPlan plan(table.get_engines());
+  const auto engines = table.get_engines();
+  placement::CapacityPlan plan(engines);
   std::map<std::string, std::vector<placement::Move>> moves_by_engine_name;
   std::map<EngineIndex, std::uint64_t> returned_loads;
   for (const auto& [slot, failure] : failures) {
@@ -264,6 +266,7 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     if (rule == nullptr || rule->pin != failure.pin) continue;
     const rules::Engine& engine = table.get_engine(rule->pin.engine);
     const proto::EngineRecord& record = engine.record;
+    const bool is_repeated = refusals_.is_final(*rule);
     RefusalHistory::Entry& history = refusals_.record_refusal(*rule, engine, failure.reason, now);
     const auto get_severity = [&](EngineIndex index) { return refusals_.get_severity(table.get_engine(index), *rule); };
     const auto is_untried = [&](EngineIndex index) { return get_severity(index) == RefusalHistory::Severity::none; };
@@ -271,15 +274,20 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     auto allocation = plan.assign_calls(rule->cost, 1, is_untried);
     if (!allocation) allocation = plan.assign_calls(rule->cost, 1, is_better);
     const rules::Engine* source = find_drain_source(*rule);
+    const bool stays_silent = is_repeated && !is_recording_error(failure.reason);
+    const auto is_fallback = [&](const rules::Engine& other) {
+      return (&other == source || stays_silent) && other.record.is_up() && other.is_emptying() &&
+             is_better(other.get_index()) &&
+             other.calls.load + returned_loads[other.get_index()] + rule->cost <= other.record.quota();
+    };
     if (allocation) {
       history.has_returned = source != nullptr && source->get_index() == allocation->engine;
       if (engine.is_emptying()) record_drain_source(*rule, engine, now);
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
-    } else if (source != nullptr && source->is_emptying() && is_better(source->get_index()) &&
-               source->calls.load + returned_loads[source->get_index()] + rule->cost <= source->record.quota()) {
+    } else if (const auto fallback = std::ranges::find_if(engines, is_fallback); fallback != engines.end()) {
       history.has_returned = true;
-      returned_loads[source->get_index()] += rule->cost;
-      moves_by_engine_name[record.name()].push_back({rule, source->get_index()});
+      returned_loads[fallback->get_index()] += rule->cost;
+      moves_by_engine_name[record.name()].push_back({rule, fallback->get_index()});
     } else if (!std::exchange(history.is_reported, true)) {
       report_call_event(Event::Type::call_failed, *rule, failure.reason);
     }
@@ -312,9 +320,9 @@ std::vector<placement::Move> EngineSupervisor::plan_drain(const rules::Engine& s
   std::vector<const rules::Rule*> refused_calls;
   std::vector<const rules::Rule*> other_calls;
   for (const rules::Rule* rule : calls) {
-    // A call that has no audio on `source` loses nothing by moving.
-    const bool needs_other_target =
-        refusals_.contains(*rule) && refusals_.get_severity(source, *rule) != RefusalHistory::Severity::no_audio;
+    // A call that has no audio on `source`, or whose `source` is about to stop, loses nothing by moving.
+    const bool needs_other_target = !source.record.is_leaving() && refusals_.contains(*rule) &&
+                                    refusals_.get_severity(source, *rule) != RefusalHistory::Severity::no_audio;
     (needs_other_target ? refused_calls : other_calls).push_back(rule);
   }
   std::vector<placement::Move> moves = placement::plan_moves(other_calls, plan, is_target);
@@ -344,7 +352,11 @@ void EngineSupervisor::drain_engines(TimePoint now) {
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
     const std::vector<placement::Move> moves =
         plan_drain(engine, std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size));
-    for (const placement::Move& move : moves) record_drain_source(*move.rule, engine, now);
+    for (const placement::Move& move : moves) {
+      record_drain_source(*move.rule, engine, now);
+      // The call cannot return, so it tries every other engine again.
+      if (engine.record.is_leaving()) refusals_.remove_entry(*move.rule);
+    }
     std::size_t& call_count = drained_call_counts_[engine.get_index()];
     call_count += execute_moves(moves, now);
     if (!rules.empty()) continue;

@@ -36,7 +36,7 @@ class EngineSupervisor {
   void add_engine_errors(std::span<CallRecord> calls, TimePoint now) const;
   // Returns the reason if the engine of `rule` refuses it, and no other engine is left to try.
   std::optional<std::string> find_final_refusal(const rules::Rule& rule, TimePoint now) const {
-    return refusals_.is_final(rule) ? refusals_.find_reason(rule, now) : std::nullopt;
+    return refusals_.find_reason(rule, now);
   }
 
   // Returns what to add to each engine's number of rules, by EngineIndex, so that a drained call counts for its source

@@ -25,7 +25,7 @@ class RefusalHistory {
     // By engine incarnation.
     std::map<std::uint64_t, Refusal> refusals;
     bool is_reported = false;
-    // The call is back on the engine that a drain took it from.
+    // The call is back on an engine that is being drained.
     bool has_returned = false;
     // Of the latest refusal.
     rules::Pin pin;
@@ -62,9 +62,10 @@ class RefusalHistory {
     return refusal == entry->second.refusals.end() ? Severity::none : refusal->second.severity;
   }
 
+  // Returns whether `rule` has stayed on the engine that refused it last, because no other was left to try.
   bool is_final(const rules::Rule& rule) const {
     const auto entry = entries_.find(make_key(rule));
-    return entry != entries_.end() && entry->second.is_reported;
+    return entry != entries_.end() && entry->second.pin == rule.pin;
   }
 
   // Returns why the present engine of `rule` has recently refused it, if it has.
@@ -73,6 +74,8 @@ class RefusalHistory {
     if (entry == entries_.end() || entry->second.pin != rule.pin || is_expired(entry->second, now)) return std::nullopt;
     return entry->second.reason;
   }
+
+  void remove_entry(const rules::Rule& rule) { entries_.erase(make_key(rule)); }
 
   // Forgets the calls that have ended, changed or been accepted.
   void remove_old_entries(TimePoint now) {

@@ -220,23 +220,78 @@ TEST_F(RefusedDrainTest, CallWithoutAudioTriesARepairedEngine) {
   EXPECT_EQ(get_active().controller.get_status().counters.failed_call_count, 1U);
 }
 
-// An agent that gets SIGTERM waits 30 s for its calls to move.
-TEST_F(RefusedDrainTest, KnownIssueDrainIsNotRetriedWithinTheLeaveTimeout) {
+// An agent that gets SIGTERM leaves all groups, and waits 30 s for its calls to move.
+TEST_F(RefusedDrainTest, LeavingEngineRetriesARefusedDrainAtOnce) {
   ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
   advance_time(1s);
-  set_engine_error(std::nullopt);
-  advance_time(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_engine_name("b"), "0"), "get_engine_name");
+  engines[2]->recording_error.reset();
+  engines[0]->plane.set_groups({}, now, engines[0]->effects);
+  advance_time(200ms);
+  EXPECT_EQ(get_engine_name("b"), "2");
 }
 
-TEST_F(RefusedDrainTest, KnownIssueRefusedCallDoesNotReturnAfterAPauseOfTheDrainingEngine) {
+TEST_F(RefusedDrainTest, RefusedCallReturnsAfterAPauseOfTheDrainingEngine) {
   ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
   expect_stable_pin_on_first_engine();
   engines[0]->is_running = false;
   advance_time(400ms);
   engines[0]->is_running = true;
-  advance_time(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_engine_name("b"), "0"), "get_engine_name");
+  advance_time(1200ms);
+  expect_stable_pin_on_first_engine();
+}
+
+TEST_F(RefusedDrainTest, RefusedCallReturnsAfterATakeoverDuringItsMove) {
+  set_deciding(true);
+  submit_request(SetEngineDraining{"0", true});
+  advance_time(100ms);
+  ASSERT_NE(get_engine_name("b"), "0");
+  start_epoch(1, /*needs_merge=*/false, {2});
+  wait_until_serving();
+  set_deciding(false);
+  advance_time(2200ms);
+  expect_stable_pin_on_first_engine();
+}
+
+TEST_F(RefusedDrainTest, RequestThatOnlyAnotherDrainingEngineCouldServeIsRefused) {
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  advance_time(200ms);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(update_call(describe_recording("a", 1000)), Outcome::engine_refused);
+    EXPECT_EQ(execute_request(CreateCall{describe_recording("c", 4000)}).outcome, Outcome::engine_refused);
+  }
+  advance_time(3s);
+  EXPECT_EQ(get_reported_call_count("0"), 1U);
+}
+
+TEST_F(RefusedDrainTest, CallReturnsAtOnceAfterARefusedUpdate) {
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  proto::Call call = describe_recording("b", 2000);
+  call.mutable_service()->set_prompt("missing.wav");
+  advance_time(200ms);
+  const RequestId update = submit_request(UpdateCall{call, 1});
+  // Each engine decides after up to 40 ms, and engine 0 refuses only the update.
+  for (int count = 0; count < 12; ++count) {
+    set_deciding(true);
+    advance_time(39ms);
+    engines[0]->recording_error =
+        get_client_version(get_rule("b").version) == 1 ? std::nullopt : engines[1]->recording_error;
+    set_deciding(false);
+    advance_time(1ms);
+    ASSERT_GT(get_reported_call_count("0"), 0U);
+  }
+  EXPECT_EQ(wait_for_response(update).outcome, Outcome::engine_refused);
+  expect_stable_pin_on_first_engine();
+}
+
+TEST_F(RefusedDrainTest, CallWhoseRecordingHasFailedCountsForItsSourceDuringADrain) {
+  engines[0]->recording_error = "service.record: the recording disk is full";
+  ASSERT_EQ(update_call(describe_recording("b", 3000)), Outcome::ok);
+  advance_time(2s);
+  ASSERT_EQ(execute_request(SetEngineDraining{"0", true}).outcome, Outcome::ok);
+  for (Duration elapsed_time{}; elapsed_time < 65s; elapsed_time += 1ms) {
+    advance_time(1ms);
+    ASSERT_GT(get_reported_call_count("0"), 0U);
+  }
 }
 
 class RefusalAfterTakeoverTest : public RefusalTest {
