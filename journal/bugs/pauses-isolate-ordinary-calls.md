@@ -13,7 +13,10 @@ has failed is still down. A cohort does not return early to an engine that has f
 
 **Cost.** While an engine is down, a call that stalls engines can reach an unaffected one 10 s sooner.
 
-**Open.** A fourth failure in quick succession can make more cohorts than there are engines, and the others wait 2 s each. A call that meets three failures
-alone is blamed, and waits 2 s.
+**Second fix.** A fourth pause still made more cohorts than there were engines, and a call that met three pauses alone was blamed. A call can crash an engine or stall
+its media, but a stalled engine still answers probes or its control connection. So an engine that answered neither, and then resumes with the same incarnation, was paused or cut off.
+Its failure is withdrawn, and the calls that it isolated are released. The cost is that a call which freezes a whole engine process for a while is not identified.
+
+**Open.** A series of stalls of only the media, such as pauses of rtpengine without its agent, looks exactly like a call that stalls engines.
 
 **Tests.** `ShortPauseTest`.

@@ -91,7 +91,8 @@ bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
     if (change.is_up) continue;
     const TimePoint suspicion_time =
         health_.get_last_progress_time(engine) + config_.engine_health.get_suspicion_threshold();
-    if (const rules::Rule* rule = isolator_.record_engine_failure(engine, suspicion_time, now)) {
+    const bool is_silent = !health_.has_answered_while_suspect(engine);
+    if (const rules::Rule* rule = isolator_.record_engine_failure(engine, suspicion_time, is_silent, now)) {
       report_call_event(Event::Type::call_failed, *rule, "engines fail while they run this call");
     }
   }
@@ -104,6 +105,7 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   has_media_outage_ = state_.get_table().has_live_engine();
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
     if (!engine.is_present()) continue;
+    if (engine.record.is_up() || health_.is_recovering(engine)) isolator_.record_engine_progress(engine);
     links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine),
                       health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()) ||
                           losses_.at(engine.record.index()).is_lossy);

@@ -12,6 +12,9 @@ constexpr Duration kHistoryRetention = 2 * CallIsolator::kProbationTime;
 constexpr Duration kEngineReturnTimeout = 10s;
 // The same for calls that have seen only two failures. It exceeds the time that a restart takes.
 constexpr Duration kInitialReturnTimeout = 3s;
+// They wait only if the second failure followed their re-pin within this time. A call that takes longer to make an
+// engine fail gives the first one time to restart.
+constexpr Duration kMaxImmediateFailureDelay = 300ms;
 // An engine that is up again this soon may only have been paused, and such failures do not empty the pool.
 constexpr Duration kMaxPauseDuration = 2s;
 // Before the next attempt of a call to which 1, 2, or more failures are attributed.
@@ -31,13 +34,16 @@ void CallIsolator::record_move(const Move& move, TimePoint now) {
   if (is_isolated(*move.rule)) {
     calls_.at(move.rule->get_key()).start_time = move.engine ? now : TimePoint::max();
   } else if (move.engine && !is_running(table_, *move.rule)) {
-    repins_.push_back({now, move.rule->get_key(), *move.engine});
+    const rules::Pin pin = move.rule->pin;
+    repins_.push_back({now, move.rule->get_key(), *move.engine,
+                       pin.is_set() ? table_.get_engine(pin.engine).record.incarnation() : 0});
   }
 }
 
 const rules::Rule* CallIsolator::record_engine_failure(const rules::Engine& engine, TimePoint suspicion_time,
-                                                       TimePoint now) {
+                                                       bool is_silent, TimePoint now) {
   failure_times_[engine.record.name()] = now;
+  if (is_silent) silent_incarnations_[engine.get_index()] = engine.record.incarnation();
   std::vector<rules::CallKey> keys;
   for (auto& [key, call] : calls_) {
     if (is_pinned_to(table_.find_rule(key), engine.get_index()) &&
@@ -65,6 +71,18 @@ const rules::Rule* CallIsolator::record_engine_failure(const rules::Engine& engi
   return call.attributed_failure_count == 1 ? table_.find_rule(keys.front()) : nullptr;
 }
 
+void CallIsolator::record_engine_progress(const rules::Engine& engine) {
+  const auto entry = silent_incarnations_.extract(engine.get_index());
+  if (!entry || entry.mapped() != engine.record.incarnation()) return;
+  std::erase_if(repins_, [&](const Repin& repin) { return repin.source_incarnation == entry.mapped(); });
+  absl::erase_if(calls_, [&](const auto& key_and_call) {
+    const IsolatedCall& call = key_and_call.second;
+    return (call.cohort == kInitialCohort && call.source_incarnation == entry.mapped()) ||
+           (call.failed_engine_name == engine.record.name() &&
+            call.failure_time == failure_times_.at(call.failed_engine_name));
+  });
+}
+
 bool CallIsolator::has_failed_recently(EngineIndex engine, TimePoint now) const {
   const auto entry = failure_times_.find(table_.get_engine(engine).record.name());
   return entry != failure_times_.end() && now < entry->second + kProbationTime;
@@ -74,8 +92,11 @@ void CallIsolator::isolate_repinned_calls(EngineIndex engine, TimePoint suspicio
   for (const Repin& repin : repins_) {
     if (repin.engine == engine && repin.time < suspicion_time && suspicion_time < repin.time + kProbationTime &&
         is_pinned_to(table_.find_rule(repin.call), engine)) {
-      calls_.try_emplace(repin.call, IsolatedCall{.last_engine_time = now + kInitialReturnTimeout,
-                                                  .failed_engine_name = table_.get_engine(engine).record.name()});
+      const bool is_immediate = suspicion_time < repin.time + kMaxImmediateFailureDelay;
+      calls_.try_emplace(repin.call, IsolatedCall{.last_engine_time = is_immediate ? now + kInitialReturnTimeout : now,
+                                                  .failed_engine_name = table_.get_engine(engine).record.name(),
+                                                  .failure_time = now,
+                                                  .source_incarnation = repin.source_incarnation});
     }
   }
 }

@@ -26,7 +26,12 @@ class CallIsolator {
   void record_move(const Move& move, TimePoint now);
   // Called when `engine` goes down. It had stopped by `suspicion_time`, so no call that arrived later is a cause.
   // Returns the call that this failure identifies as the cause, or null.
-  const rules::Rule* record_engine_failure(const rules::Engine& engine, TimePoint suspicion_time, TimePoint now);
+  // `is_silent` means that it answers nothing at all, so it has crashed or is paused.
+  const rules::Rule* record_engine_failure(const rules::Engine& engine, TimePoint suspicion_time, bool is_silent,
+                                           TimePoint now);
+  // Called while `engine` makes progress. If it had been silent, its process or link was paused, which no call causes.
+  // That failure then counts against no call.
+  void record_engine_progress(const rules::Engine& engine);
   // Ends the isolation of the calls that have ended or completed their probation.
   void release_calls(TimePoint now);
 
@@ -59,9 +64,11 @@ class CallIsolator {
     TimePoint last_engine_time;
     // Of the engine that failed last while it ran this call.
     std::string failed_engine_name;
+    TimePoint failure_time;
+    // Of the Repin that led to its isolation.
+    std::uint64_t source_incarnation = 0;
     // The rest describes the failure that has halved its cohort. The incarnation is 0 if there is none.
     std::uint64_t failed_engine_incarnation = 0;
-    TimePoint failure_time;
     // The same engine had also failed before that.
     bool is_failure_repeated = false;
     // The engine was up again within kMaxPauseDuration, without a restart.
@@ -72,6 +79,8 @@ class CallIsolator {
     TimePoint time;
     rules::CallKey call{};
     EngineIndex engine{};
+    // 0 if the call was unpinned.
+    std::uint64_t source_incarnation = 0;
   };
 
   void isolate_repinned_calls(EngineIndex engine, TimePoint suspicion_time, TimePoint now);
@@ -86,6 +95,8 @@ class CallIsolator {
   CohortId last_cohort_ = kInitialCohort;
   // By engine name, which outlasts a restart. No entry expires while a call is isolated.
   std::map<std::string, TimePoint> failure_times_;
+  // By engine index: the incarnation that was silent at its last failure and has not resumed.
+  std::map<EngineIndex, std::uint64_t> silent_incarnations_;
 };
 
 }  // namespace pomona::placement

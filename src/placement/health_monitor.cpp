@@ -42,6 +42,7 @@ HealthMonitor::HealthMonitor(const HealthConfig& config)
 void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now) {
   EngineHealth& health = get_health(engine, now);
   health.is_stalled = health.consumed_packet_count && consumed_packet_count <= *health.consumed_packet_count;
+  health.has_answered_while_suspect |= is_suspect(health);
   if (health.is_stalled) return;
   if (health.consumed_packet_count) {
     health.has_progressed = true;
@@ -55,6 +56,7 @@ void HealthMonitor::record_control_state(const rules::Engine& engine, std::optio
   EngineHealth& health = get_health(engine, now);
   health.is_connected = state.has_value();
   if (state) health.control_silence = state->silence;
+  health.has_answered_while_suspect |= state && state->has_answered && is_suspect(health);
   if (!state || !state->has_answered || !is_suspect(health) || health.is_stalled || health.has_timed_out) return;
   health.has_media_delay = true;
   crash_timeout_.record_silence(std::exchange(health.crash_silence, {}));
@@ -152,7 +154,7 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
     }
     health.silent_round_count = 0;
     health.media_silence = health.crash_silence = {};
-    health.has_media_delay = health.has_timed_out = false;
+    health.has_media_delay = health.has_answered_while_suspect = health.has_timed_out = false;
     return;
   }
   ++health.silent_round_count;

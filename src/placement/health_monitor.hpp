@@ -70,6 +70,10 @@ class HealthMonitor {
     return engines_.at(engine.record.index()).last_progress_time;
   }
   bool is_suspect(const rules::Engine& engine) const { return is_suspect(engines_.at(engine.record.index())); }
+  // Returns whether it has answered a probe or a Demand since it became suspect, without making progress.
+  bool has_answered_while_suspect(const rules::Engine& engine) const {
+    return engines_.at(engine.record.index()).has_answered_while_suspect;
+  }
   // Returns whether the engine is down only because its recovery time has not passed.
   bool is_recovering(const rules::Engine& engine) const;
   // Returns whether its full recovery time has yet to pass. Only a shortage of capacity brings such an engine up.
@@ -108,6 +112,7 @@ class HealthMonitor {
     bool is_connected = true;
     // It has answered on the control connection since it became suspect.
     bool has_media_delay = false;
+    bool has_answered_while_suspect = false;
     // A timeout has expired since its last progress.
     bool has_timed_out = false;
     Duration control_silence{};

@@ -57,6 +57,12 @@ TEST_P(CallIsolationTest, CallWhoseSessionCrashesEnginesAtOnceIsIdentified) {
   expect_only_target_call_to_fail();
 }
 
+TEST_P(CallIsolationTest, CallThatCrashesEnginesAfterADelayIsIdentified) {
+  fault_delay = 400ms;
+  follow_target_call(30s, [&](std::size_t index) { faults.restart_host(get_host(index), 1s); });
+  expect_only_target_call_to_fail();
+}
+
 TEST_P(CallIsolationTest, CallThatStallsEnginesIsIdentified) {
   follow_target_call(30s, [&](std::size_t index) { faults.stall_media(index, 100ms); });
   expect_only_target_call_to_fail();
@@ -72,10 +78,10 @@ INSTANTIATE_TEST_SUITE_P(EngineCounts, CallIsolationTest, testing::Values(3, 6))
 
 class UnrelatedFailureTest : public CallIsolationTest {
  protected:
-  void crash_engines_of_target_call(std::size_t crash_count) {
+  void crash_engines_of_target_call(std::size_t crash_count, Duration interval = 500ms) {
     for (std::size_t count = 0; count < crash_count; ++count) {
       cluster.kill_process(get_host(get_engine_index(target_call)));
-      scheduler.advance_time(500ms);
+      scheduler.advance_time(interval);
     }
   }
 };
@@ -104,10 +110,28 @@ TEST_P(ShortPauseTest, ThreePausesKeepTheDeadline) {
   EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
 }
 
-TEST_P(ShortPauseTest, KnownIssueLongSeriesOfPausesMissesTheDeadline) {
+TEST_P(ShortPauseTest, LongSeriesOfPausesKeepsTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 300ms});
+  for (int count = 0; count < 20; ++count) pause_engine_of_target_call();
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+  EXPECT_EQ(get_status().counters.failed_call_count, 0U);
+}
+
+TEST_P(ShortPauseTest, OverlappingPausesKeepTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 300ms});
+  for (int count = 0; count < 10; ++count) {
+    faults.pause_host(get_host(get_engine_index(target_call)), 1s);
+    scheduler.advance_time(700ms);
+  }
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+// The engine still answers, as it does if a call stalls it.
+TEST_P(ShortPauseTest, KnownIssueLongSeriesOfMediaStallsMissesTheDeadline) {
   Duration longest_silence{};
   for (int count = 0; count < 5 && !get_call(target_call).engine_name.empty(); ++count) {
-    pause_engine_of_target_call();
+    faults.stall_media(get_engine_index(target_call), 200ms);
+    scheduler.advance_time(700ms);
     longest_silence = std::max(longest_silence, environment.checker.get_longest_silence());
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_silence, 300ms), "longest_silence");
@@ -147,9 +171,19 @@ TEST_P(LastEngineTest, FlappingEnginesStrandNoCall) {
   }
 }
 
-TEST_P(LastEngineTest, KnownIssueCallsOfTwoCrashedEnginesMissTheDeadline) {
+TEST_P(LastEngineTest, CallsOfTwoCrashedEnginesKeepTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 300ms});
   crash_engines_of_target_call(2);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+// PoolKeepsAnEngineWhileOthersRestart has the same history until the third engine is tried.
+TEST_P(LastEngineTest, KnownIssueCallsOfTwoAlmostSimultaneousCrashesMissTheDeadline) {
+  crash_engines_of_target_call(2, 200ms);
+  scheduler.advance_time(300ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(environment.checker.get_longest_silence(), 300ms), "get_longest_silence");
+  scheduler.advance_time(3s);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
 }
 
 TEST_P(LastEngineTest, KnownIssueCallCrashesAPoolWithoutRestarts) {
