@@ -20,6 +20,7 @@ void close_transaction(OfferTransaction& transaction) {
   transaction.set_state(OfferTransaction::CLOSED);
   transaction.clear_offer();
   transaction.clear_previous_legs();
+  transaction.clear_suspended();
 }
 
 }  // namespace
@@ -32,7 +33,14 @@ void start_initial_offer(OfferTransaction& transaction, proto::Offer offer) {
 
 void start_reoffer(OfferTransaction& transaction, std::optional<proto::Offer> offer, const std::string& via_branch,
                    Duration call_age) {
-  if (via_branch.empty() || !is_open_request(transaction, via_branch)) transaction.Clear();
+  if (via_branch.empty() || !is_open_request(transaction, via_branch)) {
+    OfferTransaction previous = std::exchange(transaction, {});
+    if (!via_branch.empty() && !previous.via_branch().empty() && previous.state() == OfferTransaction::PENDING &&
+        !has_timed_out(previous, call_age)) {
+      previous.clear_suspended();
+      *transaction.mutable_suspended() = std::move(previous);
+    }
+  }
   const bool is_canceled = transaction.state() == OfferTransaction::CANCELED;
   transaction.clear_offer();
   transaction.set_state(OfferTransaction::REFUSED);
@@ -73,6 +81,7 @@ void complete_offer(OfferTransaction& transaction, OfferTransaction& reverse_tra
   const bool is_first_answer = transaction.state() != OfferTransaction::ANSWERED;
   transaction.set_state(OfferTransaction::ANSWERED);
   transaction.set_answer_via_branch(via_branch);
+  transaction.clear_suspended();
   if (!is_first_answer) return;
   close_completed_offer(reverse_transaction);
   // A side does not answer while its own offer is open, so the proxy has not reported how that one ended.
@@ -92,6 +101,10 @@ bool is_rejection(const OfferTransaction& transaction, const std::string& via_br
 }
 
 void cancel_offer(OfferTransaction& transaction) {
+  if (transaction.has_suspended()) {
+    transaction = OfferTransaction(transaction.suspended());
+    return;
+  }
   // The delete may be for a CANCEL that crosses the 200. Only a via-branch tells that answer from a repeated one.
   if (transaction.via_branch().empty() || !transaction.has_offer()) return close_transaction(transaction);
   if (transaction.state() == OfferTransaction::ANSWERED && transaction.previous_legs().empty()) return;

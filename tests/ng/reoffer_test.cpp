@@ -30,6 +30,15 @@ TEST_F(Reoffer, RejectionUndoesItsProvisionalAnswers) {
   EXPECT_FALSE(backend.get_call(call_id).is_ringing());
 }
 
+TEST_F(Reoffer, RejectedSecondOfferKeepsTheFirstPending) {
+  establish_call("invite");
+  send_offer({"a", "b", "reinvite"}, make_sdp(4002));
+  send_offer({"a", "b", "update"}, make_sdp(4004));
+  send_command("delete", {"a", "", "update"});
+  send_answer({"a", "b", "reinvite"}, make_sdp(5002));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
 TEST_F(Reoffer, ResumeFromTheZeroAddressTakesItsPortBack) {
   establish_call();
   send_offer({"a", "b"}, make_sdp(4000, "0", "0.0.0.0"));

@@ -95,6 +95,27 @@ def test_offer_in_a_prack(cluster: Cluster) -> None:
     check_audio(caller, callee)
 
 
+def test_offer_in_a_prack_after_a_repeated_late_offer(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), sdp="")
+    invite, offer = callee.receive_request("INVITE"), callee.make_sdp()
+    callee.send_response(183, offer)
+    caller.store_dialog(caller.receive_response(183), "To")
+    caller.send_request("PRACK", caller.make_sdp())
+    callee.receive_request("PRACK")
+    callee.send_response(200)
+    callee.request = invite
+    callee.send_response(180, offer)
+    caller.receive_message("SIP/2.0 180")
+    for phone in (caller, callee):
+        phone.media = RtpEndpoint(cluster, relay_endpoint=phone.media.relay_endpoint)
+    caller.send_request("PRACK", caller.make_sdp())
+    callee.receive_request("PRACK")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200, "PRACK")
+    check_audio(caller, callee)
+
+
 def test_late_offer(cluster: Cluster) -> None:
     phones = connect_late_offer_call(Phone(cluster), Phone(cluster))
     check_audio(*phones)
