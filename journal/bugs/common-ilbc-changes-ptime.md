@@ -10,5 +10,7 @@
 
 **Test.** `Negotiation.CommonCodecWithoutAnEncoderDoesNotChangeThePtimeOfG711`.
 
-**Open.** A common G.723.1 has the same effect (`KnownIssueCommonG723ChangesThePtimeOfG711`). rtpengine may encode it, and has one ptime
-per leg.
+**Similar cases.** rtpengine has one ptime per leg. It no longer learns of a common codec, such as G.723.1, that neither leg prefers and that does not fit both
+ptimes; that codec is opaque. A codec without an encoder is no longer a leg's first (`TranscoderTest.CodecWithAnotherFrameSizeDoesNotChangeThePtimeOfG711`).
+
+**Open.** G.723.1 that a leg prefers may be the transcoder's target, and so needs 30 ms (`KnownIssueG723ThatALegPrefersChangesThePtimeOfG711`).

@@ -10,5 +10,6 @@
 
 **Test.** `TranscoderTest.FurtherCommonCodecDoesNotChangeThePtimeOfALegWithoutEvents`.
 
-**Open.** G.711 that bypasses the transcoder because of [two clock rates](digits-with-two-clock-rates.md) keeps the sender's ptime
-(`KnownIssueG711IsNotRepacketizedIfALegListsTwoClockRates`). The bypass stays: the audio is complete, and without it digits overlap the audio.
+**Similar case.** G.711 that bypassed the transcoder because of [two clock rates](digits-with-two-clock-rates.md) kept the sender's ptime. If the ptimes differ and the
+receiver prefers it, it now has an encoder, whose clock rate the events take (`TranscoderTest.G711IsRepacketizedIfALegListsTwoClockRates`). A receiver that prefers
+another codec would get that one instead, so there the bypass stays, and the audio is complete at the sender's ptime.

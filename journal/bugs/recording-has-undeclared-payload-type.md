@@ -10,11 +10,11 @@
 dynamic type, and bypasses the transcoder under its static one.
 
 **Failed attempt.** At first no codec of such a leg took the bypass. An independent test found that rtpengine then encoded it to the receiver's first codec,
-such as G.729 (`Negotiation.RecordingDoesNotCompressACommonG711`).
+such as G.729.
 
 **Cost.** In a recorded call, two equal in-band tones that only a pause without packets separates can become one.
 
-**Open.** Other codecs that bypass the transcoder still have such a type
-(`KnownIssueOtherCodecThatBypassesTheTranscoderIsRecordedUnderAnUndeclaredType`).
+**Other codecs.** Every static codec that will bypass the transcoder is now declared under a dynamic type. The other formats get their unassigned types before
+the first offer, which declares them at session level: rtpengine ignores such an `a=rtpmap`, but copies it to the metadata at once. Its `metadata` key was rejected, since a crash loses it.
 
-**Tests.** `Negotiation.RecordsG711*`.
+**Tests.** `Negotiation.Records*`, `TranscoderTest.RecordingNeitherCompressesNorHidesACodecThatBypassesTheTranscoder`.

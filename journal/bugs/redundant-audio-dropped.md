@@ -6,9 +6,11 @@
 
 **Cause.** rtpengine removes the format, and the agent restored only voice codecs.
 
-**Fix.** A common `red` bypasses the transcoder too.
+**First fix.** A common `red` bypassed the transcoder. It then reached a leg that lacked its inner codec, digits after it did not become tones, and a sender that
+alternated it with G.711 lost packets, because the transcoder took each for a gap.
 
-**Test.** `Negotiation.CommonRedundantAudioBypassesTheTranscoder`.
+**Fix.** The agent replaces a `red` packet by its primary block, unless the call is not transcoded and the receiver has the format and the same payload types.
 
-**Open.** An independent test of the fix found that a digit after a `red` packet does not reach a leg without `telephone-event`, as with any codec that bypasses
-the transcoder. The fix stays, because the call had no audio at all before.
+**Cost.** Such a call loses the redundancy, and those packets pass through user space.
+
+**Tests.** `Redundancy.*`, `TranscoderTest.RedundantAudioThatAlternatesWithG711ArrivesInTheReceiversCodec`.

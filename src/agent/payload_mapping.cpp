@@ -100,29 +100,19 @@ bool uses_payload_type(const CallBinding& binding, std::uint32_t type) {
   });
 }
 
-bool is_static_g711(const proto::Codec& codec) {
-  return has_name(codec, {"PCMU", "PCMA"}) && codec.payload_type() < kFirstUnassignedType;
-}
+bool has_static_type(const proto::Codec& codec) { return codec.payload_type() < kFirstUnassignedType; }
 
-// Adds `codec` to both parties, unless the unassigned payload types are all in use.
-void add_opaque_format(CallBinding& binding, const proto::Codec& codec) {
-  std::uint8_t type = kFirstUnassignedType;
-  while (uses_payload_type(binding, type)) ++type;
-  if (type > kLastUnassignedType) return;
-  for (PartyBinding& party : binding.parties) party.formats.push_back({codec, type, /*is_opaque=*/true});
-}
-
-// Gives `codec` an opaque type for the input of the parties in `sender_indexes`. The engine can still encode to it.
-void bypass_transcoder(CallBinding& binding, const proto::Codec& codec,
-                       std::initializer_list<std::size_t> sender_indexes) {
-  for (const std::size_t index : sender_indexes) {
-    for (EngineFormat& format : binding.parties[index].formats)
-      format.is_output_only |= has_same_encoding(format.codec, codec);
-  }
-  if (!is_static_g711(codec) || uses_payload_type(binding, codec.payload_type()))
-    return add_opaque_format(binding, codec);
-  for (PartyBinding& party : binding.parties)
-    party.formats.push_back({codec, static_cast<std::uint8_t>(codec.payload_type()), /*is_opaque=*/true});
+// Adds the entry of `opaque_formats` for `codec` to both parties, with the codec's static type if that is free.
+void add_opaque_format(CallBinding& binding, const EngineFormats& opaque_formats, const proto::Codec& codec) {
+  const auto is_added = [&](const EngineFormat& format) {
+    return format.is_opaque && has_same_encoding(format.codec, codec);
+  };
+  const EngineFormat* entry = find_encoding(opaque_formats, codec, &EngineFormat::codec);
+  if (entry == nullptr || std::ranges::any_of(binding.parties[0].formats, is_added)) return;
+  EngineFormat format = *entry;
+  if (has_static_type(codec) && !uses_payload_type(binding, codec.payload_type()))
+    format.engine_payload_type = codec.payload_type();
+  for (PartyBinding& party : binding.parties) party.formats.push_back(format);
 }
 
 Codecs list_voice_codecs(const Party& party) {
@@ -176,24 +166,48 @@ bool needs_lossless_tones(const CallRequest& request) {
   return (needs_tones(first, second) && prefers_g711(second)) || (needs_tones(second, first) && prefers_g711(first));
 }
 
-// A transcoder would join the tones of a party without events across a pause without packets. So the common codecs are
-// opaque in that direction alone, except for recorded G.711 that the transcoder would keep as G.711.
-void bypass_tone_detector(const CallRequest& request, std::size_t party_index, CallBinding& binding) {
-  const Party& receiver = request.parties[1 - party_index];
-  if (!needs_tones(receiver, request.parties[party_index]) || changes_ptime(request)) return;
-  for (const EngineFormat& format : EngineFormats(binding.parties[party_index].formats)) {
-    if (format.is_opaque || format.is_output_only || !is_voice_codec(format.codec)) continue;
-    // A recording's readers need the declared payload type.
-    if (request.is_recorded && is_static_g711(format.codec) && prefers_g711(receiver)) continue;
-    if (contains_encoding(receiver.accepted_codecs, format.codec))
-      bypass_transcoder(binding, format.codec, {party_index});
-  }
+// Returns whether the transcoder changes only the ptime of the G.711 `codec`, and converts events to its clock rate.
+bool is_repacketized(const CallRequest& request, std::size_t sender_index, const proto::Codec& codec) {
+  const Party& sender = request.parties[sender_index];
+  const Party& receiver = request.parties[1 - sender_index];
+  // rtpengine may take the receiver's order of preference from either party.
+  return request.has_unequal_ptimes && can_repacketize(codec) && is_same_codec(list_voice_codecs(receiver)[0], codec) &&
+         list_paired_codecs(sender, receiver)[0].clock_rate() == codec.clock_rate() &&
+         select_encoder_ptime(receiver, sender) != select_encoder_ptime(sender, receiver);
+}
+
+// Returns whether the common `codec` of a party must bypass a transcoder that can encode it.
+bool bypasses_transcoder(const CallRequest& request, std::size_t sender_index, const proto::Codec& codec) {
+  const Party& receiver = request.parties[1 - sender_index];
+  if (needs_distinct_events(request)) return !is_repacketized(request, sender_index, codec);
+  if (needs_lossless_tones(request) && !can_repacketize(codec)) return true;
+  // A transcoder would join the tones of a party without events across a pause without packets.
+  return needs_tones(receiver, request.parties[sender_index]) && !changes_ptime(request) &&
+         !is_repacketized(request, sender_index, codec) &&
+         !(request.is_recorded && can_repacketize(codec) && prefers_g711(receiver));
+}
+
+// Returns the voice codecs that a party sends and the other accepts.
+Codecs list_common_codecs(const CallRequest& request, std::size_t sender_index) {
+  Codecs codecs = request.parties[sender_index].sent_codecs;
+  std::erase_if(codecs, [&](const proto::Codec& codec) {
+    return !is_voice_codec(codec) || !contains_encoding(request.parties[1 - sender_index].accepted_codecs, codec);
+  });
+  return codecs;
 }
 
 }  // namespace
 
+std::uint32_t get_ptime_ms(const Party& party) { return party.ptime_ms != 0 ? party.ptime_ms : sdp::kDefaultPtimeMs; }
+
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format) {
   return find_encoding(codecs, format, std::identity()) != nullptr;
+}
+
+void prefer_encodable_codecs(Codecs& codecs) {
+  if (std::ranges::none_of(codecs, has_encoder)) return;
+  std::ranges::stable_partition(codecs,
+                                [](const proto::Codec& codec) { return has_encoder(codec) || !is_voice_codec(codec); });
 }
 
 bool changes_ptime(const CallRequest& request) {
@@ -240,6 +254,17 @@ std::string format_transcoding_error(std::string_view source_name, std::string_v
   return fmt::format("rtpengine cannot transcode from {:?} to {:?}", source_name, destination_name);
 }
 
+bool is_hidden_codec(const Party& first, const Party& second, const PayloadFormat& codec) {
+  const std::array parties{&first, &second};
+  const auto is_secondary = [&](const Party* party) {
+    return contains_encoding(party->sent_codecs, codec) && contains_encoding(party->accepted_codecs, codec) &&
+           !is_same_codec(list_voice_codecs(*party)[0], codec);
+  };
+  return is_voice_codec(codec) && std::ranges::all_of(parties, is_secondary) &&
+         std::ranges::any_of(parties,
+                             [&](const Party* party) { return !can_encode_ptime(codec, get_ptime_ms(*party)); });
+}
+
 std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
   // The engine encodes to the first codec, and also to a common one if the parties' ptimes differ.
   Codecs codecs;
@@ -247,6 +272,7 @@ std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
   for (const proto::Codec& codec : receiver.accepted_codecs.empty() ? receiver.sent_codecs : receiver.accepted_codecs) {
     // A common codec without an encoder is opaque, so it does not limit the ptime of the others.
     if (has_any_encoder && !has_encoder(codec) && contains_encoding(sender.sent_codecs, codec)) continue;
+    if (is_hidden_codec(receiver, sender, codec)) continue;
     if (is_voice_codec(codec) &&
         (codecs.empty() ||
          std::ranges::any_of(sender.sent_codecs, std::bind_front(is_same_codec, PayloadFormat(codec)))))
@@ -254,7 +280,7 @@ std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender) {
   }
   // Toward a party that gets tones in G.711, every other common codec is opaque.
   if (needs_tones(sender, receiver) && prefers_g711(receiver)) std::erase_if(codecs, std::not_fn(can_repacketize));
-  const std::int64_t requested_ms = receiver.ptime_ms != 0 ? receiver.ptime_ms : sdp::kDefaultPtimeMs;
+  const std::int64_t requested_ms = get_ptime_ms(receiver);
   return std::ranges::min(std::views::iota(sdp::kMinPtimeMs, sdp::kMaxPtimeMs + 1), {}, [&](std::uint32_t ptime_ms) {
     const auto unsupported =
         std::ranges::find_if(codecs, [&](const proto::Codec& codec) { return !can_encode_ptime(codec, ptime_ms); });
@@ -297,14 +323,39 @@ EngineFormats list_sent_formats(const CallRequest& request) {
   return formats;
 }
 
-void reserve_g711_payload_types(const CallRequest& request, CallBinding& binding) {
-  for (const proto::Codec& codec : list_paired_codecs(request.parties[0], request.parties[1])) {
-    std::uint8_t type = sdp::kMaxPayloadType;
-    while (type >= sdp::kFirstDynamicPayloadType && uses_payload_type(binding, type)) --type;
-    if (!is_static_g711(codec) || type < sdp::kFirstDynamicPayloadType) continue;
-    for (PartyBinding& party : binding.parties) {
-      for (EngineFormat& format : party.formats) {
-        if (has_same_encoding(format.codec, codec)) format.engine_payload_type = type;
+EngineFormats list_opaque_formats(const CallRequest& request) {
+  CallBinding binding;
+  Codecs codecs;
+  for (std::size_t index = 0; index < kPartyCount; ++index) {
+    binding.parties[index].formats = list_party_formats(request.parties[index]);
+    std::ranges::copy(list_common_codecs(request, index), std::back_inserter(codecs));
+  }
+  for (const Party& party : request.parties)
+    std::ranges::copy_if(party.sent_codecs, std::back_inserter(codecs), is_telephone_event);
+  EngineFormats formats;
+  std::uint8_t type = kFirstUnassignedType;
+  for (const proto::Codec& codec : codecs) {
+    while (uses_payload_type(binding, type)) ++type;
+    if (type <= kLastUnassignedType && find_encoding(formats, codec, &EngineFormat::codec) == nullptr)
+      formats.push_back({codec, type++, /*is_opaque=*/true});
+  }
+  return formats;
+}
+
+void reserve_static_payload_types(const CallRequest& request, CallBinding& binding) {
+  for (std::size_t index = 0; index < kPartyCount; ++index) {
+    for (const proto::Codec& codec : list_common_codecs(request, index)) {
+      std::uint8_t type = sdp::kMaxPayloadType;
+      while (type >= sdp::kFirstDynamicPayloadType && uses_payload_type(binding, type)) --type;
+      if (!has_static_type(codec) || type < sdp::kFirstDynamicPayloadType ||
+          (has_encoder(codec) && !bypasses_transcoder(request, index, codec))) {
+        continue;
+      }
+      for (PartyBinding& party : binding.parties) {
+        for (EngineFormat& format : party.formats) {
+          if (has_same_encoding(format.codec, codec) && format.engine_payload_type == codec.payload_type())
+            format.engine_payload_type = type;
+        }
       }
     }
   }
@@ -318,23 +369,23 @@ void restore_recorded_events(const CallRequest& request, CallBinding& binding) {
 }
 
 void restore_common_codecs(const CallRequest& request, CallBinding& binding) {
-  const bool has_distinct_events = needs_distinct_events(request);
-  const bool has_lossless_tones = needs_lossless_tones(request);
+  const EngineFormats opaque_formats = list_opaque_formats(request);
   for (std::size_t index = 0; index < kPartyCount; ++index) {
-    for (const proto::Codec& codec : request.parties[index].sent_codecs) {
-      const auto is_match = [&](const EngineFormat& format) { return has_same_encoding(format.codec, codec); };
+    for (const proto::Codec& codec : list_common_codecs(request, index)) {
+      const auto is_match = [&](const EngineFormat& format) {
+        return !format.is_opaque && has_same_encoding(format.codec, codec);
+      };
       const auto has_codec = [&](const PartyBinding& party) { return std::ranges::any_of(party.formats, is_match); };
-      const bool carries_audio = is_voice_codec(codec) || has_name(codec, {"red"});
-      if (!carries_audio || !contains_encoding(request.parties[1 - index].accepted_codecs, codec)) continue;
       if (!has_encoder(codec) || !std::ranges::all_of(binding.parties, has_codec)) {
+        add_opaque_format(binding, opaque_formats, codec);
         for (PartyBinding& party : binding.parties) std::erase_if(party.formats, is_match);
-        add_opaque_format(binding, codec);
-      } else if (index == 0 && (has_distinct_events || (has_lossless_tones && !can_repacketize(codec)))) {
-        bypass_transcoder(binding, codec, {0, 1});
+      } else if (bypasses_transcoder(request, index, codec)) {
+        // The engine can still encode to the codec.
+        for (EngineFormat& format : binding.parties[index].formats) format.is_output_only |= is_match(format);
+        add_opaque_format(binding, opaque_formats, codec);
       }
     }
   }
-  for (std::size_t index = 0; index < kPartyCount; ++index) bypass_tone_detector(request, index, binding);
   if (std::ranges::none_of(binding.parties[0].formats, &EngineFormat::is_opaque)) return;
   // The engine can transcode nothing for a party whose voice codecs are all opaque.
   const auto is_transcodable = [](const EngineFormat& format) {
@@ -345,8 +396,8 @@ void restore_common_codecs(const CallRequest& request, CallBinding& binding) {
       std::erase_if(binding.parties[1 - index].formats, is_transcodable);
     }
   }
-  for (const EngineFormat& format : list_sent_formats(request)) {
-    if (is_telephone_event(format.codec)) add_opaque_format(binding, format.codec);
+  for (const EngineFormat& format : opaque_formats) {
+    if (is_telephone_event(format.codec)) add_opaque_format(binding, opaque_formats, format.codec);
   }
 }
 

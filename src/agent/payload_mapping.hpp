@@ -7,7 +7,11 @@
 
 namespace pomona::agent {
 
+std::uint32_t get_ptime_ms(const Party& party);
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
+
+// Moves the voice codecs that the engine may be unable to encode to the end, so that none is the transcoder's target.
+void prefer_encodable_codecs(Codecs& codecs);
 
 bool changes_ptime(const CallRequest& request);
 // Returns whether the sender's digits can reach the receiver only as audio.
@@ -20,6 +24,9 @@ bool needs_distinct_events(const CallRequest& request);
 // Returns false if the engine can forward every payload of the call unchanged.
 bool needs_transcoding(const CallRequest& request);
 std::string format_transcoding_error(std::string_view source_name, std::string_view destination_name);
+// Returns whether a transcoder must not learn of the common `codec`, whose frame size would change the ptime of the
+// codecs that the parties prefer. restore_common_codecs then lets it pass.
+bool is_hidden_codec(const Party& first, const Party& second, const PayloadFormat& codec);
 // Returns the ptime in ms nearest to `receiver.ptime_ms` at which the engine can encode for `receiver`.
 std::uint32_t select_encoder_ptime(const Party& receiver, const Party& sender);
 
@@ -29,15 +36,18 @@ EngineFormats list_party_formats(const Party& party);
 // For any other call, and for both parties: the formats that either sends.
 EngineFormats list_sent_formats(const CallRequest& request);
 
+// Returns the formats that may bypass a transcoder, each with a payload type that neither party nor the engine uses.
+EngineFormats list_opaque_formats(const CallRequest& request);
+
 // rtpengine removes a codec that it cannot transcode from a transcoded call, but forwards a payload type that it does
 // not know. Gives each such codec that one party sends and the other accepts an unused type. It drops known events
 // beside such a codec, so the events get a second, opaque type. Does the same for the common codecs that must bypass
 // the transcoder because of tones or distinct events.
 void restore_common_codecs(const CallRequest& request, CallBinding& binding);
 
-// Declares common G.711 under dynamic types, so that its static types are free for bypassing the transcoder. A
-// recording has the types of the engine's input, and its readers cannot identify an unassigned one.
-void reserve_g711_payload_types(const CallRequest& request, CallBinding& binding);
+// Declares the codecs that will bypass the transcoder under dynamic types, so that their static types are free for
+// that. A recording has the types of the engine's input, and its readers identify a static one without the metadata.
+void reserve_static_payload_types(const CallRequest& request, CallBinding& binding);
 // Lets the first party's events reach the recording, as undeclared types, if the second party receives nothing.
 void restore_recorded_events(const CallRequest& request, CallBinding& binding);
 

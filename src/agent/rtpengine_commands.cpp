@@ -1,6 +1,7 @@
 #include "agent/rtpengine_commands.hpp"
 
 #include "agent/payload_mapping.hpp"
+#include "agent/redundancy.hpp"
 #include "sdp/description.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -31,23 +32,32 @@ std::string format_transcoding_target(const proto::Codec& codec) {
                      parameters.empty() ? "" : "//", parameters);
 }
 
+std::string format_attributes(const EngineFormat& format, std::string_view name_prefix = "") {
+  std::string text =
+      fmt::format("a=rtpmap:{} {}{}\r\n", format.engine_payload_type, name_prefix, format_encoding(format.codec));
+  if (const std::string_view parameters = get_first_line(format.codec.format_parameters()); !parameters.empty()) {
+    text += fmt::format("a=fmtp:{} {}\r\n", format.engine_payload_type, parameters);
+  }
+  return text;
+}
+
 // rtpengine gets to know telephone-event only where it must convert the events. Otherwise, if a stream starts with one,
 // as after a re-pin, version 10.5 withholds each later digit until 10 more event packets have arrived.
-std::string format_description(const Party& party, const EngineFormats& formats, bool is_transcoded) {
+// It ignores the attributes of `session_formats`, but copies them to a recording's metadata.
+std::string format_description(Endpoint endpoint, const EngineFormats& formats, std::uint32_t ptime_ms,
+                               bool is_transcoded, const EngineFormats& session_formats) {
+  std::string session_attributes;
+  for (const EngineFormat& format : session_formats) session_attributes += format_attributes(format);
   std::string payload_types = formats.empty() ? " 0" : "";
   std::string attributes;
-  for (const auto& [codec, payload_type, is_opaque, is_output_only] : formats) {
-    payload_types += fmt::format(" {}", payload_type);
-    const char* prefix = !is_transcoded && is_telephone_event(codec) ? "x-" : "";
-    attributes += fmt::format("a=rtpmap:{} {}{}\r\n", payload_type, prefix, format_encoding(codec));
-    if (const std::string_view parameters = get_first_line(codec.format_parameters()); !parameters.empty()) {
-      attributes += fmt::format("a=fmtp:{} {}\r\n", payload_type, parameters);
-    }
+  for (const EngineFormat& format : formats) {
+    payload_types += fmt::format(" {}", format.engine_payload_type);
+    attributes += format_attributes(format, !is_transcoded && is_telephone_event(format.codec) ? "x-" : "");
   }
-  if (party.ptime_ms != 0) attributes += fmt::format("a=ptime:{}\r\n", party.ptime_ms);
+  if (ptime_ms != 0) attributes += fmt::format("a=ptime:{}\r\n", ptime_ms);
   return fmt::format(
-      "v=0\r\no=- 1 1 IN IP4 {0}\r\ns=-\r\nc=IN IP4 {0}\r\nt=0 0\r\nm=audio {1} RTP/AVP{2}\r\n{3}a=rtcp-mux\r\n",
-      to_string(party.endpoint.address), party.endpoint.port, payload_types, attributes);
+      "v=0\r\no=- 1 1 IN IP4 {0}\r\ns=-\r\nc=IN IP4 {0}\r\nt=0 0\r\n{4}m=audio {1} RTP/AVP{2}\r\n{3}a=rtcp-mux\r\n",
+      to_string(endpoint.address), endpoint.port, payload_types, attributes, session_attributes);
 }
 
 Result<std::string> parse_recording_path(const object& reply) {
@@ -75,13 +85,15 @@ Negotiation::Negotiation(CallRequest request)
       is_transcoded_(needs_transcoding(request_)),
       has_distinct_events_(is_transcoded_ && needs_distinct_events(request_)) {
   for (std::size_t index = 0; index < kPartyCount; ++index) {
-    Party& party = request_.parties[index];
-    party.ptime_ms = is_transcoded_ ? select_encoder_ptime(party, request_.parties[1 - index]) : 0;
+    const Party& party = request_.parties[index];
+    const Party& other = request_.parties[1 - index];
+    if (is_transcoded_) encoder_ptimes_ms_[index] = select_encoder_ptime(party, other);
     binding_.parties[index].formats = is_transcoded_ ? list_party_formats(party) : list_sent_formats(request_);
     // The transcoder does not convert comfort noise or redundancy.
     std::erase_if(binding_.parties[index].formats, [&](const EngineFormat& format) {
-      return is_transcoded_ && !is_voice_codec(format.codec) && !is_telephone_event(format.codec) &&
-             !contains_encoding(request_.parties[1 - index].accepted_codecs, format.codec);
+      if (!is_transcoded_ || is_telephone_event(format.codec)) return false;
+      if (is_voice_codec(format.codec)) return is_hidden_codec(party, other, format.codec);
+      return is_redundancy(format.codec) || !contains_encoding(other.accepted_codecs, format.codec);
     });
   }
   // The channel count distinguishes formats for rtpengine, and has no effect on an event's payload.
@@ -90,7 +102,7 @@ Negotiation::Negotiation(CallRequest request)
       if (is_telephone_event(format.codec)) format.codec.set_channel_count(index + 1);
     }
   }
-  if (has_distinct_events_ && request_.is_recorded) reserve_g711_payload_types(request_, binding_);
+  if (is_transcoded_ && request_.is_recorded) reserve_static_payload_types(request_, binding_);
   // The engine must not get events that neither pass nor become tones.
   for (std::size_t index = 0; index < kPartyCount; ++index) {
     if (!needs_tones(request_.parties[index], request_.parties[1 - index]) &&
@@ -110,11 +122,13 @@ object Negotiation::make_command() const {
   if (step_ == Step::further_offer && needs_tones(request_.parties[sender_index], request_.parties[1 - sender_index])) {
     std::erase_if(formats, [](const EngineFormat& format) { return is_telephone_event(format.codec); });
   }
-  object command{{"command", step_ == Step::answer ? "answer" : "offer"},
-                 {"call-id", request_.name},
-                 {"from-tag", kTags[offerer_index]},
-                 {"sdp", format_description(request_.parties[sender_index], formats, is_transcoded_)},
-                 {"ICE", "remove"}};
+  object command{
+      {"command", step_ == Step::answer ? "answer" : "offer"},
+      {"call-id", request_.name},
+      {"from-tag", kTags[offerer_index]},
+      {"sdp", format_description(request_.parties[sender_index].endpoint, formats, encoder_ptimes_ms_[sender_index],
+                                 is_transcoded_, list_undeclared_formats())},
+      {"ICE", "remove"}};
   if (step_ != Step::offer) command["to-tag"] = kTags[1 - offerer_index];
   // With these, rtpengine accepts only the endpoint in the SDP. With `asymmetric`, versions from 11.3 would instead
   // accept whichever source sends first.
@@ -125,6 +139,11 @@ object Negotiation::make_command() const {
   if (request_.is_recorded) command["record call"] = "yes";
   if (is_transcoded_ && step_ != Step::answer) add_transcoding_options(command);
   return command;
+}
+
+EngineFormats Negotiation::list_undeclared_formats() const {
+  return is_transcoded_ && request_.is_recorded && step_ == Step::offer ? list_opaque_formats(request_)
+                                                                        : EngineFormats();
 }
 
 Codecs Negotiation::list_exclusive_codecs(std::size_t party_index) const {
@@ -163,9 +182,9 @@ void Negotiation::add_transcoding_options(object& command) const {
   }
   command["codec"] = object{{"mask", masked}, {"transcode", added}};
   // Otherwise rtpengine applies the latest a=ptime to both parties.
-  if (request_.parties[0].ptime_ms != request_.parties[1].ptime_ms) {
-    command["ptime"] = request_.parties[1 - offerer_index].ptime_ms;
-    command["ptime-reverse"] = request_.parties[offerer_index].ptime_ms;
+  if (encoder_ptimes_ms_[0] != encoder_ptimes_ms_[1]) {
+    command["ptime"] = encoder_ptimes_ms_[1 - offerer_index];
+    command["ptime-reverse"] = encoder_ptimes_ms_[offerer_index];
   }
 }
 

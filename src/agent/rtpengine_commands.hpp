@@ -36,6 +36,8 @@ class Negotiation {
   // Returns the voice codecs of a party that the other party lacks, and its events if the other has none or distinct
   // ones.
   Codecs list_exclusive_codecs(std::size_t party_index) const;
+  // Returns the formats that a recording may have, but that rtpengine's replies need not list.
+  EngineFormats list_undeclared_formats() const;
   void add_transcoding_options(boost::json::object& command) const;
   Result<> handle_codecs(Step step, const Codecs& codecs);
   Result<> start_further_offer();
@@ -46,6 +48,8 @@ class Negotiation {
   CallRequest request_;
   bool is_transcoded_;
   bool has_distinct_events_;
+  // By party. 0 unless the call is transcoded.
+  std::array<std::uint32_t, kPartyCount> encoder_ptimes_ms_{};
   CallBinding binding_;
   Step step_ = Step::offer;
   std::size_t further_offer_count_ = 0;

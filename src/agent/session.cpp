@@ -26,7 +26,9 @@ Codecs list_codecs(const proto::Leg& leg, LegDirection direction) {
 }
 
 Party make_party(const proto::Leg& leg) {
-  return {list_codecs(leg, LegDirection::from_sbc), list_codecs(leg, LegDirection::to_sbc), leg.ptime_ms()};
+  Party party{list_codecs(leg, LegDirection::from_sbc), list_codecs(leg, LegDirection::to_sbc), leg.ptime_ms()};
+  prefer_encodable_codecs(party.accepted_codecs);
+  return party;
 }
 
 CallRequest make_request(const proto::Call& call) {
@@ -85,6 +87,8 @@ void Session::set_description(const engine::SessionDescription& description, Tim
   if (keeps_call) return update_load(call_->get_status());
 
   request_ = std::make_shared<CallRequest>(make_request(description.call));
+  for (std::size_t index = 0; index < kPartyCount; ++index)
+    unwrapped_types_[index] = list_unwrapped_types(*request_, index);
   prompt_.reset();
   if (description.call.service().type() == proto::Service::TYPE_PROMPT) {
     const proto::Codec& codec = request_->parties[1].sent_codecs[0];
@@ -147,6 +151,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     packet::write_tunnel_header(std::data(party.tunnel_header), header);
     const EngineFormats& formats = index == 0 ? first_formats : second_formats;
     map_payload_types(request_->parties[index], formats, party);
+    for (const std::uint8_t type : unwrapped_types_[index]) std::span(party.filter_flags)[type] |= kFilterInput;
     if (party.closes_gaps == 0) {
       if (ToneInserter::is_applicable(request_->parties[1 - index], request_->parties[index])) {
         tone_inserters_[index] =
@@ -175,8 +180,10 @@ void Session::stop_forwarding() {
   if (!own_route_) context_.kernel_forwarder->withdraw_route(index_, description_.address);
 }
 
-void Session::handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
+void Session::handle_relay_packet(packet::TunnelPacket tunnel, TimePoint now) {
   if (context_.health_check.is_input_blocked()) return;
+  const auto primary_packet = unwrap_redundancy(tunnel.payload, unwrapped_types_[tunnel.header.leg_index]);
+  if (primary_packet) tunnel.payload = *primary_packet;
   if (!codec_monitors_.empty()) codec_monitors_[tunnel.header.leg_index].inspect_packet(tunnel.payload, now);
   input_queue_.add_packet(tunnel, now);
   if (call_->get_status() == Status::ready) return release_held_packets(now);

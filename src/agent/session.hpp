@@ -8,6 +8,7 @@
 #include "agent/health_check.hpp"
 #include "agent/input_queue.hpp"
 #include "agent/kernel_forwarder.hpp"
+#include "agent/redundancy.hpp"
 #include "agent/ssrc_alias.hpp"
 #include "agent/tone_inserter.hpp"
 #include "audio/prompt_player.hpp"
@@ -46,7 +47,7 @@ class Session final : private BackendCall::Observer {
   // Must be called before the other functions.
   void set_description(const engine::SessionDescription& description, TimePoint now);
   // Takes a packet from the relay that the kernel has not forwarded, or one of the session's prompt.
-  void handle_relay_packet(const packet::TunnelPacket& tunnel, TimePoint now);
+  void handle_relay_packet(packet::TunnelPacket tunnel, TimePoint now);
   // Call it when the session is due, and also several times per second.
   void handle_tick(TimePoint now);
 
@@ -80,6 +81,8 @@ class Session final : private BackendCall::Observer {
   // The session's part of SessionContext::load.
   SessionLoad load_;
   std::shared_ptr<const CallRequest> request_;
+  // By party.
+  std::array<PayloadTypes, kPartyCount> unwrapped_types_;
   std::unique_ptr<BackendCall> call_;
   InputQueue input_queue_;
   // By party. Empty unless the call is transcoded.

@@ -5,7 +5,6 @@
 #include "agent/digit_filter.hpp"
 #include "agent/payload_mapping.hpp"
 #include "audio/dtmf.hpp"
-#include "sdp/codecs.hpp"
 
 namespace pomona::agent {
 namespace {
@@ -31,8 +30,7 @@ bool ToneInserter::is_applicable(const Party& sender, const Party& receiver) {
 
 ToneInserter::ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route)
     : route_(&route),
-      frame_sample_count_(
-          audio::count_samples((receiver.ptime_ms != 0 ? receiver.ptime_ms : sdp::kDefaultPtimeMs) * 1ms)),
+      frame_sample_count_(audio::count_samples(get_ptime_ms(receiver) * 1ms)),
       recent_events_(kRecentEventCount) {
   route.inserts_tones = 1;
   const auto is_tone_format = [&](const EngineFormat& format) {

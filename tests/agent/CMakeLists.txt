@@ -1,3 +1,4 @@
 pomona_add_test(agent_test lab_process pomona_agent)
 pomona_add_fuzzer(rtpengine_reply_fuzzer pomona_agent)
 pomona_add_fuzzer(pcap_fuzzer pomona_agent)
+pomona_add_fuzzer(redundancy_fuzzer pomona_agent)

@@ -58,10 +58,7 @@ TEST(Negotiation, CommonCodecWithoutAnEncoderDoesNotChangeThePtimeOfG711) {
   EXPECT_EQ(select_g711_ptime(make_codec("iLBC", 96)), 20U);
 }
 
-TEST(Negotiation, KnownIssueCommonG723ChangesThePtimeOfG711) {
-  const std::uint32_t ptime_ms = select_g711_ptime(make_codec("G723", 4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ptime_ms, 20U), "30");
-}
+TEST(Negotiation, CommonG723DoesNotChangeThePtimeOfG711) { EXPECT_EQ(select_g711_ptime(make_codec("G723", 4)), 20U); }
 
 agent::CallRequest make_list_request(const agent::Codecs& first, const agent::Codecs& second,
                                      bool is_recorded = false) {
@@ -102,12 +99,11 @@ TEST(Negotiation, RecordsG711FromALegWithoutEventsUnderItsStaticType) {
   EXPECT_EQ(get_engine_input_type(request, 8), 8);
 }
 
-TEST(Negotiation, RecordingDoesNotCompressACommonG711) {
-  const proto::Codec pcma = make_codec("PCMA", 8);
-  const auto request = make_list_request({pcma}, {make_codec("G729", 18), pcma, make_codec("telephone-event", 101)},
-                                         /*is_recorded=*/true);
-  EXPECT_GE(get_engine_input_type(request, 8), 35);
-  EXPECT_LE(get_engine_input_type(request, 8), 63);
+TEST(Negotiation, KnownIssueG723ThatALegPrefersChangesThePtimeOfG711) {
+  const agent::Codecs codecs{make_codec("G723", 4), make_codec("PCMA", 8)};
+  const agent::CallRequest request = make_list_request({make_codec("PCMU", 0), codecs[1]}, codecs);
+  const std::uint32_t ptime_ms = select_encoder_ptime(request.parties[1], request.parties[0]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ptime_ms, 20U), "30");
 }
 
 agent::CallRequest make_recorded_request_with_two_clock_rates(const proto::Codec& common_codec) {
@@ -120,9 +116,8 @@ TEST(Negotiation, RecordsG711ThatBypassesTheTranscoderUnderItsStaticType) {
   EXPECT_EQ(get_engine_input_type(make_recorded_request_with_two_clock_rates(make_codec("PCMA", 8)), 8), 8);
 }
 
-TEST(Negotiation, KnownIssueOtherCodecThatBypassesTheTranscoderIsRecordedUnderAnUndeclaredType) {
-  const int recorded_type = get_engine_input_type(make_recorded_request_with_two_clock_rates(make_codec("G722", 9)), 9);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded_type, 9), "35");
+TEST(Negotiation, RecordsAnotherCodecThatBypassesTheTranscoderUnderItsStaticType) {
+  EXPECT_EQ(get_engine_input_type(make_recorded_request_with_two_clock_rates(make_codec("G722", 9)), 9), 9);
 }
 
 TEST(Negotiation, RecordsTheDigitsOfATranscodedPromptCall) {
@@ -130,13 +125,6 @@ TEST(Negotiation, RecordsTheDigitsOfATranscodedPromptCall) {
                                    {make_codec("PCMU", 0)}, /*is_recorded=*/true);
   request.parties[1].accepted_codecs.clear();
   EXPECT_EQ(get_engine_input_type(request, 101), 101);
-}
-
-TEST(Negotiation, CommonRedundantAudioBypassesTheTranscoder) {
-  const proto::Codec redundancy = make_codec("red", 99, 8000, "8/8");
-  const proto::Codec pcma = make_codec("PCMA", 8);
-  const auto request = make_list_request({pcma, redundancy}, {pcma, make_codec("PCMU", 0), redundancy});
-  EXPECT_EQ(get_engine_input_type(request, 99), 35);
 }
 
 TEST(Negotiation, UnlistedComfortNoisePassesIfALegHasNoEvents) {

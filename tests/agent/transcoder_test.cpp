@@ -1,6 +1,8 @@
 // Input and settings that rtpengine's transcoder mishandles unless the agent prevents it.
 #include <gtest/gtest-spi.h>
 
+#include <fstream>
+
 #include "tests/agent/rtpengine_fixture.hpp"
 
 namespace pomona::test {
@@ -83,12 +85,13 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
 
   // Starts a bridge, sends audio, a digit and audio on `leg_index`, and returns what the other leg gets from the digit
   // on.
-  Stream pass_digit(const proto::Leg& sender, const proto::Leg& receiver, int leg_index, bool has_end_packet = true) {
+  Stream pass_digit(const proto::Leg& sender, const proto::Leg& receiver, int leg_index, bool has_end_packet = true,
+                    std::size_t min_packet_count = 15) {
     const Stream& stream = start_bridge(sender, receiver, leg_index);
     send_digit(last_pin_token, leg_index, sender.codec(), has_end_packet);
     send_audio(last_pin_token, leg_index, sender.codec(), 15);
     EXPECT_TRUE(run_until(
-        loop, [&] { return stream.size() >= 15; }, 5s));
+        loop, [&] { return stream.size() >= min_packet_count; }, 5s));
     return stream;
   }
 
@@ -129,6 +132,29 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
       run_for(100ms);
     }
     return payloads;
+  }
+
+  // Deletes the session, and returns the RTP packets in its recording.
+  std::vector<Buffer> finish_recording(std::uint64_t pin_token) {
+    constexpr std::size_t kFileHeaderSize = 24;
+    constexpr std::size_t kRecordHeaderSize = 16;
+    constexpr std::size_t kIpv4AndUdpHeaderSize = 28;
+    run_for(100ms);
+    relay.send_message(make_deletion(pin_token));
+    EXPECT_TRUE(run_until(loop, [&] { return !is_empty(directory.get_path() / "metadata"); }));
+    // rtpengine closes the recording after its metadata.
+    run_for(200ms);
+    std::ifstream file(relay.recording_paths.at(0));
+    const Buffer bytes(std::istreambuf_iterator<char>{file}, {});
+    std::vector<Buffer> packets;
+    for (std::size_t offset = kFileHeaderSize; offset + kRecordHeaderSize < bytes.size();) {
+      const std::uint8_t* const datagram = &bytes[offset + kRecordHeaderSize];
+      const auto size = packet::load_big_endian<std::uint16_t>(datagram + 2);
+      offset += kRecordHeaderSize + size;
+      if (offset <= bytes.size() && has_rtcp_type(datagram + kIpv4AndUdpHeaderSize) == 0)
+        packets.emplace_back(datagram + kIpv4AndUdpHeaderSize, datagram + size);
+    }
+    return packets;
   }
 
   std::uint64_t last_pin_token = 0;
@@ -262,13 +288,63 @@ TEST_P(TranscoderTest, FurtherCommonCodecDoesNotChangeThePtimeOfALegWithoutEvent
   }
 }
 
-TEST_P(TranscoderTest, KnownIssueG711IsNotRepacketizedIfALegListsTwoClockRates) {
-  const proto::Leg sender = add_codecs(make_leg("PCMA"), {"opus"});
-  const Stream& stream = start_bridge(sender, make_leg("PCMA", 40), 0);
-  send_audio(last_pin_token, 0, sender.codec(), 6);
-  ASSERT_TRUE(run_until(loop, [&] { return !stream.empty(); }));
-  const std::size_t payload_size = stream.back().payload.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload_size, 320U), "payload_size");
+TEST_P(TranscoderTest, G711IsRepacketizedIfALegListsTwoClockRates) {
+  for (const int leg_index : {0, 1}) {
+    const Stream stream = pass_digit(add_codecs(make_leg("PCMA"), {"opus"}), make_leg("PCMA", 40), leg_index, true, 10);
+    expect_one_digit(stream, 800);
+    EXPECT_EQ(stream.back().payload.size(), 320U);
+  }
+}
+
+TEST_P(TranscoderTest, CodecWithAnotherFrameSizeDoesNotChangeThePtimeOfG711) {
+  proto::Leg g723_sender = make_leg("PCMU");
+  proto::Leg g723_receiver = make_leg("PCMA");
+  for (proto::Leg* leg : {&g723_sender, &g723_receiver}) *leg->add_other_codecs() = make_codec("G723", 4);
+  proto::Leg ilbc_receiver = add_codecs(make_leg("PCMA"), {"PCMA"});
+  *ilbc_receiver.mutable_codec() = make_codec("iLBC", 98);
+  EXPECT_EQ(pass_digit(make_leg("PCMU"), ilbc_receiver, 0).back().payload.size(), 160U);
+  EXPECT_EQ(pass_digit(g723_sender, g723_receiver, 0).back().payload.size(), 160U);
+
+  const Buffer payload(24, 0x58);
+  send_payload(last_pin_token, 0, 4, payload);
+  EXPECT_TRUE(run_until(loop, [&] {
+    return std::ranges::count(relay.get_stream(last_pin_token, 1), payload, &MockRelay::ReceivedRtp::payload) == 1;
+  }));
+}
+
+TEST_P(TranscoderTest, RedundantAudioThatAlternatesWithG711ArrivesInTheReceiversCodec) {
+  proto::Leg sender = make_leg("PCMU");
+  *sender.add_other_codecs() = make_codec("red", 99);
+  proto::Leg receiver_with_redundancy = make_leg("PCMA");
+  *receiver_with_redundancy.add_other_codecs() = make_codec("red", 99);
+  const Buffer tone = encode_tone(160);
+  // A silent block of 160 bytes, and the primary one.
+  Buffer redundant_payload{0x80, 2, 0x80, 160, 0};
+  redundant_payload.insert(redundant_payload.end(), 160, 0xff);
+  redundant_payload.insert(redundant_payload.end(), tone.begin(), tone.end());
+  for (const proto::Leg& receiver : {receiver_with_redundancy, make_leg("PCMU")}) {
+    const Stream& stream = start_bridge(sender, receiver, 0);
+    for (int count = 0; count < 10; ++count) {
+      send_payload(last_pin_token, 0, count % 2 == 0 ? 99 : 0, count % 2 == 0 ? redundant_payload : tone);
+      run_for(20ms);
+    }
+    EXPECT_TRUE(run_until(loop, [&] { return HasFailure() || std::ranges::count(describe_tones(stream), 'T') == 10; }));
+  }
+}
+
+TEST_P(TranscoderTest, RecordingNeitherCompressesNorHidesACodecThatBypassesTheTranscoder) {
+  const proto::Leg sender = add_codecs(make_leg("PCMA", 20, 0), {"opus"});
+  proto::Call call = make_call({sender, add_codecs(make_leg("G729"), {"PCMA", "opus"})});
+  call.mutable_service()->set_record(true);
+  relay.send_message(make_session(1, call));
+  expect_tone(exchange_tone(1, "PCMA", 0, 1), "PCMA");
+  send_audio(1, 0, sender.other_codecs(0), 2);
+  const std::vector<Buffer> packets = finish_recording(1);
+  ASSERT_FALSE(packets.empty());
+  EXPECT_EQ(packet::parse_rtp(packets.front())->header.payload_type, 8);
+  std::ifstream metadata(std::filesystem::directory_iterator(directory.get_path() / "metadata")->path());
+  EXPECT_THAT(std::string(std::istreambuf_iterator(metadata), {}),
+              testing::HasSubstr(fmt::format("a=rtpmap:{} opus/48000/2", packets.back()[1])));
 }
 
 TEST_P(TranscoderTest, LegWithoutEventsGetsAToneInACommonG722) {
