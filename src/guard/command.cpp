@@ -13,8 +13,8 @@
 namespace pomona::guard {
 namespace {
 
-// Runs until one of `stop_signals` arrives.
-void run_guard(const GuardConfig& config, const SignalWaiter& stop_signals) {
+// Runs until SIGINT or SIGTERM arrives.
+void run_guard(const GuardConfig& config, const SignalWaiter& signals) {
   KernelGuard guard(config);
   spdlog::info("event=guard_started interfaces={} groups={}", config.interfaces.size(), config.groups.size());
   if (!config.cluster_secret) spdlog::warn("event=guard_tags_unverified reason=\"secret_file is not set\"");
@@ -22,7 +22,12 @@ void run_guard(const GuardConfig& config, const SignalWaiter& stop_signals) {
 
   std::map<GroupId, std::uint64_t> logged_drop_counts;
   std::uint64_t logged_invalid_tag_count = 0;
-  while (stop_signals.wait_for_signal(1s) == 0) {
+  while (true) {
+    const int signal_number = signals.wait_for_signal(1s);
+    if (signal_number == SIGINT || signal_number == SIGTERM) break;
+    if (signal_number == SIGHUP) {
+      spdlog::error("event=reload_failed reason=\"the guard reads its configuration only at its start\"");
+    }
     guard.restore_filters();
     if (const std::uint64_t count = guard.get_invalid_tag_count();
         std::exchange(logged_invalid_tag_count, count) != count) {
@@ -40,11 +45,11 @@ void run_guard(const GuardConfig& config, const SignalWaiter& stop_signals) {
 
 void run_command(const std::string& config_path, bool removes_filters) {
   const GuardConfig config = get_value_or_throw(config::read_file(config_path, read_guard_config));
-  const SignalWaiter stop_signals({SIGINT, SIGTERM});
+  const SignalWaiter signals({SIGINT, SIGTERM, SIGHUP});
   const net::LoggingScope logging;
   // libbpf prints expected results, such as an absent filter, as errors. Real failures become exceptions.
   libbpf_set_print(nullptr);
-  removes_filters ? remove_filters(config) : run_guard(config, stop_signals);
+  removes_filters ? remove_filters(config) : run_guard(config, signals);
 }
 
 }  // namespace
