@@ -14,4 +14,10 @@ connected. The new process merges the engines' copies. The same case now has a g
 **Cost.** If an engine is dead at that moment too, its calls are lost, since they could not be re-pinned without a link. The 10 s leave time for
 a restarting peer to take over instead.
 
-**Tests.** `test_last_relay_restarts_and_recovers_its_calls`, `InterfaceMonitorTest.OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine`.
+**A shorter gap.** The relay also waited 10 s for peers that had been down for hours. The wait now ends 10 s after the last contact with a
+peer at the latest. With a standby that had been dead for 11 s, the gap fell from 12.6 s to 1.6 s.
+
+**Still open.** A peer that died less than 10 s earlier may be restarting, and its table is safer than a merge, so the rest of that wait
+stays: `KnownIssueLastRelayWaitsForAPeerThatHasJustDied`.
+
+**Tests.** `LastRelayRestartsAtOnceIfItsPeersHaveBeenDownForTheTimeout`, `test_last_relay_restarts_and_recovers_its_calls`, `InterfaceMonitorTest.OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine`.

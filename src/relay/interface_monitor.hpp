@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "dataplane/config.hpp"
@@ -29,12 +30,16 @@ class InterfaceMonitor {
     return is_restart_due_;
   }
 
-  // Returns whether an active with a changed interface has had no media link for kRejoinTimeout. It must then restart
-  // without a successor, and recover its calls from the engines. Call it after each check_restart_due.
+  // Returns whether an active with a changed interface and no media link must restart without a successor, and recover
+  // its calls from the engines. It waits for one until kRejoinTimeout after the start of the outage or after the last
+  // contact with a peer, whichever is earlier. Call it after each check_restart_due.
   bool check_outage_timeout(const failover::Status& status, bool has_connected_engine, TimePoint now) {
+    if (!peer_contact_time_ || std::ranges::any_of(status.peers, &failover::PeerStatus::is_reachable)) {
+      peer_contact_time_ = now;
+    }
     const bool has_outage = has_changed_ && has_connected_engine && status.role == failover::Role::active &&
                             status.health == failover::Health::no_media;
-    outage_deadline_ = has_outage ? std::min(outage_deadline_, now + kRejoinTimeout) : TimePoint::max();
+    outage_deadline_ = has_outage ? std::min(outage_deadline_, *peer_contact_time_ + kRejoinTimeout) : TimePoint::max();
     return now >= outage_deadline_;
   }
 
@@ -59,6 +64,8 @@ class InterfaceMonitor {
 
   TimePoint rejoin_deadline_ = TimePoint::min();
   TimePoint outage_deadline_ = TimePoint::max();
+  // The first call of check_outage_timeout counts as a contact, because the peers may be starting too.
+  std::optional<TimePoint> peer_contact_time_;
   dataplane::SecondMacState second_mac_state_ = dataplane::SecondMacState::untested;
   std::string error_;
   bool has_changed_ = false;

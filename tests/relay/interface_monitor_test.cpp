@@ -1,6 +1,7 @@
 #include "relay/interface_monitor.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace pomona::relay {
 namespace {
@@ -22,6 +23,15 @@ class InterfaceMonitorTest : public testing::Test {
     const failover::Status status{.view = failover::View{.standbys = std::vector<failover::Member>(standby_count)},
                                   .peers = std::vector<failover::PeerStatus>(2)};
     return monitor.check_restart_due(port, status, TimePoint(time));
+  }
+
+  // For an active with one peer, which is not a standby. The media link is down once the interface has changed.
+  bool check_last_relay(Duration time, bool is_peer_reachable) {
+    failover::Status status{
+        .role = failover::Role::active, .view = failover::View{}, .peers = {{.is_reachable = is_peer_reachable}}};
+    status.health = *port.has_changed ? failover::Health::no_media : failover::Health::healthy;
+    EXPECT_FALSE(monitor.check_restart_due(port, status, TimePoint(time)));
+    return monitor.check_outage_timeout(status, /*has_connected_engine=*/true, TimePoint(time));
   }
 
   MockPort port;
@@ -60,7 +70,7 @@ TEST_F(InterfaceMonitorTest, RestartStaysDueAfterTheChangeIsReverted) {
 }
 
 TEST_F(InterfaceMonitorTest, OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine) {
-  failover::Status status{.role = failover::Role::active, .view = failover::View{}};
+  failover::Status status{.role = failover::Role::active, .view = failover::View{}, .peers = {{.is_reachable = true}}};
   status.health = failover::Health::no_media;
   const auto check_outage_timeout = [&](Duration time, bool has_connected_engine = true) {
     EXPECT_FALSE(monitor.check_restart_due(port, status, TimePoint(time)));
@@ -77,6 +87,21 @@ TEST_F(InterfaceMonitorTest, OutageTimesOutOnlyWithAChangedInterfaceAndAConnecte
   status.health = failover::Health::no_media;
   for (const Duration time : {81s, 90s}) EXPECT_FALSE(check_outage_timeout(time));
   EXPECT_TRUE(check_outage_timeout(91s));
+}
+
+TEST_F(InterfaceMonitorTest, LastRelayRestartsAtOnceIfItsPeersHaveBeenDownForTheTimeout) {
+  EXPECT_FALSE(check_last_relay(0s, /*is_peer_reachable=*/true));
+  EXPECT_FALSE(check_last_relay(20s, /*is_peer_reachable=*/false));
+  port.has_changed = true;
+  EXPECT_TRUE(check_last_relay(21s, /*is_peer_reachable=*/false));
+}
+
+TEST_F(InterfaceMonitorTest, KnownIssueLastRelayWaitsForAPeerThatHasJustDied) {
+  EXPECT_FALSE(check_last_relay(0s, /*is_peer_reachable=*/false));
+  EXPECT_FALSE(check_last_relay(20s, /*is_peer_reachable=*/true));
+  port.has_changed = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_last_relay(23s, /*is_peer_reachable=*/false)), "check_last_relay");
+  EXPECT_TRUE(check_last_relay(30s, /*is_peer_reachable=*/false));
 }
 
 }  // namespace
