@@ -48,5 +48,4 @@ The tests now use eight CPUs, wait after a stall of over 30 instead of 40 ms, an
 A stalled client received nothing then. The test now removes the packets of the first 50 ms in which the client sent.
 On the failed run's record the checker then reports 26 violations instead of 0; on a normal one, 33 either way.
 
-**Open.** In one run with four clusters, `test_impaired_links` on XDP saw packets out of order 0.4 s after an impairment. By reading, the lab's bridge returns
-a link to the kernel while its own stalled thread still holds frames of that link. This was not reproduced.
+**The lab's bridge** had [a race](lab-bridge-reorders-frames.md), which once failed `test_impaired_links` on XDP.

@@ -24,6 +24,8 @@ namespace pomona::lab {
 namespace {
 
 constexpr int kBufferSize = 64 << 20;
+// A frame that is redirected for longer while its link returns to the kernel counts as overtaken.
+constexpr Duration kMaxOrderedDelay = 5ms;
 
 int get_interface_index(const std::string& name) {
   const int index = static_cast<int>(::if_nametoindex(name.c_str()));
@@ -72,13 +74,13 @@ std::optional<RedirectedFrame> receive_redirected_frame(const port::Descriptor& 
   return RedirectedFrame{buffer.first(size), RedirectMark::decode_value(mark)};
 }
 
-// Returns how long ago the kernel received the frame that was last read. The first call turns the timestamps on.
-Duration get_last_frame_age(const port::Descriptor& socket, port::TimestampConverter& converter) {
+// Returns when the kernel received the frame that was last read. The first call turns the timestamps on.
+TimePoint get_last_arrival_time(const port::Descriptor& socket, port::TimestampConverter& converter) {
   timespec time{};
   check_system_call(::ioctl(socket.get(), SIOCGSTAMPNS, &time), "read a frame's arrival time");
   const port::TimestampConverter::WallTime timestamp{time.tv_sec * 1s + time.tv_nsec * 1ns};
   const TimePoint now = Clock::now();
-  return now - converter.convert_timestamp(timestamp, std::chrono::system_clock::now(), now);
+  return converter.convert_timestamp(timestamp, std::chrono::system_clock::now(), now);
 }
 
 SwitchConfig make_redirect_config(const GroupPlan& group, bool has_guard) {
@@ -112,20 +114,24 @@ class BridgeNode final : public Node, FrameSink {
     const std::scoped_lock lock(mutex_);
     rules_ = rules;
     rule_change_time_ = get_lab_time();
+    add_impaired_links();
     update_ruleset();
   }
 
  private:
+  static bool is_cut(const LinkRule& rule) { return rule.impairment.loss >= 1; }
+
+  // Requires `mutex_`.
+  void add_impaired_links() {
+    for (const LinkRule& rule : rules_) {
+      if (!is_cut(rule)) redirected_links_.emplace(rule.source, rule.destination);
+    }
+  }
+
   // Requires `mutex_`.
   void update_ruleset() {
     std::vector<LinkRule> cut_rules;
-    for (const LinkRule& rule : rules_) {
-      if (rule.impairment.loss >= 1) {
-        cut_rules.push_back(rule);
-      } else {
-        redirected_links_.emplace(rule.source, rule.destination);
-      }
-    }
+    std::ranges::copy_if(rules_, std::back_inserter(cut_rules), is_cut);
     const std::string ruleset = format_ruleset(plan_, node_.index, cut_rules, redirected_links_, redirect_interface_);
     if (std::exchange(ruleset_, ruleset) == ruleset) return;
     const std::filesystem::path path = plan_.state_directory / (node_.name + ".nft");
@@ -138,8 +144,12 @@ class BridgeNode final : public Node, FrameSink {
     for (port::Waiter waiter; waiter.wait_unless_stopped(100ms, stop_token);) {
       const std::scoped_lock lock(mutex_);
       if (redirected_links_.empty() || idle_time_.load() <= rule_change_time_) continue;
-      redirected_links_.clear();
+      const LinkSet previous_links = std::exchange(redirected_links_, {});
+      add_impaired_links();
+      if (redirected_links_ == previous_links) continue;
+      restore_time_ = TimePoint::max();
       update_ruleset();
+      restore_time_ = Clock::now();
     }
   }
 
@@ -158,9 +168,15 @@ class BridgeNode final : public Node, FrameSink {
       if (!frame) {
         if (forwarder.get_deadline() == TimePoint::max()) idle_time_ = now;
         waiter.wait_until_readable(socket_.get(), std::min<Duration>(forwarder.get_deadline() - now, 100ms));
-      } else if (get_last_frame_age(socket_, timestamp_converter) <= kMaxTransitDelay) {
-        set_egress_port(load_mac_key(frame->bytes.data()), frame->mark.egress, now);
-        forwarder.forward_frame(frame->mark.ingress, frame->bytes);
+        continue;
+      }
+      const TimePoint arrival_time = get_last_arrival_time(socket_, timestamp_converter);
+      if (Clock::now() - arrival_time > kMaxTransitDelay) continue;
+      set_egress_port(load_mac_key(frame->bytes.data()), frame->mark.egress, now);
+      forwarder.forward_frame(frame->mark.ingress, frame->bytes);
+      // The kernel cannot hold a restored link's frames for this thread, so a stall here lets them overtake.
+      if (arrival_time <= restore_time_.load() && Clock::now() - arrival_time > kMaxOrderedDelay) {
+        forwarder.record_impairment(frame->bytes, ImpairmentEffect::reordered);
       }
     }
   }
@@ -186,6 +202,8 @@ class BridgeNode final : public Node, FrameSink {
   Switch switch_{make_redirect_config(plan_.groups[node_.index], plan_.scenario.cluster.guard)};
   // When forward_frames last had no queued or delayed frame.
   std::atomic<TimePoint> idle_time_ = TimePoint::min();
+  // By Clock: when links last returned to the kernel, or TimePoint::max() while they do.
+  std::atomic<TimePoint> restore_time_ = TimePoint::min();
   // Protects the next four.
   std::mutex mutex_;
   std::vector<LinkRule> rules_;

@@ -3,13 +3,15 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from lab import POMONA_LAB, list_children, wait_until
+from conftest import require_root
+from lab import POMONA_LAB, list_children, run_lab, wait_until
 from scenario import Table, make_fault, run_scenario, write_scenario
 
 # Each of these must interrupt some audio, which shows that it was applied, and still keep every promise.
@@ -89,6 +91,28 @@ def test_frames_stay_in_order_when_a_delay_ends(tmp_path: Path, network: str) ->
     fault = make_fault(1, "impair", "border_controller:0", duration_s=1, delay_ms=50)
     report = run_scenario(write_scenario(tmp_path, duration_s=3, faults=[fault]), "--network", network)
     assert report["media"]["latency_ms"]["p999"] > 50
+
+
+def test_stall_of_the_bridge_while_a_link_returns_to_the_kernel_is_no_violation(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    require_root("--network xdp")
+    # Stops the bridge's process while nft removes the redirection, and for at least two ptimes.
+    (tmp_path / "nft").write_text(f"""#!/bin/sh
+        if grep --quiet --no-messages "fwd to" "$2"; then touch "$0.redirected"
+        elif [ -e "$0.redirected" ]; then
+          mv "$0.redirected" "$0.stalled"; kill -STOP $PPID; (sleep 0.05; kill -CONT $PPID) & sleep 0.01
+        fi
+        exec {shutil.which("nft")} "$@"
+        """)
+    (tmp_path / "nft").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    fault = make_fault(1, "impair", "border_controller:0", duration_s=0.5, delay_ms=2)
+    report_path = tmp_path / "report.json"
+    # The stall can also exceed the maximum transit delay, so only the order is checked.
+    scenario_path = write_scenario(tmp_path, duration_s=2.5, faults=[fault])
+    run_lab("run", scenario_path, "--report", report_path, "--network", "xdp")
+    assert (tmp_path / "nft.stalled").exists()
+    assert json.loads(report_path.read_text())["violations"]["sequence_violations"] == 0
 
 
 def test_stalled_switch_delivers_nothing_to_reused_endpoints(tmp_path: Path, network: str) -> None:
