@@ -14,15 +14,13 @@ class AnswerModel {
  public:
   // Whether an answer with a new SDP may result in `ports`, which lack the port of that SDP.
   bool allows_ignored_answer(const test::DialogKeys& keys, std::string_view flag, const Ports& previous_ports,
-                             const Ports& ports) const {
+                             const Ports& ports, int sender_index) const {
     const TagPair dialog = sort_tags(keys);
     const auto offer = current_offers_.find({keys.from_tag, keys.to_tag});
     const bool may_be_accepted = accepted_dialogs_.contains(dialog);
     if (offer == current_offers_.end() || !matches_offer(keys, offer->second) ||
         (offer->second.is_answered && may_be_accepted && flag == "provisional")) {
-      const auto answered = answered_ports_.find(dialog);
-      return ports == previous_ports || may_have_changed_tag_ ||
-             (answered != answered_ports_.end() && answered->second.value_or(ports) == ports);
+      return allows_answer_without_offer(keys, flag, previous_ports, ports, sender_index);
     }
     if (flag == "final" && !may_be_accepted) return false;
     const bool may_have_lost =
@@ -31,7 +29,8 @@ class AnswerModel {
   }
 
   void record_command(std::string_view command, const test::DialogKeys& keys, const std::string& sdp,
-                      std::string_view flag, bool is_ok, const Ports& previous_ports, const Ports& ports) {
+                      std::uint32_t port, std::string_view flag, bool is_ok, const Ports& previous_ports,
+                      const Ports& ports) {
     if (command == "delete") {
       current_offers_.clear();
       winning_dialogs_.clear();
@@ -39,14 +38,21 @@ class AnswerModel {
       // A rejection undoes provisional answers.
       for (auto& entry : answered_ports_) entry.second.reset();
     }
+    if (is_ok && (command == "offer" || command == "answer")) signaled_ports_[sort_tags(keys)].insert(port);
+    if (is_ok && command == "offer") {
+      if (!caller_tag_) caller_tag_ = keys.from_tag;
+      unanswered_offers_.insert({keys.from_tag, keys.to_tag});
+      signaled_ports_[sort_tags({keys.from_tag})].insert(port);
+    }
+    if (is_ok && command == "answer" && keys.via_branch.empty() && ports != previous_ports)
+      unanswered_offers_.erase({keys.from_tag, keys.to_tag});
     if (command == "offer") record_offer(keys, sdp, is_ok);
     if (command == "answer" && is_ok)
       record_answer(keys, ports != previous_ports ? std::optional(ports) : std::nullopt);
     if (command != "delete" && is_ok && flag == "final") {
       known_dialogs_.insert(sort_tags(keys));
       accepted_dialogs_.insert(sort_tags(keys));
-      may_have_changed_tag_ |= command == "query";
-      if (command != "query") winning_dialogs_.insert(sort_tags(keys));
+      (command == "query" ? renamed_dialogs_ : winning_dialogs_).insert(sort_tags(keys));
       supersede_other_dialogs(keys);
     }
     descriptions_.insert(sdp);
@@ -68,6 +74,28 @@ class AnswerModel {
 
   static bool matches_offer(const test::DialogKeys& keys, const Offer& offer) {
     return keys.via_branch.empty() || keys.via_branch == offer.via_branch;
+  }
+
+  // Such an answer connects its dialog as it was, or changes nothing if another dialog may have priority.
+  bool allows_answer_without_offer(const test::DialogKeys& keys, std::string_view flag, const Ports& previous_ports,
+                                   const Ports& ports, int sender_index) const {
+    const TagPair dialog = sort_tags(keys);
+    const auto answered = answered_ports_.find(dialog);
+    if (ports == previous_ports) {
+      // It may be the 2xx of a fork, unless it may answer a re-offer.
+      const bool must_connect = accepted_dialogs_.empty() && keys.via_branch.empty() && flag != "provisional" &&
+                                keys.from_tag == caller_tag_ &&
+                                !unanswered_offers_.contains({keys.from_tag, keys.to_tag});
+      return !must_connect || answered == answered_ports_.end() || answered->second.value_or(ports) == ports;
+    }
+    if (renamed_dialogs_.contains(dialog)) return true;
+    if (answered == answered_ports_.end()) return false;
+    if (answered->second) return *answered->second == ports;
+    // A further dialog starts from its caller's offer, whatever to-tag that has.
+    return ports[sender_index] == 0 ||
+           std::ranges::any_of(std::array{dialog, sort_tags({keys.to_tag})}, [&](const TagPair& tags) {
+             return signaled_ports_.contains(tags) && signaled_ports_.at(tags).contains(ports[sender_index]);
+           });
   }
 
   void record_offer(const test::DialogKeys& keys, const std::string& sdp, bool is_ok) {
@@ -109,15 +137,21 @@ class AnswerModel {
   std::map<TagPair, Offer> current_offers_;
   // The remote ports after each dialog's last answer. Unknown if that answer left the call as it was.
   std::map<TagPair, std::optional<Ports>> answered_ports_;
+  // The from-tag and to-tag of each accepted offer, until an answer with only these keys takes effect.
+  std::set<TagPair> unanswered_offers_;
+  std::optional<std::string> caller_tag_;
   std::set<TagPair> known_dialogs_;
   // The tags of each command with the flag "final", and those of them whose dialog is known to exist.
   std::set<TagPair> accepted_dialogs_;
   std::set<TagPair> winning_dialogs_;
+  // The tags of each final query, which may continue a dialog that had another tag.
+  std::set<TagPair> renamed_dialogs_;
+  // The ports of the accepted offers and answers with each pair of tags, and of all offers under their from-tag alone.
+  std::map<TagPair, std::set<std::uint32_t>> signaled_ports_;
   // An offer that repeats one of these may be a retransmission.
   std::set<std::string> request_branches_;
   std::set<std::string> descriptions_;
   bool may_have_ended_dialog_ = false;
-  bool may_have_changed_tag_ = false;
 };
 
 }  // namespace
@@ -154,11 +188,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       const Endpoint local = to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
       const int offerer_index = proxy.backend.find_record(proxy.call_id)->legs[0].local == local ? 0 : 1;
       check_invariant(ports[offerer_index] != port, "an answer's endpoint is not on the leg of its receiver");
-      check_invariant(
-          ports[1 - offerer_index] == port || model.allows_ignored_answer(keys, response_flag, previous_ports, ports),
-          "an answer connects the other leg to its sender, unless its offer is gone or its fork has lost");
+      check_invariant(ports[1 - offerer_index] == port ||
+                          model.allows_ignored_answer(keys, response_flag, previous_ports, ports, 1 - offerer_index),
+                      "an answer connects the other leg to its sender, unless its offer is gone or its fork has lost");
     }
-    model.record_command(command, keys, sdp, response_flag, reply.at("result") == "ok", previous_ports, ports);
+    model.record_command(command, keys, sdp, port, response_flag, reply.at("result") == "ok", previous_ports, ports);
   }
   return 0;
 }
