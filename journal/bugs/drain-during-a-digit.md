@@ -5,10 +5,10 @@ raised from 20 to 21 ms. It is 20 ms again.
 
 **Symptom.** Seeds 936, 977, 1272, 1305 and 1506 of the first 1,750 with `--episode drain` have a gap of 20.04 to 20.37 ms.
 
-**Cause**, as far as the traces show it. The call moves during a digit that replaces its audio. The new engine's first packet
-does not reach the SBC, and its second waits for the commit of its anchor. The digit's durations and the sequence numbers have no hole.
+**Cause.** The call moves during a digit that replaces its audio. The new engine's first packet repeats the latest duration and is
+dropped as a duplicate, so only its second starts the commit of its anchor, and waits for it. The digit's durations and the sequence numbers have no hole.
 
-**Not fixed.** Sending an event packet before the commit could double the digit at a takeover.
+**Not fixed.** Sending an event packet before the commit could double the digit at a takeover. Starting the commit with the duplicate
+would let any late packet of another source replace the digit's anchor.
 
-**Test.** `simulation_known_issue_drain_during_digit` expects seed 936 to fail. A scripted series of drains in phase with the
-packets did not reproduce it.
+**Test.** `KnownIssueDrainDuringADigitDelaysItsNextPacketByACommit`.

@@ -78,6 +78,24 @@ TEST_F(StreamLimitTest, KnownIssueDigitThatANewEngineStartsAgainIsDoubled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_digits(), "1"), R"("11")");
 }
 
+// The new engine's first packet repeats the digit's latest duration, so it is dropped and starts no commit.
+TEST_F(StreamLimitTest, KnownIssueDrainDuringADigitDelaysItsNextPacketByACommit) {
+  const StreamTime start_time = context.now + 20ms;
+  send_digit(source, 1, 0, 1);
+  advance_time(19ms);
+  repin_call();
+  ASSERT_EQ(send_packet(second_source.make_event(1, start_time, 1)), Verdict::late_or_duplicate);
+  advance_time(20ms);
+  commits_at_once = false;
+  const std::size_t packet_count = output.size();
+  send_packet(second_source.make_event(1, start_time, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output.size(), packet_count + 1), "output.size()");
+  commits_at_once = true;
+  advance_time(20ms);
+  EXPECT_EQ(output.size(), packet_count + 1);
+  EXPECT_EQ(list_digits(), "1");
+}
+
 TEST_F(StreamLimitTest, KnownIssueReplayOfADigitWhoseEndWasLostIsMergedWithIt) {
   const StreamTime start_time = context.now + 20ms;
   for (const int packet_count : {9, 12}) {

@@ -1,6 +1,7 @@
 #include "engine/control_plane.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/engine/relay_messages.hpp"
 
@@ -115,6 +116,28 @@ TEST_F(ControlPlaneTest, JoinsNoOtherGroupWhileDrained) {
   };
   EXPECT_EQ(count_joined_groups(true), 0U);
   EXPECT_EQ(count_joined_groups(false), 1U);
+}
+
+// A group that is not queried cannot learn that the engine has restarted, and so keeps waiting for its report.
+TEST_F(ControlPlaneTest, KnownIssueEngineThatFinishesAGroupsCallsQueriesNoOtherGroup) {
+  send_message(kActive, make_session(5));
+  engine::GroupTable groups;
+  for (const GroupId id : {GroupId{1}, GroupId{2}, GroupId{3}}) groups[id] = {Endpoint{}};
+  set_groups(groups);
+  for (const auto& [id, relays] : groups) send_message({id}, make_activate());
+  groups.insert({*kOneGroup.begin(), {GroupId{4}, {Endpoint{}}}});
+  set_groups(groups);
+  const auto check_query = [&] {
+    for (Duration time{}; time < 20s; time += engine::ControlPlane::kTickInterval) {
+      advance_time(engine::ControlPlane::kTickInterval);
+      if (connections.contains({GroupId{4}})) return true;
+    }
+    return false;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_query()), "check_query");
+  send_message(kActive, make_deletion(5));
+  send_message(kActive, make_commit(get_offer(kActive)));
+  EXPECT_TRUE(check_query());
 }
 
 TEST_F(ControlPlaneTest, IgnoresAReplacedActive) {

@@ -13,8 +13,3 @@ foreach(episode crash_after_loss crash_after_control_outage crash_after_standby_
     all_relay_restart)
   add_test(NAME simulation_${episode} COMMAND pomona-simulation --episode ${episode} --count 25 --jobs 1)
 endforeach()
-
-# Expected to fail. If a change shifts the random draws, about one seed in 300 of this episode shows it again.
-add_test(NAME simulation_known_issue_drain_during_digit COMMAND pomona-simulation --episode drain --seed 936 --jobs 1)
-set_tests_properties(simulation_known_issue_drain_during_digit PROPERTIES
-  PASS_REGULAR_EXPRESSION "fails: drain: P3: call [0-9]+ has a gap of 20\\.[0-9]+ ms at the border")
