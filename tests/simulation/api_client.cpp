@@ -23,9 +23,11 @@ void ApiClient::send_attempt(std::uint64_t request_number) {
   const std::uint32_t attempt = ++pending.attempt;
   const std::size_t next_relay = (relay_index_ + 1) % environment_.topology.relay_count;
   schedule_retry(request_number, attempt, kRequestTimeout, next_relay);
-  deliver_request(pending.request, [this, request_number, attempt, next_relay,
+  deliver_request(pending.request, [this, request_number, attempt, next_relay, start_time = pending.start_time,
                                     retries_refusals = pending.retries_refusals](const Response& response) {
-    if (retries_refusals && control::is_refusal(response.outcome)) return environment_.checker.check_refusal(response);
+    if (retries_refusals && control::is_refusal(response.outcome)) {
+      return environment_.check_refusal(group_, response, start_time);
+    }
     if (response.outcome == control::Outcome::not_active) {
       schedule_retry(request_number, attempt, 2ms,
                      response.active_relay ? to_underlying(*response.active_relay) : next_relay);

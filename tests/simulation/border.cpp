@@ -85,12 +85,13 @@ void Border::audit_call(CallNumber number) {
   Call& call = calls_[number];
   if (call.signaling == Signaling::http || std::exchange(call.is_negotiating, true)) {
     return send_request(control::GetCall{call.description.id(), scheduler_.draw_event(0.5)},
-                        std::bind_front(&Border::check_audit, this, number, Signaling::http));
+                        std::bind_front(&Border::check_audit, this, number, Signaling::http, scheduler_.get_time()));
   }
-  ng_client_.negotiate_media(call.description, 1, [this, number, &call](const Response& response) {
-    call.is_negotiating = false;
-    call.is_abandoned ? delete_call(number) : check_audit(number, Signaling::ng, response);
-  });
+  ng_client_.negotiate_media(
+      call.description, 1, [this, number, &call, request_time = scheduler_.get_time()](const Response& response) {
+        call.is_negotiating = false;
+        call.is_abandoned ? delete_call(number) : check_audit(number, Signaling::ng, request_time, response);
+      });
 }
 
 void Border::audit_table() {
@@ -144,9 +145,9 @@ void Border::finish_setup(CallNumber number, const Response& response) {
   send_media(number);
 }
 
-void Border::check_audit(CallNumber number, Signaling signaling, const Response& response) {
+void Border::check_audit(CallNumber number, Signaling signaling, TimePoint request_time, const Response& response) {
   if (!live_calls_.contains(number)) return;
-  if (control::is_refusal(response.outcome)) return environment_.checker.check_refusal(response);
+  if (control::is_refusal(response.outcome)) return environment_.check_refusal(group_, response, request_time);
   check_promise(response.outcome == Outcome::ok, "P1: call {} was forgotten: {}", number, response.message);
   environment_.checker.record_acknowledgment(number, calls_[number].remotes, response.calls.at(0),
                                              /*has_ssrcs=*/signaling == Signaling::http);
@@ -160,10 +161,10 @@ void Border::stop_media(CallNumber number) {
 
 void Border::delete_call(CallNumber number) {
   const Call& call = calls_[number];
-  const auto handle_response = [this, number, &call](const Response& response) {
+  const auto handle_response = [this, number, &call, request_time = scheduler_.get_time()](const Response& response) {
     // A SIP proxy does not repeat a refused ng delete.
     if (control::is_refusal(response.outcome)) {
-      environment_.checker.check_refusal(response);
+      environment_.check_refusal(group_, response, request_time);
       return release_ports(call);
     }
     check_promise(response.outcome == Outcome::ok || response.outcome == Outcome::not_found,

@@ -61,7 +61,7 @@ class Border {
   // Like send_request, but also repeats `request` after a refusal.
   void repeat_request(const control::Request& request, const ResponseHandler& handle_response);
   void finish_setup(CallNumber number, const control::Response& response);
-  void check_audit(CallNumber number, Signaling signaling, const control::Response& response);
+  void check_audit(CallNumber number, Signaling signaling, TimePoint request_time, const control::Response& response);
   void stop_media(CallNumber number);
   void delete_call(CallNumber number);
   void release_ports(const Call& call);

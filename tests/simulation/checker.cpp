@@ -117,6 +117,12 @@ void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t ep
   call.legs[tag.leg].digits.check_packet(packet, tag, epoch, expectations_.max_gap != Duration::max());
 }
 
+void Checker::record_lost_packet(Bytes packet) {
+  const Tag tag = get_tag(packet);
+  if (packet::is_rtcp(packet) || tag.digit_number != 0) return;
+  calls_[tag.call].legs.at(tag.leg).continuity.record_lost_audio(tag.format.clock_rate);
+}
+
 void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet) {
   const Tag tag = get_tag(packet);
   const bool is_rtcp = packet::is_rtcp(packet);

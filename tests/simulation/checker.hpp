@@ -51,6 +51,8 @@ class Checker {
   void check_epoch(std::size_t group, std::uint16_t epoch);
   // RTP or RTCP toward an SBC has passed the guard; the network may still lose, duplicate or reorder it.
   void check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time);
+  // The same kind of packet was lost on the relay's own link, or dropped by the guard.
+  void record_lost_packet(Bytes packet);
   void check_border_packet(Endpoint source, Endpoint destination, Bytes packet);
   void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
   // A listing that was requested at `request_time` has the call.

@@ -137,6 +137,7 @@ void Cluster::detect_log_loss(std::size_t group) {
   if (count_table_holders(group) == 0 || starts_merge) state_losses.record_log_loss(group);
   state_losses.report_losses();
   if (!starts_merge) return;
+  ++merge_counts_[group];
   for (const CallNumber call : borders_[group].list_started_calls()) {
     environment.checker.record_merge(call, state_losses.has_lost_engine(call));
   }

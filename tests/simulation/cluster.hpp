@@ -29,6 +29,8 @@ class Cluster {
   std::vector<HostIndex> list_standby_hosts(std::size_t group = 0) const;
   // Returns the number of processes in the view that are alive.
   std::size_t count_table_holders(std::size_t group) const;
+  // Of the views that needed a merge.
+  std::size_t get_merge_count(std::size_t group) const { return merge_counts_.at(group); }
 
   // Every group has all its relays in the view and all its engines up, and every call has media.
   bool is_settled() const;
@@ -53,6 +55,7 @@ class Cluster {
   std::vector<EngineProcess*> engines_;
   std::deque<Border> borders_;
   std::map<std::size_t, Epoch> epochs_;
+  std::vector<std::size_t> merge_counts_ = std::vector<std::size_t>(environment.topology.group_count);
   std::map<std::pair<HostIndex, HostIndex>, std::shared_ptr<Connection>> peer_connections_;
 };
 

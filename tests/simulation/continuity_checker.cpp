@@ -74,8 +74,9 @@ void ContinuityChecker::check_audio(const SentPacket& packet) {
     const auto get_step = [&](std::uint32_t clock_rate) {
       return get_timestamp_step(last_audio_->header, packet.header, clock_rate);
     };
-    // Across a change of the clock rate, the elapsed time may count at either.
-    const auto [min_rate, max_rate] = std::minmax(last_audio_->tag.format.clock_rate, packet.tag.format.clock_rate);
+    // Across a change of the clock rate, the elapsed time may count at any of the rates.
+    clock_rates_.insert(packet.tag.format.clock_rate);
+    const auto [min_rate, max_rate] = std::ranges::minmax(clock_rates_);
     const Duration elapsed = packet.time - last_audio_->time;
     // No receiver can order the packets around a restart of the counters.
     const auto has_same_source = [&](const Tag& other) {
@@ -94,6 +95,8 @@ void ContinuityChecker::check_audio(const SentPacket& packet) {
                "audio is behind the previous digit");
   }
   last_audio_ = packet;
+  clock_rates_.clear();
+  clock_rates_.insert(packet.tag.format.clock_rate);
 }
 
 void ContinuityChecker::check_event(const SentPacket& packet) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <boost/container/flat_set.hpp>
 #include <functional>
 
 #include "tests/simulation/tagged_stream.hpp"
@@ -17,6 +18,8 @@ class ContinuityChecker {
   // `packet` is RTP or compound RTCP.
   void check_packet(Bytes packet, const Tag& tag, std::uint16_t epoch, TimePoint send_time,
                     const UncommittedDurationGetter& get_uncommitted_duration);
+  // The network has lost an audio packet with `clock_rate` before it could be checked.
+  void record_lost_audio(std::uint32_t clock_rate) { clock_rates_.insert(clock_rate); }
   // Accepts any counters in the next packet.
   void forget_position();
   // Returns one line for each of the latest packets.
@@ -45,6 +48,8 @@ class ContinuityChecker {
   boost::circular_buffer<SentPacket> history_{12};
   std::optional<SentPacket> last_audio_;
   std::optional<SentPacket> last_event_;
+  // Of last_audio_ and of the audio packets that were lost after it.
+  boost::container::flat_set<std::uint32_t> clock_rates_;
 };
 
 }  // namespace pomona::simulation

@@ -14,6 +14,11 @@ std::vector<guard::GuardedGroup> list_guarded_groups(const Topology& topology) {
   return groups;
 }
 
+bool is_media_for_border(const Topology& topology, std::size_t group, const packet::UdpFrame& udp) {
+  return udp.header.source.port != kNgPort &&
+         udp.header.destination.address == get_host_address(topology.get_border_host(group));
+}
+
 }  // namespace
 
 Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topology)
@@ -24,7 +29,13 @@ Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topol
       guard_(list_guarded_groups(topology)) {}
 
 void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_delay) {
-  if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) return;
+  if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) {
+    const auto udp = packet::parse_udp_frame(frame);
+    if (topology.is_relay(source) && udp && is_media_for_border(topology, source / topology.relay_count, *udp)) {
+      checker.record_lost_packet(udp->payload);
+    }
+    return;
+  }
   if (topology.is_relay(source) && !admit_relay_frame(source / topology.relay_count, frame, transmit_delay)) return;
   if (const auto udp = packet::parse_udp_frame(frame); drops_link_datagrams && udp) {
     if (udp->header.source.port == dataplane::kLinkPort || udp->header.destination.port == dataplane::kLinkPort) return;
@@ -90,10 +101,10 @@ void Environment::schedule_duplicate(std::size_t group, const Task& send_request
 
 bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay) {
   const auto udp = packet::parse_udp_frame(frame);
-  const bool is_toward_border = udp && udp->header.source.port != kNgPort &&
-                                udp->header.destination.address == get_host_address(topology.get_border_host(group));
+  const bool is_toward_border = udp && is_media_for_border(topology, group, *udp);
   if (topology.has_guard && !guard_.filter_frame(frame)) {
     fenced_packet_count += is_toward_border ? 1 : 0;
+    if (is_toward_border) checker.record_lost_packet(udp->payload);
     return false;
   }
   if (udp && topology.get_endpoint_space(group).contains(udp->header.source.address)) {

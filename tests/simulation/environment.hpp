@@ -65,6 +65,9 @@ class Environment {
   std::function<void(std::size_t group)> handle_view_change;
   // A relay has reaped a call whose SBC has not reached it for the idle timeout. No promise covers such an outage.
   std::function<void(std::size_t group, CallNumber call)> handle_unreachable_call;
+  // For the refusal of a request other than a setup.
+  std::function<void(std::size_t group, const control::Response&, TimePoint request_time)> check_refusal =
+      [this](std::size_t, const control::Response& response, TimePoint) { checker.check_refusal(response); };
   Duration max_store_delay = 3ms;
   // RTP that the guard has dropped.
   std::uint64_t fenced_packet_count = 0;

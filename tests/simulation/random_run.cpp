@@ -1,5 +1,6 @@
 #include "tests/simulation/random_run.hpp"
 
+#include "tests/simulation/engine_outage_tracker.hpp"
 #include "tests/simulation/episode.hpp"
 
 namespace pomona::simulation {
@@ -48,6 +49,11 @@ class RandomRun {
                         topology_.group_count, topology_.relay_count, topology_.witness_count,
                         topology_.shares_machines, topology_.worker_count, topology_.has_guard,
                         fmt::join(topology_.engine_capacities, ","));
+    cluster_.environment.check_refusal = [this](std::size_t group, const control::Response& response,
+                                                TimePoint request_time) {
+      checker_.check_refusal(response);
+      engine_outages_.check_refusal(group, response, request_time);
+    };
   }
 
   void run_episodes(std::string_view episode_name, RunResult& result) {
@@ -148,6 +154,7 @@ class RandomRun {
                   "liveness: the cluster has not settled {} ms after the last fault; longest silence {} ms",
                   to_milliseconds(kRecoveryTimeout), to_milliseconds(checker_.get_longest_silence()));
     cluster_.state_losses.record_recovery();
+    engine_outages_.record_recovery();
   }
 
   void audit_all_calls() {
@@ -166,6 +173,7 @@ class RandomRun {
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;
+  EngineOutageTracker engine_outages_{cluster_};
   FaultInjector faults_{cluster_, options_.has_only_basic_faults};
   std::optional<Episode> episode_;
 };

@@ -50,7 +50,13 @@ void Thread::post_task(Task task) {
 
 void Thread::wake_thread() { schedule_run(process_.scheduler.draw_duration(100us)); }
 
+void Thread::stall_thread(Duration duration) {
+  stalled_until_ = process_.scheduler.get_time() + duration;
+  process_.thread_stalled_until = std::max(process_.thread_stalled_until, stalled_until_);
+}
+
 void Thread::preempt_thread(Duration duration) {
+  process_.thread_stalled_until = std::max(process_.thread_stalled_until, process_.scheduler.get_time() + duration);
   preempted_until_ = process_.scheduler.get_time() + duration;
   preemption_countdown_ = 1 + process_.scheduler.draw_index(8);
 }

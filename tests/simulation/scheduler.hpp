@@ -67,6 +67,8 @@ struct Process {
   Duration clock_offset;
   bool is_alive = true;
   TimePoint paused_until;
+  // The end of the last stall or preemption of any of its threads.
+  TimePoint thread_stalled_until;
   Thread* running_thread = nullptr;
 };
 
@@ -80,7 +82,7 @@ class Thread {
   Process& get_process() const { return process_; }
   void post_task(Task task);
   void wake_thread();
-  void stall_thread(Duration duration) { stalled_until_ = process_.scheduler.get_time() + duration; }
+  void stall_thread(Duration duration);
   // Stalls the thread in the middle of a poll: from one of its next few preemption points until `duration` from now.
   void preempt_thread(Duration duration);
   // If the thread is preempted here, runs the rest of the simulation until it resumes.
