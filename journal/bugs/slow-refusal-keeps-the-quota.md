@@ -11,5 +11,5 @@ moved the call before the refusal arrived, and the agent discarded the result of
 
 **Not fixed.** The stall itself is rtpengine's. While the ports are exhausted, each measurement can cause one, and the engine's calls are then re-pinned.
 
-**Tests.** `CallPoolTest.RefusalOfACallThatWasDeletedMeanwhileLowersTheCapacity`. The system test now waits for the lower quota: a call
-that is moved does not wait for the refusal, so nothing ordered the measurement before the assertion.
+**Tests.** `CallPoolTest.RefusalOfACallThatWasDeletedMeanwhileLowersTheCapacity`. The system test asserts the lower quota without a wait. It arrives
+about 0.6 s earlier, and ten of ten runs passed beside six busy loops on the same CPUs.

@@ -19,4 +19,14 @@ to more cases than needed them.
 | A late effect of a refused HTTP setup | Not because of an attempt whose connection was refused |
 | `call_failed` and `engine_error` | `CallFailureTest` checks both |
 
+A second review found these:
+
+| Check | Now |
+|---|---|
+| A refusal for a missing engine in a chaotic episode | `EngineOutageTracker` must have seen the fault: an engine that a merge could not reach and that has not been back for 300 ms, or a recent fault of every engine. A fault of the relay itself excuses 300 ms |
+| The quota of an rtpengine without ports | Asserted at once, as in the release, instead of within 10 s |
+| The deployment test | Kills the active behind the guard again |
+| The stalled recording disk | Must fail. The volume is frozen before the audio starts |
+| `TranscoderTest::start_bridge` | Fails if the setup's packets do not arrive; it had ignored that timeout |
+
 **Cost.** Two to five minutes of CPU time for the 400 seeds.

@@ -77,8 +77,9 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
       return stream.size() >= 3;
     }));
     // A slow setup leaves a backlog in the transcoder. An encoder keeps up to two packets.
-    run_until(
-        loop, [&] { return stream.size() + 2 >= sent_count; }, 1s);
+    EXPECT_TRUE(run_until(
+        loop, [&] { return stream.size() + 2 >= sent_count; }, 1s))
+        << "received " << stream.size() << " of " << sent_count << " packets";
     stream.clear();
     return stream;
   }

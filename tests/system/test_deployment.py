@@ -15,7 +15,7 @@ from types import SimpleNamespace
 import pytest
 
 from conftest import require_root
-from lab import BIN_DIRECTORY, open_socket, parse_endpoint, wait_until
+from lab import BIN_DIRECTORY, open_socket, parse_endpoint
 from machines import Machine
 from rtp import Format, RtpEndpoint, RtpSource, exchange_packets
 
@@ -137,7 +137,7 @@ def start_echo_call(admin: Machine) -> RtpEndpoint:
 
 
 def check_host_failures(machines: Machines) -> None:
-    """Calls keep their streams through failures of whole hosts, with and without the witnesses."""
+    """Calls keep their streams through failures of whole hosts, with and without the witnesses, and behind a guard."""
     sources = {start_echo_call(machines["admin"]): RtpSource() for _ in range(12)}
 
     def disconnect_ports(*ports: str) -> None:
@@ -151,10 +151,10 @@ def check_host_failures(machines: Machines) -> None:
     def disconnect_hosts(*indexes: int) -> None:
         disconnect_ports(*(port for i in indexes for port in (f"host-{i}", f"swp{1 + i}", f"swp{4 + i}")))
 
-    def kill_relays() -> None:
+    def kill_relays(names: list[str] = HOST_NAMES) -> None:
         with ThreadPoolExecutor() as executor:
             list(executor.map(lambda name: machines[name].run_script("systemctl kill --signal KILL pomona-relay"),
-                              HOST_NAMES))
+                              names))
 
     def check_audio(description: str, apply_fault: Callable[[], None], max_gap_s: float, voter_count: int = 5) -> None:
         run_ctl(machines, f"wait --standbys 2 --voters {voter_count} --engines 3")
@@ -186,6 +186,8 @@ def check_host_failures(machines: Machines) -> None:
     for name in WITNESS_NAMES:
         machines[name].run_script("systemctl stop pomona-witness")
     check_audio("the active's host, without witnesses", lambda: disconnect_hosts(0), 0.5, voter_count=3)
+    follow_guide(machines, GUARD_STEPS)
+    check_audio("the active, behind the guard", lambda: kill_relays(["host-0"]), 0.5, voter_count=3)
     run_ctl(machines, "wait --standbys 2 --voters 3")
 
 
@@ -201,9 +203,7 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     assert "election = 100ms" in machines["host-1"].run_script("journalctl --quiet -u etcd")
 
     check_host_failures(machines)
-    follow_guide(machines, GUARD_STEPS)
-    run_ctl(machines, "switchover")
-    wait_until(lambda: "event=guard_epoch_saved" in machines["switch"].read_log(), "the guard has saved the epoch")
+    assert "event=guard_epoch_saved" in machines["switch"].read_log()
 
     host = machines["host-2"]
     assert host.run_script("ps -o user= -C pomona").split() == ["pomona", "pomona"]

@@ -114,17 +114,18 @@ def recording_volume(cluster: Cluster, tmp_path: Path) -> Iterator[Path]:
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
-# Last in the module, because it fails all engines. On a busy disk, the freeze can take effect after the last packet.
-@known_issue("rtpengine writes recordings from its media threads", is_race=True)
+# Last in the module, because it fails all engines.
+@known_issue("rtpengine writes recordings from its media threads")
 def test_stalled_recording_disk_does_not_interrupt_unrecorded_calls(cluster: Cluster, recording_volume: Path) -> None:
-    def stall_volume() -> None:
-        assert recording_volume.is_mount()
-        # In its own session, the shell unfreezes the volume even if pytest is killed.
-        subprocess.run(["sh", "-ec", 'fsfreeze --freeze "$0"; sleep 3; fsfreeze --unfreeze "$0"', recording_volume],
-                       check=True, start_new_session=True)
-
     endpoints = [create_call(cluster, {"type": "echo", "record": index > 0}, "PCMU")[1][0] for index in range(31)]
-    received = exchange_packets({endpoint: make_audio(4000) for endpoint in endpoints}, [(0.3, stall_volume)])
-    times_s = [0, *(packet.time_s for packet in received[endpoints[0]]), 4]
+    assert recording_volume.is_mount()
+    # The freeze waits for a sync, so the audio starts after it. In its own session, the shell unfreezes the volume
+    # at the end of its input, even if pytest is killed.
+    script = 'fsfreeze --freeze "$0"; trap "" PIPE; echo frozen || true; cat; fsfreeze --unfreeze "$0"'
+    with subprocess.Popen(["sh", "-ec", script, recording_volume], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          text=True, start_new_session=True) as shell:
+        assert shell.stdout.readline() == "frozen\n"
+        received = exchange_packets({endpoint: make_audio(3000) for endpoint in endpoints})
+    times_s = [0, *(packet.time_s for packet in received[endpoints[0]]), 3]
     gap_s = max(later - earlier for earlier, later in zip(times_s, times_s[1:]))
     check_promise(gap_s < 0.3, f"the unrecorded call had a gap of {gap_s:.1f} s")

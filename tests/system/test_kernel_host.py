@@ -99,7 +99,7 @@ def test_calls_move_off_an_rtpengine_without_ports_and_new_ones_are_refused(clus
         for endpoint in endpoints:
             create_call(cluster, "echo", {endpoint: {}})
             assert endpoint.is_heard_by(endpoint)
-        wait_until(lambda: get_total_quota() == ENGINE_CAPACITY, "the agent has lowered its quota")
+        assert get_total_quota() == ENGINE_CAPACITY
         with pytest.raises(AssertionError, match="no_capacity"):
             create_call(cluster, "echo", {RtpEndpoint(cluster): {}})
     wait_until(lambda: get_total_quota() == 2 * ENGINE_CAPACITY, "the agent has restored its quota")
