@@ -58,13 +58,9 @@ inline uint64_t sum_words(const void* bytes) {
   return sum;
 }
 
-inline uint64_t sum_to_end(const uint8_t* cursor, const uint8_t* end) {
+// Of the fewer than 32 bytes from `cursor` to `end`.
+inline uint64_t sum_remainder(const uint8_t* cursor, const uint8_t* end) {
   uint64_t sum = 0;
-#pragma nounroll
-  for (uint32_t index = 0; index < kMaxMediaSize / 32 && cursor + 32 <= end; ++index, cursor += 32) {
-    sum += sum_words<32>(cursor);
-    hide_from_optimizer(cursor);
-  }
 #pragma nounroll
   for (int index = 0; index < 7 && cursor + 4 <= end; ++index, cursor += 4) {
     sum += sum_words<4>(cursor);
@@ -73,6 +69,22 @@ inline uint64_t sum_to_end(const uint8_t* cursor, const uint8_t* end) {
   if (cursor + 1 > end) return sum;
   if (cursor + 2 > end) return sum + cursor[0];
   return sum + cursor[0] + (cursor[1] << 8) + (cursor + 3 > end ? 0 : cursor[2]);
+}
+
+// The remainder has a cursor of its own, so that the verifier checks its loop once, and not once per block count.
+inline uint64_t sum_to_end(const uint8_t* cursor, const uint8_t* end) {
+  constexpr uint32_t kBlockOffsetMask = 0x7e0;
+  static_assert(kMaxMediaSize < kBlockOffsetMask);
+  const uint8_t* remainder = cursor + ((end - cursor) & kBlockOffsetMask);
+  hide_from_optimizer(remainder);
+  uint64_t sum = sum_remainder(remainder, end);
+  hide_from_optimizer(sum);
+#pragma nounroll
+  for (uint32_t index = 0; index < kMaxMediaSize / 32 && cursor + 32 <= end; ++index, cursor += 32) {
+    sum += sum_words<32>(cursor);
+    hide_from_optimizer(cursor);
+  }
+  return sum;
 }
 
 inline uint16_t fold_sum(uint64_t sum) {
@@ -193,10 +205,13 @@ inline bool parse_media(xdp_md* context, Config& config, MediaPacket& packet) {
   if (header_size > packet.size) return false;
   packet.fields = {swap_bytes(rtp.ssrc), swap_bytes(rtp.timestamp), swap_bytes(rtp.sequence_number),
                    static_cast<uint16_t>(packet.size - header_size), static_cast<uint8_t>(rtp.marker_and_type & 0x7f)};
+  // If a frame pointer outlived the loop, the verifier would check the rest of the program once per frame size.
+  uint64_t header_sum = sum_udp_headers(*headers) + sum_words<kTunnelSize + sizeof(RtpHeader)>(headers + 1);
+  uint64_t checksum = headers->udp.check;
+  hide_from_optimizer(header_sum);
+  hide_from_optimizer(checksum);
   packet.tail_sum = sum_to_end(media + sizeof(RtpHeader), get_frame_end(context));
-  return headers->udp.check == 0 ||
-         fold_sum(sum_udp_headers(*headers) + sum_words<kTunnelSize + sizeof(RtpHeader)>(headers + 1) +
-                  packet.tail_sum) == 0xffff;
+  return checksum == 0 || fold_sum(header_sum + packet.tail_sum) == 0xffff;
 }
 
 // Adds or removes the space for the tunnel header, and writes the Ethernet, IPv4 and UDP headers without a UDP

@@ -1,6 +1,8 @@
 // Compares a relay whose XDP program forwards with one whose workers forward everything.
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
 #include <map>
 #include <numeric>
 #include <random>
@@ -307,6 +309,19 @@ TEST_P(KernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) {
                       statistics.sent_packet_count);
   };
   EXPECT_EQ(get_counts(kernel->harness), get_counts(*reference));
+}
+
+// A relay that restarts can do nothing until the verifier is done, which takes about 5 us per instruction.
+TEST_P(KernelForwardingTest, LoadsWithoutALongVerification) {
+  std::vector<int> instruction_counts;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+    std::ifstream file(entry.path());
+    for (std::string word; file >> word;) {
+      if (word == "verified_insns:") file >> instruction_counts.emplace_back();
+    }
+  }
+  ASSERT_FALSE(instruction_counts.empty());
+  EXPECT_LT(std::ranges::max(instruction_counts), 40'000);
 }
 
 TEST_P(KernelForwardingTest, ResumesEveryStreamAfterATakeoverWithoutAWorker) {
