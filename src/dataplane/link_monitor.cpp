@@ -87,10 +87,10 @@ void LinkMonitor::check_gateway() {
   const Neighbor& gateway = neighbors_.get_neighbor(gateway_);
   const bool is_retry = gateway_request_count_ > 0 && gateway_request_count_ <= kGatewayRetryCount;
   const Duration interval = kGatewayPollInterval / (is_retry ? kGatewayRetryCount : 1);
-  if (!gateway.is_resolved || context_.now < gateway_request_time_ + interval) return;
+  if (gateway_ == NeighborIndex::none || context_.now < gateway_request_time_ + interval) return;
   gateway_request_time_ = context_.now;
   gateway_request_count_ = std::min(gateway_request_count_, kGatewayRetryCount) + 1;
-  neighbors_.send_request(gateway, gateway.mac);
+  neighbors_.send_request(gateway, gateway.is_resolved ? gateway.mac : packet::kBroadcastMac);
   context_.shared.media_paths.gateway.record_request(context_.now, empty_queue_time_);
 }
 

@@ -33,5 +33,24 @@ TEST(PathMonitor, NoticesASilentGatewayWhileThePeersAnswer) {
   EXPECT_EQ(gateway.get_unanswered_duration(), 0ms);
 }
 
+TEST(PathMonitor, NoticesAGatewayThatHasNeverAnswered) {
+  constexpr Host kGateway = make_host(254);
+  DataplaneConfig config = make_config();
+  config.gateway = kGateway.address;
+  RelayHarness relay(config);
+  const PathMonitor& gateway = relay.dataplane.get_media_paths().gateway;
+  relay.advance_time(200ms);
+  EXPECT_GE(gateway.get_unanswered_duration(), 36ms);
+  relay.hosts.push_back(kGateway);
+  relay.advance_time(200ms);
+  EXPECT_EQ(gateway.get_unanswered_duration(), 0ms);
+}
+
+TEST(PathMonitor, CountsNoSilenceWithoutAGateway) {
+  RelayHarness relay;
+  relay.advance_time(1s);
+  EXPECT_EQ(relay.dataplane.get_media_paths().gateway.get_unanswered_duration(), 0ms);
+}
+
 }  // namespace
 }  // namespace pomona::dataplane
