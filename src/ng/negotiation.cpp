@@ -30,6 +30,15 @@ std::uint32_t get_ptime_ms(const proto::Media& media) {
   return media.ptime_ms() != 0 ? media.ptime_ms() : sdp::kDefaultPtimeMs;
 }
 
+// False also for the signaling, fax and repair formats that gateways list beside their codecs. An engine forwards those
+// like any unknown codec.
+bool is_audio_codec(const PayloadFormat& format) {
+  constexpr std::array kOtherNames{"X-NSE", "NSE",    "X-CCD", "cisco-rtp", "frf-dialed-digit", "frf-fax", "tone",
+                                   "t38",   "v150fw", "rtx",   "ulpfec",    "parityfec",        "flexfec"};
+  return is_voice_codec(format) &&
+         std::ranges::none_of(kOtherNames, [&](const char* name) { return equals_ignoring_case(format.name, name); });
+}
+
 // Returns the entry of `offered` that `answered` accepts, or nullptr. Some answerers change its payload layout.
 const PayloadFormat* find_accepted_format(const PayloadFormats& offered, const PayloadFormat& answered) {
   const PayloadFormat* format = offered.find_same_encoding(answered);
@@ -62,7 +71,7 @@ Codecs select_answered_codecs(const PayloadFormats& forwarded, const Codecs& ans
   reorder_codecs(codecs, options);
   // An answer may list codecs that were not offered (RFC 3264, section 6.1). They are used only if no other is left.
   const auto preferred = std::ranges::find_if(codecs, [&](const proto::Codec& codec) {
-    return is_voice_codec(codec) && find_accepted_format(forwarded, codec) != nullptr;
+    return is_audio_codec(codec) && find_accepted_format(forwarded, codec) != nullptr;
   });
   if (preferred != codecs.end()) std::rotate(codecs.begin(), preferred, preferred + 1);
   return codecs;
@@ -76,7 +85,7 @@ LegFormats select_answerer_formats(const PayloadFormats& forwarded, const Payloa
     }
   }
   // Contrary to RFC 3264, section 6.1, many devices send with their own payload types.
-  const bool has_offered_codec = formats.sent.find_format(is_voice_codec) != nullptr;
+  const bool has_offered_codec = formats.sent.find_format(is_audio_codec) != nullptr;
   for (const PayloadFormat& format : answered) {
     // An engine would prepare to transcode a codec that was not offered.
     if (has_offered_codec && is_voice_codec(format) && find_accepted_format(forwarded, format) == nullptr) continue;
@@ -92,7 +101,7 @@ const PayloadFormat* find_transcoded_codec(const proto::Offer& offer, const Payl
     const std::uint8_t payload_type = offer.accepted_payload_type();
     return common.find_payload_type(payload_type) == nullptr ? offered.find_payload_type(payload_type) : nullptr;
   }
-  if (common.find_format(is_voice_codec) != nullptr) return nullptr;
+  if (common.find_format(is_audio_codec) != nullptr) return nullptr;
   // Transcoding is most likely to succeed for a well-known codec.
   const PayloadFormat* codec =
       offered.find_format([](const PayloadFormat& format) { return sdp::find_codec(format.name); });

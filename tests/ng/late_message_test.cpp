@@ -160,6 +160,15 @@ TEST_F(LateMessage, KnownIssueRetryWithoutAViaBranchIsRefusedOnThePortOfAStaleCa
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(send_offer({"a"}, make_sdp(4000)), HasSubstr("m=audio")), "has ended");
 }
 
+TEST_F(LateMessage, KnownIssueAnsweredCallStaysDetachedAfterTheHolderOfItsPortEnds) {
+  send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
+  start_newer_call(4000);
+  send_final_command("answer", {"a", "b", "invite"}, make_sdp(5000));
+  backend.submit_request(control::DeleteCall{"newer"}, [](const control::Response&) {});
+  ASSERT_FALSE(backend.find_record("newer"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_detached(call_id, 0)), "is_detached");
+}
+
 TEST_F(LateMessage, LateOfferOfAFailedInviteTakesNoEndpointButThatOfItsRetryDoes) {
   send_command("delete", {"a", "", "invite"});
   start_newer_call(5000);

@@ -39,6 +39,17 @@ TEST_F(Negotiation, AnswerKeepsEveryCommonCodec) {
   EXPECT_FALSE(needs_repacketization(get_leg(0), get_leg(1)) || needs_repacketization(get_leg(1), get_leg(0)));
 }
 
+TEST_F(Negotiation, CommonSignalingFormatDoesNotPreventTranscoding) {
+  for (const std::string_view name : {"X-NSE", "cisco-rtp", "t38", "tone"}) {
+    call_id = name;
+    send_offer({"a"}, make_sdp(4000, fmt::format("0 100\na=rtpmap:100 {}/8000", name)), {"codec-transcode-PCMA"});
+    EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, fmt::format("8 100\na=rtpmap:100 {}/8000", name))),
+                HasSubstr("RTP/AVP 0\r"));
+    EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, fmt::format("0 100\na=rtpmap:100 {}/8000", name))),
+                HasSubstr("RTP/AVP 0 100\r"));
+  }
+}
+
 TEST_F(Negotiation, PassesUnknownCodecThrough) {
   send_offer({"a"}, make_sdp(4000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=5.9-24.4"));
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=13.2")),
