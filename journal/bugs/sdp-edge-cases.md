@@ -15,4 +15,6 @@ leg's validation. The answer's direction did not depend on the offer's.
 **Type 95.** Without `rtcp-mux`, events keep this type. RTCP type 223 is unassigned, so the relay, the agent and their kernel programs take
 it for RTP, and the agent renumbers it for rtpengine (`Dialog.TelephoneEventWithPayloadType95IsKeptWithoutRtcpMux`).
 
-**Tests.** `Dialog.StaticPayloadTypeIgnoresAWrongRtpmap`, `Dialog.PayloadTypeThatConflictsWithRtcpIsRemoved`, `Dialog.ZeroAddressAnswerToAHoldIsInactive`.
+**A tab within `a=fmtp`** failed the call too, and is now read as a space.
+
+**Tests.** `Description.TabInFormatParametersIsASpace`, `Dialog.StaticPayloadTypeIgnoresAWrongRtpmap`, `Dialog.PayloadTypeThatConflictsWithRtcpIsRemoved`, `Dialog.ZeroAddressAnswerToAHoldIsInactive`.

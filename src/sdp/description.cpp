@@ -142,9 +142,10 @@ Result<> read_fmtp(const Line& line, proto::Media& media) {
   std::string_view text = line.value;
   proto::Codec* codec = find_format(media, parse_integer<std::uint8_t>(take_word(text)));
   if (codec == nullptr) return {};
-  text = trim_whitespace(text);
-  if (!std::ranges::all_of(text, absl::ascii_isprint)) return reject_line(line, "printable ASCII");
-  codec->set_format_parameters(text.data(), text.size());
+  std::string parameters(trim_whitespace(text));
+  std::ranges::replace(parameters, '\t', ' ');
+  if (!std::ranges::all_of(parameters, absl::ascii_isprint)) return reject_line(line, "printable ASCII");
+  codec->set_format_parameters(std::move(parameters));
   return {};
 }
 

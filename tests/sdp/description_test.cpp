@@ -71,6 +71,10 @@ TEST(Description, DeviationsOfRealDevicesGiveTheSameResult) {
   }
 }
 
+TEST(Description, TabInFormatParametersIsASpace) {
+  EXPECT_EQ(describe_audio(edit_offer("0-16", "0-11,\t16")), describe_audio(edit_offer("0-16", "0-11, 16")));
+}
+
 TEST(Description, MediaLevelOverridesSessionLevel) {
   const std::string text = kSession + "a=inactive\nm=audio 4000 RTP/AVP 0\n";
   EXPECT_THAT(describe_audio(text), HasSubstr("INACTIVE"));
