@@ -5,7 +5,8 @@
 namespace pomona::dataplane {
 namespace {
 
-// A longer interval between sweeps means that this worker was not active, had no lease or was paused.
+// A longer interval between sweeps means that this worker was not active, had no lease or was paused. A longer one
+// between the gateway's replies means that it is down.
 constexpr Duration kMaxReceptionGap = 500ms;
 
 }  // namespace
@@ -177,6 +178,9 @@ void LegManager::sweep_legs() {
   if (std::max(interval, first_worker_delay) > kMaxReceptionGap || !context_.shared.is_media_link_up)
     reception_start_time_ = context_.now;
   reception_start_time_ = std::max(reception_start_time_, context_.activation_time);
+  if (context_.shared.media_paths.gateway.get_reply_time() < context_.now - kMaxReceptionGap) {
+    gateway_outage_time_ = context_.now;
+  }
 
   sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { sweep_leg(leg); });
 }
@@ -216,8 +220,11 @@ void LegManager::sweep_leg(Leg& leg) {
   }
 
   if (std::exchange(leg.inbound.has_received, false)) leg.activity_time = context_.now;
-  const TimePoint expiry_time =
-      std::max(leg.activity_time, reception_start_time_) + std::chrono::seconds{leg.idle_timeout_s};
+  TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
+  if (neighbors_.get_neighbor(leg.outbound.next_hop).address == context_.config.gateway) {
+    silence_start_time = std::max(silence_start_time, gateway_outage_time_);
+  }
+  const TimePoint expiry_time = silence_start_time + std::chrono::seconds{leg.idle_timeout_s};
   if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
     // Unlike the statistics, a mapping survives a takeover.
     const bool has_received = leg.inbound.statistics.packet_count > 0 || leg.stream.has_mapping();

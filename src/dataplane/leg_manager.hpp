@@ -72,6 +72,8 @@ class LegManager {
   TimePoint sweep_time_ = context_.now;
   // Idle time counts only from here: before it, this worker may have missed packets.
   TimePoint reception_start_time_ = context_.now;
+  // The same for the legs behind the gateway: when it was last down.
+  TimePoint gateway_outage_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::dataplane

@@ -89,8 +89,10 @@ void LinkMonitor::check_gateway() {
   const Duration interval = kGatewayPollInterval / (is_retry ? kGatewayRetryCount : 1);
   if (gateway_ == NeighborIndex::none || context_.now < gateway_request_time_ + interval) return;
   gateway_request_time_ = context_.now;
+  // After a miss, the gateway may have another MAC.
+  const bool knows_mac = gateway.is_resolved && gateway_request_count_ == 0;
   gateway_request_count_ = std::min(gateway_request_count_, kGatewayRetryCount) + 1;
-  neighbors_.send_request(gateway, gateway.is_resolved ? gateway.mac : packet::kBroadcastMac);
+  neighbors_.send_request(gateway, knows_mac ? gateway.mac : packet::kBroadcastMac);
   context_.shared.media_paths.gateway.record_request(context_.now, empty_queue_time_);
 }
 

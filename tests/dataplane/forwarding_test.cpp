@@ -235,6 +235,34 @@ TEST_F(ForwardingTest, AnswersABarrierOnlyOnceEveryWorkerHasReachedIt) {
   EXPECT_EQ(get_events<BarrierReached>()[1].sequence_number, 2U);
 }
 
+TEST(Forwarding, GatewayOutageRestartsOnlyTheIdleTimersOfTheLegsBehindIt) {
+  constexpr Host kGateway = make_host(254);
+  DataplaneConfig config = make_config();
+  config.on_link_prefix = {kRelay.address, 16};
+  config.gateway = kGateway.address;
+  RelayHarness relay(config);
+  relay.hosts.push_back(kGateway);
+  SetLeg routed_leg = make_leg(1);
+  SetLeg on_link_leg = make_leg(2);
+  routed_leg.remote.address = Ipv4Address{0xc6130001};
+  routed_leg.idle_timeout_s = on_link_leg.idle_timeout_s = 5;
+  relay.submit_command(routed_leg);
+  relay.submit_command(on_link_leg);
+  relay.activate_relay();
+  const auto is_idle = [&](const SetLeg& leg) {
+    return std::ranges::count(relay.get_events<LegIdle>(), leg.slot, &LegIdle::slot) > 0;
+  };
+  relay.advance_time(1s);
+  relay.hosts.pop_back();
+  relay.advance_time(10s);
+  EXPECT_TRUE(is_idle(on_link_leg));
+  relay.hosts.push_back(kGateway);
+  relay.advance_time(4900ms);
+  EXPECT_FALSE(is_idle(routed_leg));
+  relay.advance_time(kIdleReportInterval);
+  EXPECT_TRUE(is_idle(routed_leg));
+}
+
 TEST(Forwarding, UsesTheGatewayAndVlanForOffLinkEndpoints) {
   constexpr Host kGateway = make_host(254);
   DataplaneConfig config = make_config();

@@ -46,6 +46,22 @@ TEST(PathMonitor, NoticesAGatewayThatHasNeverAnswered) {
   EXPECT_EQ(gateway.get_unanswered_duration(), 0ms);
 }
 
+TEST(PathMonitor, AsksASilentGatewayByBroadcastBecauseItsMacMayHaveChanged) {
+  DataplaneConfig config = make_config();
+  config.gateway = kBorder.address;
+  RelayHarness relay(config);
+  relay.advance_time(1s);
+  relay.sent.own_arp.clear();
+  const auto is_broadcast = [](const SentArp& arp) {
+    return arp.packet.message.target_address == kBorder.address && arp.destination == packet::kBroadcastMac;
+  };
+  relay.advance_time(1s);
+  EXPECT_FALSE(std::ranges::any_of(relay.sent.own_arp, is_broadcast));
+  relay.hosts = {kPeer, kEngine};
+  relay.advance_time(260ms);
+  EXPECT_TRUE(std::ranges::any_of(relay.sent.own_arp, is_broadcast));
+}
+
 TEST(PathMonitor, CountsNoSilenceWithoutAGateway) {
   RelayHarness relay;
   relay.advance_time(1s);
