@@ -54,10 +54,17 @@ void ClusterSecret::rotate_to(const ClusterSecret& next) const {
   for (auto& [purpose, keys] : state_->keys_by_purpose) keys = state_->derive_keys(purpose);
 }
 
+std::vector<std::string> list_secret_ids(const ClusterSecret& secret) {
+  std::vector<std::string> ids;
+  for (const std::string& value : secret.get_values()) {
+    ids.push_back(fmt::format("{:08x}", static_cast<std::uint32_t>(KeyedHash(value, "secret id").compute_tag({}))));
+  }
+  return ids;
+}
+
 std::string format_secret_ids(const ClusterSecret& secret) {
-  std::vector<std::uint32_t> ids;
-  for (const std::string& value : secret.get_values()) ids.push_back(KeyedHash(value, "secret id").compute_tag({}));
-  return fmt::format("secret_id={:08x} accepted_secret_ids={:08x}", ids.front(), fmt::join(ids, ","));
+  const std::vector<std::string> ids = list_secret_ids(secret);
+  return fmt::format("secret_id={} accepted_secret_ids={}", ids.front(), fmt::join(ids, ","));
 }
 
 Authenticator::Authenticator(const ClusterSecret& secret, std::string_view purpose) {

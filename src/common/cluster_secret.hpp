@@ -36,7 +36,9 @@ class ClusterSecret {
   std::shared_ptr<State> state_;
 };
 
-// Returns the log fields that identify each value of `secret` by the first eight hexadecimal digits of a hash.
+// Returns eight hexadecimal digits of a hash for each value of `secret`.
+std::vector<std::string> list_secret_ids(const ClusterSecret& secret);
+// Returns them as log fields.
 std::string format_secret_ids(const ClusterSecret& secret);
 
 // Signs and verifies datagrams under the present values of a ClusterSecret. Its methods take no lock.

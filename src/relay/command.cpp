@@ -6,6 +6,7 @@
 
 #include "port/descriptor.hpp"
 #include "relay/relay.hpp"
+#include "relay/secret_id_file.hpp"
 
 #include "common/signal_waiter.hpp"
 
@@ -24,6 +25,10 @@ void reload_config(Relay& relay, const std::string& config_path) {
 
 void run_relay(const std::string& config_path) {
   const RelayConfig config = get_value_or_throw(load_relay_config(config_path));
+  SecretIdFile secret_ids(config.runtime_directory, config.failover.group, config.failover.self.relay);
+  if (const Result<> result = secret_ids.check_secret(config.control.secret); !result) {
+    throw std::runtime_error(result.error());
+  }
   port::reserve_descriptor_table();
   const SignalWaiter signals({SIGTERM, SIGINT, SIGHUP});
   const net::LoggingScope logging(config.log_level);
@@ -33,6 +38,7 @@ void run_relay(const std::string& config_path) {
   for (int signal_number = 0; signal_number != SIGTERM && signal_number != SIGINT;) {
     signal_number = signals.wait_for_signal(kWatchdogInterval);
     if (signal_number == SIGHUP) reload_config(relay, config_path);
+    secret_ids.update_ids(config.control.secret, relay.has_calls());
     if (Clock::now() - kWatchdogInterval < relay.get_progress_time()) sd_notify(0, "WATCHDOG=1");
     if (signal_number != 0) continue;
     const bool has_left = relay.check_restart_due() && relay.leave_group(ExitCondition::unlisted, kWatchdogInterval);

@@ -27,6 +27,7 @@ class Relay final : private api::Backend {
   bool check_outage_timeout();
   // Returns the last time at which the slowest of the workers, the control thread and the heartbeat thread ran.
   TimePoint get_progress_time() const;
+  bool has_calls() const { return control_.get_status().controller.call_count > 0; }
 
  private:
   void start_threads();

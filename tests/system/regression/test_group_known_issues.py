@@ -15,7 +15,7 @@ def test_token_is_not_accepted_without_tls_from_another_host():
         check_promise(status != 200, f"{cluster.api_addresses[0]} accepted the bearer token over plain HTTP")
 
 
-@known_issue("a restarted node does not know the previous secret, so it cannot read the other nodes' table")
+@known_issue("without runtime_directory, a restarted relay cannot know that its secret was replaced")
 def test_calls_survive_a_rolling_restart_with_a_replaced_secret():
     with Scenario() as cluster:
         call_ids = cluster.create_calls("call", 20000, 5)
