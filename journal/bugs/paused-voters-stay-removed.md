@@ -1,10 +1,20 @@
-# Voters that were paused until the active's crash do not take over (open)
+# Voters that were paused until the active's crash did not take over
 
 **Found by** independent tests of fault sequences and of the runbook.
 
-| Symptom | Cause | Test in `HandoverTest` |
-|---|---|---|
-| Both standbys pause for over 1 s, and the active and a witness crash before they resume. All calls are silent until that relay restarts or an operator recovers the group | The active removes a voter that has been silent for 1 s, and only an active adds it again | `KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOver` |
-| A standby that is the last voter reports the role `standby`, and its `/healthz` succeeds | The role and the health of a listed standby ignore the quorum | `KnownIssueStandbyThatIsTheLastVoterReportsThatItIsHealthy` |
+**Symptom.** Both standbys paused for over 1 s, and the active and a witness crashed before they resumed. All calls were silent until that relay restarted or an
+operator recovered the group.
 
-No fix has been tried.
+**Cause.** The active removes a voter that has been silent for 1 s, and only an active adds it again. One of the three remaining voters is less than half.
+
+**Fix.** If three voters with a witness remain, a removed relay stays a challenger for 60 s. With witnesses, every challenger now needs a second voter, whether or not it
+is a voter itself. So the three need no etcd while all of them answer. `model_challenge_with_witnesses` already checks this rule: its challenger is not in the set.
+
+**Cost.** In those 60 s, losing one of the three together with etcd stops the group. With relays A, B and C and witnesses V and W, the survivors {A, V} and
+{B, C, W, etcd} are disjoint, so only one side may continue. Pauses are short and hosts fail far apart, so the second side has the first minute.
+
+**Still open.** A longer absence, and a group without witnesses. There the sides are {A} and {B, C, etcd}: a fix would make a lone active's audio depend on etcd
+after every loss of its standbys.
+
+**Tests.** `HandoverTest.StandbysThatWerePausedUntilACrashTakeOver`, `ReturningVoterTest`, `AbsentStandbysTest`.
+`ThreeRelaysTest.KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOverWithoutWitnesses` is expected to fail.
