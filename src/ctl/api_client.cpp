@@ -67,11 +67,12 @@ net::Url select_relay(const std::string& urls, const std::string& token, const n
                 {.target = "/v1/status", .headers = {{"Authorization", "Bearer " + token}}, .timeout = kProbeTimeout});
     if (!response) {
       errors += fmt::format("\n  {}: {}", relay.get_origin(), response.error());
-    } else if (decode_response(*response, relay).at("serving").as_bool()) {
-      return relay;
-    } else if (!inactive_relay) {
-      inactive_relay = relay;
+      continue;
     }
+    const json::value status = decode_response(*response, relay);
+    if (status.at("serving").as_bool()) return relay;
+    // An active without a media link does not serve, but has the group's status.
+    if (!inactive_relay || status.at("role") == "active") inactive_relay = relay;
   }
   if (!inactive_relay) throw std::runtime_error("no relay of --url answers:" + errors);
   return *inactive_relay;

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kSwitchoverRetryDelay = 600ms;
 // A standby probes less often, so it needs longer to detect a loss that affects all relays.
 constexpr Duration kLossyMediaDelay = 500ms;
-// With a smaller ratio between the losses of the active and a standby, the cause may be one that they share.
-constexpr std::uint32_t kMinLossRatio = 4;
 // Overload also loses probes, and follows the active role.
 constexpr Duration kMinLossySwitchoverInterval = 10s;
 // A new process's loss estimate starts at 0, and needs this long to approach the true loss.

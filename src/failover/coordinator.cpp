@@ -257,6 +257,7 @@ Status Coordinator::get_status() const {
   Status status{.role = assignment_.role,
                 .view = state_.view,
                 .health = state_.health,
+                .media = {state_.media_loss_permille, state_.reachable_engine_count},
                 .has_lease = state_.now < get_lease_deadline(),
                 .lease_duration = state_.lease_duration,
                 .is_store_reachable = state_.is_store_reachable(),
@@ -269,10 +270,12 @@ Status Coordinator::get_status() const {
   status.counters.store_failure_count = state_.tracker.get_failure_count();
   for (const auto& [id, link] : state_.links) {
     if (is_witness(id) || id == state_.get_own_id()) continue;
+    const RelayState& relay = link.get_relay_state();
     status.peers.push_back({.member = link.get_member(),
                             .is_reachable = state_.is_reachable(&link),
-                            .health = link.get_relay_state().health,
-                            .round_trip = link.get_round_trip()});
+                            .health = relay.health,
+                            .round_trip = link.get_round_trip(),
+                            .media = {relay.media_loss_permille, relay.reachable_engine_count}});
   }
   return status;
 }

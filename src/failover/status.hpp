@@ -23,6 +23,15 @@ enum class Health : std::uint8_t {
 
 std::string_view to_string(Health health);
 
+// With a smaller ratio between the losses of two relays, the cause may be one that they share.
+inline constexpr std::uint32_t kMinLossRatio = 4;
+
+// The results of one relay's probes.
+struct MediaStatus {
+  std::uint32_t loss_permille = 0;
+  std::uint32_t reachable_engine_count = 0;
+};
+
 struct PeerStatus {
   // The incarnation is 0 if the peer has never answered.
   Member member;
@@ -30,6 +39,7 @@ struct PeerStatus {
   bool is_reachable = false;
   Health health = Health::healthy;
   Duration round_trip{};
+  MediaStatus media;
 };
 
 enum class VoterStage : std::uint8_t {
@@ -75,6 +85,7 @@ struct Status {
   Role role = Role::joining;
   std::optional<View> view;
   Health health = Health::healthy;
+  MediaStatus media;
   bool has_lease = false;
   // With its adaptation to stalls, and without the round trip.
   Duration lease_duration{};

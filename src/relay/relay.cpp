@@ -27,8 +27,8 @@ void pin_worker(std::jthread& thread, std::uint16_t cpu) {
 
 api::Role get_api_role(const failover::Status& status) {
   if (status.role == failover::Role::active) return api::Role::active;
-  if (status.role == failover::Role::standby) return api::Role::standby;
-  return status.is_waiting_for_voters ? api::Role::table_lost : api::Role::joining;
+  if (status.is_waiting_for_voters) return api::Role::table_lost;
+  return status.role == failover::Role::standby ? api::Role::standby : api::Role::joining;
 }
 
 }  // namespace
@@ -108,7 +108,8 @@ void Relay::submit_request(control::Request request, api::ResponseHandler handle
 
 ControlStatus Relay::get_control_status(const failover::Status& failover) const {
   ControlStatus status = control_.get_status();
-  status.controller.is_serving &= may_serve(failover, Clock::now() - heartbeat_.get_lease_time());
+  status.controller.is_serving &=
+      may_serve(failover, Clock::now() - heartbeat_.get_lease_time()) && !has_media_outage(failover, status.controller);
   return status;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/requests.hpp"
+#include "control/status.hpp"
 #include "failover/status.hpp"
 #include "relay/relay_config.hpp"
 
@@ -14,12 +15,29 @@ inline bool may_serve(const failover::Status& status, Duration lease_gap) {
   return status.role == failover::Role::active && lease_gap <= kMaxLeaseGap;
 }
 
-// Returns whether `standby`, which may be `self`, could forward media after a takeover.
+// Without engines and calls, the media link may be silent only because no other host is running.
+inline bool has_media_outage(const failover::Status& status, const control::Status& controller) {
+  return status.health == failover::Health::no_media && (!controller.engines.empty() || controller.call_count > 0);
+}
+
+// Returns what this relay, `self`, knows about `relay`, which may be `self` too. It is unreachable if it is unknown.
+inline failover::PeerStatus get_relay_status(const failover::Status& status, failover::Member self,
+                                             failover::Member relay) {
+  if (relay == self) return {self, true, status.health, {}, status.media};
+  const auto peer = std::ranges::find(status.peers, relay, &failover::PeerStatus::member);
+  return peer != status.peers.end() ? *peer : failover::PeerStatus{};
+}
+
+// Returns whether `standby`, which may be `self`, could take over and forward the media that the active forwards.
 inline bool is_standby_healthy(const failover::Status& status, failover::Member self, failover::Member standby) {
-  constexpr failover::Health kMinHealth = failover::Health::lossy_control;
-  if (standby == self) return status.health >= kMinHealth;
-  const auto peer = std::ranges::find(status.peers, standby, &failover::PeerStatus::member);
-  return peer != status.peers.end() && peer->is_reachable && peer->health >= kMinHealth;
+  using failover::Health;
+  const failover::PeerStatus candidate = get_relay_status(status, self, standby);
+  const failover::PeerStatus active = get_relay_status(status, self, status.view.value_or(failover::View{}).active);
+  if (status.is_waiting_for_voters || !candidate.is_reachable) return false;
+  if (!active.is_reachable) return candidate.health > Health::lossy_media;
+  const bool is_loss_shared = active.media.loss_permille >= candidate.media.loss_permille / failover::kMinLossRatio;
+  return candidate.health >= (is_loss_shared ? Health::lossy_media : Health::lossy_control) &&
+         candidate.media.reachable_engine_count >= active.media.reachable_engine_count;
 }
 
 // Returns the response to a switchover to `successor`, or to any standby, that has ended in `status`.

@@ -168,20 +168,31 @@ TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlySomeEnginesStays) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
 }
 
-TEST_F(LossyLinkTest, KnownIssueStandbyThatReachesOnlySomeEnginesCountsAsReady) {
+TEST_F(LossyLinkTest, StandbyThatReachesOnlySomeEnginesIsUnhealthy) {
   const HostIndex standby = cluster.list_standby_hosts().front();
   start_calls(8);
   cut_engine_paths(standby);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_standby_healthy(active, standby)), "is_standby_healthy");
+  for (const HostIndex host : {active, standby}) EXPECT_FALSE(is_standby_healthy(host, standby));
+  EXPECT_TRUE(is_standby_healthy(active, cluster.list_standby_hosts().back()));
 }
 
-TEST_F(LossyLinkTest, KnownIssueStandbyIsUnhealthyUnderASharedLoss) {
+TEST_F(LossyLinkTest, StandbyWithItsOwnLossIsUnhealthy) {
+  const HostIndex standby = cluster.list_standby_hosts().front();
+  set_loss(standby, 0.1);
+  scheduler.advance_time(5s);
+  for (const HostIndex host : {active, standby}) EXPECT_FALSE(is_standby_healthy(host, standby));
+}
+
+TEST_F(LossyLinkTest, StandbyIsHealthyUnderASharedLoss) {
   const HostIndex standby = cluster.list_standby_hosts().front();
   ASSERT_TRUE(is_standby_healthy(standby, standby));
   set_loss(Network::kAnyHost, 0.1);
   scheduler.advance_time(5s);
   ASSERT_THAT(cluster.list_standby_hosts(), testing::Contains(standby));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_standby_healthy(standby, standby)), "is_standby_healthy");
+  for (int count = 0; count < 100; ++count) {
+    for (const HostIndex host : {active, standby}) ASSERT_TRUE(is_standby_healthy(host, standby)) << count;
+    scheduler.advance_time(100ms);
+  }
 }
 
 TEST_F(LossyLinkTest, RestartOfAStandbyDuringASharedLossMovesNothing) {
