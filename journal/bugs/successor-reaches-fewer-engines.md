@@ -13,8 +13,9 @@ once, because a standby detects a new engine later than the active.
 
 **Cost.** One field in the heartbeat. A switchover just after an engine's start can wait for the standby's next probe.
 
-**Not fixed.** A relay that is already active with only some engines in reach keeps the role, and moves the calls as far as there is room
-(`KnownIssueActiveThatReachesOnlySomeEnginesStays`). After a crash the better standby leads by only one heartbeat interval, so a stall can still let the other win.
+**The active's own paths.** A relay that was already active with only some engines in reach kept the role, and calls that did not fit on those were silent. It now makes a
+switchover once a standby has reached more for 500 ms, so those calls are silent for about 1 s. If the fault follows the role, that repeats every 10 s, without losing a packet.
 
 **Tests.** `LossyLinkTest`: `LossyActiveSelectsTheStandbyThatReachesAllEngines`, `SwitchoverSelectsTheStandbyThatReachesAllEngines`,
-`StandbyThatReachesAllEnginesWinsAfterACrash`, `ForwardingActiveStaysIfEveryStandbyReachesFewerEngines`.
+`StandbyThatReachesAllEnginesWinsAfterACrash`, `ForwardingActiveStaysIfEveryStandbyReachesFewerEngines`, `ActiveThatReachesOnlySomeEnginesHandsOver`,
+`ActiveStaysIfNoStandbyReachesMoreEngines`.

@@ -96,6 +96,7 @@ void ActiveRole::make_decisions(bool has_lease) {
   followers_.update_unlisted_followers();
   // Each step may propose a view, and only one proposal can be pending.
   if (has_lease && !state_.proposal && has_spare_epoch()) consider_handover();
+  if (has_lease && !state_.proposal) consider_engine_switchover();
   if (has_lease && !state_.proposal) followers_.propose_standbys();
   if (switchover_ || (state_.is_leaving && start_switchover(std::nullopt))) advance_switchover(has_lease);
 }
@@ -152,11 +153,7 @@ void ActiveRole::consider_handover() {
     return;
   }
   degradation_time_ = degradation_time_.value_or(state_.get_running_time());
-  if (state_.health == Health::lossy_media &&
-      (!state_.check_timeout(*degradation_time_, kLossyMediaDelay) ||
-       (view.cause == EpochCause::switchover && !state_.check_timeout(start_time_, kMinLossySwitchoverInterval)))) {
-    return;
-  }
+  if (state_.health == Health::lossy_media && !is_media_switchover_due(*degradation_time_)) return;
   const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
   // A fault that follows the active role must not move it all the time.
   const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;
@@ -170,6 +167,26 @@ void ActiveRole::consider_handover() {
     return;
   }
   state_.add_notice(Notice::Severity::warning, "event=handover cause={}", to_string(state_.health));
+}
+
+// Engines that only the active cannot reach cost no health, but their calls may not fit on the others.
+void ActiveRole::consider_engine_switchover() {
+  const VoterLink* successor = find_successor(std::nullopt);
+  if (successor == nullptr || state_.health < Health::lossy_media ||
+      successor->get_relay_state().reachable_engine_count <= state_.reachable_engine_count) {
+    engine_deficit_time_.reset();
+    return;
+  }
+  engine_deficit_time_ = engine_deficit_time_.value_or(state_.get_running_time());
+  if (!is_media_switchover_due(*engine_deficit_time_) || !start_switchover(successor->get_member().relay)) return;
+  engine_deficit_time_.reset();
+  state_.add_notice(Notice::Severity::warning, "event=handover cause=engines_unreachable");
+}
+
+bool ActiveRole::is_media_switchover_due(RunningTime fault_time) const {
+  return state_.check_timeout(fault_time, kLossyMediaDelay) &&
+         (state_.view->cause != EpochCause::switchover ||
+          state_.check_timeout(start_time_, kMinLossySwitchoverInterval));
 }
 
 bool ActiveRole::reaches_fewer_engines(const VoterLink& standby) const {

@@ -42,6 +42,9 @@ class ActiveRole {
   void verify_exclusion();
   void advance_switchover(bool has_lease);
   void consider_handover();
+  void consider_engine_switchover();
+  // For a fault of the media network since `fault_time`, during which this relay still forwards.
+  bool is_media_switchover_due(RunningTime fault_time) const;
   // Returns whether `standby` has had an answer on a path after that path fell silent here. Otherwise the engines or
   // the gateway may be down, and the standby merely slower to notice.
   bool reaches_silent_path(const VoterLink& standby) const;
@@ -62,6 +65,8 @@ class ActiveRole {
   TimePoint earliest_switchover_time_ = TimePoint::min();
   // Since when a standby has been healthier.
   std::optional<RunningTime> degradation_time_;
+  // Since when a standby has reached more engines.
+  std::optional<RunningTime> engine_deficit_time_;
   // When media_loss_permille was last 0.
   TimePoint lossless_time_ = TimePoint::min();
 };

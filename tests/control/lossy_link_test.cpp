@@ -161,11 +161,23 @@ TEST_F(LossyLinkTest, UnreachableEngineBlocksASwitchoverWhileItsDrainIsIncomplet
   EXPECT_EQ(cluster.get_active_host(), active);
 }
 
-TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlySomeEnginesStays) {
+TEST_F(LossyLinkTest, ActiveThatReachesOnlySomeEnginesHandsOver) {
   start_calls(8);
   cut_engine_paths(active);
   scheduler.advance_time(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+  const HostIndex successor = cluster.get_active_host();
+  EXPECT_NE(successor, active);
+  EXPECT_EQ(get_status().unpinned_call_count, 0U);
+  scheduler.advance_time(12s);
+  EXPECT_EQ(cluster.get_active_host(), successor);
+}
+
+TEST_F(LossyLinkTest, ActiveStaysIfNoStandbyReachesMoreEngines) {
+  for (const HostIndex standby : cluster.list_standby_hosts()) cut_engine_paths(standby);
+  cut_engine_paths(active);
+  faults.restart_host(engine_host, 1s);
+  scheduler.advance_time(5s);
+  EXPECT_EQ(cluster.get_active_host(), active);
 }
 
 TEST_F(LossyLinkTest, StandbyThatReachesOnlySomeEnginesIsUnhealthy) {
