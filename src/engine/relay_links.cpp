@@ -26,10 +26,13 @@ RelayLinks::RelayLinks(ControlPlane& plane, Ipv4Address media_address, const Clu
                   .handle_close = std::bind_front(&RelayLinks::handle_link_close, this)}) {}
 
 void RelayLinks::handle_open(net::ConnectionId id, RelayAddress relay) {
-  transport_.close_link(find_link(relay), "replaced by a new connection");
+  const net::ConnectionId previous_id = find_link(relay);
+  transport_.close_link(previous_id, "replaced by a new connection");
+  links_.erase(previous_id);
   links_[id] = {relay};
-  transport_.handle_open(id, {.is_dialer = true});
-  plane_.handle_connected(relay, effects_);
+  const auto open_link = [this, relay] { plane_.handle_connected(relay, effects_); };
+  transport_.handle_open(id, {.is_dialer = true}, open_link);
+  open_link();
 }
 
 void RelayLinks::handle_frame(net::ConnectionId id, std::string_view frame, TimePoint now) {
@@ -42,6 +45,8 @@ void RelayLinks::handle_close(net::ConnectionId id, std::string_view reason, Tim
 
 void RelayLinks::handle_datagram(const LinkDatagram& datagram, TimePoint now) {
   now_ = now;
+  // The datagram may resume a link, whose first message must be the registration.
+  perform_effects();
   if (const auto id = transport_.handle_datagram(datagram.payload, now)) links_.at(*id).return_path = datagram.path;
 }
 
@@ -65,10 +70,10 @@ void RelayLinks::handle_message(net::ConnectionId id, std::string_view bytes) {
 
 void RelayLinks::handle_link_close(net::ConnectionId id, std::string_view reason) {
   io_.close_connection(id);
-  const auto link = links_.extract(id);
-  if (link.empty()) return;
-  spdlog::info("event=relay_disconnected relay={} reason={:?}", to_string(link.mapped().relay.endpoint), reason);
-  plane_.handle_disconnected(link.mapped().relay);
+  const auto link = links_.find(id);
+  if (link == links_.end()) return;
+  spdlog::info("event=relay_disconnected relay={} reason={:?}", to_string(link->second.relay.endpoint), reason);
+  plane_.handle_disconnected(link->second.relay);
 }
 
 void RelayLinks::perform_effects() {

@@ -55,6 +55,7 @@ class RelayLinks {
   Io& io_;
   net::MultipathTransport transport_;
   Effects effects_;
+  // The newest link of each relay. It stays after it has closed, because it may resume.
   std::map<net::ConnectionId, Link> links_;
   // Of the running input.
   TimePoint now_;

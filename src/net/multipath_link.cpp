@@ -24,6 +24,10 @@ constexpr std::size_t kTagSize = crypto_aead_chacha20poly1305_ABYTES;
 constexpr std::size_t kNonceOffset = kOuterHeaderSize - crypto_aead_chacha20poly1305_NPUBBYTES;
 constexpr std::uint8_t kNeedsAcknowledgment = 1;
 constexpr std::uint8_t kIsStalled = 2;
+constexpr std::uint8_t kIsSuspended = 4;
+// The two highest bits of the flags are the session.
+constexpr int kSessionShift = 6;
+constexpr int kSessionCount = 4;
 
 constexpr std::size_t kSegmentSize = 1200;
 // Small, because a busy peer looks like a stall too.
@@ -36,6 +40,9 @@ constexpr Duration kMinRetransmissionTimeout = 8ms;
 constexpr Duration kKeepaliveInterval = 50ms;
 // Counting keepalives instead of time discounts a stall of this process.
 constexpr int kMaxSilentKeepaliveCount = 20;
+// A suspended link usually belongs to a dead peer, or has been replaced. It ends after 10 minutes.
+constexpr Duration kSuspendedKeepaliveInterval = 200ms;
+constexpr int kMaxSuspendedKeepaliveCount = 3000;
 
 template <typename Integer>
 void append_integer(std::string& output, Integer value) {
@@ -132,7 +139,7 @@ std::string MultipathLink::create_datagram(std::uint8_t flags, std::string_view 
   append_integer(datagram, kLinkDatagramType);
   append_integer(datagram, peer_->id);
   append_integer(datagram, ++sent_datagram_count_);
-  append_integer(datagram, flags);
+  append_integer<std::uint8_t>(datagram, flags | (is_suspended_ ? kIsSuspended : 0) | session_ << kSessionShift);
   append_integer(datagram, get_received_offset());
   append_integer(datagram, segment_offset_);
   datagram.append(data).append(kTagSize, 0);
@@ -158,11 +165,16 @@ std::optional<std::vector<std::string>> MultipathLink::handle_datagram(std::stri
   }
   last_datagram_number_ = number;
   last_datagram_time_ = now;
-  silent_keepalive_count_ = 0;
 
   std::string_view data = to_string_view(plaintext);
   const auto flags = take_integer<std::uint8_t>(data);
+  const int peer_session = flags >> kSessionShift;
+  if (peer_session == (session_ + 1) % kSessionCount) start_next_session(now);
   is_datagram_acknowledgment_due_ |= (flags & kNeedsAcknowledgment) != 0;
+  if (peer_session != session_) return std::vector<std::string>();
+  if (is_suspended_) keepalive_time_ = now;
+  // A peer that stays suspended does not receive this side's datagrams.
+  if (std::exchange(is_suspended_, false) || (flags & kIsSuspended) == 0) silent_keepalive_count_ = 0;
   if ((flags & kIsStalled) != 0) duplication_end_time_ = now + kKeepaliveInterval;
   const std::uint64_t previous_offset = acknowledged_offset_;
   handle_acknowledgment(take_integer<std::uint64_t>(data), now);
@@ -182,6 +194,20 @@ std::optional<std::vector<std::string>> MultipathLink::handle_datagram(std::stri
     delivered_offset_ += kLengthSize + size;
   }
   return messages;
+}
+
+void MultipathLink::start_next_session(TimePoint now) {
+  MultipathLink next(self_.id, self_.endpoint, {});
+  next.self_ = self_;
+  next.peer_ = peer_;
+  next.is_enabled_ = next.is_suspended_ = true;
+  next.has_connection_ = false;
+  next.session_ = (session_ + 1) % kSessionCount;
+  // The keys stay, so the nonces must not start again.
+  next.sent_datagram_count_ = sent_datagram_count_;
+  next.last_datagram_number_ = last_datagram_number_;
+  next.keepalive_time_ = now;
+  *this = std::move(next);
 }
 
 void MultipathLink::handle_acknowledgment(std::uint64_t offset, TimePoint now) {
@@ -217,8 +243,11 @@ Result<MultipathLink::Output> MultipathLink::poll(TimePoint now) {
   send_segments(update_stall(now, output), now, output);
   if (!has_connection_) {
     if (now >= keepalive_time_) {
-      if (++silent_keepalive_count_ > kMaxSilentKeepaliveCount) return make_error("timeout on both networks");
-      keepalive_time_ = now + kKeepaliveInterval;
+      if (++silent_keepalive_count_ > (is_suspended_ ? kMaxSuspendedKeepaliveCount : kMaxSilentKeepaliveCount)) {
+        if (is_suspended_) return make_error("timeout of a suspended link");
+        start_next_session(now);
+      }
+      keepalive_time_ = now + (is_suspended_ ? kSuspendedKeepaliveInterval : kKeepaliveInterval);
       if (silent_keepalive_count_ > 1) output.datagrams.push_back(create_datagram(kNeedsAcknowledgment, {}));
     }
     output.next_poll_time = std::min(output.next_poll_time, keepalive_time_);

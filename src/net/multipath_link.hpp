@@ -36,7 +36,7 @@ class MultipathLink {
   // The link receives datagrams at `local`. `id` is unique there.
   MultipathLink(std::uint64_t id, Endpoint local, LinkOptions options);
 
-  // Returns the frame to send on the connection. `message` is not empty.
+  // Returns the frame to send on the connection. `message` is not empty, and the link is not suspended.
   std::string send_message(std::string_view message);
   // Returns the message in `frame`, which is empty if there is none or a datagram has delivered it.
   Result<std::string_view> handle_frame(std::string_view frame, TimePoint now);
@@ -48,6 +48,11 @@ class MultipathLink {
   Result<Output> poll(TimePoint now);
 
   bool has_connection() const { return has_connection_; }
+  // After a silence on both networks, the streams are discarded and the link is suspended. Once the peer answers, it
+  // resumes with new streams, as a new connection would.
+  bool is_suspended() const { return is_suspended_; }
+  // Changes whenever the streams are discarded. handle_datagram can do that and resume in one call.
+  std::uint8_t get_session() const { return session_; }
   Endpoint get_remote() const { return peer_->endpoint; }
 
  private:
@@ -65,6 +70,7 @@ class MultipathLink {
   std::uint64_t get_received_offset() const { return delivered_offset_ + partial_message_.size(); }
   std::string create_frame(std::string_view message);
   std::string create_datagram(std::uint8_t flags, std::string_view data);
+  void start_next_session(TimePoint now);
   void handle_acknowledgment(std::uint64_t offset, TimePoint now);
   // Returns whether the connection has failed to deliver something in time.
   bool update_stall(TimePoint now, Output& output);
@@ -77,6 +83,9 @@ class MultipathLink {
   bool is_hello_due_;
   bool has_received_frame_ = false;
   bool has_connection_ = true;
+  bool is_suspended_ = false;
+  // A side advances only from a session in which it has heard the other, so the two differ by at most 1.
+  std::uint8_t session_ = 0;
 
   // Offsets count the bytes of the stream, in which a 4-byte length precedes each message.
   // The sent stream from buffer_offset_ on.

@@ -17,7 +17,8 @@ class MultipathTransport {
     // These two must not call the transport.
     std::function<void(ConnectionId, std::string frame)> send_frame;
     std::function<void(ConnectionId, Endpoint remote, std::string datagram)> send_datagram;
-    // These two may. After handle_close, the link is gone, and its connection should be closed.
+    // These two may. After handle_close, the link carries no messages unless it resumes, and its connection should be
+    // closed.
     std::function<void(ConnectionId, std::string_view message)> handle_message;
     std::function<void(ConnectionId, std::string_view reason)> handle_close;
   };
@@ -26,15 +27,18 @@ class MultipathTransport {
   MultipathTransport(Endpoint local, ClusterSecret secret, Handlers handlers)
       : local_(local), secret_(std::move(secret)), handlers_(std::move(handlers)) {}
 
-  // The events of the connections.
-  void handle_open(ConnectionId id, LinkOptions options);
+  // The events of the connections. `handle_resume` is called when a link that was closed for silence opens again, with
+  // new streams. It must not close the link. Only close_link rules that out.
+  void handle_open(
+      ConnectionId id, LinkOptions options, std::function<void()> handle_resume = [] {});
   void handle_frame(ConnectionId id, std::string_view frame, TimePoint now);
   void handle_close(ConnectionId id, std::string_view reason, TimePoint now);
   // Returns the link of `datagram` if it is authentic and no replay.
   std::optional<ConnectionId> handle_datagram(std::string_view datagram, TimePoint now);
 
-  // Both do nothing if the link is closed. close_link calls Handlers::handle_close.
+  // Drops `message` if the link is closed.
   void send_message(ConnectionId id, std::string_view message);
+  // Ends the link for good, and calls Handlers::handle_close if it was open.
   void close_link(ConnectionId id, std::string_view reason);
   // Call it after each batch of the calls above, and again no later than the time that it returns.
   TimePoint poll(TimePoint now);
@@ -42,10 +46,14 @@ class MultipathTransport {
  private:
   struct Entry {
     MultipathLink link;
+    std::function<void()> handle_resume;
+    // As the handlers know it.
+    bool is_open = true;
     // Once it has no connection: the values that the secret then had. It must not outlive any of them.
     std::vector<std::string> secret_values;
   };
 
+  void report_suspension(ConnectionId id);
   bool has_withdrawn_secret(const Entry& entry) const;
 
   Endpoint local_;

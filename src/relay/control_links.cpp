@@ -22,15 +22,17 @@ ControlLinks::ControlLinks(const control::Config& config, control::Controller& c
                   .handle_close = [this](net::ConnectionId id, std::string_view) { handle_link_close(id); }}) {}
 
 void ControlLinks::handle_peer_open(net::ConnectionId id, std::optional<RelayId> dialed_peer) {
-  transport_.handle_open(id, {.is_dialer = dialed_peer.has_value()});
-  if (!dialed_peer) return;
+  if (!dialed_peer) return transport_.handle_open(id, {});
+  const auto open_link = [this, peer = *dialed_peer] { controller_.handle_peer_connection(peer); };
+  transport_.handle_open(id, {.is_dialer = true}, open_link);
   transport_.close_link(std::exchange(peer_links_[*dialed_peer], id), "replaced");
-  controller_.handle_peer_connection(*dialed_peer);
+  open_link();
 }
 
 void ControlLinks::handle_engine_open(net::ConnectionId id) {
-  transport_.handle_open(id, {.acknowledgment_delay = kEngineAcknowledgmentDelay});
-  engine_links_.insert(id);
+  const auto open_link = [this, id] { engine_links_.insert(id); };
+  transport_.handle_open(id, {.acknowledgment_delay = kEngineAcknowledgmentDelay}, open_link);
+  open_link();
 }
 
 bool ControlLinks::handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now) {

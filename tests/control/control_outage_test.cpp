@@ -36,6 +36,28 @@ TEST_F(ControlOutageTest, CallsSurviveTheLossOfTheActiveAndAnEngineDuringIt) {
   EXPECT_GT(get_status().counters.repinned_call_count, 0U);
 }
 
+TEST_F(ControlOutageTest, LinksResumeAfterAPauseOfEachRelayAndAMediaOutage) {
+  const auto expect_complete_group = [&] {
+    scheduler.advance_time(4s);
+    EXPECT_EQ(cluster.count_table_holders(0), 3U);
+    EXPECT_EQ(std::ranges::count_if(get_status().engines, &control::EngineStatus::is_up), 2);
+    environment.checker.set_expectations({.max_gap = 40ms, .forbids_loss = true});
+    scheduler.advance_time(3s);
+    environment.checker.check_running_gaps();
+    environment.checker.set_expectations({});
+  };
+  start_outage(60s);
+  scheduler.advance_time(3s);
+  std::vector<HostIndex> hosts = cluster.list_standby_hosts();
+  hosts.push_back(cluster.get_active_host());
+  for (const HostIndex host : hosts) {
+    faults.pause_host(host, 1500ms);
+    expect_complete_group();
+  }
+  faults.cut_network(Plane::media, 1500ms);
+  expect_complete_group();
+}
+
 // A link can only start over TCP, on the control network.
 TEST_F(ControlOutageTest, KnownIssueRelayThatRestartsJoinsOnlyAfterTheOutage) {
   start_outage(6s);

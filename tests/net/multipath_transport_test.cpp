@@ -1,7 +1,6 @@
 #include "net/multipath_transport.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -19,7 +18,9 @@ using testing::Not;
 constexpr ConnectionId kId{1};
 
 struct Side {
-  explicit Side(bool is_dialer) { transport.handle_open(kId, {.is_dialer = is_dialer}); }
+  explicit Side(bool is_dialer) {
+    transport.handle_open(kId, {.is_dialer = is_dialer}, [this] { ++resume_count; });
+  }
 
   void send_message(const std::string& message) { transport.send_message(kId, sent_messages.emplace_back(message)); }
 
@@ -29,6 +30,7 @@ struct Side {
   std::vector<std::string> sent_messages;
   std::vector<std::string> received_messages;
   std::string close_reason;
+  int resume_count = 0;
   MultipathTransport transport{{},
                                secret,
                                {[this](auto, std::string frame) { frames.push_back(std::move(frame)); },
@@ -125,16 +127,59 @@ TEST_F(MultipathTest, OutlivesItsConnectionUntilDatagramsFailToo) {
   EXPECT_EQ(client.close_reason, "timeout on both networks");
 }
 
-// Only a new TCP connection could replace the link.
-TEST_F(MultipathTest, KnownIssueShortSilenceEndsALinkWithoutAConnection) {
+TEST_F(MultipathTest, ResumesAfterEachSilenceWithNewStreams) {
   close_connection(kKeepaliveTimeoutReason);
   run_network(1s);
+  for (std::size_t count = 1; count <= 10; ++count) {
+    loss = 1;
+    client.send_message("discarded");
+    run_network(1500ms);
+    loss = 0;
+    run_network(250ms);
+    for (Side* side : {&client, &server}) {
+      EXPECT_EQ(std::exchange(side->close_reason, {}), "timeout on both networks");
+      EXPECT_EQ(side->resume_count, count);
+      side->send_message("request");
+    }
+    run_network(5s);
+    for (Side* side : {&client, &server})
+      EXPECT_EQ(side->received_messages, std::vector<std::string>(count, "request"));
+  }
+}
+
+TEST_F(MultipathTest, SideThatWasPausedFollowsThePeerIntoTheNextSession) {
+  client.transport.handle_close(kId, kKeepaliveTimeoutReason, now);
+  for (int count = 0; count < 2000; ++count) client.transport.poll(now += 1ms);
+  is_connection_stalled = true;
+  server.send_message("discarded");
+  run_network(20ms);
+  EXPECT_EQ(server.close_reason, "timeout on both networks");
+  server.transport.handle_close(kId, "closed locally", now);
+  server.send_message("request");
+  is_connection_stalled = false;
+  run_network(20ms);
+  EXPECT_THAT(client.received_messages, ElementsAre("request"));
+}
+
+TEST_F(MultipathTest, DoesNotResumeAfterTenMinutes) {
+  close_connection(kKeepaliveTimeoutReason);
   loss = 1;
-  run_network(1500ms);
+  run_network(602s);
   loss = 0;
-  client.send_message("request");
-  run_network(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(server.received_messages, ElementsAre("request")), "received_messages");
+  datagram_count = 0;
+  run_network(1s);
+  EXPECT_EQ(datagram_count, 0U);
+}
+
+TEST_F(MultipathTest, DoesNotResumeWithAWithdrawnSecret) {
+  close_connection(kKeepaliveTimeoutReason);
+  loss = 1;
+  run_network(2s);
+  server.secret.rotate_to("second");
+  run_network(1ms);
+  loss = 0;
+  run_network(1s);
+  EXPECT_EQ(client.resume_count + server.resume_count, 0);
 }
 
 TEST_F(MultipathTest, EndsWithAConnectionThatThePeerClosed) {
