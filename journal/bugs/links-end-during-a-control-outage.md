@@ -16,3 +16,5 @@ it opens with new streams, as a new connection would. A session number in each d
 
 **Tests.** `ControlOutageTest.LinksResumeAfterAPauseOfEachRelayAndAMediaOutage`, and in `MultipathTest`: `ResumesAfterEachSilenceWithNewStreams`,
 `SideThatWasPausedFollowsThePeerIntoTheNextSession`.
+
+`tests/system/regression/test_partial_faults.py` has a case on real processes.

@@ -11,3 +11,5 @@
 **Cost.** `serving` no longer identifies the active in every case; `role` does. `pomona ctl` uses both.
 
 **Test.** `HandoverTest.ActiveDoesNotReportServingWhileNoPacketArrives`.
+
+`tests/system/regression/test_partial_faults.py` has a case on real processes.

@@ -11,3 +11,5 @@
 **Cause.** The report used the standby's own health alone, without the voters or a comparison with the active.
 
 **Cost.** A standby probes every 50 ms, so it can be unhealthy for about that long when an engine starts or fails.
+
+`tests/system/regression/test_partial_faults.py` has a case on real processes.

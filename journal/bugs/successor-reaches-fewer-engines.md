@@ -19,3 +19,5 @@ switchover once a standby has reached more for 500 ms, so those calls are silent
 **Tests.** `LossyLinkTest`: `LossyActiveSelectsTheStandbyThatReachesAllEngines`, `SwitchoverSelectsTheStandbyThatReachesAllEngines`,
 `StandbyThatReachesAllEnginesWinsAfterACrash`, `ForwardingActiveStaysIfEveryStandbyReachesFewerEngines`, `ActiveThatReachesOnlySomeEnginesHandsOver`,
 `ActiveStaysIfNoStandbyReachesMoreEngines`.
+
+`tests/system/regression/test_partial_faults.py` has a case on real processes.

@@ -1,0 +1,44 @@
+"""Faults that leave a part of the networks or of the voters working."""
+
+import signal
+import time
+
+from namespace_cluster import poll_until
+from namespace_groups import Scenario
+
+
+def test_links_resume_after_a_pause_during_a_control_outage():
+    with Scenario() as cluster:
+        call_ids = cluster.create_calls("call", 20000, 2)
+        active_index = cluster.list_indexes_by_role()[0]
+        ports = "{ control0, control1, control2, agent0, agent1 }"
+        cluster.set_drop_rules(f"iifname {ports} oifname {ports}")
+        time.sleep(1.5)
+        cluster.send_signal(active_index, signal.SIGSTOP)
+        time.sleep(1.5)
+        cluster.send_signal(active_index, signal.SIGCONT)
+        assert poll_until(cluster.is_complete, 8), cluster.describe_roles()
+        assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
+
+
+def test_active_hands_over_and_is_unhealthy_if_it_reaches_only_one_engine():
+    with Scenario() as cluster:
+        index = cluster.list_indexes_by_role()[0]
+        cluster.set_drop_rules(f"iifname relay{index} oifname engine1")
+        assert poll_until(lambda: (cluster.is_complete() or {}).get("unhealthy_standbys") == [f"relay-{index}"], 15)
+        assert cluster.send_request(index, "GET", "/healthz")[0] == 503
+
+
+def test_relay_without_media_or_voters_reports_it():
+    with Scenario() as cluster:
+        cluster.create_calls("call", 20000, 1)
+        cluster.set_drop_rules("iifname { relay0, relay1, relay2 }")
+        assert poll_until(lambda: any(status["role"] == "active" and not status["serving"]
+                                      for status in cluster.list_statuses()), 5)
+        cluster.set_drop_rules()
+        *other_indexes, last_index = cluster.list_indexes_by_role()
+        cluster.stop_process("etcd")
+        for index in other_indexes:
+            cluster.kill_relay(index)
+        assert poll_until(lambda: (cluster.get_status(last_index) or {}).get("role") == "table_lost", 5)
+        assert cluster.send_request(last_index, "GET", "/healthz")[0] == 503
