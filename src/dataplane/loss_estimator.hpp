@@ -19,7 +19,7 @@ class LossEstimator {
   void record_reply(std::uint64_t lost_count, TimePoint now) {
     loss_fraction_ = estimate_loss_fraction(lost_count, now);
     reply_time_ = now;
-    if (lost_count == 0) return;
+    if (lost_count == 0 || gap_times_.back() > now - kMinGapInterval) return;
     std::ranges::rotate(gap_times_, gap_times_.begin() + 1);
     gap_times_.back() = now;
     const bool is_recurring = gap_times_.front() > now - kHoldTime;
@@ -54,6 +54,8 @@ class LossEstimator {
   // Hysteresis, so that a loss near kLossThreshold does not alternate between the states.
   static constexpr double kRenewalThreshold = 0.02;
   static constexpr std::size_t kMinGapCount = 3;
+  // Closer gaps are one occasion: the replies to a backlog arrive together, and may be out of order.
+  static constexpr Duration kMinGapInterval = 2ms;
 
   double loss_fraction_;
   std::optional<TimePoint> reply_time_;
