@@ -12,8 +12,8 @@ with a false event was rejected, since it needs events on both legs. The cost: t
 each talkspurt needs a commit.
 
 The resampler keeps 2 ms, so each old encoder held an incomplete last packet. The first G.711 packet of each SSRC is
-therefore 2 ms longer. Other codecs cannot be padded by samples, and still lose that packet
-(`KnownIssueTalkspurtFromG729TowardG722LosesItsLastPacket`).
+therefore 2 ms longer. G.729 is padded by a frame, and so loses 10 ms (`TalkspurtFromG729TowardG722KeepsItsLastPacket`). A codec with frames of 20 ms
+gains nothing from that (`KnownIssueTalkspurtFromOpusTowardG722LosesItsLastPacket`). Flushing the encoder once the pause is certain was rejected: the packet would be 150 ms late.
 
 **Tests.** `TranscoderTest.TalkspurtTowardG722GetsANewEncoderWithItsOwnSendTimes`, `TalkspurtTowardG722KeepsItsLastPacket`,
 `SsrcAlias.ChangesAfterTheDigitThatFollowsAPauseAndAppliesToReports`.

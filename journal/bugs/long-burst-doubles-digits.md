@@ -11,6 +11,4 @@
 
 **Tests.** `InputQueue.SeparatesAllPacketsOfTheLongestBurstOfBothParties`.
 
-**Still open.** With the fix, 2 of 190 calls with bursts of 500 ms or more had wrong digits, on an overloaded host: one
-lacked its last two, and one repeated a digit. The likely cause, unconfirmed, is a thread of rtpengine that is preempted
-for longer than the interval. No test reproduces it.
+On an overloaded host, digits were still wrong: see [the overtaken event](overtaken-event-doubles-digit.md).

@@ -8,6 +8,8 @@
 
 **Fix.** While a digit that becomes a tone is open, the agent drops the audio of other SSRCs. None of the 72 calls fails now.
 
-**Cost.** A recording lacks that audio too, as it already did for audio on the digit's own SSRC.
+**Recordings.** They then lacked that audio, and with kernel forwarding also the audio on the digit's own SSRC, which the filter took for a source's first. The kernel
+now notes the SSRC of its audio. The other SSRC's audio repeats the previous sequence number, so rtpengine records it and then discards it as a duplicate.
+Audio of a source that starts during a digit is still dropped.
 
-**Test.** `DigitFilter.DropsAudioOfAnotherSsrcOnlyDuringATone`.
+**Tests.** `DigitFilter.DropsAudioOfAnotherSsrcOnlyDuringATone`, `TranscoderTest.RecordingHasTheAudioDuringADigitThatBecomesATone`.

@@ -1,11 +1,13 @@
 #include "agent/digit_filter.hpp"
 
+#include <arpa/inet.h>
+
 #include "common/payload_formats.hpp"
 
 namespace pomona::agent {
 
-DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, bool has_tone_output, PartyRoute& route)
-    : route_(&route), has_tone_output_(has_tone_output) {
+DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, Output output, PartyRoute& route)
+    : route_(&route), output_(output) {
   // After a re-pin, a digit can precede all audio.
   if (const auto codec = std::ranges::find_if(party.sent_codecs, is_voice_codec); codec != party.sent_codecs.end()) {
     route.last_audio_type = std::span(route.types_to_engine)[codec->payload_type() % kPayloadTypeCount];
@@ -13,6 +15,7 @@ DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, bool 
   const std::span flags(route.filter_flags);
   for (const auto& [engine_codec, engine_type, is_opaque, is_output_only] : formats) {
     opaque_types_[engine_type] = is_opaque;
+    transcoded_types_[engine_type] = !is_opaque && is_voice_codec(engine_codec);
     if (!is_telephone_event(engine_codec)) continue;
     for (const proto::Codec& codec : party.sent_codecs) {
       const std::uint8_t type = codec.payload_type() % kPayloadTypeCount;
@@ -23,7 +26,7 @@ DigitFilter::DigitFilter(const Party& party, const EngineFormats& formats, bool 
     }
     for (const proto::Codec& codec : party.accepted_codecs) {
       if (std::span(route.types_from_engine)[engine_type] != codec.payload_type() ||
-          codec.clock_rate() == engine_codec.clock_rate()) {
+          (is_opaque && codec.clock_rate() == engine_codec.clock_rate())) {
         continue;
       }
       output_rates_[engine_type] = {engine_codec.clock_rate(), codec.clock_rate()};
@@ -56,6 +59,8 @@ Bytes DigitFilter::filter_input(MutableBytes packet, std::uint8_t party_payload_
       digit_->header.timestamp == rtp->header.timestamp && digit_->event.code == event->code) {
     return {};
   }
+  // The kernel forwards most audio.
+  if (!has_open_digit() && route_->has_audio != 0) audio_ssrc_ = Ssrc{ntohl(route_->last_audio_ssrc)};
   const Bytes pause_packet = make_pause_packet(rtp->header, *event, rates->second.destination);
   digit_ = {rtp->header, *event, now};
   return pause_packet.empty() ? packet : pause_packet;
@@ -67,7 +72,7 @@ Bytes DigitFilter::make_pause_packet(packet::RtpHeader header, const packet::Tel
                                      std::uint32_t clock_rate) {
   // rtpengine decodes this event as silence.
   constexpr std::uint8_t kPauseCode = 0xff;
-  if (!has_tone_output_ || event.is_end || !digit_ || digit_->header.timestamp == header.timestamp ||
+  if (output_ != Output::tones || event.is_end || !digit_ || digit_->header.timestamp == header.timestamp ||
       static_cast<std::uint16_t>(header.sequence_number - digit_->header.sequence_number) != 1) {
     return {};
   }
@@ -86,7 +91,11 @@ Bytes DigitFilter::filter_audio(MutableBytes packet, const packet::RtpHeader& he
   const bool interrupts_digit = has_open_digit() && header.ssrc == digit_->header.ssrc;
   if (ends_digit) digit_->event.is_end = true;
   // rtpengine mutes only the digit's own SSRC, so the audio of another one would alternate with the tone.
-  if (has_tone_output_ && has_open_digit() && !interrupts_digit) return {};
+  if (output_ == Output::tones && has_open_digit() && !interrupts_digit) {
+    if (audio_ssrc_ != header.ssrc || !transcoded_types_[header.payload_type]) return {};
+    packet::store_big_endian<std::uint16_t>(&packet[2], header.sequence_number - 1);
+    return packet;
+  }
   if (!interrupts_digit) audio_ssrc_ = header.ssrc;
   // A source's first audio would move the rest of the digit to the encoder's timestamps, and so double it.
   if (!interrupts_digit || !ends_digit) return audio_ssrc_ == header.ssrc ? packet : Bytes{};
@@ -98,12 +107,22 @@ Bytes DigitFilter::filter_audio(MutableBytes packet, const packet::RtpHeader& he
   return end_packet_;
 }
 
-void DigitFilter::filter_output(MutableBytes packet) const {
+bool DigitFilter::filter_output(MutableBytes packet) const {
   const auto rtp = packet::parse_rtp(packet);
-  if (!rtp || has_rtcp_type(packet.data()) != 0) return;
-  if (const auto rates = output_rates_.find(rtp->header.payload_type); rates != output_rates_.end()) {
-    convert_event(packet, *rtp, rates->second);
+  if (!rtp || has_rtcp_type(packet.data()) != 0) return false;
+  const auto rates = output_rates_.find(rtp->header.payload_type);
+  if (rates == output_rates_.end()) return false;
+  convert_event(packet, *rtp, rates->second);
+  return !opaque_types_[rtp->header.payload_type];
+}
+
+void DigitFilter::expect_event(Bytes packet, TimePoint now) {
+  if (output_ != Output::events || confirmation_deadline_ || !digit_ || has_rtcp_type(packet.data()) != 0 ||
+      packet[1] % kPayloadTypeCount != digit_->header.payload_type) {
+    return;
   }
+  const Duration backlog = kMaxInputSpeed * (TimePoint(route_->input_end_time_ns * 1ns) - now);
+  confirmation_deadline_ = now + kConfirmationTimeout + backlog;
 }
 
 std::optional<packet::TelephoneEvent> DigitFilter::convert_event(MutableBytes packet, const packet::RtpPacket& rtp,

@@ -47,11 +47,13 @@ void InputQueue::release_packets(Route& route, TimePoint now,
     update_party(index, entry);
     route.has_input = 1;
     PartyRoute& party = route.parties[index];
-    if (is_input_early(&party, now.time_since_epoch() / 1ns) != 0 && entries_.size() < kMaxPacketCount) {
+    DigitFilter* const filter = filters.empty() ? nullptr : &filters[index];
+    const bool is_early = is_input_early(&party, now.time_since_epoch() / 1ns) != 0 ||
+                          (filter != nullptr && filter->awaits_confirmation(now));
+    if (is_early && entries_.size() < kMaxPacketCount) {
       ++entry;
       continue;
     }
-    DigitFilter* const filter = filters.empty() ? nullptr : &filters[index];
     std::optional<Bytes> packet = translate_entry(*entry, party, filter, now);
     InputAction action = kInputDrop;
     if (!packet) action = ++resolve_count <= kMaxResolveCount ? resolve_wait(entry, party, now) : kInputWait;
@@ -78,10 +80,13 @@ std::optional<Bytes> InputQueue::translate_entry(Entry& entry, PartyRoute& party
   Bytes packet = action == kInputForward ? entry.payload : Bytes{};
   if (filter != nullptr) {
     if (action == kInputForward) {
+      const auto number = packet::load_big_endian<std::uint16_t>(&packet[2]);
       packet = filter->filter_input(entry.payload, payload_type, entry.arrival_time);
-      if (packet.empty()) --select_numbering(&party, entry.ssrc)->offset;
+      if (packet.empty() || packet::load_big_endian<std::uint16_t>(&packet[2]) != number)
+        --select_numbering(&party, entry.ssrc)->offset;
+      if (!packet.empty()) filter->expect_event(packet, now);
     }
-    std::atomic_ref(party.filters_all_input) = filter->has_open_digit() ? 1 : 0;
+    std::atomic_ref(party.filters_all_input) = filter->has_open_digit() || filter->awaits_confirmation(now) ? 1 : 0;
   }
   return action == kInputWait ? std::nullopt : std::optional(packet);
 }

@@ -12,10 +12,6 @@ namespace {
 constexpr int kFirstUnassignedType = 35;
 constexpr int kLastUnassignedType = 63;
 
-bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names) {
-  return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
-}
-
 // A reply may list any other codec too, although rtpengine cannot transcode it.
 bool has_encoder(const PayloadFormat& format) {
   return has_name(format, {"PCMU", "PCMA", "G722", "G723", "G729", "G729a", "GSM", "AMR", "AMR-WB", "opus", "speex"});
@@ -197,6 +193,10 @@ Codecs list_common_codecs(const CallRequest& request, std::size_t sender_index) 
 }
 
 }  // namespace
+
+bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
+}
 
 std::uint32_t get_ptime_ms(const Party& party) { return party.ptime_ms != 0 ? party.ptime_ms : sdp::kDefaultPtimeMs; }
 

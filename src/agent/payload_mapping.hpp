@@ -7,6 +7,7 @@
 
 namespace pomona::agent {
 
+bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names);
 std::uint32_t get_ptime_ms(const Party& party);
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
 

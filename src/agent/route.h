@@ -40,8 +40,15 @@ enum InputAction {
   kInputWait,
 };
 
-// The kernel leaves the packets with kFilterInput or kFilterOutput to the agent. kVoiceOutput marks a voice codec.
-enum FilterFlag { kFilterInput = 1, kFilterOutput = 2, kVoiceOutput = 4 };
+enum FilterFlag {
+  // The kernel leaves these packets to the agent.
+  kFilterInput = 1,
+  kFilterOutput = 2,
+  // The same for audio that a ResamplerPadding has yet to lengthen.
+  kPadInput = 4,
+  // A voice codec toward a party with a ToneInserter.
+  kVoiceOutput = 8,
+};
 
 enum InputOrder {
   kOrderNext,
@@ -102,6 +109,9 @@ struct PartyRoute {
   __u8 filter_flags[kPayloadTypeCount];
   // The engine's payload type of a transcoder's last input without kFilterInput.
   __u8 last_audio_type;
+  __u8 has_audio;
+  // Of that input, as in Numbering.
+  __u32 last_audio_ssrc;
 
   // The party has a ToneInserter, which uses the following fields.
   __u8 inserts_tones;
@@ -198,7 +208,11 @@ static inline __attribute__((always_inline)) enum InputAction translate_input(st
       --numbering->offset;
       return kInputDrop;
     }
-    if (!(party->filter_flags[type] & kFilterInput)) party->last_audio_type = party->types_to_engine[type];
+    if (!(party->filter_flags[type] & kFilterInput)) {
+      party->last_audio_type = party->types_to_engine[type];
+      party->last_audio_ssrc = ssrc;
+      party->has_audio = 1;
+    }
     const __u16 translated_number = number + numbering->offset;
     packet[2] = translated_number >> 8;
     packet[3] = translated_number & 0xff;

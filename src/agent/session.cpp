@@ -57,6 +57,12 @@ RouteOutput select_output(const proto::Call& call, int party_index) {
   return party_index < call.legs_size() ? kOutputRtpAndRtcp : kOutputNothing;
 }
 
+DigitFilter::Output select_digit_output(const Party& sender, const Party& receiver) {
+  if (needs_tones(sender, receiver)) return DigitFilter::Output::tones;
+  return std::ranges::any_of(receiver.accepted_codecs, is_telephone_event) ? DigitFilter::Output::events
+                                                                           : DigitFilter::Output::none;
+}
+
 bool transcodes_to_g722(const Party& sender, const Party& receiver) {
   return !receiver.accepted_codecs.empty() && equals_ignoring_case(receiver.accepted_codecs[0].name(), "G722") &&
          std::ranges::any_of(sender.sent_codecs, [&](const proto::Codec& codec) {
@@ -136,6 +142,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
   const CallBinding& binding = call_->get_binding();
   digit_filters_.clear();
   codec_monitors_.clear();
+  paddings_.clear();
   ssrc_aliases_ = {};
   tone_inserters_ = {};
   for (int index = 0; index < int{kPartyCount}; ++index) {
@@ -160,11 +167,12 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
       continue;
     }
     if (transcodes_to_g722(request_->parties[index], request_->parties[1 - index])) {
-      ssrc_aliases_[index].emplace(formats, request_->parties[1 - index].accepted_codecs);
+      ssrc_aliases_[index].emplace(formats);
     }
     party.min_input_interval_ns = InputQueue::kMinTranscoderInterval / 1ns;
     digit_filters_.emplace_back(request_->parties[index], formats,
-                                needs_tones(request_->parties[index], request_->parties[1 - index]), party);
+                                select_digit_output(request_->parties[index], request_->parties[1 - index]), party);
+    paddings_.emplace_back(request_->parties[index], request_->parties[1 - index], party);
     codec_monitors_.emplace_back(request_->parties[index], request_->parties[1 - index], party);
   }
   recording_status_ = binding.recording_status;
@@ -198,16 +206,21 @@ void Session::release_held_packets(TimePoint now) {
 
 void Session::send_packet(std::size_t party_index, Bytes packet, TimePoint now) {
   std::optional<SsrcAlias>& alias = ssrc_aliases_[party_index];
-  if (!alias) return call_->send_packet(party_index, packet);
+  if (paddings_.empty()) return call_->send_packet(party_index, packet);
   std::vector<std::uint8_t> bytes(packet.begin(), packet.end());
-  alias->rewrite_input(bytes, !digit_filters_[party_index].has_open_digit(), now);
-  alias->pad_first_packet(bytes);
+  if (alias) {
+    const Ssrc previous_alias = alias->get_alias();
+    alias->rewrite_input(bytes, !digit_filters_[party_index].has_open_digit(), now);
+    if (alias->get_alias() != previous_alias) paddings_[party_index].restart();
+  }
+  paddings_[party_index].pad_first_packet(bytes);
   call_->send_packet(party_index, bytes);
 }
 
 void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet) {
   if (const std::optional<SsrcAlias>& alias = ssrc_aliases_[party_index]) alias->rewrite_output(packet);
-  if (!digit_filters_.empty()) digit_filters_[party_index].filter_output(packet);
+  if (!digit_filters_.empty() && digit_filters_[party_index].filter_output(packet))
+    digit_filters_[1 - party_index].confirm_event();
   const TimePoint now = Clock::now();
   if (!tone_inserters_[party_index]) return send_output(party_index, packet, now);
   tone_inserters_[party_index]->filter_output(packet, now,

@@ -9,6 +9,7 @@
 #include "agent/input_queue.hpp"
 #include "agent/kernel_forwarder.hpp"
 #include "agent/redundancy.hpp"
+#include "agent/resampler_padding.hpp"
 #include "agent/ssrc_alias.hpp"
 #include "agent/tone_inserter.hpp"
 #include "audio/prompt_player.hpp"
@@ -88,6 +89,7 @@ class Session final : private BackendCall::Observer {
   // By party. Empty unless the call is transcoded.
   std::vector<DigitFilter> digit_filters_;
   std::vector<CodecMonitor> codec_monitors_;
+  std::vector<ResamplerPadding> paddings_;
   // For each party whose audio is transcoded to G.722. The kernel does not forward such a call.
   std::array<std::optional<SsrcAlias>, kPartyCount> ssrc_aliases_;
   // For each party that gets tones in a call that is not transcoded.

@@ -20,15 +20,13 @@ class SsrcAlias {
  public:
   static constexpr Duration kMinPause = 150ms;
 
-  // The engine does not transcode `forwarded_codecs`.
-  explicit SsrcAlias(const EngineFormats& formats, const Codecs& forwarded_codecs = {}) {
-    for (const auto& [codec, type, is_opaque, is_output_only] : formats) {
+  explicit SsrcAlias(const EngineFormats& formats) {
+    for (const auto& [codec, type, is_opaque, is_output_only] : formats)
       voice_types_[type] = is_voice_codec(codec) && !is_opaque;
-      if (contains_encoding(forwarded_codecs, codec)) continue;
-      if (equals_ignoring_case(codec.name(), "PCMU") || equals_ignoring_case(codec.name(), "PCMA"))
-        padded_types_.set(type);
-    }
   }
+
+  // Of the last RTP packet.
+  Ssrc get_alias() const { return alias_; }
 
   // Rewrites RTP or RTCP for the engine. `can_switch` is false during a digit, which must keep one SSRC.
   void rewrite_input(MutableBytes packet, bool can_switch, TimePoint now) {
@@ -47,18 +45,6 @@ class SsrcAlias {
     packet::rewrite_rtp_header(packet.data(), header);
   }
 
-  // Takes a packet after rewrite_input. rtpengine's resampler keeps 2 ms of audio, so the encoder would lack the end of
-  // a talkspurt's last frame. The first G.711 packet of each alias therefore repeats its first sample for that long.
-  void pad_first_packet(std::vector<std::uint8_t>& packet) {
-    const auto rtp = packet::parse_rtp(packet);
-    if (packet::is_rtcp(packet) || !rtp || rtp->payload.empty() || !padded_types_[rtp->header.payload_type] ||
-        std::exchange(padded_alias_, alias_) == alias_) {
-      return;
-    }
-    const std::uint8_t sample = rtp->payload[0];
-    packet.insert(packet.begin() + (rtp->payload.data() - packet.data()), kPaddingSampleCount, sample);
-  }
-
   // Restores the SSRC in the reports that the party gets.
   void rewrite_output(MutableBytes packet) const {
     if (packet::is_rtcp(packet)) replace_ssrc(packet, alias_, ssrc_);
@@ -67,7 +53,6 @@ class SsrcAlias {
  private:
   // Large and odd, so that aliases neither repeat nor meet a party's consecutive SSRCs.
   static constexpr std::uint32_t kOffsetStep = 0x9e3779b9;
-  static constexpr std::size_t kPaddingSampleCount = 16;
 
   // Replaces `from` as the sender of each packet in `compound`, and as the subject of its report blocks.
   static void replace_ssrc(MutableBytes compound, Ssrc from, Ssrc to) {
@@ -92,8 +77,6 @@ class SsrcAlias {
 
   // By the engine's payload type.
   std::bitset<kPayloadTypeCount> voice_types_;
-  std::bitset<kPayloadTypeCount> padded_types_;
-  std::optional<Ssrc> padded_alias_;
   Ssrc ssrc_{};
   Ssrc alias_{};
   std::uint32_t offset_ = 0;

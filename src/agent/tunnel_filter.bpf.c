@@ -161,7 +161,7 @@ int remove_tunnel_header(struct __sk_buff* frame) {
   }
   const __s64 input_time_ns = party->closes_gaps ? bpf_ktime_get_ns() : 0;
   if (is_input_early(party, input_time_ns) || party->filters_all_input ||
-      (party->filter_flags[input.payload[1] & 0x7f] & kFilterInput)) {
+      (party->filter_flags[input.payload[1] & 0x7f] & (kFilterInput | kPadInput))) {
     return TC_ACT_UNSPEC;
   }
   const __u32 size = bpf_ntohs(input.headers.udp.len) - sizeof(struct udphdr) - sizeof(struct TunnelHeader);

@@ -15,7 +15,8 @@ DigitFilter make_filter(PartyRoute& route, bool has_tone_output) {
   Party party;
   party.sent_codecs = {codec};
   route.types_to_engine[kEventType] = kEventType;
-  return {party, {{codec, kEventType}}, has_tone_output, route};
+  return {
+      party, {{codec, kEventType}}, has_tone_output ? DigitFilter::Output::tones : DigitFilter::Output::events, route};
 }
 
 // Returns whether a pause replaces a packet of the digit 5 with a new timestamp that follows `previous_event`.

@@ -33,6 +33,36 @@ std::vector<int> transcode_packets(const std::vector<int>& numbers) {
   return received;
 }
 
+TEST(InputQueue, NoPacketFollowsAnEventUntilTheTranscoderHasSentItOrATimeout) {
+  proto::Codec events;
+  events.set_name("telephone-event");
+  events.set_payload_type(101);
+  events.set_clock_rate(8000);
+  Route route{.parties = {{.closes_gaps = 1}}};
+  route.parties[0].types_to_engine[101] = route.parties[0].types_from_engine[101] = 101;
+  agent::DigitFilter filter({{events}, {events}}, {{events, 101}}, agent::DigitFilter::Output::events,
+                            route.parties[0]);
+  agent::InputQueue queue;
+  const TimePoint start_time(1h);
+  Buffer bytes;
+  for (std::uint16_t number = 0; number < 5; ++number) {
+    bytes = make_rtp({.payload_type = 101, .sequence_number = number}, Buffer{5, 10, 0, 160});
+    queue.add_packet({{.epoch = Epoch{1}}, bytes}, start_time);
+  }
+  const auto count_packets = [&](Duration time) {
+    int count = 0;
+    queue.release_packets(route, start_time + time, [&](std::size_t /*party_index*/, Bytes /*bytes*/) { ++count; },
+                          {&filter, 1});
+    return count;
+  };
+  EXPECT_EQ(count_packets(0ms), 1);
+  EXPECT_EQ(count_packets(150ms), 0);
+  ASSERT_TRUE(filter.filter_output(bytes));
+  filter.confirm_event();
+  EXPECT_EQ(count_packets(150ms), 1);
+  EXPECT_EQ(count_packets(400ms), 3);
+}
+
 TEST(InputQueue, RestoresTheOrderAcrossTheWraparound) {
   EXPECT_THAT(transcode_packets({65534, 1, 0, 65535, 2}), ElementsAre(65534, 65535, 0, 1, 2));
 }

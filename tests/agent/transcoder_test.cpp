@@ -135,6 +135,21 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     return payloads;
   }
 
+  // Returns how many packets the first five of a call become.
+  std::size_t count_talkspurt_packets(const proto::Leg& sender, const proto::Leg& receiver, const Buffer& payload) {
+    start_bridge(receiver, sender, 1);
+    const Stream& stream = relay.get_stream(last_pin_token, 1);
+    for (int count = 0; count < 5; ++count) {
+      headers[{last_pin_token, 0}].timestamp += sender.codec().clock_rate() / 50 - 160;
+      send_payload(last_pin_token, 0, sender.codec().payload_type(), payload);
+      run_for(20ms);
+    }
+    EXPECT_TRUE(run_until(loop, [&] { return stream.size() >= 4; }));
+    run_until(
+        loop, [&] { return stream.size() >= 5; }, 500ms);
+    return stream.size();
+  }
+
   // Deletes the session, and returns the RTP packets in its recording.
   std::vector<Buffer> finish_recording(std::uint64_t pin_token) {
     constexpr std::size_t kFileHeaderSize = 24;
@@ -605,14 +620,47 @@ TEST_P(TranscoderTest, TalkspurtTowardG722KeepsItsLastPacket) {
   }
 }
 
-TEST_P(TranscoderTest, KnownIssueTalkspurtFromG729TowardG722LosesItsLastPacket) {
-  start_bridge(make_leg("G722"), make_leg("G729"), 1);
-  const Stream& stream = relay.get_stream(last_pin_token, 1);
-  for (int count = 0; count < 5; ++count) send_payload(last_pin_token, 0, 18, Buffer(20, 0x5a));
-  ASSERT_TRUE(run_until(loop, [&] { return !stream.empty(); }));
-  run_for(300ms);
-  const std::size_t packet_count = stream.size();
+TEST_P(TranscoderTest, TalkspurtFromG729TowardG722KeepsItsLastPacket) {
+  EXPECT_EQ(count_talkspurt_packets(make_leg("G729"), make_leg("G722"), Buffer(20, 0x5a)), 5U);
+}
+
+TEST_P(TranscoderTest, KnownIssueTalkspurtFromOpusTowardG722LosesItsLastPacket) {
+  const std::size_t packet_count =
+      count_talkspurt_packets(make_leg("opus"), make_leg("G722"), Buffer{0xf8, 0xff, 0xfe});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 5U), "packet_count");
+}
+
+// A re-pin would lose such a packet.
+TEST_P(TranscoderTest, OpusEncoderHoldsNoPacketOfG711) {
+  EXPECT_EQ(count_talkspurt_packets(make_leg("PCMU"), make_leg("opus"), Buffer(160, 0x5a)), 5U);
+}
+
+TEST_P(TranscoderTest, RecordingHasTheAudioDuringADigitThatBecomesATone) {
+  proto::Call call = make_call({make_leg("PCMU"), make_leg("PCMA", 20, 0)});
+  call.mutable_service()->set_record(true);
+  relay.send_message(make_session(1, call));
+  exchange_tone(1, "PCMU", 0, 1);
+  const Buffer payload(160, 0xfe);
+  packet::RtpHeader& audio_header = headers[{1, 0}];
+  packet::RtpHeader second_header{.ssrc = Ssrc{9}};
+  for (packet::RtpHeader* header : {&audio_header, &second_header}) {
+    send_audio(1, 0, call.legs(0).codec(), 3);
+    const std::uint32_t timestamp = audio_header.timestamp + 160;
+    for (std::uint16_t count = 1; count <= 5; ++count) {
+      Buffer event(packet::kTelephoneEventSize);
+      packet::write_telephone_event(event.data(), {5, count == 5, 10, static_cast<std::uint16_t>(160 * count)});
+      relay.send_rtp(1, 0, {count == 1, 101, ++header->sequence_number, timestamp, header->ssrc}, event);
+      run_for(10ms);
+      if (count < 5) send_payload(1, 0, 0, payload);
+      run_for(10ms);
+    }
+  }
+  const auto has_payload = [&](const Buffer& bytes) {
+    return std::ranges::equal(packet::parse_rtp(bytes)->payload, payload);
+  };
+  EXPECT_EQ(std::ranges::count_if(finish_recording(1), has_payload), 8);
+  // Only the audio before the digits is heard.
+  EXPECT_LE(std::ranges::count(describe_tones(relay.get_stream(1, 1)), '.'), 6);
 }
 
 TEST_P(TranscoderTest, PauseWithComfortNoiseOrDigitsTowardG722GetsANewEncoder) {

@@ -32,11 +32,16 @@ def move_call(cluster: Cluster, call_id: str) -> None:
     run_ctl(cluster, f"engines resume {engine_name}")
 
 
-@known_issue("a drain discards what rtpengine's Opus encoder and send queue hold", is_race=True)
-def test_drain_costs_a_transcoded_stream_at_most_one_packet(cluster: Cluster) -> None:
+# Without `delay_s`, only a stall of the host fills the send queue.
+@known_issue("a drain discards rtpengine's send queue, which holds up to 50 ms after a late packet", is_race=True)
+@pytest.mark.parametrize("delay_s", [0, 0.1])
+def test_drain_costs_a_transcoded_stream_at_most_one_packet(cluster: Cluster, delay_s: float) -> None:
     calls = [create_call(cluster, {"type": "bridge"}, "PCMU", "opus") for _ in range(9)]
     schedules = {endpoint: packets for _, endpoints in calls
                  for endpoint, packets in zip(endpoints, (make_audio(1500), []))}
+    for packets in schedules.values():
+        for packet in packets[10:]:
+            packet.time_s = max(packet.time_s, 0.2 + delay_s)
     received = exchange_packets(schedules, [(0.5, lambda: move_call(cluster, calls[0][0]["id"]))], linger_s=0.4)
     for call, _ in calls:
         cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
