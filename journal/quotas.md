@@ -69,6 +69,7 @@ as having no headroom, and the test refuses nothing.
 
 - Reserves add up. With 8 groups on only 40 engines they take 8% of the pool, and 4,100 units were refused at 95%. With
   20 engines, refusals began at 83%. Only a reserve shared among groups would help, and that needs coordination.
+  [A later fix](bugs/group-left-without-engines.md) removed this for pools of up to 20 engines.
 - An engine that serves three groups and has retired a fourth visits no other until that group's last call ends.
 - An unreachable group with calls keeps its quota until it returns or is removed from the engine's configuration.
 

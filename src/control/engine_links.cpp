@@ -164,6 +164,8 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
   std::size_t demand_count = 0;
+  const std::uint32_t max_useful_quota =
+      placement::compute_max_useful_quota(state_.get_table().get_engines(), config_.reserve_policy);
   for (auto& [connection, link] : links_) {
     if (has_interrupted_repin_) request_inventory(link.registration.incarnation());
     if (activation_delay_ > 0s && !link.is_inventory_requested && !link.is_suspect && !has_waiting_requests) continue;
@@ -186,6 +188,7 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
     proto::RelayMessage message = create_message();
     *message.mutable_demand() = demand;
     message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
+    message.mutable_demand()->set_max_useful_quota(max_useful_quota);
     if (!link.is_reconciled) message.mutable_demand()->clear_stored_revision();
     outbox_.send_waiting_batch(connection);
     effects_.send_to_engine(connection, message.SerializeAsString());

@@ -111,7 +111,8 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
                .own_quota = static_cast<double>(own_quota),
                .engine_count = demand.engine_count(),
                .reserve = static_cast<double>(demand.reserve()),
-               .waiting_load = static_cast<double>(demand.waiting_load())};
+               .waiting_load = static_cast<double>(demand.waiting_load()),
+               .max_useful_quota = static_cast<double>(demand.max_useful_quota())};
     add_message(relay, effects).mutable_demand_receipt();
   }
 }

@@ -12,9 +12,9 @@ namespace {
 // Hysteresis: a candidate's headroom must be below these fractions of the engine's, or of the retired group's.
 constexpr double kJoinHeadroomRatio = 0.8;
 constexpr double kRetireHeadroomRatio = 0.5;
-// Even an idle group gets this many engines, so that its first calls find quota and survive an engine failure.
-constexpr std::uint32_t kMinEngineCount = 8;
-constexpr std::uint32_t kFailoverEngineCount = 2;
+// Even an idle group gets this many engines, so that its calls find room after any engine's failure or restart, and its
+// reserve is a small part of its quota.
+constexpr std::uint32_t kMinEngineCount = 20;
 
 double sum_requirements(std::span<const GroupDemand> groups) {
   double sum = 0;
@@ -61,17 +61,20 @@ std::vector<std::uint32_t> divide_capacity(std::uint32_t capacity, std::span<con
   std::vector<std::uint32_t> quotas(groups.size());
   // A requirement is proportional to the present quota, so a quota of 0 could never grow again.
   raise_quotas(capacity, quotas, [](std::size_t) { return 1.0; });
-  const auto get_requirement_without = [&](std::size_t index, double excluded_cost) {
-    GroupDemand group = groups[index];
-    group.required_quota -= excluded_cost;
-    return group.get_own_requirement();
-  };
   raise_quotas(capacity, quotas, [&](std::size_t index) {
-    return get_requirement_without(index, groups[index].reserve + groups[index].waiting_load);
+    GroupDemand group = groups[index];
+    group.required_quota -= group.reserve + group.waiting_load;
+    return group.get_own_requirement();
   });
-  raise_quotas(capacity, quotas,
-               [&](std::size_t index) { return get_requirement_without(index, groups[index].waiting_load); });
-  raise_quotas(capacity, quotas, [&](std::size_t index) { return groups[index].get_own_requirement(); });
+  for (const bool includes_waiting_load : {false, true}) {
+    raise_quotas(capacity, quotas, [&](std::size_t index) {
+      GroupDemand group = groups[index];
+      if (!includes_waiting_load) group.required_quota -= group.waiting_load;
+      // Otherwise a group's largest quota would sustain itself, through the reserve that it causes.
+      if (group.max_useful_quota > 0) group.own_quota = std::min(group.own_quota, group.max_useful_quota);
+      return group.get_own_requirement();
+    });
+  }
   raise_quotas(capacity, quotas, [&](std::size_t index) { return static_cast<double>(quotas[index]) + capacity; });
   return quotas;
 }
@@ -96,8 +99,8 @@ std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, 
 
 bool is_needed_for_failover(const GroupDemand& candidate, std::span<const GroupDemand> served) {
   // A group that reports no engine has not counted this one yet, and so says nothing about the pool's size.
-  return candidate.engine_count < kFailoverEngineCount && std::ranges::all_of(served, [](const GroupDemand& group) {
-           return group.engine_count > 0 && group.engine_count <= kFailoverEngineCount;
+  return candidate.engine_count < kMinEngineCount && std::ranges::all_of(served, [](const GroupDemand& group) {
+           return group.engine_count > 0 && group.engine_count <= kMinEngineCount;
          });
 }
 

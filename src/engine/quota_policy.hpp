@@ -19,6 +19,8 @@ struct GroupDemand {
   // The parts of `required_quota` that no admitted call uses.
   double reserve = 0;
   double waiting_load = 0;
+  // Quota above this only adds to the reserve. 0 if there is no such limit.
+  double max_useful_quota = 0;
 
   // Returns the fraction of the group's quota that it does not require. It is negative if the group is short.
   double get_headroom() const;
@@ -38,7 +40,8 @@ bool should_serve_group(const GroupDemand& candidate, std::span<const GroupDeman
 // Returns the index in `served` of the group to give up in favor of `candidate`, if one can spare this engine.
 std::optional<std::size_t> select_group_to_retire(const GroupDemand& candidate, std::span<const GroupDemand> served);
 
-// Returns whether `candidate` has no engine to fail over to, in a pool so small that no `served` group can spare one.
+// Returns whether `candidate` has too few engines to fail over to, in a pool so small that no `served` group can spare
+// one.
 bool is_needed_for_failover(const GroupDemand& candidate, std::span<const GroupDemand> served);
 
 // For an engine above its limit of groups: returns the index in `served` of one that has engines to spare.

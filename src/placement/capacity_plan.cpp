@@ -58,19 +58,37 @@ std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePol
   std::uint64_t total_quota = 0;
   std::uint64_t largest_engine = 0;
   std::uint64_t largest_domain = 0;
+  // Of the engines that are only finishing their calls.
+  std::uint64_t largest_load = 0;
   for (const rules::Engine& engine : engines) {
     if (!engine.accepts_calls()) continue;
     const std::uint64_t quota = engine.record.quota();
     total_quota += quota;
     largest_engine = std::max(largest_engine, quota);
+    if (quota == 0) largest_load = std::max(largest_load, engine.calls.load);
     if (policy == ReservePolicy::largest_failure_domain && !engine.record.failure_domain().empty()) {
       largest_domain = std::max(largest_domain, domain_quotas[engine.record.failure_domain()] += quota);
     }
   }
-  if (largest_engine == total_quota) return 0;
+  if (largest_engine == total_quota) return total_quota > 0 ? largest_load : 0;
   const std::uint64_t lost_quota =
       largest_domain == total_quota ? largest_engine : std::max(largest_domain, largest_engine);
-  return lost_quota + compute_fragmentation(engines, new_call_cost);
+  return std::max(lost_quota, largest_load) + compute_fragmentation(engines, new_call_cost);
+}
+
+std::uint32_t compute_max_useful_quota(std::span<const rules::Engine> engines, ReservePolicy policy) {
+  if (policy != ReservePolicy::largest_engine &&
+      compute_reserve(engines, policy) != compute_reserve(engines, ReservePolicy::largest_engine)) {
+    return 0;
+  }
+  std::uint32_t largest_quota = 0;
+  std::uint32_t second_quota = 0;
+  for (const rules::Engine& engine : engines) {
+    if (!engine.accepts_calls()) continue;
+    second_quota = std::max(second_quota, std::min(largest_quota, engine.record.quota()));
+    largest_quota = std::max(largest_quota, engine.record.quota());
+  }
+  return second_quota;
 }
 
 CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {

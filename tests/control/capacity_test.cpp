@@ -201,7 +201,7 @@ class LargePoolTest : public CapacityTest {
   static constexpr std::size_t kGroupCount = 6;
 
   LargePoolTest()
-      : CapacityTest({.group_count = kGroupCount, .relay_count = 2, .engine_capacities = std::vector(8, 40U)}) {}
+      : CapacityTest({.group_count = kGroupCount, .relay_count = 2, .engine_capacities = std::vector(64, 40U)}) {}
 
   std::vector<control::EngineStatus> list_memberships() {
     std::vector<control::EngineStatus> memberships;

@@ -25,6 +25,8 @@ struct GroupModel {
       load += link.load;
       demand.set_quota(demand.quota() + link.offer.quota());
       demand.set_engine_count(demand.engine_count() + (link.offer.quota() > 0));
+      const auto smaller_quota = std::min<std::uint32_t>(demand.reserve(), link.offer.quota());
+      demand.set_max_useful_quota(std::max(demand.max_useful_quota(), smaller_quota));
       demand.set_reserve(std::max<std::uint64_t>(demand.reserve(), link.offer.quota()));
     }
     if (demand.reserve() == demand.quota()) demand.set_reserve(0);
@@ -72,10 +74,13 @@ class PoolModel {
   };
 
   PoolModel(std::size_t group_count, std::size_t engine_count, std::uint32_t capacity, std::uint64_t seed)
-      : groups(group_count) {
-    const engine::Config config{.capacity = capacity, .groups = make_group_table()};
-    for (std::size_t index = 0; index < engine_count; ++index)
-      engines_.emplace(index, Engine{{config, seed << 16 | index}});
+      : groups(group_count), capacity_(capacity) {
+    for (std::size_t index = 0; index < engine_count; ++index) start_engine(index, seed);
+  }
+
+  void start_engine(std::size_t index, std::uint64_t seed) {
+    const engine::Config config{.capacity = capacity_, .groups = make_group_table()};
+    engines_.emplace(index, Engine{{config, seed << 16 | index}});
   }
 
   // Moves the groups' target loads linearly to `loads` over `duration`.
@@ -183,6 +188,7 @@ class PoolModel {
     }
   }
 
+  std::uint32_t capacity_;
   TimePoint now_{1h};
   std::map<std::size_t, Engine> engines_;
   engine::Effects effects_;

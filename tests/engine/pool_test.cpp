@@ -79,9 +79,45 @@ TEST_F(PoolTest, OtherGroupsGrowWhileAPartitionedGroupKeepsItsQuota) {
   EXPECT_EQ(pool.groups[1].get_demand().quota(), quota);
 }
 
-TEST(SmallPool, KnownIssueReservesOfManyGroupsCauseEarlyRefusals) {
+TEST(SmallPool, ReservesOfManyGroupsCauseNoEarlyRefusals) {
   PoolModel pool{kGroupCount, 20, kCapacity, 1};
   const double load = 0.95 * 19 * kCapacity;
+  pool.run_ramp(distribute_load(0), 1s);
+  EXPECT_EQ(pool.run_ramp(distribute_load(load), 60s).peak_refused_load, 0);
+}
+
+TEST(SmallPool, RollingRestartLeavesEveryGroupRoomForItsCalls) {
+  constexpr std::size_t kSmallEngineCount = 4;
+  const std::vector loads(5, 0.12 * kSmallEngineCount * kCapacity);
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    PoolModel pool{loads.size(), kSmallEngineCount, kCapacity, seed};
+    pool.run_ramp(loads, 10s);
+    for (std::size_t count = 0; count < 3 * kSmallEngineCount; ++count) {
+      pool.kill_engine(count % kSmallEngineCount);
+      for (const GroupModel& group : pool.groups) ASSERT_GT(group.get_demand().quota(), loads[0]) << "seed " << seed;
+      pool.start_engine(count % kSmallEngineCount, 100 * (seed + 1) + count);
+      pool.run_ramp(loads, 3s);
+    }
+  }
+}
+
+// A restarted engine first divides its capacity among two groups.
+TEST(SmallPool, QuotasEvenOutAfterARollingRestart) {
+  PoolModel pool{kGroupCount, 4, kCapacity, 1};
+  const std::vector<double> loads = distribute_load(0.85 * 3 * kCapacity);
+  pool.run_ramp(loads, 10s);
+  for (std::size_t count = 0; count < 8; ++count) {
+    pool.kill_engine(count % 4);
+    pool.start_engine(count % 4, 100 + count);
+    pool.run_ramp(loads, 3s);
+  }
+  pool.run_ramp(loads, 30s);
+  EXPECT_EQ(pool.run_ramp(loads, 1s).peak_refused_load, 0);
+}
+
+TEST(MediumPool, KnownIssueReservesOfManyGroupsCauseEarlyRefusals) {
+  PoolModel pool{kGroupCount, 40, kCapacity, 1};
+  const double load = 0.95 * 39 * kCapacity;
   pool.run_ramp(distribute_load(0), 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool.run_ramp(distribute_load(load), 60s).peak_refused_load, 0), "refused_load");
 }
@@ -96,8 +132,8 @@ TEST(SmallPool, GivesEachGroupTwoEngines) {
 }
 
 TEST(QuotaPolicy, OnlyAGroupWithManyEnginesIsSurplus) {
-  std::vector<engine::GroupDemand> groups(4,
-                                          {.required_quota = 1, .total_quota = 90, .own_quota = 10, .engine_count = 8});
+  std::vector<engine::GroupDemand> groups(
+      4, {.required_quota = 1, .total_quota = 90, .own_quota = 10, .engine_count = 20});
   EXPECT_EQ(engine::select_surplus_group(groups), std::nullopt);
   ++groups[2].engine_count;
   EXPECT_EQ(engine::select_surplus_group(groups), 2U);
