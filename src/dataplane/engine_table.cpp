@@ -59,6 +59,7 @@ std::uint64_t EngineTable::count_unanswered_probes(std::size_t engine_index, std
 void EngineTable::publish_loss() {
   absl::InlinedVector<double, 64> fractions;
   std::size_t lossy_count = 0;
+  bool has_recent_loss = false;
   std::uint32_t reachable_count = 0;
   for (std::size_t index = 0; index < index_limit_; ++index) {
     const ProbeHistory& history = histories_[index];
@@ -68,6 +69,7 @@ void EngineTable::publish_loss() {
     const bool has_ended = context_.role.is_active && !history.loss.is_ongoing(context_.now);
     fractions.push_back(has_ended ? 0 : history.loss.estimate_loss_fraction(unanswered_count, context_.now));
     lossy_count += history.loss.is_lossy(context_.now) ? 1 : 0;
+    has_recent_loss |= history.loss.has_recent_loss(context_.now);
     const bool is_drained = std::ranges::binary_search(drained_engines_, static_cast<EngineIndex>(index));
     reachable_count += !is_drained && history.loss.is_reachable(context_.now) ? 1 : 0;
   }
@@ -75,6 +77,7 @@ void EngineTable::publish_loss() {
   std::ranges::nth_element(fractions, median);
   context_.shared.media_paths.loss_fraction = fractions.empty() ? 0 : *median;
   context_.shared.media_paths.is_lossy = 2 * lossy_count > fractions.size();
+  context_.shared.media_paths.has_recent_loss = has_recent_loss;
   context_.shared.media_paths.reachable_engine_count = reachable_count;
 }
 
@@ -108,7 +111,7 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
                                   .consumed_packet_count = reply->consumed_packet_count,
                                   .has_crossed_guard = has_crossed_guard,
                                   .loss = {history.loss.get_loss_fraction(), history.loss.is_lossy(context_.now),
-                                           history.loss.is_ongoing(context_.now)}});
+                                           history.loss.has_recent_loss(context_.now)}});
 }
 
 // An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.

@@ -41,6 +41,8 @@ class LossEstimator {
   bool is_lossy(TimePoint now) const { return now < lossy_deadline_; }
   // A loss that has ended is a reason to avoid a path, but not to move calls off it.
   bool is_ongoing(TimePoint now) const { return gap_times_.back() > now - kMaxOngoingAge; }
+  // A move begins only at such a time, so that none follows the end of a loss by more than kMaxRecentLossAge.
+  bool has_recent_loss(TimePoint now) const { return gap_times_.back() > now - kMaxRecentLossAge; }
   bool has_recent_reply(TimePoint now) const { return reply_time_ > now - kTimeConstant; }
   bool is_reachable(TimePoint now) const { return reply_time_ > now - kReachabilityTimeout; }
 
@@ -48,6 +50,7 @@ class LossEstimator {
   static constexpr Duration kTimeConstant = 2s;
   static constexpr Duration kHoldTime = 5s;
   static constexpr Duration kMaxOngoingAge = 1s;
+  static constexpr Duration kMaxRecentLossAge = 100ms;
   // Ten probes of a standby.
   static constexpr Duration kReachabilityTimeout = 500ms;
   static constexpr double kLossThreshold = 0.05;

@@ -48,6 +48,8 @@ struct MediaPaths {
   std::atomic<bool> is_lossy = false;
   // The median over those engines. The active leaves out losses that have ended.
   std::atomic<double> loss_fraction = 0;
+  // On the path to any of them.
+  std::atomic<bool> has_recent_loss = false;
   std::atomic<std::uint32_t> reachable_engine_count = 0;
 };
 

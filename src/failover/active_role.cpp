@@ -153,7 +153,9 @@ void ActiveRole::consider_handover() {
     return;
   }
   degradation_time_ = degradation_time_.value_or(state_.get_running_time());
-  if (state_.health == Health::lossy_media && !is_media_switchover_due(*degradation_time_)) return;
+  if (state_.health == Health::lossy_media &&
+      (!state_.has_recent_media_loss || !is_media_switchover_due(*degradation_time_)))
+    return;
   const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
   // A fault that follows the active role must not move it all the time.
   const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;

@@ -48,7 +48,10 @@ class Coordinator {
   // That of the relay's threads and media link; initially Health::healthy.
   void set_health(Health health) { reported_health_ = health; }
   void set_media_paths(const std::array<MediaPath, kMediaPathCount>& paths) { state_.media_paths = paths; }
-  void set_media_loss(double fraction) { state_.media_loss_permille = static_cast<std::uint32_t>(fraction * 1000); }
+  void set_media_loss(double fraction, bool is_recent) {
+    state_.media_loss_permille = static_cast<std::uint32_t>(fraction * 1000);
+    state_.has_recent_media_loss = is_recent;
+  }
   void set_reachable_engine_count(std::uint32_t count) { state_.reachable_engine_count = count; }
   // Replaces Config::voters, unless `voters` is invalid. A removed voter counts as failed.
   Result<> set_voters(std::vector<VoterAddress> voters);

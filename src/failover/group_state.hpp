@@ -102,6 +102,7 @@ struct GroupState {
   Health health = Health::healthy;
   std::array<MediaPath, kMediaPathCount> media_paths;
   std::uint32_t media_loss_permille = 0;
+  bool has_recent_media_loss = false;
   std::uint32_t reachable_engine_count = 0;
   // When each path began to look silent.
   std::array<std::optional<TimePoint>, kMediaPathCount> media_silence_times;

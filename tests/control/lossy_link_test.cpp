@@ -72,6 +72,34 @@ TEST_F(LossyLinkTest, FlappingActiveHandsOver) {
   EXPECT_NE(cluster.get_active_host(), active);
 }
 
+TEST_F(LossyLinkTest, ActiveStaysIfItsLossEndsBeforeTheSwitchoverIsDue) {
+  set_loss(active, 0.3);
+  const auto is_lossy = [&] {
+    return cluster.get_relay(active).get_failover_status().health == failover::Health::lossy_media;
+  };
+  ASSERT_TRUE(scheduler.wait_until(is_lossy, 1s));
+  set_loss(active, 0);
+  scheduler.advance_time(3s);
+  EXPECT_EQ(cluster.get_active_host(), active);
+}
+
+TEST_F(LossyLinkTest, EngineKeepsItsCallsIfABetterOneAppearsAfterItsLossHasEnded) {
+  const auto set_other_engines_draining = [&](bool is_draining) {
+    for (const char* name : {"engine-1", "engine-2", "engine-3"}) {
+      ASSERT_EQ(execute_request(control::SetEngineDraining{name, is_draining}).outcome, Outcome::ok);
+    }
+  };
+  set_other_engines_draining(true);
+  set_loss(engine_host, 0.1);
+  scheduler.advance_time(2s);
+  set_loss(engine_host, 0);
+  scheduler.advance_time(200ms);
+  ASSERT_EQ(count_engine_calls(), 8U);
+  set_other_engines_draining(false);
+  scheduler.advance_time(2s);
+  EXPECT_EQ(count_engine_calls(), 8U);
+}
+
 TEST_F(LossyLinkTest, SwitchoverAvoidsALossyStandby) {
   const HostIndex lossy_standby = cluster.list_standby_hosts().front();
   set_loss(lossy_standby, 0.1);
