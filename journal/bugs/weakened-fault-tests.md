@@ -23,7 +23,7 @@ A second review found these:
 
 | Check | Now |
 |---|---|
-| A refusal for a missing engine in a chaotic episode | `EngineOutageTracker` must have seen the fault: an engine that a merge could not reach and that has not been back for 300 ms, or a recent fault of every engine. A fault of the relay itself excuses 300 ms |
+| A refusal for a missing engine in a chaotic episode | `EngineOutageTracker` must have seen the fault: an engine that a merge could not reach and that has not been back for 300 ms, or a recent fault between every engine and a recent active. A fault of the relay itself excuses 300 ms |
 | The quota of an rtpengine without ports | Asserted at once, as in the release, instead of within 10 s |
 | The deployment test | Kills the active behind the guard again |
 | The stalled recording disk | Must fail. The volume is frozen before the audio starts |

@@ -26,16 +26,7 @@ EngineOutageTracker::EngineOutageTracker(Cluster& cluster) : cluster_(cluster), 
     sample_faults();
     for (std::size_t group = 0; group < groups_.size(); ++group) {
       update_missing_engines(group);
-      const HostIndex active = cluster_.get_active_host(group);
-      const auto may_be_down = [&](HostIndex engine) {
-        // An engine that has failed repeatedly must be healthy for up to max_recovery_time before it is up again.
-        const Duration rejoin_time = kRejoinTime + placement::HealthConfig{}.max_recovery_time;
-        return fault_times_[active][engine].health >= scheduler_.get_time() - rejoin_time;
-      };
-      const bool has_just_started = fault_times_[active][active].health >= scheduler_.get_time() - kRejoinTime;
-      if (processes_[active]->is_alive && (has_just_started || std::ranges::all_of(engines_, may_be_down))) {
-        groups_[group].outage_time = scheduler_.get_time();
-      }
+      if (may_lack_live_engine(group)) groups_[group].outage_time = scheduler_.get_time();
     }
     return kSampleInterval;
   });
@@ -98,6 +89,21 @@ void EngineOutageTracker::update_missing_engines(std::size_t group) {
       if (!is_reachable(topology_.get_relay_host(group, relay))) return false;
     }
     return is_reachable(engine);
+  });
+}
+
+bool EngineOutageTracker::may_lack_live_engine(std::size_t group) {
+  const TimePoint now = scheduler_.get_time();
+  const HostIndex active = cluster_.get_active_host(group);
+  groups_[group].active_times[active] = now;
+  if (!processes_[active]->is_alive) return false;
+  if (fault_times_[active][active].health >= now - kRejoinTime) return true;
+  // An engine that has failed repeatedly must be healthy for up to max_recovery_time before it is up again.
+  const TimePoint min_time = now - kRejoinTime - placement::HealthConfig{}.max_recovery_time;
+  // An active inherits which engines are down from its predecessors.
+  return std::ranges::any_of(groups_[group].active_times, [&](const auto& entry) {
+    const auto may_be_down = [&](HostIndex engine) { return fault_times_[entry.first][engine].health >= min_time; };
+    return entry.second >= min_time && std::ranges::all_of(engines_, may_be_down);
   });
 }
 

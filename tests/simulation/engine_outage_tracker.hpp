@@ -34,10 +34,14 @@ class EngineOutageTracker {
     TimePoint missing_engine_time = TimePoint::min();
     // When the active last may have had no engine that is up.
     TimePoint outage_time = TimePoint::min();
+    // When each relay was last the active.
+    std::map<HostIndex, TimePoint> active_times;
   };
 
   void sample_faults();
   void update_missing_engines(std::size_t group);
+  // Call it after each sample.
+  bool may_lack_live_engine(std::size_t group);
   bool has_fault(Plane plane, HostIndex first, HostIndex second) const;
 
   Cluster& cluster_;
