@@ -22,6 +22,7 @@ void run_guard(const GuardConfig& config, const SignalWaiter& signals) {
 
   std::map<GroupId, std::uint64_t> logged_drop_counts;
   std::uint64_t logged_invalid_tag_count = 0;
+  std::uint64_t logged_other_group_count = 0;
   while (true) {
     const int signal_number = signals.wait_for_signal(1s);
     if (signal_number == SIGINT || signal_number == SIGTERM) break;
@@ -32,6 +33,10 @@ void run_guard(const GuardConfig& config, const SignalWaiter& signals) {
     if (const std::uint64_t count = guard.get_invalid_tag_count();
         std::exchange(logged_invalid_tag_count, count) != count) {
       spdlog::error("event=guard_invalid_tags frames={} reason=\"announcements do not match secret_file\"", count);
+    }
+    if (const std::uint64_t count = guard.get_other_group_count();
+        std::exchange(logged_other_group_count, count) != count) {
+      spdlog::error("event=guard_other_group frames={} reason=\"announcements do not match groups.id\"", count);
     }
     for (const GuardedGroup& group : config.groups) {
       const GroupState state = guard.get_group_state(group.id);

@@ -55,6 +55,7 @@ struct {
 __u64 keys[kMaxKeyCount][2];
 __u64 key_count;
 __u64 invalid_tag_count;
+__u64 other_group_count;
 // Indexed by group: a valid announcement has named the known epoch, and no invalid one has named a higher epoch since.
 __u8 is_epoch_confirmed[1 << 16];
 
@@ -79,8 +80,13 @@ static __always_inline int filter_arp(struct __sk_buff* frame, __u16 group, stru
   struct ArpPadding padding;
   if (bpf_skb_load_bytes(frame, kArpPaddingOffset, &padding, sizeof(padding)) != 0) return 0;
   const __u64 epoch = bpf_ntohl(padding.epoch);
-  if (padding.magic != bpf_htonl(kEpochMagic) || bpf_ntohs(padding.group) != group || epoch == 0) return 0;
+  if (padding.magic != bpf_htonl(kEpochMagic) || epoch == 0) return 0;
   __u64 known_epoch = state->epoch;
+  if (bpf_ntohs(padding.group) != group) {
+    __sync_fetch_and_add(&other_group_count, 1);
+    // If the configured group has never announced, its id may be the mistake.
+    return known_epoch == 0;
+  }
   if (!has_valid_tag(frame, &padding)) {
     __sync_fetch_and_add(&invalid_tag_count, 1);
     // The guard's secret may be the outdated one, which must not silence the group either.

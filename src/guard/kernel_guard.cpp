@@ -131,6 +131,8 @@ GroupState KernelGuard::get_group_state(GroupId group) const {
 
 std::uint64_t KernelGuard::get_invalid_tag_count() const { return std::atomic_ref(skeleton_->bss->invalid_tag_count); }
 
+std::uint64_t KernelGuard::get_other_group_count() const { return std::atomic_ref(skeleton_->bss->other_group_count); }
+
 EpochTable KernelGuard::get_epochs() const {
   EpochTable epochs;
   for (const GuardedGroup& group : config_.groups)

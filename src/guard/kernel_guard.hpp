@@ -28,6 +28,8 @@ class KernelGuard {
   GroupState get_group_state(GroupId group) const;
   // Of the announcements since this object was constructed.
   std::uint64_t get_invalid_tag_count() const;
+  // Of those whose group is not the configured one for their address.
+  std::uint64_t get_other_group_count() const;
 
  private:
   // Returns whether an installed filter's state was found.

@@ -145,6 +145,14 @@ TEST_F(KernelGuardTest, PassesTheMediaOfARunningGroupAtItsFirstStart) {
   for (const std::uint32_t epoch : {5, 40000}) EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, epoch)));
 }
 
+TEST_F(KernelGuardTest, WrongGroupIdDoesNotSilenceTheGroup) {
+  constexpr GroupId kActualGroup{8};
+  EXPECT_TRUE(filter_frame(build_announcement(kEthernet, 5, kActualGroup)));
+  EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, 5)));
+  EXPECT_EQ(guard->get_group_state(kGroup).epoch, 0U);
+  EXPECT_EQ(guard->get_other_group_count(), 1U);
+}
+
 TEST_F(KernelGuardTest, PassesNewerMediaAfterAStartFromAnOutdatedFile) {
   guard.reset();
   remove_filters(config);
