@@ -12,11 +12,6 @@ namespace {
 constexpr int kFirstUnassignedType = 35;
 constexpr int kLastUnassignedType = 63;
 
-// A reply may list any other codec too, although rtpengine cannot transcode it.
-bool has_encoder(const PayloadFormat& format) {
-  return has_name(format, {"PCMU", "PCMA", "G722", "G723", "G729", "G729a", "GSM", "AMR", "AMR-WB", "opus", "speex"});
-}
-
 // rtpengine changes a ptime by decoding and encoding, which is lossless only for G.711.
 bool can_repacketize(const PayloadFormat& format) {
   return !is_voice_codec(format) || has_name(format, {"PCMU", "PCMA"});
@@ -194,20 +189,10 @@ Codecs list_common_codecs(const CallRequest& request, std::size_t sender_index) 
 
 }  // namespace
 
-bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names) {
-  return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
-}
-
 std::uint32_t get_ptime_ms(const Party& party) { return party.ptime_ms != 0 ? party.ptime_ms : sdp::kDefaultPtimeMs; }
 
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format) {
   return find_encoding(codecs, format, std::identity()) != nullptr;
-}
-
-void prefer_encodable_codecs(Codecs& codecs) {
-  if (std::ranges::none_of(codecs, has_encoder)) return;
-  std::ranges::stable_partition(codecs,
-                                [](const proto::Codec& codec) { return has_encoder(codec) || !is_voice_codec(codec); });
 }
 
 bool changes_ptime(const CallRequest& request) {

@@ -7,12 +7,8 @@
 
 namespace pomona::agent {
 
-bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names);
 std::uint32_t get_ptime_ms(const Party& party);
 bool contains_encoding(const Codecs& codecs, const PayloadFormat& format);
-
-// Moves the voice codecs that the engine may be unable to encode to the end, so that none is the transcoder's target.
-void prefer_encodable_codecs(Codecs& codecs);
 
 bool changes_ptime(const CallRequest& request);
 // Returns whether the sender's digits can reach the receiver only as audio.

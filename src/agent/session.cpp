@@ -27,7 +27,8 @@ Codecs list_codecs(const proto::Leg& leg, LegDirection direction) {
 
 Party make_party(const proto::Leg& leg) {
   Party party{list_codecs(leg, LegDirection::from_sbc), list_codecs(leg, LegDirection::to_sbc), leg.ptime_ms()};
-  prefer_encodable_codecs(party.accepted_codecs);
+  // The first one is the transcoder's target.
+  std::ranges::stable_partition(party.accepted_codecs, has_encoder);
   return party;
 }
 

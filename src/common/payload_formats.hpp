@@ -41,6 +41,15 @@ inline proto::Codec to_proto(const PayloadFormat& format) {
   return codec;
 }
 
+inline bool has_name(const PayloadFormat& format, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
+}
+
+// Whether rtpengine can transcode to the codec. Its replies may list any other codec too.
+inline bool has_encoder(const PayloadFormat& format) {
+  return has_name(format, {"PCMU", "PCMA", "G722", "G723", "G729", "G729a", "GSM", "AMR", "AMR-WB", "opus", "speex"});
+}
+
 inline bool is_telephone_event(const PayloadFormat& format) {
   return equals_ignoring_case(format.name, kTelephoneEventName);
 }

@@ -105,6 +105,7 @@ const PayloadFormat* find_transcoded_codec(const proto::Offer& offer, const Payl
   // Transcoding is most likely to succeed for a well-known codec.
   const PayloadFormat* codec =
       offered.find_format([](const PayloadFormat& format) { return sdp::find_codec(format.name); });
+  if (codec == nullptr) codec = offered.find_format(has_encoder);
   return codec != nullptr ? codec : offered.find_format(is_voice_codec);
 }
 

@@ -50,6 +50,11 @@ TEST_F(Negotiation, CommonSignalingFormatDoesNotPreventTranscoding) {
   }
 }
 
+TEST_F(Negotiation, TranscodesToACodecWithAnEncoderRatherThanToTheOfferersFirst) {
+  send_offer({"a"}, make_sdp(4000, "97 98\na=rtpmap:97 EVS/16000\na=rtpmap:98 AMR/8000"), {"codec-transcode-PCMA"});
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "8")), HasSubstr("RTP/AVP 98\r"));
+}
+
 TEST_F(Negotiation, PassesUnknownCodecThrough) {
   send_offer({"a"}, make_sdp(4000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=5.9-24.4"));
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=13.2")),
