@@ -17,6 +17,9 @@ event that rtpengine decodes as 40 ms of silence. The cost: one more offer, and 
 **Tests.** `TranscoderTest.TonesInACommonCodecPassUnchanged`, `TranscodedTonesDoNotBecomeEvents`,
 `DigitsWithoutAudioBetweenThemBecomeSeparateTones`.
 
-**Open.** The encoder still omits the pause where the audio is transcoded
-(`KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDigit`). Inserting silence after each pause was not built: it would
-delay every talkspurt, and take these calls out of the kernel.
+**Transcoded audio.** The encoder still omitted the pause. Silence after every pause would delay every talkspurt. So the kernel leaves a packet to `PauseFiller` only if its timestamp
+jumps and its sequence number does not, and that prepends up to 100 ms of silence only to a dual tone. The cost: rtpengine then delays the stream, by 50 ms until its next pause
+(`RepeatedTonesWithoutAudioBetweenThemKeepTheirPause`).
+
+**Open.** A common codec gets no silence, because rtpengine may forward the long packet. It transcodes that codec if the receiver prefers another
+(`KnownIssueRepeatedTonesInACommonCodecThatIsTranscodedBecomeOneDigit`).

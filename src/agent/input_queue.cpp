@@ -26,8 +26,9 @@ void InputQueue::add_packet(const packet::TunnelPacket& tunnel, TimePoint now) {
   drop_oldest_packets(kMaxPacketCount - 1);
   Entry& entry = entries_.emplace_back(Entry{tunnel.header, {tunnel.payload.begin(), tunnel.payload.end()}, now});
   entry.sequence_number = packet::load_big_endian<std::uint16_t>(&entry.payload[2]);
-  if (entry.payload.size() >= packet::kRtpHeaderSize)
-    std::memcpy(&entry.ssrc, &entry.payload[kSsrcOffset], sizeof(entry.ssrc));
+  if (entry.payload.size() < packet::kRtpHeaderSize) return;
+  entry.timestamp = packet::load_big_endian<std::uint32_t>(&entry.payload[kTimestampOffset]);
+  std::memcpy(&entry.ssrc, &entry.payload[kSsrcOffset], sizeof(entry.ssrc));
 }
 
 void InputQueue::drop_oldest_packets(std::size_t max_count) {
@@ -75,8 +76,9 @@ std::optional<Bytes> InputQueue::translate_entry(Entry& entry, PartyRoute& party
   const std::uint8_t payload_type = entry.payload[1] % kPayloadTypeCount;
   // The kernel must not number a later packet before the filter has decided about this one.
   if (filter != nullptr) std::atomic_ref(party.filters_all_input) = 1;
-  const InputAction action = translate_input(&party, entry.payload.data(), entry.payload.size(), entry.ssrc,
-                                             to_underlying(entry.header.epoch), now.time_since_epoch() / 1ns);
+  const InputAction action =
+      translate_input(&party, entry.payload.data(), entry.payload.size(), entry.timestamp, entry.ssrc,
+                      to_underlying(entry.header.epoch), now.time_since_epoch() / 1ns);
   Bytes packet = action == kInputForward ? entry.payload : Bytes{};
   if (filter != nullptr) {
     if (action == kInputForward) {

@@ -33,6 +33,7 @@ class InputQueue {
     packet::TunnelHeader header;
     std::vector<std::uint8_t> payload;
     TimePoint arrival_time;
+    std::uint32_t timestamp = 0;
     std::uint32_t ssrc = 0;
     std::uint16_t sequence_number = 0;
     // The highest sequence number of its source when the packet was first found to be behind it.

@@ -12,6 +12,7 @@ enum {
   kRouteHeaderSize = 20,
   // The translate functions access this many bytes of a packet.
   kMinRoutedPacketSize = 4,
+  kTimestampOffset = 4,
   kSsrcOffset = 8,
   kFixedRtpHeaderSize = 12,
   kMaxRoutedPacketSize = 1452,
@@ -25,6 +26,8 @@ enum {
   // A shorter packet counts as the minimum, and a longer one is dropped.
   kMinPacketDurationMs = 10,
   kMaxPacketDurationMs = 250,
+  // In samples of G.711.
+  kMinPauseLength = 160,
 };
 
 // An RTCP APP packet (RFC 3550, section 6.7) that keeps the engine from timing out a call. It never reaches a relay.
@@ -48,6 +51,8 @@ enum FilterFlag {
   kPadInput = 4,
   // A voice codec toward a party with a ToneInserter.
   kVoiceOutput = 8,
+  // G.711 whose first packet after a pause goes to a PauseFiller.
+  kPauseInput = 16,
 };
 
 enum InputOrder {
@@ -112,6 +117,9 @@ struct PartyRoute {
   __u8 has_audio;
   // Of that input, as in Numbering.
   __u32 last_audio_ssrc;
+  // The party's own counters for the packet that would continue the last one with kPauseInput.
+  __u32 next_timestamp;
+  __u16 next_number;
 
   // The party has a ToneInserter, which uses the following fields.
   __u8 inserts_tones;
@@ -185,11 +193,22 @@ static inline __attribute__((always_inline)) int admit_input(struct PartyRoute* 
   return 1;
 }
 
+// Returns how many samples the party has omitted before a packet with kPauseInput, or 0. A lost packet is no pause.
+static inline __attribute__((always_inline)) __u32 measure_pause(const struct PartyRoute* party, const __u8* packet,
+                                                                 __u32 timestamp) {
+  const __s32 length = timestamp - party->next_timestamp;
+  const int is_next = (packet[2] << 8 | packet[3]) == party->next_number;
+  return (party->filter_flags[packet[1] & 0x7f] & kPauseInput) && party->has_audio && is_next &&
+                 length >= kMinPauseLength
+             ? length
+             : 0;
+}
+
 // Rewrites RTP or RTCP of `size` bytes that the relay sent under `epoch`, unless it must wait. What a takeover has lost
 // never arrives, so the first packet of an epoch does not wait for it.
 static inline __attribute__((always_inline)) enum InputAction translate_input(struct PartyRoute* party, __u8* packet,
-                                                                              __u32 size, __u32 ssrc, __u32 epoch,
-                                                                              __s64 now_ns) {
+                                                                              __u32 size, __u32 timestamp, __u32 ssrc,
+                                                                              __u32 epoch, __s64 now_ns) {
   if (has_rtcp_type(packet)) return kInputForward;
   if (party->closes_gaps) {
     const __u16 number = packet[2] << 8 | packet[3];
@@ -204,6 +223,9 @@ static inline __attribute__((always_inline)) enum InputAction translate_input(st
     numbering->ssrc = ssrc;
     party->epoch = epoch;
     const __u8 type = packet[1] & 0x7f;
+    // Comfort noise is part of a pause.
+    if (number == party->next_number || (party->filter_flags[type] & kPauseInput)) party->next_number = number + 1;
+    if (party->filter_flags[type] & kPauseInput) party->next_timestamp = timestamp + size - kFixedRtpHeaderSize;
     if (party->types_to_engine[type] == kNoPayloadType || !admit_input(party, packet, size, now_ns)) {
       --numbering->offset;
       return kInputDrop;

@@ -143,6 +143,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
   const CallBinding& binding = call_->get_binding();
   digit_filters_.clear();
   codec_monitors_.clear();
+  pause_fillers_.clear();
   paddings_.clear();
   ssrc_aliases_ = {};
   tone_inserters_ = {};
@@ -173,6 +174,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     party.min_input_interval_ns = InputQueue::kMinTranscoderInterval / 1ns;
     digit_filters_.emplace_back(request_->parties[index], formats,
                                 select_digit_output(request_->parties[index], request_->parties[1 - index]), party);
+    pause_fillers_.emplace_back(request_->parties[index], request_->parties[1 - index], formats, party);
     paddings_.emplace_back(request_->parties[index], request_->parties[1 - index], party);
     codec_monitors_.emplace_back(request_->parties[index], request_->parties[1 - index], party);
   }
@@ -193,6 +195,9 @@ void Session::handle_relay_packet(packet::TunnelPacket tunnel, TimePoint now) {
   if (context_.health_check.is_input_blocked()) return;
   const auto primary_packet = unwrap_redundancy(tunnel.payload, unwrapped_types_[tunnel.header.leg_index]);
   if (primary_packet) tunnel.payload = *primary_packet;
+  const auto filled_packet =
+      pause_fillers_.empty() ? std::nullopt : pause_fillers_[tunnel.header.leg_index].fill_pause(tunnel.payload);
+  if (filled_packet) tunnel.payload = *filled_packet;
   if (!codec_monitors_.empty()) codec_monitors_[tunnel.header.leg_index].inspect_packet(tunnel.payload, now);
   input_queue_.add_packet(tunnel, now);
   if (call_->get_status() == Status::ready) return release_held_packets(now);

@@ -8,6 +8,7 @@
 #include "agent/health_check.hpp"
 #include "agent/input_queue.hpp"
 #include "agent/kernel_forwarder.hpp"
+#include "agent/pause_filler.hpp"
 #include "agent/redundancy.hpp"
 #include "agent/resampler_padding.hpp"
 #include "agent/ssrc_alias.hpp"
@@ -89,6 +90,7 @@ class Session final : private BackendCall::Observer {
   // By party. Empty unless the call is transcoded.
   std::vector<DigitFilter> digit_filters_;
   std::vector<CodecMonitor> codec_monitors_;
+  std::vector<PauseFiller> pause_fillers_;
   std::vector<ResamplerPadding> paddings_;
   // For each party whose audio is transcoded to G.722. The kernel does not forward such a call.
   std::array<std::optional<SsrcAlias>, kPartyCount> ssrc_aliases_;

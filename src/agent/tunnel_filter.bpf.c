@@ -169,9 +169,15 @@ int remove_tunnel_header(struct __sk_buff* frame) {
   write_headers(&output.headers, state.party_address, party_port, party->engine_address, party->engine_port, size);
   __builtin_memcpy(output.payload, input.payload, sizeof(input.payload));
   route->has_input = 1;
-  __u32 ssrc = 0;
-  bpf_skb_load_bytes(frame, kPayloadOffset + kRouteHeaderSize + kSsrcOffset, &ssrc, sizeof(ssrc));
-  const enum InputAction action = translate_input(party, output.payload, size, ssrc, epoch, input_time_ns);
+  struct {
+    __be32 timestamp;
+    __u32 ssrc;
+  } fields = {};
+  bpf_skb_load_bytes(frame, kPayloadOffset + kRouteHeaderSize + kTimestampOffset, &fields, sizeof(fields));
+  const __u32 timestamp = bpf_ntohl(fields.timestamp);
+  if (measure_pause(party, output.payload, timestamp) != 0) return TC_ACT_UNSPEC;
+  const enum InputAction action =
+      translate_input(party, output.payload, size, timestamp, fields.ssrc, epoch, input_time_ns);
   if (action == kInputWait) return TC_ACT_UNSPEC;
   output.headers.udp.check = update_udp_checksum(&input, &output);
   if (action == kInputDrop || read_generation(route) != generation ||

@@ -1,3 +1,8 @@
+#include <gtest/gtest-spi.h>
+#include <sys/resource.h>
+
+#include <list>
+
 #include "tests/agent/rtpengine_fixture.hpp"
 
 namespace pomona::test {
@@ -297,6 +302,32 @@ TEST_F(RtpengineTest, RefusesCallsAndOffersNoQuotaWhileCommandsAreUnanswered) {
   network->run_command("nft delete table ip agent");
   EXPECT_TRUE(run_until(loop, [&] { return relay.offer.quota() == engine_config.capacity; }));
   expect_tone(exchange_tone(1, "PCMU", 0, 1), "PCMA");
+}
+
+TEST_F(RtpengineTest, KnownIssueRtpengineWhosePortsAreTakenIsSlowToRefuse) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (limit.rlim_max < kLastRtpenginePort || setrlimit(RLIMIT_NOFILE, &limit) != 0)
+    GTEST_SKIP() << "RLIMIT_NOFILE is too low";
+  adapter_config.max_prepared_call_count = 0;
+  ASSERT_TRUE(restart_agent());
+  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 0));
+  engine::SocketSet socket_set;
+  std::list<engine::SocketSet::Socket> sockets;
+  for (std::uint16_t port = kFirstRtpenginePort; port <= kLastRtpenginePort; ++port) {
+    try {
+      sockets.emplace_back(socket_set, Endpoint{ng_endpoint.address, port}, [](const port::ReceivedDatagram&) {});
+    } catch (const std::system_error&) {
+      // The health call has the port.
+    }
+  }
+  const TimePoint start_time = Clock::now();
+  // rtpengine may have freed some ports meanwhile.
+  for (std::uint64_t pin_token = 1; pin_token <= 10; ++pin_token) relay.send_message(make_session(pin_token));
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.session_failures.empty(); }));
+  const auto refusal_delay_ms = (Clock::now() - start_time) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_delay_ms, 10), "refusal_delay_ms");
 }
 
 }  // namespace

@@ -135,6 +135,19 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     return payloads;
   }
 
+  // Returns the samples between the two tones of send_repeated_tone, as `receiver` gets them.
+  std::uint32_t measure_tone_pause(const proto::Leg& receiver) {
+    Stream& stream = start_bridge(make_leg("PCMU", 20, 0), receiver, 0);
+    send_repeated_tone(last_pin_token, 0);
+    EXPECT_TRUE(run_until(loop, [&] {
+      std::erase_if(stream, [](const auto& rtp) { return describe_tones({rtp}) != "T"; });
+      return stream.size() == 10;
+    }));
+    if (stream.empty()) return 0;
+    const auto [first, last] = std::ranges::minmax(stream, {}, [](const auto& rtp) { return rtp.header.timestamp; });
+    return last.header.timestamp - first.header.timestamp - 9 * 160;
+  }
+
   // Returns how many packets the first five of a call become.
   std::size_t count_talkspurt_packets(const proto::Leg& sender, const proto::Leg& receiver, const Buffer& payload) {
     start_bridge(receiver, sender, 1);
@@ -485,16 +498,38 @@ TEST_P(TranscoderTest, TranscodedTonesDoNotBecomeEvents) {
   }
 }
 
-TEST_P(TranscoderTest, KnownIssueRepeatedTonesWithoutAudioBetweenThemBecomeOneDigit) {
-  Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMA"), 0);
-  send_repeated_tone(last_pin_token, 0);
-  ASSERT_TRUE(run_until(loop, [&] {
-    std::erase_if(stream, [](const auto& rtp) { return describe_tones({rtp}) != "T"; });
-    return stream.size() == 10;
-  }));
-  const auto [first, last] = std::ranges::minmax(stream, {}, [](const auto& rtp) { return rtp.header.timestamp; });
-  const std::uint32_t pause_sample_count = last.header.timestamp - first.header.timestamp - 9 * 160;
+TEST_P(TranscoderTest, RepeatedTonesWithoutAudioBetweenThemKeepTheirPause) {
+  EXPECT_EQ(measure_tone_pause(make_leg("PCMA")), 800U);
+}
+
+TEST_P(TranscoderTest, KnownIssueRepeatedTonesInACommonCodecThatIsTranscodedBecomeOneDigit) {
+  const std::uint32_t pause_sample_count = measure_tone_pause(add_codecs(make_leg("PCMA", 20, 0), {"PCMU"}));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pause_sample_count, 800U), "pause_sample_count");
+}
+
+TEST_P(TranscoderTest, NeitherALostPacketOfAToneNorAPauseBeforeSpeechBecomesSilence) {
+  const Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMA"), 0);
+  const Buffer speech = audio::make_audio_codec("PCMU")->encode_samples(generate_sine(700, 160));
+  send_payload(last_pin_token, 0, 0, speech);
+  for (const bool is_loss : {true, false}) {
+    headers[{last_pin_token, 0}].sequence_number += is_loss ? 3 : 0;
+    headers[{last_pin_token, 0}].timestamp += 480;
+    run_for(80ms);
+    send_payload(last_pin_token, 0, 0, is_loss ? encode_tone(160) : speech);
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count(describe_tones(stream), 'T') == 3; }));
+  EXPECT_THAT(describe_tones(stream), testing::EndsWith("TTT"));
+}
+
+TEST_P(TranscoderTest, SilenceDoesNotInterruptTheToneOfASenderWithAFastClock) {
+  const Stream& stream = start_bridge(make_leg("PCMU", 20, 0), make_leg("PCMA"), 0);
+  for (int count = 0; count < 4; ++count) {
+    headers[{last_pin_token, 0}].timestamp += 160;
+    send_payload(last_pin_token, 0, 0, encode_tone(160));
+    run_for(20ms);
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count(describe_tones(stream), 'T') == 4; }));
+  EXPECT_THAT(describe_tones(stream), testing::EndsWith("TTTT"));
 }
 
 TEST_P(TranscoderTest, ReportsAFurtherCodecThatItCannotTranscodeWhileALegSendsIt) {
