@@ -121,7 +121,7 @@ struct PartyRoute {
   __u32 next_timestamp;
   __u16 next_number;
 
-  // The party has a ToneInserter, which uses the following fields.
+  // The party has or had a ToneInserter, which uses the following fields.
   __u8 inserts_tones;
   // The kernel sets this at an event, and then leaves all of the party's output to the agent.
   __u16 filters_all_output;

@@ -78,6 +78,7 @@ Session::Session(SessionContext& context, engine::SessionIndex index)
       index_(index),
       route_(context.kernel_forwarder != nullptr ? context.kernel_forwarder->find_route(index) : nullptr) {
   if (route_ == nullptr) route_ = (own_route_ = std::make_unique<Route>()).get();
+  std::ranges::fill(route_->parties, PartyRoute{});
 }
 
 Session::~Session() {
@@ -151,6 +152,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     const packet::TunnelHeader header =
         description_.address.make_header(std::min(index, description_.call.legs_size() - 1), packet::TunnelType::rtp);
     PartyRoute& party = route_->parties[index];
+    const PartyRoute previous_party = party;
     party = {.engine_address = to_underlying(binding.parties[index].endpoint.address),
              .engine_port = binding.parties[index].endpoint.port,
              .party_port = call_->get_party_port(index),
@@ -162,6 +164,10 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
     map_payload_types(request_->parties[index], formats, party);
     for (const std::uint8_t type : unwrapped_types_[index]) std::span(party.filter_flags)[type] |= kFilterInput;
     if (party.closes_gaps == 0) {
+      // The stream keeps its SSRC and pin token, so it must keep the numbering after its tones too.
+      party.inserts_tones = previous_party.inserts_tones;
+      party.output_number_offset = previous_party.output_number_offset;
+      party.last_output = previous_party.last_output;
       if (ToneInserter::is_applicable(request_->parties[1 - index], request_->parties[index])) {
         tone_inserters_[index] =
             std::make_unique<ToneInserter>(request_->parties[1 - index], request_->parties[index], formats, party);

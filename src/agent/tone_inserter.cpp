@@ -16,8 +16,9 @@ constexpr Duration kMinReplayInterval = 200ms;
 constexpr std::int64_t kMaxClockDeviation = audio::count_samples(200ms);
 constexpr std::int64_t kMaxSamplesPerEvent = audio::count_samples(kMaxPacketDurationMs * 1ms);
 
+// G.722 is adaptive, so the receiver's decoder would distort a tone that another encoder than the sender's has made.
 bool can_encode(const proto::Codec& codec) {
-  return codec.clock_rate() == audio::kSampleRate && audio::make_audio_codec(codec.name()) != nullptr;
+  return codec.clock_rate() == audio::kSampleRate && has_name(codec, {"PCMU", "PCMA"});
 }
 
 }  // namespace
@@ -30,6 +31,7 @@ bool ToneInserter::is_applicable(const Party& sender, const Party& receiver) {
 
 ToneInserter::ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route)
     : route_(&route),
+      initial_output_time_ns_(route.last_output.time_ns),
       frame_sample_count_(audio::count_samples(get_ptime_ms(receiver) * 1ms)),
       recent_events_(kRecentEventCount) {
   route.inserts_tones = 1;
@@ -86,15 +88,16 @@ void ToneInserter::handle_event(const packet::RtpHeader& header, const packet::T
     tone_->segment_start += to_samples(header.timestamp - recent_events_.back().key.timestamp);
     recent_events_.push_back({key, now});
   } else {
-    // After a re-pin, the previous engine has sent the tone so far.
-    const bool is_continuation = !header.marker && route_->last_output.time_ns == 0 && recent_events_.empty();
+    // After a re-pin or a change of the call, the engine's previous call has sent the tone so far.
+    const bool is_continuation =
+        !header.marker && route_->last_output.time_ns == initial_output_time_ns_ && recent_events_.empty();
     recent_events_.push_back({key, now});
     if (is_continuation && event.is_end) return;
     start_tone(header, now, send_packet);
     if (!tone_) return;
     if (is_continuation) {
       tone_->position = std::max<std::int64_t>(to_samples(event.duration) - frame_sample_count_, 0);
-      tone_->header.timestamp += tone_->position;
+      if (initial_output_time_ns_ == 0) tone_->header.timestamp += tone_->position;
     }
   }
   tone_->later_audio_count = 0;

@@ -20,7 +20,7 @@ class ToneInserter {
  public:
   using SendFunction = std::function<void(MutableBytes)>;
 
-  // Returns whether `receiver` lacks the events of `sender`, and they share a codec that the agent can encode.
+  // Returns whether `receiver` lacks the events of `sender`, and they share G.711.
   static bool is_applicable(const Party& sender, const Party& receiver);
 
   // `route` is the receiver's. It must have its payload types, and outlive the inserter.
@@ -67,6 +67,8 @@ class ToneInserter {
   void continue_numbering(const packet::RtpHeader& header);
 
   PartyRoute* route_;
+  // Of the last packet before the inserter, or 0.
+  std::int64_t initial_output_time_ns_;
   std::int64_t frame_sample_count_;
   // By the engine's payload type.
   std::map<std::uint8_t, std::uint32_t> event_clock_rates_;

@@ -1,7 +1,4 @@
 #include <gtest/gtest-spi.h>
-#include <sys/resource.h>
-
-#include <list>
 
 #include "tests/agent/rtpengine_fixture.hpp"
 
@@ -196,19 +193,36 @@ class UnpreparedTest : public RtpengineTest {
  protected:
   // Prepared calls would hold ports for the sessions.
   UnpreparedTest() { adapter_config.max_prepared_call_count = 0; }
+
+  void occupy_engine_ports() {
+    // The calls of the capacity check would free their ports later.
+    ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 0));
+    for (std::uint16_t port = kFirstRtpenginePort; port <= kLastRtpenginePort; port += 2) {
+      try {
+        sockets.emplace_back(0).bind_to({ng_endpoint.address, port});
+      } catch (const std::system_error& error) {
+        ASSERT_EQ(error.code(), std::errc::address_in_use);
+      }
+    }
+  }
+
+  std::deque<port::DatagramSocket> sockets;
 };
+
+TEST_F(UnpreparedTest, KnownIssueRtpengineWhosePortsAreTakenIsSlowToRefuse) {
+  ASSERT_NO_FATAL_FAILURE(occupy_engine_ports());
+  const TimePoint start_time = Clock::now();
+  // A new health call may have freed the ports of one session.
+  for (std::uint64_t pin_token = 1; pin_token <= 10; ++pin_token) relay.send_message(make_session(pin_token));
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.session_failures.empty(); }));
+  const auto refusal_delay_ms = (Clock::now() - start_time) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_delay_ms, 5), "refusal_delay_ms");
+}
 
 TEST_F(UnpreparedTest, LowersItsQuotaWhileTheEngineHasNoPorts) {
   relay.send_message(make_session(1));
   exchange_tone(1, "PCMU", 0, 0);
-  std::deque<port::DatagramSocket> sockets;
-  for (std::uint16_t port = kFirstRtpenginePort; port <= kLastRtpenginePort; port += 2) {
-    try {
-      sockets.emplace_back(0).bind_to({ng_endpoint.address, port});
-    } catch (const std::system_error& error) {
-      ASSERT_EQ(error.code(), std::errc::address_in_use);
-    }
-  }
+  ASSERT_NO_FATAL_FAILURE(occupy_engine_ports());
   relay.send_message(make_session(2));
   ASSERT_TRUE(run_until(loop, [&] { return relay.offer.quota() == 1; }));
   EXPECT_EQ(relay.session_failures.at(0).pin_token(), 2U);
@@ -302,32 +316,6 @@ TEST_F(RtpengineTest, RefusesCallsAndOffersNoQuotaWhileCommandsAreUnanswered) {
   network->run_command("nft delete table ip agent");
   EXPECT_TRUE(run_until(loop, [&] { return relay.offer.quota() == engine_config.capacity; }));
   expect_tone(exchange_tone(1, "PCMU", 0, 1), "PCMA");
-}
-
-TEST_F(RtpengineTest, KnownIssueRtpengineWhosePortsAreTakenIsSlowToRefuse) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  if (limit.rlim_max < kLastRtpenginePort || setrlimit(RLIMIT_NOFILE, &limit) != 0)
-    GTEST_SKIP() << "RLIMIT_NOFILE is too low";
-  adapter_config.max_prepared_call_count = 0;
-  ASSERT_TRUE(restart_agent());
-  ASSERT_TRUE(wait_for_engine_calls("pomona-prepared", 0));
-  engine::SocketSet socket_set;
-  std::list<engine::SocketSet::Socket> sockets;
-  for (std::uint16_t port = kFirstRtpenginePort; port <= kLastRtpenginePort; ++port) {
-    try {
-      sockets.emplace_back(socket_set, Endpoint{ng_endpoint.address, port}, [](const port::ReceivedDatagram&) {});
-    } catch (const std::system_error&) {
-      // The health call has the port.
-    }
-  }
-  const TimePoint start_time = Clock::now();
-  // rtpengine may have freed some ports meanwhile.
-  for (std::uint64_t pin_token = 1; pin_token <= 10; ++pin_token) relay.send_message(make_session(pin_token));
-  ASSERT_TRUE(run_until(loop, [&] { return !relay.session_failures.empty(); }));
-  const auto refusal_delay_ms = (Clock::now() - start_time) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_delay_ms, 10), "refusal_delay_ms");
 }
 
 }  // namespace

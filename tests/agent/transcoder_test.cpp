@@ -78,7 +78,7 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     }));
     // A slow setup leaves a backlog in the transcoder. An encoder keeps up to two packets.
     EXPECT_TRUE(run_until(
-        loop, [&] { return stream.size() + 2 >= sent_count; }, 1s))
+        loop, [&] { return (stream.size() + 2) * receiver.ptime_ms() >= sent_count * sender.ptime_ms(); }, 1s))
         << "received " << stream.size() << " of " << sent_count << " packets";
     stream.clear();
     return stream;
@@ -357,7 +357,10 @@ TEST_P(TranscoderTest, RedundantAudioThatAlternatesWithG711ArrivesInTheReceivers
       send_payload(last_pin_token, 0, count % 2 == 0 ? 99 : 0, count % 2 == 0 ? redundant_payload : tone);
       run_for(20ms);
     }
-    EXPECT_TRUE(run_until(loop, [&] { return HasFailure() || std::ranges::count(describe_tones(stream), 'T') == 10; }));
+    EXPECT_TRUE(run_until(loop, [&] { return HasFailure() || std::ranges::count(describe_tones(stream), 'T') >= 10; }));
+    run_for(100ms);
+    EXPECT_EQ(std::ranges::count(describe_tones(stream), 'T'), 10);
+    for (const auto& rtp : stream) EXPECT_EQ(rtp.header.payload_type, receiver.codec().payload_type());
   }
 }
 
@@ -376,21 +379,40 @@ TEST_P(TranscoderTest, RecordingNeitherCompressesNorHidesACodecThatBypassesTheTr
               testing::HasSubstr(fmt::format("a=rtpmap:{} opus/48000/2", packets.back()[1])));
 }
 
-TEST_P(TranscoderTest, LegWithoutEventsGetsAToneInACommonG722) {
-  const Stream stream = pass_digit(make_leg("G722"), make_leg("G722", 20, 0), 0);
-  ASSERT_FALSE(stream.empty());
-  EXPECT_GT(std::ranges::max(decode_packets("G722", stream)), 1000);
+// The receiver's G.722 decoder has the state of the sender's encoder, and would distort the tone of another one.
+TEST_P(TranscoderTest, LegWithoutEventsGetsAToneInG711DuringACommonG722) {
+  Stream stream = pass_digit(add_codecs(make_leg("G722"), {"PCMA"}), add_codecs(make_leg("G722", 20, 0), {"PCMA"}), 0);
+  std::erase_if(stream, [](const auto& rtp) { return rtp.header.payload_type == 9; });
+  EXPECT_EQ(describe_tones(stream), "TTTTT");
 }
 
 TEST_P(TranscoderTest, KnownIssueLegWithoutEventsGetsNoDigitsInACommonCodecOtherThanG711) {
-  const proto::Leg sender = make_leg("opus");
-  Stream& stream = start_bridge(sender, make_leg("opus", 20, 0), 0);
-  send_digit(last_pin_token, 0, sender.codec());
+  const Stream stream = pass_digit(make_leg("G722"), make_leg("G722", 20, 0), 0);
+  ASSERT_FALSE(stream.empty());
+  const int peak_amplitude = std::ranges::max(decode_packets("G722", stream));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(peak_amplitude, 1000), "peak_amplitude");
+}
+
+TEST_P(TranscoderTest, SequenceNumbersAfterTonesContinueWhenARecordingStarts) {
+  const proto::Leg sender = make_leg("PCMU");
+  const proto::Leg receiver = make_leg("PCMU", 20, 0);
+  const Stream& stream = start_bridge(sender, receiver, 0);
+  // These events make no tone, and so lower the later sequence numbers.
+  for (int count = 0; count < 3; ++count) send_payload(last_pin_token, 0, 101, Buffer{16, 0x8a, 0, 160});
   run_for(100ms);
-  const auto tone_count = std::ranges::count_if(stream, [](const auto& rtp) {
-    return rtp.payload != Buffer{0xf8, 0xff, 0xfe};
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tone_count, 0), "tone_count");
+  const auto measure_offset = [&](std::uint8_t sample) {
+    const Buffer payload(160, sample);
+    send_payload(last_pin_token, 0, 0, payload);
+    EXPECT_TRUE(run_until(loop, [&] { return !stream.empty() && stream.back().payload == payload; }));
+    return stream.empty() ? 0 : headers[{last_pin_token, 0}].sequence_number - stream.back().header.sequence_number;
+  };
+  const int offset = measure_offset(1);
+  ASSERT_NE(offset, 0);
+  proto::Call call = make_call({sender, receiver});
+  call.mutable_service()->set_record(true);
+  relay.send_message(make_session(last_pin_token, call));
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.recording_paths.empty(); }));
+  EXPECT_EQ(measure_offset(2), offset);
 }
 
 TEST_P(TranscoderTest, CommonG711PassesUnchangedAroundTheTonesForALegWithoutEvents) {
