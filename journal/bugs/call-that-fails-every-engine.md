@@ -20,8 +20,8 @@ test showed ordinary calls that stayed silent for good in both cases. Calls now 
 **Failed attempt.** Waiting 200 ms instead of 3 s for the last engine keeps the deadline after two unrelated crashes. But one call then crashes all three
 engines, and 46 calls lose their audio instead of at most 8. Both cases look the same until the third engine has been tried.
 
-**Second fix.** The wait only gives the first engine time to restart, and a call that is slow to crash an engine gives it that time itself. Calls therefore wait only
-if the second failure came within 300 ms of their re-pin. The table shows simulated runs of 60 s with 46 calls on three engines. About 55 silent call-seconds are those of the faulty call.
+**Second failed attempt.** Calls waited only if the second failure came within 300 ms of their re-pin, because a slower call gives the first engine time to restart. That kept the
+deadline after two crashes 500 ms apart. But a call that needs 400 ms then crashed all three engines, so the change was undone. Any threshold has such a call. The table shows simulated runs of 60 s with 46 calls on three engines. About 55 silent call-seconds are those of the faulty call.
 
 | The call crashes an engine after | Restart takes | Silent call-seconds before, after | Time without any engine before, after |
 |---|---|---|---|
@@ -33,8 +33,8 @@ if the second failure came within 300 ms of their re-pin. The table shows simula
 
 The packaged units restart an engine after 100 ms, and rtpengine after 1 s.
 
-**Cost.** The relay cannot tell such a call from unrelated failures in quick succession. If two of three engines fail 30 to 330 ms apart, the calls
-that were on both have no audio for up to 3 s. After a third failure, each within 2 s of the last, they wait 10 s or more. If no engine is restarted, the call still takes the
+**Cost.** The relay cannot tell such a call from unrelated failures in quick succession. If two of three engines fail within 2 s, the calls
+that were on both have no audio for up to 3 s, and after a third failure for 10 s or more. If no engine is restarted, the call still takes the
 remaining ones down. Identifying one call among n takes about log2(n) further failures. A takeover forgets the history.
 
 **Test.** `tests/control/call_isolation_test.cpp`.

@@ -18,5 +18,6 @@ its media, but a stalled engine still answers probes or its control connection. 
 Its failure is withdrawn, and the calls that it isolated are released. The cost is that a call which freezes a whole engine process for a while is not identified.
 
 **Open.** A series of stalls of only the media, such as pauses of rtpengine without its agent, looks exactly like a call that stalls engines.
+While two of three engines are paused at once, calls that were on both wait until one resumes, for at most 3 s.
 
 **Tests.** `ShortPauseTest`.

@@ -12,9 +12,6 @@ constexpr Duration kHistoryRetention = 2 * CallIsolator::kProbationTime;
 constexpr Duration kEngineReturnTimeout = 10s;
 // The same for calls that have seen only two failures. It exceeds the time that a restart takes.
 constexpr Duration kInitialReturnTimeout = 3s;
-// They wait only if the second failure followed their re-pin within this time. A call that takes longer to make an
-// engine fail gives the first one time to restart.
-constexpr Duration kMaxImmediateFailureDelay = 300ms;
 // An engine that is up again this soon may only have been paused, and such failures do not empty the pool.
 constexpr Duration kMaxPauseDuration = 2s;
 // Before the next attempt of a call to which 1, 2, or more failures are attributed.
@@ -92,8 +89,7 @@ void CallIsolator::isolate_repinned_calls(EngineIndex engine, TimePoint suspicio
   for (const Repin& repin : repins_) {
     if (repin.engine == engine && repin.time < suspicion_time && suspicion_time < repin.time + kProbationTime &&
         is_pinned_to(table_.find_rule(repin.call), engine)) {
-      const bool is_immediate = suspicion_time < repin.time + kMaxImmediateFailureDelay;
-      calls_.try_emplace(repin.call, IsolatedCall{.last_engine_time = is_immediate ? now + kInitialReturnTimeout : now,
+      calls_.try_emplace(repin.call, IsolatedCall{.last_engine_time = now + kInitialReturnTimeout,
                                                   .failed_engine_name = table_.get_engine(engine).record.name(),
                                                   .failure_time = now,
                                                   .source_incarnation = repin.source_incarnation});

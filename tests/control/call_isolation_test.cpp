@@ -78,10 +78,10 @@ INSTANTIATE_TEST_SUITE_P(EngineCounts, CallIsolationTest, testing::Values(3, 6))
 
 class UnrelatedFailureTest : public CallIsolationTest {
  protected:
-  void crash_engines_of_target_call(std::size_t crash_count, Duration interval = 500ms) {
+  void crash_engines_of_target_call(std::size_t crash_count) {
     for (std::size_t count = 0; count < crash_count; ++count) {
       cluster.kill_process(get_host(get_engine_index(target_call)));
-      scheduler.advance_time(interval);
+      scheduler.advance_time(500ms);
     }
   }
 };
@@ -117,15 +117,6 @@ TEST_P(ShortPauseTest, LongSeriesOfPausesKeepsTheDeadline) {
   EXPECT_EQ(get_status().counters.failed_call_count, 0U);
 }
 
-TEST_P(ShortPauseTest, OverlappingPausesKeepTheDeadline) {
-  environment.checker.set_expectations({.max_gap = 300ms});
-  for (int count = 0; count < 10; ++count) {
-    faults.pause_host(get_host(get_engine_index(target_call)), 1s);
-    scheduler.advance_time(700ms);
-  }
-  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
-}
-
 // The engine still answers, as it does if a call stalls it.
 TEST_P(ShortPauseTest, KnownIssueLongSeriesOfMediaStallsMissesTheDeadline) {
   Duration longest_silence{};
@@ -138,6 +129,20 @@ TEST_P(ShortPauseTest, KnownIssueLongSeriesOfMediaStallsMissesTheDeadline) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EngineCounts, ShortPauseTest, testing::Values(3, 4));
+
+// With three engines, the calls would wait for the first one to resume, as they do after two crashes.
+using OverlappingPauseTest = CallIsolationTest;
+
+TEST_P(OverlappingPauseTest, KeepsTheDeadline) {
+  environment.checker.set_expectations({.max_gap = 300ms});
+  for (int count = 0; count < 10; ++count) {
+    faults.pause_host(get_host(get_engine_index(target_call)), 1s);
+    scheduler.advance_time(700ms);
+  }
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(EngineCounts, OverlappingPauseTest, testing::Values(4));
 
 TEST_P(UnrelatedFailureTest, TwoCrashesKeepTheDeadline) {
   environment.checker.set_expectations({.max_gap = 100ms});
@@ -171,19 +176,17 @@ TEST_P(LastEngineTest, FlappingEnginesStrandNoCall) {
   }
 }
 
-TEST_P(LastEngineTest, CallsOfTwoCrashedEnginesKeepTheDeadline) {
-  environment.checker.set_expectations({.max_gap = 300ms});
-  crash_engines_of_target_call(2);
-  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+TEST_P(LastEngineTest, PoolKeepsAnEngineIfACallCrashesEnginesAfterADelay) {
+  fault_delay = 400ms;
+  follow_target_call(3s, [&](std::size_t index) { cluster.kill_process(get_host(index)); });
+  EXPECT_EQ(get_status().counters.engine_failure_count, 2U);
+  EXPECT_LE(get_status().unpinned_call_count, 8U);
 }
 
-// PoolKeepsAnEngineWhileOthersRestart has the same history until the third engine is tried.
-TEST_P(LastEngineTest, KnownIssueCallsOfTwoAlmostSimultaneousCrashesMissTheDeadline) {
-  crash_engines_of_target_call(2, 200ms);
-  scheduler.advance_time(300ms);
+// The previous test has the same history until the third engine is tried.
+TEST_P(LastEngineTest, KnownIssueCallsOfTwoCrashedEnginesMissTheDeadline) {
+  crash_engines_of_target_call(2);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(environment.checker.get_longest_silence(), 300ms), "get_longest_silence");
-  scheduler.advance_time(3s);
-  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
 }
 
 TEST_P(LastEngineTest, KnownIssueCallCrashesAPoolWithoutRestarts) {
