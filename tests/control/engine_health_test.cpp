@@ -1,4 +1,6 @@
 // Admission and re-pins while engines are briefly silent, unreachable or not yet known to be dead.
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -28,6 +30,25 @@ class EngineHealthTest : public ClusterTest {
 
   const HostIndex engine_host = environment.topology.get_engine_host(0);
 };
+
+// Without a lease no engine gets media, but the delayed replies still show progress.
+TEST_F(EngineHealthTest, KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed) {
+  const auto count_failures = [&] {
+    return std::ranges::count_if(cluster.get_relay(cluster.get_active_host()).get_events(), [](const auto& event) {
+      return event.type == control::Event::Type::engine_down && event.subject == "engine-0";
+    });
+  };
+  for (const std::size_t index : {1, 2}) {
+    environment.network.impairments[environment.topology.get_engine_host(index)].delay = 60ms;
+    scheduler.advance_time(1s);
+  }
+  scheduler.advance_time(30s);
+  ASSERT_EQ(count_failures(), 0);
+  pause_witnesses(200ms);
+  for (const HostIndex standby : cluster.list_standby_hosts()) faults.pause_host(standby, 200ms);
+  scheduler.advance_time(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failures(), 0), "count_failures");
+}
 
 class ManyEnginesTest : public ClusterTest {
  protected:

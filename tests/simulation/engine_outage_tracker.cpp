@@ -97,13 +97,17 @@ bool EngineOutageTracker::may_lack_live_engine(std::size_t group) {
   const HostIndex active = cluster_.get_active_host(group);
   groups_[group].active_times[active] = now;
   if (!processes_[active]->is_alive) return false;
+  if (!cluster_.get_relay(active).get_failover_status().has_lease) groups_[group].lease_lapse_time = now;
   if (fault_times_[active][active].health >= now - kRejoinTime) return true;
   // An engine that has failed repeatedly must be healthy for up to max_recovery_time before it is up again.
   const TimePoint min_time = now - kRejoinTime - placement::HealthConfig{}.max_recovery_time;
   // An active inherits which engines are down from its predecessors.
   return std::ranges::any_of(groups_[group].active_times, [&](const auto& entry) {
     const auto may_be_down = [&](HostIndex engine) { return fault_times_[entry.first][engine].health >= min_time; };
-    return entry.second >= min_time && std::ranges::all_of(engines_, may_be_down);
+    // KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed shows how one engine's fault can affect all.
+    const bool may_affect_all = groups_[group].lease_lapse_time >= now - kRejoinTime;
+    return entry.second >= min_time &&
+           (may_affect_all ? std::ranges::any_of(engines_, may_be_down) : std::ranges::all_of(engines_, may_be_down));
   });
 }
 

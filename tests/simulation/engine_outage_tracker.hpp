@@ -34,6 +34,7 @@ class EngineOutageTracker {
     TimePoint missing_engine_time = TimePoint::min();
     // When the active last may have had no engine that is up.
     TimePoint outage_time = TimePoint::min();
+    TimePoint lease_lapse_time = TimePoint::min();
     // When each relay was last the active.
     std::map<HostIndex, TimePoint> active_times;
   };
