@@ -14,6 +14,7 @@ on purpose. Keeping every tombstone for 120 s would break clients that reuse an 
 **Cost.** Tombstones are freed in order, so later ones stay in memory for up to 120 s behind such a marker.
 
 **Open.** A copy of a `PUT` whose retry succeeded, if it arrives over 32 s after the `DELETE`, and the late `PATCH`. Without `request_order`,
-each has the same bytes as a new request.
+each has the same bytes as a new request. No server can fix that: one client that sends A, B and A, and another whose copy of A arrives after its B, deliver the same
+requests and need different results.
 
 **Tests.** `LateRequestTest`, and `Operations.KnownIssueLateUnconditionalPatchUndoesALaterOne`.

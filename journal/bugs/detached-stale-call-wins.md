@@ -15,9 +15,4 @@ They then outlived their wait, and a later merge refused current calls. Each mar
 
 **Cost.** One 8-byte key on an engine for each stale or recently ended call of an incomplete merge.
 
-**Open.** A deleted stale call that has been re-pinned survives its engine's report once its tombstone has expired. Erasing every stale call that the report
-lacks would also erase one whose re-pin never reached that engine. And a setup can take the virtual port of a missing engine's silent call; only ports
-reserved for this case would prevent that.
-
-**Tests.** `MergeTest.DetachedStaleCallYields*`, `KnownIssueDeletedStaleCallThatWasRepinnedSurvivesTheLateReport`, and
-`KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCall`.
+**Tests.** `MergeTest.DetachedStaleCallYields*`.

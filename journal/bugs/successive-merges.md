@@ -9,10 +9,3 @@
 | A duplicate re-offer of a deleted emergency call counted as a new emergency setup | It is refused if the identifier was deleted during the wait | `DuplicateReofferDoesNotReviveAnEmergencyCallOfAMissingEngine` |
 
 **Cost.** None measured.
-
-**Open.** A call that is deleted while its engine is missing returns if a second merge reaches only that engine
-(`KnownIssueCallDeletedWhileItsEngineWasMissingReturnsInASecondMerge`). Erasing late-adopted calls when their identifier's tombstone arrives did not
-cover that case. Erasing every such call would also end a ringing call that reuses an identifier.
-
-A `DELETE` of a missing engine's call still gets 404 (`KnownIssueTeardownOfAMissingEnginesCallGetsNotFound`). The relay cannot tell it from
-a call that never existed, for which 204 would be wrong.

@@ -10,6 +10,7 @@
 #include "control/call_record_codec.hpp"
 #include "control/endpoint_claims.hpp"
 #include "control/missing_copies.hpp"
+#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 namespace {
@@ -30,6 +31,8 @@ struct Candidate {
   const TableCopy* copy = nullptr;
   // Its engine was up, so a response about the call had to wait for this record.
   bool is_current = false;
+  // The baseline of the pending confirmation has its engine up, too.
+  bool is_confirmable = false;
 };
 
 // The newest state of one call.
@@ -40,6 +43,8 @@ struct Survivor {
   // Of the newest session that an engine runs for it.
   std::uint64_t running_pin_token = 0;
   bool is_current = false;
+  bool is_confirmable = false;
+  bool has_engine_record = false;
 };
 
 std::span<const std::uint64_t> to_span(const google::protobuf::RepeatedField<std::uint64_t>& values) {
@@ -65,13 +70,8 @@ void convert_times(const Survivor& survivor, proto::PutRule& state) {
 
 class CallMerge {
  public:
-  CallMerge(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state,
-            UnconfirmedLegs& unconfirmed_legs)
-      : copies_(copies),
-        coverage_(coverage),
-        state_(state),
-        table_(state.get_table()),
-        unconfirmed_legs_(unconfirmed_legs) {
+  CallMerge(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state)
+      : copies_(copies), coverage_(coverage), state_(state), table_(state.get_table()) {
     for (const TableCopy& copy : copies) reported_revisions_[copy.engine_incarnation] = copy.revision;
     for (std::size_t index = 0; index < table_.get_ended_calls().get_size(); ++index) {
       ended_calls_.insert(CallKey{table_.get_ended_calls().get_value(index)});
@@ -86,13 +86,14 @@ class CallMerge {
     for (const TableCopy& copy : copies_) {
       if (copy.time_offset != 0s) store_converted_tombstones(copy);
     }
-    if (coverage_ == MergeCoverage::partial && lacks_majority_ && !is_late_) mark_kept_rules_as_stale(finish_step);
+    if (coverage_ == MergeCoverage::partial && may_have_obsolete_roster_ && !is_late_)
+      mark_kept_rules_as_stale(finish_step);
     const std::vector<Survivor> survivors = select_survivors(list_candidates());
     std::size_t call_count = 0;
     for (std::size_t first = 0; first < survivors.size(); first += kBatchSize) {
       const auto batch = std::span(survivors).subspan(first, std::min(kBatchSize, survivors.size() - first));
       for (std::size_t index = 0; const bool is_valid : decode_survivors(batch)) {
-        call_count += is_valid && restore_call(batch[index], decoded_calls_[index]) ? 1 : 0;
+        call_count += is_valid && merge_call(batch[index], decoded_calls_[index]) ? 1 : 0;
         ++index;
       }
       finish_step();
@@ -146,16 +147,14 @@ class CallMerge {
   }
 
   std::vector<Candidate> list_candidates() const {
-    const TableCopy& newest = find_newest_copy(copies_);
     std::vector<Candidate> candidates;
     for (const TableCopy& copy : copies_) {
       const bool is_relay = copy.engine_incarnation == 0;
       const rules::Engine* engine = table_.find_engine(copy.engine_incarnation);
       // An unpinned call has a backup on some engine.
-      const bool keeps_unpinned_calls = !is_complete() || copy.revision == newest.revision;
-      const bool was_up = std::ranges::any_of(newest.roster.engines(), [&](const proto::EngineRecord& entry) {
-        return entry.incarnation() == copy.engine_incarnation && entry.is_up();
-      });
+      const bool keeps_unpinned_calls = !is_complete() || copy.revision == newest_.revision;
+      const bool was_up = is_up(copy.engine_incarnation);
+      const bool matches_baseline = !is_late_ || was_up_at_baseline(table_, copy.engine_incarnation);
       for (const proto::Report& page : copy.pages) {
         for (const proto::Session& record : page.records()) {
           // A source keeps its records current, except those of calls that have moved away.
@@ -167,13 +166,21 @@ class CallMerge {
               (is_relay ? is_superseded(record, keeps_unpinned_calls) : is_vacated(engine, revision))) {
             continue;
           }
+          const bool is_current = was_up && record.role() != proto::Session::MOVED;
           candidates.push_back({key, record.signaling_revision(), revision,
                                 record.role() == proto::Session::RUNNING ? record.pin_token() : 0, &record, &copy,
-                                was_up && record.role() != proto::Session::MOVED});
+                                is_current, is_current && matches_baseline});
         }
       }
     }
     return candidates;
+  }
+
+  // By the roster of the newest copy.
+  bool is_up(std::uint64_t incarnation) const {
+    return std::ranges::any_of(newest_.roster.engines(), [&](const proto::EngineRecord& record) {
+      return record.incarnation() == incarnation && record.is_up();
+    });
   }
 
   bool has_missed_merge(const TableCopy& copy) const { return copy.revision < table_.get_merge_state().revision(); }
@@ -215,10 +222,13 @@ class CallMerge {
       const auto get_signaling_rank = [&](const Candidate& entry) {
         return std::pair(has_stale_copy ? entry.record->version() : 0, entry.signaling_revision);
       };
+      const auto is_engine_record = [](const Candidate& entry) { return entry.copy->engine_incarnation != 0; };
       const Candidate media = std::ranges::max(group, {}, &Candidate::media_revision);
       survivors.push_back({std::ranges::max(group, {}, get_signaling_rank), media.record, media.copy->time_offset,
                            std::ranges::max(group, {}, get_running_rank).running_pin_token,
-                           std::ranges::any_of(group, &Candidate::is_current)});
+                           std::ranges::any_of(group, &Candidate::is_current),
+                           std::ranges::any_of(group, &Candidate::is_confirmable),
+                           std::ranges::any_of(group, is_engine_record)});
     }
     std::ranges::stable_sort(survivors, std::greater<>(),
                              [](const Survivor& survivor) { return survivor.signaling.signaling_revision; });
@@ -248,12 +258,52 @@ class CallMerge {
     return validity;
   }
 
-  bool restore_call(const Survivor& survivor, RecoveredCall& call) {
-    for (const proto::LegState& leg : call.state.legs()) {
-      if (!survivor.is_current || leg.is_unconfirmed()) continue;
-      unconfirmed_legs_.add_leg(survivor.signaling.key, call.state.version(), LegSlot{leg.slot()},
-                                call.engine_incarnation);
+  // Restores `call`, and schedules the confirmation of those legs that a complete merge would have resumed.
+  bool merge_call(const Survivor& survivor, RecoveredCall& call) {
+    const bool has_current_record =
+        survivor.is_confirmable && (call.engine_incarnation == 0 || is_up(call.engine_incarnation));
+    std::array<bool, kMaxLegCount> is_leg_confirmable{};
+    for (std::size_t index = 0; proto::LegState & leg : *call.state.mutable_legs()) {
+      is_leg_confirmable.at(index++) = has_current_record && !leg.is_detached() &&
+                                       is_confirmable(table_, leg.is_unconfirmed(), leg.confirmation_token());
+      leg.clear_confirmation_token();
     }
+    if (survivor.has_engine_record && is_stale(survivor.signaling.key)) {
+      add_markers(state_, MarkerType::reported_call, std::array{compute_stale_key(table_, survivor.signaling.key)});
+    }
+    const bool is_restored = restore_call(survivor, call);
+    if (is_restored && !survivor.has_engine_record) record_original_engine(survivor, call);
+    const rules::Rule* rule = table_.find_rule(survivor.signaling.key);
+    if (rule == nullptr || rule->legs.size() != call.description.legs.size()) return is_restored;
+    for (std::size_t index = 0; index < rule->legs.size(); ++index) {
+      const rules::Leg& leg = rule->legs[index];
+      if (!is_leg_confirmable.at(index) || is_confirmable(table_, leg.is_unconfirmed, leg.confirmation_token) ||
+          leg.remote != call.description.legs[index].remote) {
+        continue;
+      }
+      schedule_confirmation(leg.slot, state_);
+      if (is_late_) {
+        state_.get_transaction().record_changes.push_back(
+            {RecordChange::Type::rule, rule->pin, to_underlying(rule->get_key())});
+      }
+    }
+    return is_restored;
+  }
+
+  // A re-pin replaces the pin and the revision by which the report of a call's engine would refute the call.
+  void record_original_engine(const Survivor& survivor, const RecoveredCall& call) {
+    const rules::Engine* engine = table_.find_engine(call.engine_incarnation);
+    if (coverage_ != MergeCoverage::partial || engine == nullptr || !engine->record.is_unmerged()) return;
+    add_markers(state_, MarkerType::unreported_call,
+                std::array{compute_stale_key(table_, survivor.signaling.key) ^ call.engine_incarnation});
+    const Revision revision = std::max(survivor.signaling.signaling_revision, survivor.media_record->media_revision());
+    if (revision <= engine->record.restored_revision()) return;
+    proto::EngineRecord record = engine->record;
+    record.set_restored_revision(revision);
+    state_.put_engine(record);
+  }
+
+  bool restore_call(const Survivor& survivor, RecoveredCall& call) {
     const rules::Rule* present = table_.find_rule(survivor.signaling.key);
     if (present == nullptr && has_missed_merge(*survivor.signaling.copy) && was_deleted(call.description.get_id()))
       return false;
@@ -268,8 +318,11 @@ class CallMerge {
     if (to_underlying(pin.token) != state.pin_token()) state.clear_media_revision();
     state.set_engine(to_underlying(pin.engine));
     state.set_pin_token(to_underlying(pin.token));
-    for (proto::LegState& leg : *state.mutable_legs()) {
-      leg.set_is_unconfirmed(leg.is_unconfirmed() || !is_newest);
+    for (std::size_t index = 0; proto::LegState & leg : *state.mutable_legs()) {
+      const rules::LegDescription& description = call.description.legs[index++];
+      leg.set_is_unconfirmed(leg.is_unconfirmed() || !is_newest ||
+                             (has_missed_merge(*survivor.signaling.copy) &&
+                              was_endpoint_claimed(state_, description, GroupTime(state.creation_time_us()))));
     }
     if (present != nullptr) keep_live_state(*present, survivor, call);
     yield_endpoints(survivor, call, present);
@@ -277,7 +330,7 @@ class CallMerge {
     if (present != nullptr) state.clear_signaling_revision();
     state_.put_rule(state, call.description);
     claim_endpoints(state_, *table_.find_rule(survivor.signaling.key));
-    if (coverage_ == MergeCoverage::partial && (!survivor.is_current || lacks_majority_)) {
+    if (coverage_ == MergeCoverage::partial && (!survivor.is_current || may_have_obsolete_roster_)) {
       add_markers(state_, MarkerType::stale_call, std::array{compute_stale_key(table_, survivor.signaling.key)});
     }
     return true;
@@ -311,8 +364,10 @@ class CallMerge {
       proto::LegState& state = *call.state.mutable_legs(index++);
       // An unconfirmed leg has sent nothing since the merge.
       if (!leg.is_unconfirmed || !survivor.is_current) state.clear_mapping();
-      if (keeps_remote) state.set_is_unconfirmed(leg.is_unconfirmed);
-      if (!keeps_remote || !was_detached) continue;
+      if (!keeps_remote) continue;
+      state.set_is_unconfirmed(leg.is_unconfirmed);
+      state.set_confirmation_token(leg.confirmation_token);
+      if (!was_detached) continue;
       state.set_is_detached(state.is_detached() || leg.is_detached);
       state.set_is_rtcp_detached(state.is_rtcp_detached() || leg.is_rtcp_detached);
     }
@@ -379,9 +434,10 @@ class CallMerge {
   MergeCoverage coverage_;
   ReplicatedTable& state_;
   const rules::RuleTable& table_;
-  UnconfirmedLegs& unconfirmed_legs_;
-  bool is_late_ = has_missed_merge(find_newest_copy(copies_));
-  bool lacks_majority_ = are_most_engines_missing();
+  const TableCopy& newest_ = find_newest_copy(copies_);
+  bool is_late_ = has_missed_merge(newest_);
+  // Engines whose records are outdated cannot tell whether the group had no active, or went on without them.
+  bool may_have_obsolete_roster_ = are_most_engines_missing() || table_.get_merge_state().confirmation().is_outdated();
   absl::flat_hash_map<std::uint64_t, Revision> reported_revisions_;
   absl::flat_hash_set<CallKey> ended_calls_;
   RecordDecoder decoder_{table_.get_slots().slot_count};
@@ -391,8 +447,8 @@ class CallMerge {
 }  // namespace
 
 std::size_t merge_calls(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state,
-                        UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
-  return CallMerge(copies, coverage, state, unconfirmed_legs).merge_calls(finish_step);
+                        absl::FunctionRef<void()> finish_step) {
+  return CallMerge(copies, coverage, state).merge_calls(finish_step);
 }
 
 }  // namespace pomona::control

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "control/unconfirmed_legs.hpp"
+#include "control/replicated_table.hpp"
+#include "control/table_copy.hpp"
 
 namespace pomona::control {
 
@@ -15,6 +16,6 @@ enum class MergeCoverage : std::uint8_t {
 // Merges the records and tombstones of `copies` into a table that has the roster already, and returns the number of
 // calls that it added or changed. It calls `finish_step` after every few commands.
 std::size_t merge_calls(std::span<const TableCopy> copies, MergeCoverage coverage, ReplicatedTable& state,
-                        UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step);
+                        absl::FunctionRef<void()> finish_step);
 
 }  // namespace pomona::control

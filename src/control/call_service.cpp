@@ -4,6 +4,7 @@
 
 #include "control/endpoint_claims.hpp"
 #include "control/missing_copies.hpp"
+#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 namespace {
@@ -147,6 +148,7 @@ void CallService::reattach_leg(const DetachedLeg& detached) {
   rules::encode_rule(*rule, state);
   apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::if_free, *state.mutable_legs(index));
   state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
+  state.mutable_legs(index)->set_confirmation_token(leg.confirmation_token);
   state.set_version(rule->version + kRollbackVersionStep);
   put_rule(std::move(state), call, rule->pin, Fingerprint::none);
 }
@@ -268,6 +270,11 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     result = describe_result(Outcome::duplicate, rule);
   } else {
     const std::uint64_t id_key = rules::compute_tombstone_key(request.id);
+    // A missing engine may have the call, which then ends here. The client's retry finds the tombstone.
+    if (rule == nullptr) {
+      const bool may_exist = request.fingerprint == Fingerprint::none && may_lack_changes(table_);
+      result.response = may_exist ? describe_missing_call(request.id) : make_not_found(request.id);
+    }
     if (rule == nullptr && request.fingerprint == Fingerprint::none && !has_tombstone(id_key)) {
       add_markers(state_, MarkerType::overtaken_setup, std::array{id_key}, kMaxSetupDelay);
     }
@@ -276,9 +283,7 @@ PendingResponse CallService::execute(const DeleteCall& request) {
       state_.add_tombstone(id_key, pin);
     }
     block_adoption(state_, request.id, rule);
-    if (rule == nullptr) {
-      result.response = make_not_found(request.id);
-    } else {
+    if (rule != nullptr) {
       if (request.fingerprint != Fingerprint::none) {
         state_.add_tombstone(compute_released_endpoint_key(request.id, rule->legs[0].remote), pin);
       }
@@ -490,6 +495,7 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
   const LegSlot first_slot{state.legs(0).slot()};
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
+  record_claimed_endpoints(call, state, state_);
   state_.put_rule(state, call);
   if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint), pin);
   const rules::Rule& rule = *table_.find_rule(first_slot);

@@ -397,7 +397,6 @@ void Controller::append_transaction(TimePoint now) {
       transaction.engine_messages.empty() && !is_large(transaction)) {
     return;
   }
-  if (recovery_) recovery_->record_released_endpoints(transaction.released_endpoints);
   commit_notice_time_ = now + kCommitNoticeDelay;
   transaction.revision = state_.get_table().get_revision();
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);

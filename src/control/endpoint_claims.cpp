@@ -63,6 +63,7 @@ void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule
   if (changes_remote || renews_leg) {
     state.set_is_detached(yields_endpoint(description.remote, changes_remote));
     state.set_is_unconfirmed(claim == after_first_packet || (claim == if_changed_and_free && leg.is_unconfirmed));
+    state.clear_confirmation_token();
   }
   if (changes_rtcp || renews_leg) state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp, changes_rtcp));
 }

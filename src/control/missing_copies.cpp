@@ -17,10 +17,6 @@ std::uint64_t compute_setup_key(const CreateCall& setup) {
                                                 : rules::compute_tombstone_key(setup.call.get_id());
 }
 
-bool may_lack_changes(const rules::RuleTable& table) {
-  return table.get_merge_state().may_lack_changes() && table.has_unmerged_engine();
-}
-
 bool lacks_roster(const ReplicatedTable& state) {
   return state.get_time() < GroupTime(state.get_table().get_merge_state().roster_deadline_us());
 }
@@ -32,8 +28,12 @@ bool may_lack_tombstones(const ReplicatedTable& state) {
 
 }  // namespace
 
+std::uint64_t compute_wait_key(const proto::MergeState& merge, std::uint64_t value) {
+  return value ^ compute_marker_key(MarkerType::stale_call, merge.wait_revision());
+}
+
 std::uint64_t compute_stale_key(const rules::RuleTable& table, rules::CallKey key) {
-  return to_underlying(key) ^ compute_marker_key(MarkerType::stale_call, table.get_merge_state().wait_revision());
+  return compute_wait_key(table.get_merge_state(), to_underlying(key));
 }
 
 bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t value) {
@@ -71,6 +71,10 @@ bool adopts_unknown_engines(const ReplicatedTable& state) {
 
 bool may_lack_calls(const ReplicatedTable& state) {
   return state.get_table().has_unmerged_engine() || lacks_roster(state);
+}
+
+bool may_lack_changes(const rules::RuleTable& table) {
+  return table.get_merge_state().may_lack_changes() && table.has_unmerged_engine();
 }
 
 bool has_only_silent_engines(const ReplicatedTable& state) {
@@ -113,7 +117,9 @@ void block_adoption(ReplicatedTable& state, std::string_view id, const rules::Ru
   const rules::RuleTable& table = state.get_table();
   if (!table.is_adopting(state.get_time()) || !(table.has_unmerged_engine() || adopts_unknown_engines(state))) return;
   if (rule != nullptr && rule->creation_time >= GroupTime(table.get_merge_state().duplicate_deadline_us())) return;
-  add_markers(state, MarkerType::deleted_id, std::array{rules::compute_tombstone_key(id)});
+  const std::uint64_t key = rules::compute_tombstone_key(id);
+  add_markers(state, MarkerType::deleted_id, std::array{key});
+  add_markers(state, MarkerType::deleted_during_wait, std::array{compute_wait_key(table.get_merge_state(), key)});
 }
 
 }  // namespace pomona::control

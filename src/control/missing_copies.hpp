@@ -20,9 +20,18 @@ enum class MarkerType : std::uint8_t {
   emergency_setup,
   // By the identifier's tombstone key: a teardown found no call, so the setup may still be on its way.
   overtaken_setup,
+  // By endpoint: a request gave it to a leg while a confirmation was pending.
+  claimed_endpoint,
+  // By compute_wait_key() of the identifier's tombstone key: a teardown has ended any call from before that wait.
+  deleted_during_wait,
+  // By compute_stale_key() xor the incarnation of its engine, which was missing: only relays' tables had the call.
+  unreported_call,
+  // By compute_stale_key(): an engine had a stale call before the wait.
+  reported_call,
 };
 
-// Differs between two waits for missing engines, so that a call's marker ends with its wait.
+// Differs between two waits for missing engines, so that a marker ends with its wait.
+std::uint64_t compute_wait_key(const proto::MergeState& merge, std::uint64_t value);
 std::uint64_t compute_stale_key(const rules::RuleTable& table, rules::CallKey key);
 bool has_marker(const ReplicatedTable& state, MarkerType type, std::uint64_t value);
 void add_markers(ReplicatedTable& state, MarkerType type, std::span<const std::uint64_t> values,
@@ -34,6 +43,8 @@ void store_tombstones(ReplicatedTable& state, std::span<const std::uint64_t> key
 bool adopts_unknown_engines(const ReplicatedTable& state);
 // Returns whether a late copy may still add calls: the last merge missed an engine, or had no copy that names any.
 bool may_lack_calls(const ReplicatedTable& state);
+// Returns whether an engine of the roster is missing, and may have the only copy of acknowledged changes.
+bool may_lack_changes(const rules::RuleTable& table);
 // Returns whether no engine is up, while a merge could still take calls from one. It would then miss any change.
 bool has_only_silent_engines(const ReplicatedTable& state);
 // Returns whether a missing engine may have an acknowledged update that `rule` lacks.

@@ -72,7 +72,7 @@ void Recovery::merge_table(TimePoint now) {
     slot = read_copy_page(state_.get_complete_table(), request, slot, copies_.front().pages.emplace_back());
   }
   // The workers install the first calls while the later ones are merged.
-  merge_copies(copies_, config_, epoch_, clock_, now, state_, unconfirmed_legs_, [&] {
+  merge_copies(copies_, config_, epoch_, clock_, now, state_, [&] {
     auto& commands = state_.get_transaction().dataplane_commands;
     if (commands.size() < kCommandBatchSize) return;
     for (dataplane::Command& command : commands) effects_.send_to_dataplane(std::move(command));
@@ -169,6 +169,7 @@ bool Recovery::request_late_report(std::uint64_t incarnation, const proto::Inven
       inventory.revision() >= merge.revision() ||
       !(engine->record.is_unmerged() || inventory.revision() > merge.source_revision())) {
     if (engine != nullptr) set_unmerged(*engine, false);
+    record_engine_revision(incarnation, inventory.revision(), state_);
     return false;
   }
   set_unmerged(*engine, true);
@@ -187,6 +188,7 @@ void Recovery::finish_round(Duration interval) {
     update_deadlines();
     expire_unmerged_engines();
     if (copies_.empty()) unconfirmed_legs_.confirm_due_legs(config_, state_);
+    spare_slots_.update_selection(state_);
   }
   if (is_collecting_ && silence_ < kCopyRequestDelay) return;
   for (const RelayId peer : config_.peers) {
@@ -243,8 +245,7 @@ bool Recovery::is_late_merge_due() const {
 void Recovery::adopt_late_copies() {
   const rules::RuleTable& table = state_.get_table();
   const TimePoint now = clock_.origin + state_.get_time() - GroupTime(table.get_merge_state().clock_offset_us());
-  const std::size_t call_count =
-      merge_late_copies(copies_, clock_, now, state_, unconfirmed_legs_, [&] { append_entry_(now); });
+  const std::size_t call_count = merge_late_copies(copies_, clock_, now, state_, [&] { append_entry_(now); });
   std::vector<std::string> names;
   for (const TableCopy& copy : std::exchange(copies_, {})) {
     const rules::Engine* engine = table.find_engine(copy.engine_incarnation);

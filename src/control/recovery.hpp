@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/engine_links.hpp"
+#include "control/spare_slots.hpp"
 #include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
@@ -47,9 +48,6 @@ class Recovery {
   bool request_late_report(std::uint64_t incarnation, const proto::Inventory& inventory);
   // Called once per `interval`.
   void finish_round(Duration interval);
-  void record_released_endpoints(std::span<const Endpoint> endpoints) {
-    unconfirmed_legs_.record_released_endpoints(endpoints);
-  }
 
   // Returns whether a snapshot would erase a copy that may still add calls.
   bool needs_copy(RelayId peer) const;
@@ -110,6 +108,7 @@ class Recovery {
   std::map<std::uint64_t, GroupTime> late_requests_;
   std::set<std::uint64_t> replaced_engines_;
   UnconfirmedLegs unconfirmed_legs_;
+  SpareSlots spare_slots_;
   // Doubles with each rejected clock, so that a slow path delivers its copy too.
   GroupTime max_clock_delay_ = 50ms;
 };

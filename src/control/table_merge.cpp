@@ -3,11 +3,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "control/call_merge.hpp"
 #include "control/call_record_codec.hpp"
 #include "control/inventory.hpp"
+#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 namespace {
@@ -77,18 +77,17 @@ std::vector<bool> select_unchanged_rules(std::span<TableCopy> copies, const rule
   return is_unchanged;
 }
 
+// For a leg of a current record.
 void mark_unconfirmed(const rules::Leg& leg, ReplicatedTable& state) {
+  const bool was_confirmable = is_confirmable(state.get_table(), leg.is_unconfirmed, leg.confirmation_token);
   state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
+  if (was_confirmable) schedule_confirmation(leg.slot, state);
 }
 
 // The SBCs may have ended calls during a long outage, and have given their endpoints to calls of other groups. If
 // most engines are silent, they may have returned since they were vacated, and know of later teardowns.
 void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config, ReplicatedTable& state,
-                         UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
-  const auto is_recent = [](const TableCopy& copy) {
-    return copy.engine_incarnation != 0 && copy.revision != 0 &&
-           std::cmp_less(copy.pages.front().record_age_ms(), kMaxRecordAge.count());
-  };
+                         absl::FunctionRef<void()> finish_step) {
   const auto is_expected = [&](const proto::EngineRecord& record) {
     return !(record.is_draining() || record.is_leaving()) ||
            std::ranges::count(copies, record.incarnation(), &TableCopy::engine_incarnation) > 0;
@@ -96,8 +95,7 @@ void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config
   const auto engine_count = std::ssize(copies) - std::ranges::count(copies, 0U, &TableCopy::engine_incarnation);
   const bool lacks_majority =
       2 * engine_count < std::ranges::count_if(find_newest_copy(copies).roster.engines(), is_expected);
-  if (!lacks_majority && std::ranges::any_of(copies, is_recent)) return;
-  unconfirmed_legs.cancel_confirmation();
+  if (!lacks_majority && has_recent_copy(copies)) return;
   for (std::uint32_t slot = 0; slot < state.get_table().get_slots().slot_count; ++slot) {
     const rules::Rule* rule = state.get_table().find_rule(LegSlot{slot});
     if (rule == nullptr) continue;
@@ -111,7 +109,7 @@ void mark_outdated_rules(std::span<const TableCopy> copies, const Config& config
 // Leaves in the table only the rules and engines that the merge would put back as they are, so that its cost depends on
 // how stale the table is.
 void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, ReplicatedTable& state,
-                            UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
+                            absl::FunctionRef<void()> finish_step) {
   const rules::RuleTable& table = state.get_table();
   const std::vector<bool> is_unchanged = select_unchanged_rules(copies, table);
   const auto withdraw_rules = [&](const rules::CallSet& calls) {
@@ -122,11 +120,7 @@ void withdraw_changed_rules(std::span<TableCopy> copies, bool is_complete, Repli
       if (!is_unchanged[first_slot]) {
         state.execute_command([&](proto::Command& command) { command.set_withdraw_rule(first_slot); });
       } else if (!is_complete) {
-        const std::uint64_t incarnation = table.get_engine(rule->pin.engine).record.incarnation();
-        for (const rules::Leg& leg : rule->legs) {
-          if (!leg.is_unconfirmed) unconfirmed_legs.add_leg(rule->get_key(), rule->version, leg.slot, incarnation);
-          mark_unconfirmed(leg, state);
-        }
+        for (const rules::Leg& leg : rule->legs) mark_unconfirmed(leg, state);
       }
       finish_step();
     });
@@ -151,6 +145,7 @@ void discard_relay_tombstones(std::span<TableCopy> copies, ReplicatedTable& stat
 }
 
 // Approximates the lost allocation order: it continues after the newest call, and recently released slots come last.
+// If calls may be missing, the spare slots come first.
 void restore_free_slots(std::span<const TableCopy> copies, const Config& config, bool is_complete,
                         ReplicatedTable& state) {
   const rules::RuleTable& table = state.get_table();
@@ -176,7 +171,15 @@ void restore_free_slots(std::span<const TableCopy> copies, const Config& config,
     if (rule != nullptr && (newest == nullptr || rule->creation_time >= newest->creation_time)) newest = rule;
   }
   const std::uint32_t skipped_count = is_complete ? 0 : std::min(kUnknownSlotCount, slot_count / 2);
-  end_slot = std::min(end_slot + skipped_count, slot_count);
+  end_slot += skipped_count;
+  std::vector<bool> is_guessed(slot_count, true);
+  if (!is_complete) {
+    end_slot = std::max(end_slot, table.get_merge_state().first_spare_unused_slot());
+    for (const std::uint32_t slot : table.get_merge_state().spare_released_slots()) {
+      if (slot < slot_count) is_guessed[slot] = false;
+    }
+  }
+  end_slot = std::min(end_slot, slot_count);
   const std::uint32_t start_slot = (newest != nullptr ? to_underlying(newest->get_first_slot()) : 0) + skipped_count;
   state.execute_command([&](proto::Command& command) { command.set_restore_first_unused_slot(end_slot); });
   state.execute_command([&](proto::Command& command) {
@@ -185,18 +188,22 @@ void restore_free_slots(std::span<const TableCopy> copies, const Config& config,
       const std::uint32_t slot = (start_slot + index) % end_slot;
       if (table.find_rule(LegSlot{slot}) == nullptr) slots.add_values(slot);
     }
+    const auto get_rank = [&](std::uint64_t slot) {
+      return std::pair<std::uint32_t, bool>(deadlines_s[slot], is_guessed[slot]);
+    };
     std::stable_sort(slots.mutable_values()->begin(), slots.mutable_values()->end(),
-                     [&](std::uint64_t left, std::uint64_t right) { return deadlines_s[left] < deadlines_s[right]; });
+                     [&](std::uint64_t left, std::uint64_t right) { return get_rank(left) < get_rank(right); });
     for (const std::uint64_t slot : slots.values()) slots.add_deadlines_s(deadlines_s[slot]);
   });
 }
 
-// A change is acknowledged once the active and another host have it, so one silent host hides none.
+// A change is acknowledged once the active and another host have it, so one silent host hides none. After a long
+// outage, the active may have gone on without the hosts that have reported.
 bool may_lack_changes(std::span<const TableCopy> copies, const Config& config) {
   const std::size_t table_count = std::ranges::count_if(
       copies, [](const TableCopy& copy) { return copy.engine_incarnation == 0 && copy.revision != 0; });
   return std::ranges::any_of(list_missing_engines(copies), [&](const proto::EngineRecord* record) {
-    return table_count + (record->is_on_active_host() ? 1 : 0) <= config.peers.size() ||
+    return !has_recent_copy(copies) || table_count + (record->is_on_active_host() ? 1 : 0) <= config.peers.size() ||
            (record->is_unmerged() && find_newest_copy(copies).roster.merge().may_lack_changes());
   });
 }
@@ -252,30 +259,73 @@ void merge_late_rosters(std::span<const TableCopy> copies, ReplicatedTable& stat
   });
 }
 
-// Returns the calls that the last merge restored from a stale copy, that no SBC has confirmed, and that `copies` show
-// to have ended although they have no tombstone for them any more.
-std::vector<const rules::Rule*> list_refuted_calls(std::span<const TableCopy> copies, const rules::RuleTable& table) {
-  const absl::flat_hash_set<CallKey> reported_calls = list_reported_calls(copies);
+// Returns the rules of `table` that satisfy `is_selected`.
+std::vector<const rules::Rule*> select_rules(const rules::RuleTable& table,
+                                             absl::FunctionRef<bool(const rules::Rule*)> is_selected) {
   std::vector<const rules::Rule*> rules;
+  std::ranges::copy_if(table.get_unpinned_calls().rules, std::back_inserter(rules), is_selected);
   for (const rules::Engine& engine : table.get_engines()) {
-    const auto copy = std::ranges::find(copies, engine.record.incarnation(), &TableCopy::engine_incarnation);
-    const Revision revision = copy != copies.end() ? copy->revision : engine.record.vacated_revision();
-    std::ranges::copy_if(engine.calls.rules, std::back_inserter(rules), [&](const rules::Rule* rule) {
-      return rule->get_revision() <= revision && !reported_calls.contains(rule->get_key()) &&
-             std::ranges::all_of(rule->legs, &rules::Leg::is_unconfirmed);
-    });
+    std::ranges::copy_if(engine.calls.rules, std::back_inserter(rules), is_selected);
   }
   return rules;
+}
+
+// Erases the calls that were deleted while the active of a late copy waited for their engine, and that a later merge
+// has restored from that engine.
+void erase_deleted_calls(std::span<const TableCopy> copies, ReplicatedTable& state) {
+  absl::flat_hash_set<Revision> wait_revisions;
+  for (const TableCopy& copy : copies) {
+    const proto::MergeState& merge = copy.roster.merge();
+    if (std::ranges::none_of(copy.roster.engines(), &proto::EngineRecord::is_unmerged) ||
+        !wait_revisions.insert(merge.wait_revision()).second) {
+      continue;
+    }
+    const auto was_deleted = [&](const rules::Rule* rule) {
+      // A later call can have the same identifier.
+      return rule->creation_time < GroupTime(merge.wait_start_time_us()) + copy.time_offset &&
+             has_marker(state, MarkerType::deleted_during_wait,
+                        compute_wait_key(merge, rules::compute_tombstone_key(rule->get_id())));
+    };
+    for (const rules::Rule* rule : select_rules(state.get_table(), was_deleted)) state.erase_rule(*rule);
+  }
+}
+
+// Returns the calls that the last merge restored from a stale copy, that no SBC has confirmed, and that `copies` show
+// to have ended although they have no tombstone for them any more.
+std::vector<const rules::Rule*> list_refuted_calls(std::span<const TableCopy> copies, const ReplicatedTable& state) {
+  const rules::RuleTable& table = state.get_table();
+  const absl::flat_hash_set<CallKey> reported_calls = list_reported_calls(copies);
+  std::vector<Revision> revisions;
+  // Of the engines that have had every call that a merge found for them only in relays' tables.
+  std::vector<std::uint64_t> incarnations;
+  for (const rules::Engine& engine : table.get_engines()) {
+    const auto copy = std::ranges::find(copies, engine.record.incarnation(), &TableCopy::engine_incarnation);
+    revisions.push_back(copy != copies.end() ? copy->revision : engine.record.vacated_revision());
+    if (engine.record.restored_revision() != 0 && engine.record.restored_revision() <= revisions.back()) {
+      incarnations.push_back(engine.record.incarnation());
+    }
+  }
+  return select_rules(table, [&](const rules::Rule* rule) {
+    const std::uint64_t key = compute_stale_key(table, rule->get_key());
+    const auto is_original_engine = [&](std::uint64_t incarnation) {
+      return has_marker(state, MarkerType::unreported_call, key ^ incarnation);
+    };
+    if (!std::ranges::all_of(rule->legs, &rules::Leg::is_unconfirmed) || reported_calls.contains(rule->get_key())) {
+      return false;
+    }
+    return (rule->pin.is_set() && rule->get_revision() <= revisions[to_underlying(rule->pin.engine)]) ||
+           (std::ranges::any_of(incarnations, is_original_engine) &&
+            !has_marker(state, MarkerType::reported_call, key));
+  });
 }
 
 }  // namespace
 
 void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch, GroupClock clock, TimePoint now,
-                  ReplicatedTable& state, UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> finish_step) {
+                  ReplicatedTable& state, absl::FunctionRef<void()> finish_step) {
   const TableCopy& newest = find_newest_copy(copies);
   const std::vector<const proto::EngineRecord*> missing_engines = list_missing_engines(copies);
   const GroupTime clock_offset = compute_clock_offset(copies, clock, now);
-  unconfirmed_legs.start_merge(copies, now);
   state.rewrite_table([&] {
     const rules::RuleTable& table = state.get_table();
     state.advance_time(clock.to_group_time(now) + clock_offset);
@@ -286,23 +336,25 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
       proto::MergeState& previous_merge = *command.mutable_set_merge_state() = newest.roster.merge();
       if (std::ranges::none_of(newest.roster.engines(), &proto::EngineRecord::is_unmerged)) {
         previous_merge.set_wait_revision(merge_revision);
+        previous_merge.set_wait_start_time_us(state.get_time().count());
       }
     });
+    start_confirmation(copies, state);
     proto::MergeState merge = describe_merge(copies, config, merge_revision, state);
     merge.set_clock_offset_us(clock_offset.count());
-    withdraw_changed_rules(copies, missing_engines.empty(), state, unconfirmed_legs, finish_step);
+    withdraw_changed_rules(copies, missing_engines.empty(), state, finish_step);
     for (const proto::EngineRecord& entry : newest.roster.engines()) {
       proto::EngineRecord record = entry;
       record.set_is_unmerged(std::ranges::count(missing_engines, &entry) > 0);
+      if (!record.is_unmerged()) record.clear_restored_revision();
       record.set_vacated_revision(find_vacated_revision(copies, record.incarnation()));
       state.put_engine(record);
     }
 
     if (missing_engines.empty()) discard_relay_tombstones(copies, state);
     const MergeCoverage coverage = merge.may_lack_changes() ? MergeCoverage::partial : MergeCoverage::all_changes;
-    merge_calls(copies, missing_engines.empty() ? MergeCoverage::all_engines : coverage, state, unconfirmed_legs,
-                finish_step);
-    mark_outdated_rules(copies, config, state, unconfirmed_legs, finish_step);
+    merge_calls(copies, missing_engines.empty() ? MergeCoverage::all_engines : coverage, state, finish_step);
+    mark_outdated_rules(copies, config, state, finish_step);
 
     for (const rules::Engine& engine : table.get_engines()) {
       if (!engine.is_present()) continue;
@@ -319,7 +371,7 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
 }
 
 std::size_t merge_late_copies(std::span<TableCopy> copies, GroupClock clock, TimePoint now, ReplicatedTable& state,
-                              UnconfirmedLegs& unconfirmed_legs, absl::FunctionRef<void()> append_entry) {
+                              absl::FunctionRef<void()> append_entry) {
   const rules::RuleTable& table = state.get_table();
   const auto finish_entry = [&] {
     state.execute_command([](proto::Command& command) { command.set_rebuild_free_slots(true); });
@@ -327,7 +379,7 @@ std::size_t merge_late_copies(std::span<TableCopy> copies, GroupClock clock, Tim
   };
   const GroupTime time = clock.to_group_time(now) + GroupTime(table.get_merge_state().clock_offset_us());
   for (TableCopy& copy : copies) copy.convert_clock(table.get_merge_state(), time, now);
-  unconfirmed_legs.record_late_copies(copies, now);
+  update_baseline(copies, state);
   merge_late_rosters(copies, state);
   const bool lacks_engine = std::ranges::any_of(table.get_engines(), [&](const rules::Engine& engine) {
     return engine.record.is_unmerged() &&
@@ -335,13 +387,15 @@ std::size_t merge_late_copies(std::span<TableCopy> copies, GroupClock clock, Tim
   });
   const MergeCoverage coverage =
       lacks_engine && table.get_merge_state().may_lack_changes() ? MergeCoverage::partial : MergeCoverage::all_changes;
-  const std::size_t call_count = merge_calls(copies, coverage, state, unconfirmed_legs, [&] {
+  const std::size_t call_count = merge_calls(copies, coverage, state, [&] {
     if (state.get_entry_size() >= kMaxEntrySize) finish_entry();
   });
+  erase_deleted_calls(copies, state);
   // Otherwise a call may have moved to the engine that is still missing.
   if (!lacks_engine) {
-    for (const rules::Rule* rule : list_refuted_calls(copies, table)) state.erase_rule(*rule);
+    for (const rules::Rule* rule : list_refuted_calls(copies, state)) state.erase_rule(*rule);
   }
+  record_late_copies(copies, state);
   finish_entry();
   return call_count;
 }

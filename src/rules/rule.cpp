@@ -12,6 +12,7 @@ void decode_leg(const proto::LegState& state, const LegDescription& description,
   leg.is_detached = state.is_detached();
   leg.is_rtcp_detached = state.is_rtcp_detached();
   leg.is_unconfirmed = state.is_unconfirmed();
+  leg.confirmation_token = state.confirmation_token();
 }
 
 }  // namespace
@@ -81,6 +82,7 @@ void encode_signaling_state(const Rule& rule, proto::PutRule& command) {
     state.set_is_detached(leg.is_detached);
     state.set_is_rtcp_detached(leg.is_rtcp_detached);
     state.set_is_unconfirmed(leg.is_unconfirmed);
+    state.set_confirmation_token(leg.confirmation_token);
   }
 }
 

@@ -52,6 +52,8 @@ struct Leg : LegDescription {
   bool is_rtcp_detached = false;
   // Its state was recovered and may be stale, so it sends nothing until a packet arrives from its endpoint.
   bool is_unconfirmed = false;
+  // See LegState.confirmation_token.
+  std::uint32_t confirmation_token = 0;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;

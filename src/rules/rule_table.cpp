@@ -87,6 +87,11 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return set_unconfirmed(LegSlot{command.confirm_leg()}, false, observer);
     case proto::Command::kMarkUnconfirmed:
       return set_unconfirmed(LegSlot{command.mark_unconfirmed()}, true, observer);
+    case proto::Command::kScheduleConfirmation: {
+      const LegSlot slot{command.schedule_confirmation()};
+      modify_rule(slot).get_leg(slot).confirmation_token = merge_state_.confirmation().token();
+      return;
+    }
     case proto::Command::kSetRevision:
       revision_ = command.set_revision();
       return;
@@ -262,6 +267,7 @@ void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observe
 void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer) {
   Rule& rule = modify_rule(slot);
   rule.get_leg(slot).is_unconfirmed = is_unconfirmed;
+  rule.get_leg(slot).confirmation_token = 0;
   observer.handle_rule_change(rule, rule.pin);
 }
 

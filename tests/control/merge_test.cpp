@@ -34,6 +34,20 @@ class MergeTest : public ScriptedGroupTest {
     return call;
   }
 
+  static proto::Call describe_held_call(const std::string& id, std::uint16_t port) {
+    proto::Call call = describe_call(id, port);
+    call.mutable_legs(0)->set_direction(proto::RECVONLY);
+    return call;
+  }
+
+  // Moves the allocation order on by `count` slots.
+  void churn_slots(int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_EQ(execute_request(CreateCall{describe_call(std::to_string(index), 2000)}).outcome, Outcome::ok);
+      submit_request(DeleteCall{std::to_string(index)});
+    }
+  }
+
   void restart_relays_without_engines() {
     for (const auto& engine : engines) engine->is_running = false;
     restart_relays();
@@ -262,10 +276,20 @@ TEST_F(MergeTest, RelayAndEngineThatWereCutOffTogetherDoNotConfirmEachOther) {
   EXPECT_EQ(get_leg("d").remote.port, 1002);
 }
 
-TEST_F(MergeTest, KnownIssueMajorityOfTheEnginesThatMissedItsFailureIsTakenForCurrent) {
+TEST_F(MergeTest, MajorityOfTheEnginesWithOutdatedRecordsMayHaveMissedItsFailure) {
   engines[0]->is_running = false;
   isolate_engine(1);
   advance_time(4s);
+  update_call("a", 3000);
+  engines[0]->is_running = engines[1]->is_running = true;
+  engines[2]->is_running = false;
+  restart_relays();
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"a"}).outcome));
+}
+
+TEST_F(MergeTest, KnownIssueMajorityOfTheEnginesThatMissedItsFailureIsTakenForCurrent) {
+  engines[0]->is_running = false;
+  isolate_engine(1);
   update_call("a", 3000);
   engines[0]->is_running = engines[1]->is_running = true;
   engines[2]->is_running = false;
@@ -562,7 +586,7 @@ TEST_F(MergeTest, DetachedStaleCallYieldsItsOtherEndpointToALaterCall) {
   EXPECT_EQ(get_leg("d").remote.port, 2002);
 }
 
-TEST_F(MergeTest, KnownIssueDeletedStaleCallThatWasRepinnedSurvivesTheLateReport) {
+TEST_F(MergeTest, LateReportErasesADeletedStaleCallThatWasRepinned) {
   set_standbys({});
   execute_request(DeleteCall{"a"});
   advance_time(35s);
@@ -570,7 +594,38 @@ TEST_F(MergeTest, KnownIssueDeletedStaleCallThatWasRepinnedSurvivesTheLateReport
   replace_active(1);
   advance_time(2s);
   resume_engine(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_calls(), ElementsAre("b", "c")), "list_calls");
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+}
+
+TEST_F(MergeTest, LateReportKeepsAStaleCallThatNeverReachedItsEngine) {
+  engines[0]->reads_messages = false;
+  submit_request(SetEngineDraining{"2"});
+  submit_request(SetEngineDraining{"1"});
+  submit_request(CreateCall{describe_call("d", 2000)});
+  submit_request(SetEngineDraining{"1", false});
+  submit_request(SetEngineDraining{"2", false});
+  advance_time(5ms);
+  ASSERT_EQ(get_table().get_engine(get_rule("d").pin.engine).record.name(), "0");
+  get_active().engine_messages[0].clear();
+  engines[0]->reads_messages = true;
+  engines[0]->is_running = false;
+  replace_active(1);
+  advance_time(2s);
+  resume_engine(0);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c", "d"));
+}
+
+TEST_F(MergeTest, LateReportKeepsAStaleCallThatAnEarlierLateReportHad) {
+  set_standbys({});
+  execute_request(SetEngineDraining{"0"});
+  advance_time(1s);
+  const std::size_t new_engine = engines[1]->sessions.contains(get_rule("a").pin.token) ? 1 : 2;
+  engines[0]->is_running = engines[new_engine]->is_running = false;
+  replace_active(1);
+  advance_time(2s);
+  resume_engine(new_engine);
+  resume_engine(0);
+  EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
 }
 
 TEST_F(MergeTest, LegsWaitForTheirSourcesIfMostEnginesAreSilentEvenThoughVacated) {
@@ -645,7 +700,7 @@ TEST_F(MergeTest, NoLegResumesIfTheMissingEngineHasAnotherRoster) {
   for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
 }
 
-TEST_F(MergeTest, KnownIssueLegsStillWaitIfTheMissingEngineReportsAfterAnotherTakeover) {
+TEST_F(MergeTest, LegsResumeIfTheMissingEngineReportsAfterAnotherTakeover) {
   engines[0]->is_running = false;
   restart_relays();
   set_standbys({1});
@@ -655,10 +710,10 @@ TEST_F(MergeTest, KnownIssueLegsStillWaitIfTheMissingEngineReportsAfterAnotherTa
   wait_until_serving();
   resume_engine(0);
   ASSERT_THAT(list_calls(), ElementsAre("a", "b", "c"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("b").awaits_source), "awaits_source");
+  EXPECT_FALSE(get_leg("b").awaits_source);
 }
 
-TEST_F(MergeTest, KnownIssueLegOfACallThatIsUpdatedBeforeTheLateReportStillWaits) {
+TEST_F(MergeTest, LegOfACallThatIsUpdatedBeforeTheLateReportResumes) {
   proto::Call call = describe_call("held", 2000);
   call.mutable_legs(0)->set_direction(proto::RECVONLY);
   create_call(call, 1);
@@ -670,6 +725,130 @@ TEST_F(MergeTest, KnownIssueLegOfACallThatIsUpdatedBeforeTheLateReportStillWaits
   ASSERT_EQ(execute_request(UpdateCall{call, get_rule("held").version}).outcome, Outcome::ok);
   resume_engine(0);
   ASSERT_FALSE(get_leg("b").awaits_source);
+  EXPECT_FALSE(get_leg("held").awaits_source);
+}
+
+TEST_F(MergeTest, LegsResumeIfTheMissingEngineReportsInOrAfterASecondMerge) {
+  for (const bool reports_in_time : {true, false}) {
+    SCOPED_TRACE(reports_in_time);
+    engines[0]->is_running = false;
+    restart_relays();
+    advance_time(200ms);
+    engines[0]->is_running = reports_in_time;
+    restart_relays();
+    ASSERT_TRUE(reports_in_time || get_leg("b").awaits_source);
+    resume_engine(0);
+    for (const char* id : {"b", "c"}) EXPECT_FALSE(get_leg(id).awaits_source) << id;
+    advance_time(1s);
+  }
+}
+
+TEST_F(MergeTest, LegsResumeOnceMostEnginesHaveReported) {
+  engines[1]->is_running = engines[2]->is_running = false;
+  restart_relays();
+  resume_engine(1);
+  ASSERT_TRUE(get_leg("a").awaits_source);
+  resume_engine(2);
+  for (const char* id : {"a", "b", "c"}) EXPECT_FALSE(get_leg(id).awaits_source) << id;
+}
+
+TEST_F(MergeTest, LegsResumeOnceAVacatedEngineMakesAMajority) {
+  isolate_engine(1);
+  isolate_engine(2);
+  restart_relays();
+  advance_time(200ms);
+  ASSERT_TRUE(get_leg("a").awaits_source);
+  resume_engine(1);
+  for (const char* id : {"a", "b", "c"}) EXPECT_FALSE(get_leg(id).awaits_source) << id;
+}
+
+TEST_F(MergeTest, ReceiveOnlyLegResumesAfterALongOutageOnceTheMissingEngineHasReported) {
+  create_call(describe_held_call("held", 2000), 1);
+  for (const auto& relay : relays) relay->is_running = false;
+  advance_time(2100ms);
+  engines[0]->is_running = false;
+  restart_relays();
+  ASSERT_TRUE(get_leg("held").awaits_source);
+  resume_engine(0);
+  EXPECT_FALSE(get_leg("held").awaits_source);
+  EXPECT_TRUE(get_leg("b").awaits_source);
+}
+
+TEST_F(MergeTest, ReceiveOnlyLegResumesAfterAMergeWithoutCopies) {
+  create_call(describe_held_call("held", 2000), 1);
+  restart_relays_without_engines();
+  resume_engine(1);
+  resume_engine(0);
+  ASSERT_TRUE(get_leg("held").awaits_source);
+  resume_engine(2);
+  EXPECT_FALSE(get_leg("held").awaits_source);
+}
+
+TEST_F(MergeTest, LegsResumeIfTheMissingEngineHasAnEarlierRoster) {
+  isolate_engine(2);
+  engines[0]->reads_messages = false;
+  submit_request(SetEngineDraining{"1"});
+  submit_request(SetEngineDraining{"1", false});
+  engines[2]->is_running = true;
+  wait_until([&] { return get_table().find_engine(to_underlying(engines[2]->incarnation))->record.is_up(); });
+  advance_time(5ms);
+  engines[0]->is_running = false;
+  engines[0]->reads_messages = true;
+  restart_relays();
+  ASSERT_TRUE(get_leg("b").awaits_source);
+  resume_engine(0);
+  EXPECT_FALSE(get_leg("b").awaits_source);
+}
+
+TEST_F(MergeTest, OnlyTheLateEnginesLegsResumeIfItHasALaterRoster) {
+  create_call(describe_held_call("held", 2000), 1);
+  create_call(describe_held_call("deleted", 2002), 2);
+  engines[1]->is_running = false;
+  isolate_engine(2);
+  execute_request(DeleteCall{"deleted"});
+  advance_time(40s);
+  for (const auto& engine : engines) engine->is_running = !engine->is_running;
+  restart_relays();
+  propose_mapping("deleted", 7);
+  advance_time(100ms);
+  resume_engine(0);
+  EXPECT_FALSE(get_leg("held").awaits_source);
+  EXPECT_TRUE(!list_calls().contains("deleted") || get_leg("deleted").awaits_source);
+}
+
+TEST_F(MergeTest, ClaimOfAnEndpointOutlastsATakeoverAndASecondMerge) {
+  create_call(describe_call("d", 2000), 0);
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  ASSERT_EQ(execute_request(CreateCall{describe_emergency_call("new", 1000)}).outcome, Outcome::ok);
+  ASSERT_EQ(execute_request(DeleteCall{"new"}).outcome, Outcome::ok);
+  get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/false);
+  wait_until_serving();
+  restart_relays();
+  resume_engine(0);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+  EXPECT_FALSE(get_leg("b").awaits_source);
+}
+
+TEST_F(MergeTest, LateReportDoesNotConfirmAnEndpointFromEarlierSignaling) {
+  engines[0]->is_running = false;
+  restart_relays();
+  const UpdateCall update{describe_call("b", 3000), get_rule("b").version, {EndpointClaim::after_first_packet}};
+  ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
+  resume_engine(0);
+  EXPECT_TRUE(get_leg("b").awaits_source);
+  EXPECT_FALSE(get_leg("c").awaits_source);
+}
+
+// See journal/bugs/late-report-leaves-legs-mute.md.
+TEST_F(MergeTest, KnownIssueLegsStillWaitIfTheMissingEngineHasRestarted) {
+  create_call(describe_held_call("held", 2000), 1);
+  engines[0]->is_running = false;
+  restart_relays();
+  start_engine(0);
+  advance_time(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("held").awaits_source), "awaits_source");
 }
 
@@ -695,12 +874,9 @@ TEST_F(MergeTest, CallIsNoLongerStaleOnceAllEnginesHaveReported) {
   EXPECT_EQ(execute_request(GetCall{"a"}).outcome, Outcome::ok);
 }
 
-TEST_F(MergeTest, KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCall) {
+TEST_F(MergeTest, EmergencySetupAvoidsThePortOfAMissingEnginesSilentCall) {
   // A merge skips the 1,024 slots after the newest call that it knows.
-  for (int index = 0; index < 1024; ++index) {
-    execute_request(CreateCall{describe_call(std::to_string(index), 2000)});
-    submit_request(DeleteCall{std::to_string(index)});
-  }
+  churn_slots(1024);
   create_call(describe_call("held", 3000), 0);
   advance_time(35s);
   engines[0]->is_running = false;
@@ -712,7 +888,45 @@ TEST_F(MergeTest, KnownIssueEmergencySetupTakesThePortOfAMissingEnginesSilentCal
   }
   resume_engine(0);
   ASSERT_TRUE(list_calls().contains("a"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_calls().contains("held")), "held");
+  EXPECT_TRUE(list_calls().contains("held"));
+}
+
+class WrappedSlotsMergeTest : public MergeTest {
+ protected:
+  // Every slot has been used, and the missing engine 0 has a call 1,024 slots after the newest one of the others.
+  WrappedSlotsMergeTest() {
+    churn_slots(static_cast<int>(get_table().get_slots().slot_count) - 3);
+    advance_time(35s);
+    churn_slots(1024);
+    create_call(describe_call("held", 3000), 0);
+    advance_time(35s);
+    engines[0]->is_running = false;
+    restart_relays();
+    set_standbys({1});
+    advance_time(35s);
+  }
+
+  // Returns whether one of `count` setups gets the slot of the missing call.
+  bool allocates_held_slot(int count) {
+    const LegSlot held_slot{3 + 1024};
+    for (int index = 0; index < count; ++index) {
+      EXPECT_EQ(execute_request(CreateCall{describe_call(std::to_string(index), 2000)}).outcome, Outcome::ok);
+      if (get_rule(std::to_string(index)).get_first_slot() == held_slot) return true;
+      submit_request(DeleteCall{std::to_string(index)});
+    }
+    return false;
+  }
+};
+
+TEST_F(WrappedSlotsMergeTest, SetupsGetTheSpareSlotsFirst) {
+  EXPECT_FALSE(allocates_held_slot(1000));
+  resume_engine(0);
+  EXPECT_TRUE(list_calls().contains("held"));
+}
+
+TEST_F(WrappedSlotsMergeTest, KnownIssueSetupBeyondTheSpareSlotsTakesThePortOfAMissingEnginesSilentCall) {
+  const bool is_allocated = allocates_held_slot(2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_allocated), "is_allocated");
 }
 
 TEST_F(MergeTest, KnownIssueNewSetupIsRefusedAfterAMergeThatLacksAnEngine) {
@@ -787,7 +1001,7 @@ TEST_F(MergeTest, SecondMergeAdoptsTheEnginesThatAMergeWithoutCopiesMissed) {
   EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
 }
 
-TEST_F(MergeTest, KnownIssueCallDeletedWhileItsEngineWasMissingReturnsInASecondMerge) {
+TEST_F(MergeTest, LateReportErasesADeletedCallThatASecondMergeRestored) {
   engines[0]->is_running = false;
   restart_relays();
   advance_time(500ms);
@@ -798,7 +1012,20 @@ TEST_F(MergeTest, KnownIssueCallDeletedWhileItsEngineWasMissingReturnsInASecondM
   ASSERT_THAT(list_calls(), ElementsAre("a"));
   resume_engine(1);
   resume_engine(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_calls(), ElementsAre("b", "c")), "list_calls");
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
+}
+
+TEST_F(MergeTest, LateReportKeepsACallThatReusesTheIdentifierOfADeletedOne) {
+  engines[0]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  advance_time(500ms);
+  execute_request(DeleteCall{"a", Fingerprint{1}});
+  ASSERT_EQ(execute_request(CreateCall{describe_emergency_call("a", 3000), Fingerprint{2}}).outcome, Outcome::ok);
+  engines[engines[1]->sessions.contains(get_rule("a").pin.token) ? 2 : 1]->is_running = false;
+  restart_relays();
+  for (const std::size_t index : {1, 2, 0}) resume_engine(index);
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
 }
 
 TEST_F(MergeTest, DuplicateReofferDoesNotReviveAnEmergencyCallOfAMissingEngine) {
@@ -825,11 +1052,13 @@ TEST_F(MergeTest, StandbyAnswersACopyRequestOfItsOwnEpochWithAnEmptyCopy) {
   EXPECT_THAT(message.page().records(), IsEmpty());
 }
 
-TEST_F(MergeTest, KnownIssueTeardownOfAMissingEnginesCallGetsNotFound) {
+TEST_F(MergeTest, TeardownOfAMissingEnginesCallTakesEffectButIsRefusedOnce) {
   engines[0]->is_running = false;
   restart_relays();
-  const Outcome outcome = execute_request(DeleteCall{"a"}).outcome;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::not_found), "outcome");
+  EXPECT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::overloaded);
+  EXPECT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::not_found);
+  resume_engine(0);
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
 }
 
 class SharedHostMergeTest : public MergeTest {
@@ -861,6 +1090,20 @@ TEST_F(SharedHostMergeTest, ActiveWithoutAStandbyKeepsItsOwnHostsTombstonesOnAno
   advance_time(500ms);
   EXPECT_EQ(execute_request(DeleteCall{"a", Fingerprint{1}}).outcome, Outcome::duplicate);
   EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(SharedHostMergeTest, HostsWithOutdatedRecordsMayLackChangesOfTheActivesHost) {
+  set_standbys({});
+  engines[1]->is_running = false;
+  isolate_engine(2);
+  advance_time(4s);
+  update_call("b", 3000);
+  for (auto& messages : get_active().engine_messages) messages.clear();
+  for (const auto& engine : engines) engine->is_running = !engine->is_running;
+  replace_active(1);
+  EXPECT_TRUE(is_refusal(execute_request(GetCall{"b"}).outcome));
+  resume_engine(0);
+  EXPECT_EQ(get_leg("b").remote.port, 3000);
 }
 
 TEST_F(SharedHostMergeTest, LossOfOnlyTheActivesHostCausesNoRefusal) {

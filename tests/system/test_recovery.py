@@ -1,6 +1,7 @@
 """Calls survive stale standbys, the loss of every relay, and failures of etcd or of the control network."""
 
 import os
+import select
 import signal
 import subprocess
 import time
@@ -43,6 +44,35 @@ def test_calls_survive_sigterm_to_all_relays(start_cluster: Callable[..., Cluste
     calls = cluster.call_api("GET", "/v1/calls")["calls"]
     assert [(call["id"], call["legs"][0]["local"], call["legs"][0]["ssrc"]) for call in calls] == [
         ("live", expected_leg["local"], expected_leg["ssrc"])]
+
+
+def test_listeners_resume_if_a_missing_engine_reports_after_a_switchover(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(has_client=True)
+    listeners = [cluster.open_client_socket() for _ in range(6)]
+    for index, listener in enumerate(listeners):
+        leg = {"remote": "{}:{}".format(*listener.getsockname()), "codec": "PCMU", "direction": "recvonly"}
+        cluster.call_api("PUT", f"/v1/calls/{index}", {"legs": [leg], "service": {"type": "prompt", "loop": True}})
+
+    description = cluster.description
+    for relay in description["relays"]:
+        os.kill(relay["pid"], signal.SIGSTOP)
+    engine_pid = description["engines"][0]["pid"]
+    os.kill(engine_pid, signal.SIGSTOP)
+    try:
+        for relay in description["relays"]:
+            os.kill(relay["pid"], signal.SIGKILL)
+        for index in range(len(description["relays"])):
+            cluster.apply_fault("restart", f"relay:{index}")
+        cluster.wait_for_standbys()
+        previous_active = cluster.get_status()["active"]
+        cluster.apply_fault("switchover", "active")
+        wait_until(lambda: cluster.get_status()["active"] not in (None, previous_active), "a standby is active")
+        for listener in listeners:
+            while select.select([listener], [], [], 0)[0]:
+                listener.recv(2048)
+    finally:
+        os.kill(engine_pid, signal.SIGCONT)
+    wait_until(lambda: select.select(listeners, [], [], 0)[0] == listeners, "every listener has audio", timeout_s=5)
 
 
 def test_switchover_while_etcd_refuses_writes(start_cluster: Callable[..., Cluster]) -> None:

@@ -1,0 +1,19 @@
+# A setup took the virtual port of a missing engine's silent call
+
+**Found by** an independent check of clients' records under faults.
+
+**Symptom.** The call was on hold, and was lost when its engine reported.
+
+**Cause.** A merge guessed the free ports from the newest call that it knew, and from the ports that receive packets.
+
+**Rejected.** A fixed reserve of ports would reduce every group's capacity, and calls from an earlier recovery could still hold them.
+
+**Fix.** The roster names spare ports, which are far from the front of the allocation order, and the active renews them before the allocation gets there.
+An incomplete merge allocates those first: the rest of the never-used ports, or else up to 1,024 released ones.
+
+**Cost.** One roster change per 32,768 allocated ports, or per quarter of the free ones, and up to 4 KiB in the roster.
+
+**Open.** Setups beyond the spare ports still get guessed ones, and so do those after a second merge during the same wait. Only storing each allocation on a second engine
+before the answer would name all ports in use. Refusing those setups would close the group for up to 5 minutes whenever the engine is dead.
+
+**Tests.** `MergeTest.EmergencySetupAvoidsThePortOfAMissingEnginesSilentCall` and `WrappedSlotsMergeTest`.
