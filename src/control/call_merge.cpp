@@ -368,6 +368,8 @@ class CallMerge {
       state.set_is_unconfirmed(leg.is_unconfirmed);
       state.set_confirmation_token(leg.confirmation_token);
       if (!was_detached) continue;
+      if (leg.is_detached && !state.is_detached() && may_be_stale(state_, present))
+        report_detached_call(state_, present);
       state.set_is_detached(state.is_detached() || leg.is_detached);
       state.set_is_rtcp_detached(state.is_rtcp_detached() || leg.is_rtcp_detached);
     }

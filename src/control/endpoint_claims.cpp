@@ -1,5 +1,7 @@
 #include "control/endpoint_claims.hpp"
 
+#include "control/missing_copies.hpp"
+
 namespace pomona::control {
 namespace {
 
@@ -23,10 +25,8 @@ void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules
       detach_rtcp(slot);
       continue;
     }
-    state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
-                                               .subject = std::string(holder.get_id()),
-                                               .cause = "endpoint_reused",
-                                               .call_count = 1}});
+    // A stale call may have ended or left the endpoint. Otherwise the merge of its engine's record reports it.
+    if (!may_be_stale(state, holder)) report_detached_call(state, holder);
     state.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
   }
 }
@@ -66,6 +66,13 @@ void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule
     state.clear_confirmation_token();
   }
   if (changes_rtcp || renews_leg) state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp, changes_rtcp));
+}
+
+void report_detached_call(ReplicatedTable& state, const rules::Rule& rule) {
+  state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
+                                             .subject = std::string(rule.get_id()),
+                                             .cause = "endpoint_reused",
+                                             .call_count = 1}});
 }
 
 std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {

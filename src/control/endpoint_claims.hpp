@@ -13,6 +13,8 @@ const rules::Rule* find_displaced_call(const rules::RuleTable& table, const rule
 void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule, const rules::Leg& leg,
                           const rules::LegDescription& description, EndpointClaim claim, proto::LegState& state);
 
+void report_detached_call(ReplicatedTable& state, const rules::Rule& rule);
+
 // Takes the endpoints of `rule`, which has just been put, from the legs of other calls. Returns those legs.
 std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule);
 

@@ -547,6 +547,22 @@ TEST_F(MergeTest, StaleCallGivesNoAnswerUntilItsEngineReports) {
   EXPECT_EQ(get_leg("a").remote.port, 3000);
 }
 
+TEST_F(MergeTest, StaleCallIsReportedAsDetachedOnlyIfItStillHadTheEndpoint) {
+  create_call(describe_call("d", 2000), 0);
+  set_standbys({});
+  update_call("a", 3000);
+  engines[0]->is_running = false;
+  replace_active(1);
+  update_call("b", 1000);
+  update_call("c", 2000);
+  resume_engine(0);
+  std::vector<std::string> detached_calls;
+  for (const Event& event : get_active().reported_events) {
+    if (event.type == Event::Type::call_detached) detached_calls.push_back(event.subject);
+  }
+  EXPECT_THAT(detached_calls, ElementsAre("d"));
+}
+
 TEST_F(MergeTest, DetachedStaleCallYieldsToItsUpdateInASecondMerge) {
   set_standbys({});
   update_call("a", 3000);
