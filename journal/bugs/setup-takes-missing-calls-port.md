@@ -2,14 +2,14 @@
 
 **Found by** an independent check of clients' records under faults.
 
-**Symptom.** The call was on hold, and was lost when its engine reported.
+**Symptom.** The call was on hold, and was lost when its engine reported. A second test lost three sending calls in each of three runs, because one leg of each was between talkspurts.
 
 **Cause.** A merge guessed the free ports from the newest call that it knew, and from the ports that receive packets.
 
 **Rejected.** A fixed reserve of ports would reduce every group's capacity, and calls from an earlier recovery could still hold them.
 
 **Fix.** The roster names spare ports, which are far from the front of the allocation order, and the active renews them before the allocation gets there.
-An incomplete merge allocates those first: the rest of the never-used ports, or else up to 1,024 released ones.
+An incomplete merge allocates those first: the rest of the never-used ports, or else up to 1,024 released ones. The guess for further ports now also avoids the neighbors of a port that receives packets.
 
 **Cost.** One roster change per 32,768 allocated ports, or per quarter of the free ones, and up to 4 KiB in the roster.
 

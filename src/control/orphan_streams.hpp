@@ -26,10 +26,12 @@ class OrphanStreams {
     rules::QueueDeadline expiry_time{};
   };
 
-  // Returns the position in the allocation order of the first `count` consecutive slots without a stream whose source
-  // satisfies `is_conflict`.
+  // Returns the position in the allocation order of the first `count` consecutive slots that do not satisfy
+  // `is_conflict`.
   std::optional<std::uint32_t> find_usable_slots(std::size_t count, std::uint32_t max_position,
-                                                 absl::FunctionRef<bool(Ipv4Address)> is_conflict) const;
+                                                 absl::FunctionRef<bool(std::size_t slot)> is_conflict) const;
+  // `slot` may have any value.
+  std::optional<Ipv4Address> find_source(std::size_t slot) const;
 
   ReplicatedTable& state_;
   // By slot, up to the highest one that was reported.

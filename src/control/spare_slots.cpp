@@ -30,7 +30,7 @@ void SpareSlots::update_selection(ReplicatedTable& state) {
     merge.clear_spare_released_slots();
     for (std::uint32_t position = std::max(distance, slots.slot_count - slots.first_unused_slot);
          position < distance + kMaxReleasedSlotCount; ++position) {
-      const std::optional<LegSlot> slot = slots.find_free_slot(position, state.get_time());
+      const std::optional<LegSlot> slot = slots.find_free_slot(position, GroupTime::max());
       if (slot) merge.add_spare_released_slots(to_underlying(*slot));
     }
   });

@@ -96,7 +96,7 @@ TEST_F(EndpointReuseTest, NewCallGetsNoSlotOfAMissingEnginesCall) {
   advance_time(100ms);
   report_orphan_packets(3000, kSbcAddress + 7);
   ASSERT_EQ(wait_for_response(request).outcome, Outcome::ok);
-  EXPECT_EQ(get_rule("new").get_first_slot(), LegSlot{3000});
+  EXPECT_EQ(get_rule("new").get_first_slot(), LegSlot{3001});
 }
 
 TEST_F(EndpointReuseTest, KnownIssueDuplicateSetupIsAdmittedAfterAllNodesRestart) {

@@ -923,9 +923,11 @@ class WrappedSlotsMergeTest : public MergeTest {
   }
 
   // Returns whether one of `count` setups gets the slot of the missing call.
-  bool allocates_held_slot(int count) {
+  bool allocates_held_slot(int count, bool has_adjacent_stream = false) {
     const LegSlot held_slot{3 + 1024};
     for (int index = 0; index < count; ++index) {
+      if (has_adjacent_stream)
+        get_active().events.emplace_back(dataplane::OrphanPacket{LegSlot{3 + 1025}, Ipv4Address{300}});
       EXPECT_EQ(execute_request(CreateCall{describe_call(std::to_string(index), 2000)}).outcome, Outcome::ok);
       if (get_rule(std::to_string(index)).get_first_slot() == held_slot) return true;
       submit_request(DeleteCall{std::to_string(index)});
@@ -938,6 +940,10 @@ TEST_F(WrappedSlotsMergeTest, SetupsGetTheSpareSlotsFirst) {
   EXPECT_FALSE(allocates_held_slot(1000));
   resume_engine(0);
   EXPECT_TRUE(list_calls().contains("held"));
+}
+
+TEST_F(WrappedSlotsMergeTest, SetupsAvoidTheSlotsNextToAStream) {
+  EXPECT_FALSE(allocates_held_slot(2000, /*has_adjacent_stream=*/true));
 }
 
 TEST_F(WrappedSlotsMergeTest, KnownIssueSetupBeyondTheSpareSlotsTakesThePortOfAMissingEnginesSilentCall) {
