@@ -17,6 +17,9 @@ constexpr Duration kStandbyProbeInterval = 50ms;
 constexpr Duration kIdleProbeInterval = 10ms;
 // Time for the last frames of an active that hands over to pass the guard before the successor announces its epoch.
 constexpr Duration kSwitchoverFlightTime = 3ms;
+// A digit continues across a re-pin only on the relay that has seen its start. By this time after the re-pin, that
+// relay has committed the digit's anchor for the new engine.
+constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
 // An engine that is dialing a relay has connected by this time after the relay's start (net/message_transport.hpp).
@@ -36,9 +39,22 @@ Controller::ActiveState::ActiveState(Controller& owner)
       replicator(owner.config_, owner.state_, owner.engine_links_, tokens),
       receipts(owner.state_.get_table(), replicator, owner.engine_outbox_, owner.responses_, owner.effects_) {}
 
-void Controller::handle_assignment(const failover::Assignment& assignment, TimePoint now) {
+failover::Assignment Controller::defer_switchover(failover::Assignment assignment) {
+  // The group time may have stepped back since the re-pin.
+  const GroupTime repin_time = std::min(state_.get_last_repin_time(), state_.get_time());
+  if (!deferred_assignment_) deferral_end_time_ = repin_time + kSwitchoverDelayAfterRepin;
+  deferred_assignment_.reset();
+  if (executor_ && assignment.switchover_phase == SwitchoverPhase::draining && state_.get_time() < deferral_end_time_) {
+    deferred_assignment_ = assignment;
+    assignment.switchover_phase = SwitchoverPhase::none;
+  }
+  return assignment;
+}
+
+void Controller::handle_assignment(const failover::Assignment& new_assignment, TimePoint now) {
   replica_.apply_committed_entries();
   append_transaction(now);
+  const failover::Assignment assignment = defer_switchover(new_assignment);
   const failover::Assignment previous = std::exchange(assignment_, assignment);
   const bool changes_role = assignment.role != previous.role || assignment.epoch != previous.epoch;
   if (changes_role && previous.role == Role::active) step_down();
@@ -114,6 +130,7 @@ TimePoint Controller::poll(TimePoint now) {
     replica_.apply_committed_entries();
   }
   advance_time(now);
+  if (deferred_assignment_ && state_.get_time() >= deferral_end_time_) handle_assignment(*deferred_assignment_, now);
   if (recovery_ && recovery_->is_merge_due(now)) {
     merge_table(now);
     // The merge takes long, so the rest needs a new reading of the clock.
@@ -317,7 +334,7 @@ void Controller::supervise_engines(TimePoint now) {
   proto::Demand demand;
   demand.set_stored_revision(replicator.finish_round());
   const Duration probe_interval = get_probe_interval();
-  if (!replica_.is_backlogged()) executor_->engines.finish_round(probe_interval, now);
+  if (!replica_.is_backlogged() && !deferred_assignment_) executor_->engines.finish_round(probe_interval, now);
   active_->receipts.fail_refused_requests(
       [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); },
       std::bind_front(&CallService::roll_back, &executor_->calls), now);

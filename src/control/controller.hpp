@@ -22,7 +22,7 @@ class Controller {
   // `effects` must outlive the controller.
   Controller(Config config, Effects& effects);
 
-  void handle_assignment(const failover::Assignment& assignment, TimePoint now);
+  void handle_assignment(const failover::Assignment& new_assignment, TimePoint now);
   void handle_request(RequestId id, Request request, TimePoint now);
   // Like handle_request for each, but their cache misses overlap. It moves from `requests`.
   void handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now);
@@ -85,6 +85,8 @@ class Controller {
   Duration get_round_interval() const;
   void run_round(TimePoint now);
   void supervise_engines(TimePoint now);
+  // Returns `assignment`, without its switchover if that has to wait.
+  failover::Assignment defer_switchover(failover::Assignment assignment);
   TimePoint get_repin_batch_time() const;
   void append_repin_batch(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);
@@ -155,6 +157,9 @@ class Controller {
   // The first probe sent from the virtual IPs in this epoch. An answer to it shows that the guard knows the epoch.
   std::uint64_t first_active_probe_ = 0;
   std::optional<std::uint64_t> switchover_barrier_;
+  // Starts a switchover at deferral_end_time_. No call moves until then.
+  std::optional<failover::Assignment> deferred_assignment_;
+  GroupTime deferral_end_time_{};
   TimePoint switchover_confirmation_time_ = TimePoint::max();
 };
 

@@ -5,6 +5,21 @@
 namespace pomona::simulation {
 namespace {
 
+TEST_F(ClusterTest, SwitchoverWaitsUntilTheCallsThatADrainHasMovedHaveTheirAnchors) {
+  const proto::Call call = border.describe_call(1);
+  start_call(call);
+  scheduler.advance_time(200ms);
+  const HostIndex active = cluster.get_active_host();
+  execute_request(control::SetEngineDraining{get_call(call).engine_name});
+  scheduler.advance_time(5ms);
+  cluster.get_relay(active).request_switchover();
+  scheduler.advance_time(80ms);
+  EXPECT_EQ(cluster.get_active_host(), active);
+  EXPECT_TRUE(get_status().is_serving);
+  scheduler.advance_time(50ms);
+  EXPECT_NE(cluster.get_active_host(), active);
+}
+
 class CanceledSwitchoverTest : public ClusterTest, public testing::WithParamInterface<int> {
  protected:
   CanceledSwitchoverTest() : ClusterTest({.relay_count = 2, .worker_count = 2}) {}
