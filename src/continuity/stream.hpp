@@ -157,8 +157,6 @@ class Stream {
     bool has_sent_packet : 1 = false;
     // An earlier active has used offsets that are not replicated; see Timing::relay.
     bool lacks_offsets : 1 = false;
-    // The position was inherited at the previous check_window().
-    bool was_inherited_at_check : 1 = false;
     bool lacks_octet_count : 1 = false;
     // Packets may take the fast path.
     bool is_steady : 1 = false;

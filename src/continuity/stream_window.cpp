@@ -64,10 +64,9 @@ void Stream::check_window(const Context& context) {
     // Silent since the takeover: stop the window where it then was, so that further takeovers do not widen it.
     const std::uint32_t center =
         hot_.highest_sequence - (local_.is_position_reported ? 0 : mapping_->get_sequence_window());
-    // Without a report, `passed_` can be old, so the stream gets one interval to show that it is not silent.
-    const bool is_silent = local_.is_position_reported || local_.was_inherited_at_check;
-    local_.was_inherited_at_check = true;
-    const std::int32_t lead = checkpoint.get_sequence_lead(is_silent ? passed_.sequence : center, now);
+    // Without a report, `passed_` can be old although the stream is not silent. That costs it a checkpoint, whereas the
+    // next takeover may come before the next check.
+    const std::int32_t lead = checkpoint.get_sequence_lead(passed_.sequence, now);
     if (has_entered_hold || (checkpoint.packets_per_kilosecond != 0 && lead < -get_sequence_threshold())) {
       propose_checkpoint(make_stopped_checkpoint(center, now), context);
     }

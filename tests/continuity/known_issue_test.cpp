@@ -44,18 +44,6 @@ TEST_F(StreamLimitTest, KnownIssueSequenceStepOfASilentStreamExceeds25) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_sequence_step(23), 25), "get_sequence_step");
 }
 
-TEST_F(StreamLimitTest, KnownIssueSequenceStepReaches3000AfterASilenceWithFrequentTakeovers) {
-  context.reports_positions = false;
-  send_audio(source, 3000);
-  for (int count = 0; count < 140; ++count) {
-    advance_time(500ms);
-    take_over();
-  }
-  repin_call();
-  send_audio(second_source, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_sequence_step(3023), 3000), "get_sequence_step");
-}
-
 TEST_F(StreamLimitTest, KnownIssueReorderedBacklogDoublesADigit) {
   const StreamTime start_time = context.now + 20ms;
   send_digit(source, 1, 0, 0);

@@ -271,6 +271,16 @@ TEST_F(PositionTest, SilenceIsCommittedDespiteFrequentTakeovers) {
   }
 }
 
+TEST_F(PositionTest, SilenceIsCommittedByAnActiveThatChecksItOnlyOnce) {
+  context.reports_positions = false;
+  send_audio(source, 3000);
+  for (int count = 0; count < 140; ++count) {
+    advance_time(500ms);
+    take_over();
+  }
+  EXPECT_LT(get_sequence_step(fail_relay_and_engine()), 3000);
+}
+
 TEST_F(PositionTest, OnePacketPerSecondSurvivesRepeatedFailovers) {
   for (const bool reports_positions : {true, false}) {
     context.reports_positions = reports_positions;
