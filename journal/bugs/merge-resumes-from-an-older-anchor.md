@@ -8,6 +8,7 @@
 of the epoch in between, so both epochs started above the same older window.
 
 **Not fixed.** No copy shows how many anchors are missing, and each can add a window of 512. A fixed margin would cover only some cases, and would
-bring every stream of an incomplete merge closer to a step of 3,000. Waiting for the engine would silence the calls of a dead one.
+bring every stream of an incomplete merge closer to a step of 3,000. Waiting for the engine would silence the calls of a dead one. Only a second copy of each
+anchor on another engine would help, and only while just one engine is silent.
 
 **Test.** `MergeTest.KnownIssueSequenceStepsBackIfOnlyASilentEngineHasTheNewestAnchor`.

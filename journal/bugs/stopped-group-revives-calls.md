@@ -16,4 +16,9 @@ They now wait only if their SBC belongs to another group.
 
 **Cost.** After such an outage, a two-way leg gets no audio until its SBC sends RTP or RTCP.
 
-**Tests.** `MergeTest.LegsWaitForTheirSourcesAfterALongOutage` and `ReceiveOnlyLegResumesAfterALongOutage`.
+An independent test showed that cost: a prompt to a silent two-way leg did not resume after 2.5 s without relays, in 3 of 3 runs.
+
+**Failed attempt.** If the configuration listed no other group and every engine had reported, such legs resumed after outages of up to the idle timeout. That was withdrawn. A group that was
+stopped need not know of a group that has since been given its SBC, and the original fault then returns. Only a packet from the SBC tells the two cases apart.
+
+**Tests.** `MergeTest.LegsWaitForTheirSourcesAfterALongOutage`, `ReceiveOnlyLegResumesAfterALongOutage` and `KnownIssueSilentTwoWayLegOfALiveCallStaysMuteAfterALongOutage`.

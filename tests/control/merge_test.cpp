@@ -136,6 +136,15 @@ TEST_F(MergeTest, LegsWaitForTheirSourcesAfterALongOutage) {
   for (const std::string& id : list_calls()) EXPECT_TRUE(get_leg(id).awaits_source) << id;
 }
 
+// The price of the previous test's guard. See journal/bugs/stopped-group-revives-calls.md.
+TEST_F(MergeTest, KnownIssueSilentTwoWayLegOfALiveCallStaysMuteAfterALongOutage) {
+  for (const auto& relay : relays) relay->is_running = false;
+  advance_time(2100ms);
+  restart_relays();
+  advance_time(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("a").awaits_source), "awaits_source");
+}
+
 TEST_F(MergeTest, ReceiveOnlyLegResumesAfterALongOutage) {
   proto::Call call = describe_call("held", 2000);
   call.mutable_legs(0)->set_direction(proto::RECVONLY);
