@@ -208,7 +208,10 @@ void Controller::step_down() {
 void Controller::update_drained_engines() {
   std::vector<EngineIndex> engines;
   for (const rules::Engine& engine : get_table().get_engines()) {
-    if (engine.is_emptying() && engine.calls.rules.empty()) engines.push_back(engine.get_index());
+    const bool is_drained = engine.is_emptying() && engine.calls.rules.empty();
+    if (is_drained || (engine.is_present() && !engine_links_.is_connected(engine))) {
+      engines.push_back(engine.get_index());
+    }
   }
   if (engines == drained_engines_) return;
   drained_engines_ = engines;

@@ -58,7 +58,8 @@ struct SetEngine {
   Ipv4Address address{};
 };
 
-// Replaces the list of engines that neither have calls nor accept any. They do not count as reachable.
+// Replaces the list of engines that do not count as reachable: they neither have calls nor accept any, or they have no
+// link to this relay.
 struct SetDrainedEngines {
   // In ascending order.
   std::vector<EngineIndex> engines;

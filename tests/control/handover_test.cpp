@@ -40,6 +40,23 @@ TEST_F(HandoverTest, ActiveStaysWhileNoRelayReachesTheEngines) {
   }
 }
 
+TEST_F(HandoverTest, ActiveWithoutLinksToTheEnginesHandsOver) {
+  const std::vector<HostIndex> standbys = cluster.list_standby_hosts();
+  const HostIndex unconnected_host = standbys.front();
+  for (const std::size_t index : {0, 1}) {
+    faults.cut_link({Plane::control, environment.topology.get_engine_host(index), unconnected_host}, 60s);
+  }
+  faults.restart_host(unconnected_host, 100ms);
+  scheduler.advance_time(2s);
+  for (const HostIndex host : {active, standbys.back()}) faults.restart_host(host, 1s);
+  scheduler.advance_time(900ms);
+  ASSERT_EQ(cluster.get_active_host(), unconnected_host);
+  scheduler.advance_time(4s);
+  ASSERT_NE(cluster.get_active_host(), unconnected_host);
+  EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
+  EXPECT_EQ(get_status().call_count, 2U);
+}
+
 // Nothing probes the SBCs, so a fault beyond the engines and the gateway goes unnoticed.
 TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
   const HostIndex border_host = environment.topology.get_border_host(0);
