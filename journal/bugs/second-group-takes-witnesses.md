@@ -12,7 +12,9 @@ replies and exceeded it. A running group can veto that only through a shared etc
 refusal is a lost message. An active that finds a foreign record in a witness's reply writes a higher generation, so an abandoned witness rejoins. One
 voter per range of endpoints would have helped the second group to start, on engines that know groups only by id.
 
-**Cost.** After a change of `[virtual_endpoints]`, the witnesses answer 1 s after the last relay has changed. A witness that reboots, or hears nothing
-from its group for 1 s, can still go to the second group. The first then reports it as unreachable and removes it from its voters.
+A witness that reboots, or hears nothing from its group for 1 s, can still go to the second group, and cannot know which was first. So a refused group that has an
+active gets a voter of its own, with another incarnation and only in memory. The renewal thread's requests now name the virtual endpoints too, to reach that voter.
 
-**Tests.** `SharedWitnessTest`. `WitnessOwnerTest.KnownIssue*` show the reboot and the cut, and are expected to fail.
+**Cost.** After a change of `[virtual_endpoints]`, the witnesses answer 1 s after the last relay has changed. A group that has lost a witness to another regains it only while it has an active.
+
+**Tests.** `SharedWitnessTest`, `WitnessOwnerTest`.

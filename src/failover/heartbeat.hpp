@@ -26,7 +26,7 @@ struct VoteRequest {
   // If the voter is `new_incarnation` and accepts `view`, it inherits the vote of `lost_incarnation`.
   Incarnation lost_incarnation{};
   Incarnation new_incarnation{};
-  // The requester's. Not in a LeaseRenewer's requests.
+  // The requester's.
   std::optional<VirtualEndpointSpace> virtual_endpoints;
 };
 

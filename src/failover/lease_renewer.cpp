@@ -67,7 +67,10 @@ TimePoint LeaseRenewer::send_requests(TimePoint now, const std::function<void(co
                             .timestamp = now,
                             .echo = own_echo != echoes_.end() ? std::max(own_echo->second, echo) : echo,
                             .record_id = order->record_id,
-                            .body = VoteRequest{order->ballot, order->view, grant_duration}};
+                            .body = VoteRequest{.ballot = order->ballot,
+                                                .view = order->view,
+                                                .grant_duration = grant_duration,
+                                                .virtual_endpoints = config_.virtual_endpoints}};
     send_datagram({{Network::control, endpoint}, codec_.encode_heartbeat(request)});
   }
   return now + interval;

@@ -11,6 +11,13 @@ Result<std::string> Witness::handle_datagram(Bytes datagram, TimePoint now) {
     return make_error("heartbeat from {} to {} of group {} is not a request to a witness",
                       format_voter_name(request->sender), format_voter_name(id), to_underlying(group));
   }
+  const auto& body = std::get<VoteRequest>(request->body);
+  const std::optional<VirtualEndpointSpace>& endpoints = body.virtual_endpoints;
+  for (ExtraVoter& extra : extra_voters_) {
+    if (extra.group == group && extra.id == id && extra.virtual_endpoints == endpoints) {
+      return codec_.encode_heartbeat(extra.voter.handle_request(*request, now));
+    }
+  }
   auto entry = voters_.find({group, id});
   if (entry == voters_.end()) {
     if (voters_.size() == kMaxGroupCount) {
@@ -21,8 +28,14 @@ Result<std::string> Witness::handle_datagram(Bytes datagram, TimePoint now) {
   }
   auto& [voter, owner_request_time, unstored_state] = entry->second;
   const std::optional<Record>& record = voter.get_record();
-  const std::optional<VirtualEndpointSpace>& endpoints = std::get<VoteRequest>(request->body).virtual_endpoints;
   if (record && endpoints && endpoints != record->virtual_endpoints && now < owner_request_time + kAbsenceTimeout) {
+    if (body.view && extra_voters_.size() < kMaxGroupCount) {
+      // The group may have had the stored voter before, so this one needs another incarnation.
+      const Incarnation incarnation = make_witness_incarnation(get_witness_host_id(incarnation_),
+                                                               to_underlying(incarnation_) - 1 - extra_voters_.size());
+      extra_voters_.push_back({group, id, *endpoints, {"", incarnation, now}});
+      return codec_.encode_heartbeat(extra_voters_.back().voter.handle_request(*request, now));
+    }
     return make_error("[virtual_endpoints] of {} has {}, but this witness serves group {} with {}; check group",
                       format_voter_name(request->sender), format_endpoint_space(*endpoints), to_underlying(group),
                       format_endpoint_space(record->virtual_endpoints));

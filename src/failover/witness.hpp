@@ -7,7 +7,8 @@
 namespace pomona::failover {
 
 // The voters of one witness: one for each group that sends it a request. Of two groups with one id and different
-// virtual endpoints, it answers only the one whose record it has, until that one is absent. No I/O and no clock.
+// virtual endpoints, the one whose record it has owns the stored voter until it is absent. The other is refused, so
+// that it cannot start, unless it already has an active. No I/O and no clock.
 class Witness {
  public:
   static constexpr std::size_t kMaxGroupCount = 256;
@@ -40,10 +41,20 @@ class Witness {
     std::optional<std::string> unstored_state;
   };
 
+  // For a running group whose id belongs to another one. Its state is not stored.
+  struct ExtraVoter {
+    GroupId group{};
+    VoterId id{};
+    VirtualEndpointSpace virtual_endpoints;
+    Voter voter;
+  };
+
   HeartbeatCodec codec_;
   Incarnation incarnation_;
   Storage& storage_;
   std::map<std::pair<GroupId, VoterId>, GroupVoter> voters_;
+  // None is ever removed, so that no group returns to an earlier incarnation.
+  std::vector<ExtraVoter> extra_voters_;
 };
 
 }  // namespace pomona::failover

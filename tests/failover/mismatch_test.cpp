@@ -179,15 +179,26 @@ TEST_F(SharedWitnessTest, RefusesASecondGroupWithTheSameIdEvenAfterARestart) {
   expect_takeover_with_witnesses();
 }
 
-TEST_F(SharedWitnessTest, IsNoVoterWhileItServesASecondGroupAndRejoinsAfterwards) {
-  poll_from_second_group(get_time() + 3s);
+TEST_F(SharedWitnessTest, RejoinsAfterACutOrARebootAlthoughASecondGroupHasTakenIt) {
+  poll_from_second_group(TimePoint::max());
+  for (const bool is_reboot : {false, true}) {
+    for (const bool is_cut : {true, false}) {
+      for (const int index : {0, 1, 2}) set_cut(index, 3, is_cut);
+      if (is_cut && is_reboot) reboot_node(3);
+      EXPECT_EQ(measure_outage(1500ms), 0ms);
+      EXPECT_EQ(count_stored_voters(), is_cut ? 4U : 5U);
+    }
+  }
+  expect_takeover_with_witnesses();
+}
+
+TEST_F(SharedWitnessTest, RejoinsAfterASecondGroupHasAbandonedIt) {
+  poll_from_second_group(get_time() + 1500ms);
   for (const bool is_cut : {true, false}) {
     for (const int index : {0, 1, 2}) set_cut(index, 3, is_cut);
-    EXPECT_EQ(measure_outage(1500ms), 0ms);
-    EXPECT_EQ(count_stored_voters(), 4U);
+    EXPECT_EQ(measure_outage(3s), 0ms);
+    EXPECT_EQ(count_stored_voters(), is_cut ? 4U : 5U);
   }
-  EXPECT_EQ(measure_outage(kAbsenceTimeout + 100ms), 0ms);
-  EXPECT_EQ(count_stored_voters(), 5U);
   expect_takeover_with_witnesses();
 }
 

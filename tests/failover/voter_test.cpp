@@ -1,7 +1,6 @@
 #include "failover/voter.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "failover/heartbeat_codec.hpp"
 #include "failover/witness.hpp"
@@ -104,15 +103,30 @@ class WitnessOwnerTest : public testing::Test, protected Witness::Storage {
   }
 
   // Returns the reason for the witness's refusal, or an empty string if it replies.
-  std::string send_request(const Record& record) {
+  std::string send_request(const Record& record, std::optional<View> view = std::nullopt) {
     const Heartbeat request{.destination = make_witness_id(0),
                             .requester = record.origin,
                             .timestamp = now,
                             .record_id = record.id,
                             .record = record,
-                            .body = VoteRequest{.virtual_endpoints = record.virtual_endpoints}};
+                            .body = VoteRequest{.ballot = view ? std::optional(Ballot{}) : std::nullopt,
+                                                .view = std::move(view),
+                                                .virtual_endpoints = record.virtual_endpoints}};
     const Result<std::string> reply = witness->handle_datagram(to_bytes(codec.encode_heartbeat(request)), now);
+    if (reply) last_reply = codec.decode_heartbeat(to_bytes(*reply)).value();
     return reply ? "" : reply.error();
+  }
+
+  // Its active is answered, and from then on its other relays too, by a voter that has none of the earlier votes.
+  void expect_first_group_has_own_voter() {
+    const Incarnation second_incarnation = std::get<VoteReply>(last_reply.body).incarnation;
+    EXPECT_EQ(send_request(first_record, View{.epoch = Epoch{1}, .sequence = 1, .active = kFirst}), "");
+    EXPECT_EQ(send_request(first_record), "");
+    EXPECT_EQ(last_reply.record_id, first_record.id);
+    EXPECT_THAT(std::get<VoteReply>(last_reply.body).incarnation,
+                testing::Not(testing::AnyOf(Incarnation{12}, second_incarnation)));
+    EXPECT_EQ(send_request(second_record), "");
+    EXPECT_EQ(last_reply.record_id, second_record.id);
   }
 
   std::unique_ptr<Witness> make_witness(Incarnation incarnation) {
@@ -127,21 +141,22 @@ class WitnessOwnerTest : public testing::Test, protected Witness::Storage {
   HeartbeatCodec codec{"secret"};
   Record first_record = decode_record(kVersion2Record).value();
   Record second_record = first_record;
+  Heartbeat last_reply;
   std::string stored_state;
   std::unique_ptr<Witness> witness = make_witness(Incarnation{12});
 };
 
-TEST_F(WitnessOwnerTest, KnownIssueSecondGroupTakesAWitnessThatReboots) {
+TEST_F(WitnessOwnerTest, RunningGroupRegainsAWitnessThatReboots) {
   stored_state.clear();
-  witness = make_witness(Incarnation{13});
+  witness = make_witness(Incarnation{100});
   send_request(second_record);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send_request(first_record), ""), "check group");
+  expect_first_group_has_own_voter();
 }
 
-TEST_F(WitnessOwnerTest, KnownIssueSecondGroupTakesAWitnessThatIsCutOffForASecond) {
+TEST_F(WitnessOwnerTest, RunningGroupRegainsAWitnessThatIsCutOffForASecond) {
   now += 1s;
   send_request(second_record);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send_request(first_record), ""), "check group");
+  expect_first_group_has_own_voter();
 }
 
 TEST(Record, EncodesFormatVersion2) {
