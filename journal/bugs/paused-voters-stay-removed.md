@@ -11,7 +11,8 @@ operator recovered the group.
 is a voter itself. So the three need no etcd while all of them answer. `model_challenge_with_witnesses` already checks this rule: its challenger is not in the set.
 
 **Cost.** In those 60 s, losing one of the three together with etcd stops the group. With relays A, B and C and witnesses V and W, the survivors {A, V} and
-{B, C, W, etcd} are disjoint, so only one side may continue. Pauses are short and hosts fail far apart, so the second side has the first minute.
+{B, C, W, etcd} are disjoint, so only one side may continue. Pauses are short and hosts fail far apart, so the second side has the first minute. The minute ends with a
+write to etcd, so an outage of etcd prolongs it. `AbsentStandbysTest.KnownIssue*` shows this cost.
 
 **Still open.** A longer absence, and a group without witnesses. There the sides are {A} and {B, C, etcd}: a fix would make a lone active's audio depend on etcd
 after every loss of its standbys.

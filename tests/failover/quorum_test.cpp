@@ -178,6 +178,15 @@ TEST_F(AbsentStandbysTest, MajorityWithoutTheStoreStopsBeforeAReturningRelayTake
   EXPECT_NE(get_active_index(), 0);
 }
 
+// The witness could be helping a standby to challenge; see journal/bugs/paused-voters-stay-removed.md.
+TEST_F(AbsentStandbysTest, KnownIssueLeaseWaitsForAStoreThatFailsWithAThirdVoterWithinAMinute) {
+  isolate_standbys(2s);
+  store.is_reachable = {};
+  kill_node(4);
+  const Duration outage = measure_outage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 500ms), "outage");
+}
+
 TEST_F(AbsentStandbysTest, MajorityNeedsNoStoreAfterAMinute) {
   is_appending = false;
   isolate_standbys(2s);
