@@ -7,11 +7,13 @@ old port, so the call had no audio.
 
 **Cause.** Each side has one offer, and a new one replaced it. The first offer's answer then counted as superseded.
 
-**Fix.** A pending offer with a `via-branch` is suspended, and returns if the new one is rejected. Refusing the second offer
+**Fix.** A pending offer with a `via-branch` is suspended, and can still be answered or rejected. It returns if the new one is rejected. Refusing the second offer
 would break proxies that report no rejections.
 
-**Failed attempt.** At first its own answer resumed it too. The property test showed that a stray answer then discards the newer offer.
+**Failed attempts.** At first its answer discarded the newer offer, which the property test showed. Then it ignored its own responses. An independent test showed that an accepted
+offer was still lost in that order, and that a rejected one returned.
 
-**The same symptom in the example.** A provisional response that repeated a late offer made the proxy take the next PRACK's offer for an answer. Only the first such response counts now.
+**The same symptom in the example.** A provisional response that repeated a late offer made the proxy take the next PRACK's offer for an answer. Only a response with a new SDP counts now.
+Counting only the first response silenced a callee that changes its offer in a second one.
 
-**Tests.** `Reoffer.RejectedSecondOfferKeepsTheFirstPending` and `test_offer_in_a_prack_after_a_repeated_late_offer`.
+**Tests.** `Reoffer.RejectedSecondOfferKeepsTheFirstPending`, the two after it, and `test_prack_after_a_second_response_with_a_late_offer`.

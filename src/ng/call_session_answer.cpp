@@ -32,6 +32,10 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
   const DialogMatch match = resolve_equal_tags(*selected, command, description);
   proto::Dialog& dialog = *match.dialog;
   OfferTransaction& transaction = *match.get_from_party().mutable_transaction();
+  std::optional<OfferTransaction> later_transaction;
+  if (!command.options.is_provisional && has_suspended_request(transaction, via_branch)) {
+    later_transaction = resume_suspended_offer(transaction);
+  }
   AnswerFacts facts{.has_new_description = history_.add_description(command),
                     .is_acceptance = command.options.is_final && !is_accepted(dialog),
                     .is_in_dialog = history_.has_request(via_branch)};
@@ -67,6 +71,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
     transaction.clear_previous_legs();
     transaction.set_has_final_answer(command.options.is_final || is_accepted(dialog));
   }
+  if (later_transaction) transaction = std::move(*later_transaction);
   connect_answered_dialog(dialog, facts, command.options.is_provisional, claims);
   return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
 }
@@ -75,6 +80,7 @@ bool CallSession::decline_unanswered_offer(DialogKeys keys) {
   // For a query in a response, Kamailio sends the caller's tag as the to-tag.
   if (keys.to_tag == state_.dialogs(0).parties(0).tag()) std::swap(keys.from_tag, keys.to_tag);
   if (keys.to_tag.empty() || dialogs_.get_caller_index() != 0 || has_accepted_dialog()) return false;
+  adopt_preceding_reoffer(keys);
   const Result<DialogMatch> match = dialogs_.select_answer_dialog(keys);
   if (!match || !update_legs(*match, proto::Media(), {})) return false;
   record_answer(*match->dialog);

@@ -27,6 +27,12 @@ CallSession::DeleteEffect CallSession::apply_delete(DialogKeys keys, bool is_bye
     reject_offer(*rejected);
     return DeleteEffect::updates_call;
   }
+  if (const auto suspended = dialogs_.find_match([&](DialogMatch match) {
+        return has_suspended_request(match.get_from_party().transaction(), keys.via_branch);
+      })) {
+    suspended->get_from_party().mutable_transaction()->clear_suspended();
+    return DeleteEffect::updates_call;
+  }
   if (history_.has_request(keys.via_branch)) return DeleteEffect::none;
 
   const bool names_fork = dialogs_.has_fork(keys.via_branch);

@@ -36,7 +36,7 @@ void start_reoffer(OfferTransaction& transaction, std::optional<proto::Offer> of
   if (via_branch.empty() || !is_open_request(transaction, via_branch)) {
     OfferTransaction previous = std::exchange(transaction, {});
     if (!via_branch.empty() && !previous.via_branch().empty() && previous.state() == OfferTransaction::PENDING &&
-        !has_timed_out(previous, call_age)) {
+        !previous.is_overtaken() && !has_timed_out(previous, call_age)) {
       previous.clear_suspended();
       *transaction.mutable_suspended() = std::move(previous);
     }
@@ -55,6 +55,16 @@ void start_reoffer(OfferTransaction& transaction, std::optional<proto::Offer> of
 bool is_open_request(const OfferTransaction& transaction, const std::string& via_branch) {
   return transaction.via_branch() == via_branch &&
          (awaits_response(transaction) || transaction.state() == OfferTransaction::CANCELED);
+}
+
+bool has_suspended_request(const OfferTransaction& transaction, const std::string& via_branch) {
+  return transaction.has_suspended() && transaction.suspended().via_branch() == via_branch;
+}
+
+OfferTransaction resume_suspended_offer(OfferTransaction& transaction) {
+  OfferTransaction later = std::exchange(transaction, OfferTransaction(transaction.suspended()));
+  later.clear_suspended();
+  return later;
 }
 
 bool accepts_answer(const OfferTransaction& transaction, const std::string& via_branch, bool is_known_branch,
@@ -102,7 +112,7 @@ bool is_rejection(const OfferTransaction& transaction, const std::string& via_br
 
 void cancel_offer(OfferTransaction& transaction) {
   if (transaction.has_suspended()) {
-    transaction = OfferTransaction(transaction.suspended());
+    resume_suspended_offer(transaction);
     return;
   }
   // The delete may be for a CANCEL that crosses the 200. Only a via-branch tells that answer from a repeated one.

@@ -18,6 +18,11 @@ void start_reoffer(proto::OfferTransaction& transaction, std::optional<proto::Of
 // Whether `via_branch` is that of this re-offer, which may still get its first answer.
 bool is_open_request(const proto::OfferTransaction& transaction, const std::string& via_branch);
 
+bool has_suspended_request(const proto::OfferTransaction& transaction, const std::string& via_branch);
+
+// Replaces `transaction` with its suspended offer, and returns the later one.
+proto::OfferTransaction resume_suspended_offer(proto::OfferTransaction& transaction);
+
 // False for an answer that belongs to another offer, or to none. `is_known_branch` is true if an earlier request of
 // the dialog had `via_branch`.
 bool accepts_answer(const proto::OfferTransaction& transaction, const std::string& via_branch, bool is_known_branch,

@@ -39,6 +39,30 @@ TEST_F(Reoffer, RejectedSecondOfferKeepsTheFirstPending) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
 }
 
+TEST_F(Reoffer, FirstOfferIsAnsweredWhileTheSecondIsPending) {
+  for (const bool is_second_accepted : {false, true}) {
+    establish_call("invite");
+    send_offer({"a", "b", "reinvite"}, make_sdp(4002));
+    send_offer({"a", "b", "update"}, make_sdp(4004));
+    send_answer({"a", "b", "reinvite"}, make_sdp(5002));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+    if (is_second_accepted) send_answer({"a", "b", "update"}, make_sdp(5002));
+    send_command("delete", {"a", "", "update"});
+    EXPECT_THAT(get_remote_ports(), ElementsAre(is_second_accepted ? 4004 : 4002, 5002));
+    send_final_command("delete", {"a", "b"});
+    call_id = "second";
+  }
+}
+
+TEST_F(Reoffer, RejectedFirstOfferDoesNotReturnWithTheRejectionOfTheSecond) {
+  establish_call("invite");
+  send_offer({"a", "b", "reinvite"}, make_sdp(4002));
+  send_offer({"a", "b", "update"}, make_sdp(4004));
+  for (const std::string via_branch : {"reinvite", "update"}) send_command("delete", {"a", "", via_branch});
+  send_answer({"a", "b", "refresh"}, make_sdp(5000));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(Reoffer, ResumeFromTheZeroAddressTakesItsPortBack) {
   establish_call();
   send_offer({"a", "b"}, make_sdp(4000, "0", "0.0.0.0"));

@@ -95,7 +95,8 @@ def test_offer_in_a_prack(cluster: Cluster) -> None:
     check_audio(caller, callee)
 
 
-def test_offer_in_a_prack_after_a_repeated_late_offer(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_prack_after_a_second_response_with_a_late_offer(cluster: Cluster, is_changed: bool) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), sdp="")
     invite, offer = callee.receive_request("INVITE"), callee.make_sdp()
@@ -105,13 +106,14 @@ def test_offer_in_a_prack_after_a_repeated_late_offer(cluster: Cluster) -> None:
     callee.receive_request("PRACK")
     callee.send_response(200)
     callee.request = invite
-    callee.send_response(180, offer)
-    caller.receive_message("SIP/2.0 180")
     for phone in (caller, callee):
         phone.media = RtpEndpoint(cluster, relay_endpoint=phone.media.relay_endpoint)
+    callee.send_response(180, callee.make_sdp() if is_changed else offer)
+    caller.receive_message("SIP/2.0 180")
+    # This answers a changed offer, and is a new offer otherwise.
     caller.send_request("PRACK", caller.make_sdp())
     callee.receive_request("PRACK")
-    callee.send_response(200, callee.make_sdp())
+    callee.send_response(200, "" if is_changed else callee.make_sdp())
     caller.receive_response(200, "PRACK")
     check_audio(caller, callee)
 
