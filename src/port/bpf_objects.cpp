@@ -4,7 +4,10 @@
 #include <linux/if_link.h>
 
 #include <bit>
+#include <future>
 #include <thread>
+
+#include "common/thread_priority.hpp"
 
 namespace pomona::port {
 namespace {
@@ -30,6 +33,23 @@ Descriptor create_ring_map(std::size_t size) {
   return Descriptor(
       check_system_call(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "frames", 0, 0, std::bit_floor(size), nullptr),
                         "create a BPF ring buffer (needs CAP_BPF)"));
+}
+
+// A kernel without preemption keeps the CPU until it has cleared the map, which has taken 200 ms in a virtual machine.
+// The scheduler wakes a real-time thread on another CPU only if the running thread has at least its priority.
+void create_large_map(bpf_map* map) {
+  std::async(std::launch::async, [map] {
+    std::ignore = set_thread_priority(Priority::real_time);
+    bpf_map_create_opts options;
+    std::memset(&options, 0, sizeof(options));
+    options.sz = sizeof(options);
+    options.map_flags = bpf_map__map_flags(map);
+    const Descriptor descriptor(
+        check_system_call(bpf_map_create(bpf_map__type(map), bpf_map__name(map), bpf_map__key_size(map),
+                                         bpf_map__value_size(map), bpf_map__max_entries(map), &options),
+                          "create a BPF map (needs CAP_BPF)"));
+    check_system_call(bpf_map__reuse_fd(map, descriptor.get()), "reuse a BPF map");
+  }).get();
 }
 
 void load_with_rings(bpf_object_skeleton* skeleton, bpf_map* rings, Port& port) {

@@ -16,6 +16,8 @@ Descriptor attach_xdp_program(const bpf_program* program, int interface_index, X
 
 // `size` is rounded down to a power of two.
 Descriptor create_ring_map(std::size_t size);
+// Creates `map` before its object is loaded, without delaying this host's real-time threads.
+void create_large_map(bpf_map* map);
 // Loads `skeleton`, and fills its array `rings` with the ring buffers that are the descriptors of the queues of `port`.
 void load_with_rings(bpf_object_skeleton* skeleton, bpf_map* rings, Port& port);
 // Makes every entry of the device map `copies` run `program` and transmit on the interface. See FrameBatch.

@@ -226,6 +226,7 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
     const std::optional<ForwardedGroup>& group = config_.forwarded_group;
     if (group) constants.forwarding = make_forwarding_config(*group, interface_.mac_address);
     bpf_map__set_max_entries(programs_->maps.legs, group ? group->endpoint_space.get_slot_count() : 1);
+    create_large_map(programs_->maps.legs);
     bpf_map__set_max_entries(programs_->maps.workers, group ? queues.size() : 1);
     bpf_map__set_max_entries(programs_->maps.batches, queues.size());
     bpf_map__set_max_entries(programs_->maps.copies, TransmitBatch::kCapacity + 1);
