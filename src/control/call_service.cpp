@@ -52,15 +52,20 @@ std::uint64_t compute_released_endpoint_key(std::string_view id, Endpoint remote
   return rules::compute_tombstone_key(fmt::format("{}\n{}", id, to_string(remote)));
 }
 
-proto::Service parse_service(const rules::SerializedCall& serialized) {
+// Records that the ng call `id` was deleted through HTTP, which does not know the tags of its dialogs.
+std::uint64_t compute_all_dialogs_key(std::string_view id) {
+  return rules::compute_tombstone_key(fmt::format("{}\ndialogs", id));
+}
+
+proto::Call parse_call(const rules::SerializedCall& serialized) {
   proto::Call call;
   call.ParseFromArray(serialized.get_bytes().data(), static_cast<int>(serialized.get_bytes().size()));
-  return call.service();
+  return call;
 }
 
 bool restarts_service(const rules::Rule& rule, const rules::CallDescription& call) {
-  const proto::Service previous = parse_service(rule.call);
-  const proto::Service service = parse_service(call.serialized);
+  const proto::Service previous = parse_call(rule.call).service();
+  const proto::Service service = parse_call(call.serialized).service();
   return previous.type() != service.type() || previous.prompt() != service.prompt();
 }
 
@@ -286,6 +291,8 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     if (rule != nullptr) {
       if (request.fingerprint != Fingerprint::none) {
         state_.add_tombstone(compute_released_endpoint_key(request.id, rule->legs[0].remote), pin);
+      } else if (!parse_call(rule->call).signaling_state().empty()) {
+        state_.add_tombstone(compute_all_dialogs_key(request.id), pin);
       }
       state_.erase_rule(*rule);
       ++counters_.deleted_call_count;
@@ -530,6 +537,7 @@ bool CallService::is_late_setup(const CreateCall& request) const {
       std::ranges::any_of(request.predecessor_keys, was_deleted) ||
       (request.fingerprint != Fingerprint::none &&
        has_tombstone(compute_released_endpoint_key(request.call.get_id(), request.call.legs[0].remote)));
+  if (request.dialog_key != 0 && has_tombstone(compute_all_dialogs_key(request.call.get_id()))) return true;
   return was_deleted(request.dialog_key) || was_deleted(request.early_dialog_key) ||
          (may_be_late && std::ranges::any_of(request.call.legs, displaces_call));
 }

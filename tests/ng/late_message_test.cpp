@@ -169,6 +169,13 @@ TEST_F(LateMessage, KnownIssueAnsweredCallStaysDetachedAfterTheHolderOfItsPortEn
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_detached(call_id, 0)), "is_detached");
 }
 
+TEST_F(LateMessage, ReinviteDoesNotReviveACallThatTheOperatorHasDeleted) {
+  establish_call("invite");
+  backend.submit_request(control::DeleteCall{call_id}, [](const control::Response&) {});
+  EXPECT_THAT(send_offer({"b", "a", "reinvite"}, make_sdp(5000)), HasSubstr("has ended"));
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
 TEST_F(LateMessage, LateOfferOfAFailedInviteTakesNoEndpointButThatOfItsRetryDoes) {
   send_command("delete", {"a", "", "invite"});
   start_newer_call(5000);
