@@ -1,21 +1,17 @@
-# Voters that were paused until the active's crash did not take over
+# Voters that were paused until the active's crash do not take over (open)
 
 **Found by** independent tests of fault sequences and of the runbook.
 
-**Symptom.** Both standbys paused for over 1 s, and the active and a witness crashed before they resumed. All calls were silent until that relay restarted or an
-operator recovered the group.
+**Symptom.** Both standbys pause for over 1 s, and the active and a witness crash before they resume. All calls are silent until that relay restarts or an
+operator recovers the group.
 
 **Cause.** The active removes a voter that has been silent for 1 s, and only an active adds it again. One of the three remaining voters is less than half.
 
-**Fix.** If three voters with a witness remain, a removed relay stays a challenger for 60 s. With witnesses, every challenger now needs a second voter, whether or not it
-is a voter itself. So the three need no etcd while all of them answer. `model_challenge_with_witnesses` already checks this rule: its challenger is not in the set.
+**Failed attempt.** If three voters remained, a removed relay stayed a challenger for 60 s, with any of the three as its second voter. That fixed the case. But two of the three
+then needed etcd. In the deployment guide's layout each host has an etcd member, so the third host's crash also ends etcd's quorum. An independent test crashed three hosts 10 s
+apart: all 16 streams stayed silent, against a gap of 23 ms without the change. That is the likelier sequence, and `ctl recover` needs etcd, so the change was undone.
 
-**Cost.** In those 60 s, losing one of the three together with etcd stops the group. With relays A, B and C and witnesses V and W, the survivors {A, V} and
-{B, C, W, etcd} are disjoint, so only one side may continue. Pauses are short and hosts fail far apart, so the second side has the first minute. The minute ends with a
-write to etcd, so an outage of etcd prolongs it. `AbsentStandbysTest.KnownIssue*` shows this cost.
+**No rule survives both.** Take relays A, B and C and witnesses V and W. B and C fall silent; later the network splits into {A, V} and {B, C, W, etcd}. The first side sees exactly the
+three crashes, and the second sees exactly this bug. If both continued, there would be two actives. Without witnesses the sides are {A} and {B, C, etcd}.
 
-**Still open.** A longer absence, and a group without witnesses. There the sides are {A} and {B, C, etcd}: a fix would make a lone active's audio depend on etcd
-after every loss of its standbys.
-
-**Tests.** `HandoverTest.StandbysThatWerePausedUntilACrashTakeOver`, `ReturningVoterTest`, `AbsentStandbysTest`.
-`ThreeRelaysTest.KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOverWithoutWitnesses` is expected to fail.
+**Tests.** `HandoverTest.KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOver` is expected to fail. `GroupTest.ThirdHostCanFailTogetherWithTheStore` guards the other side.

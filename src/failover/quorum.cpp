@@ -24,9 +24,8 @@ bool can_continue(const GroupState& state, bool has_store, const LinkPredicate& 
   const auto can_challenge = [&](bool expected_availability) {
     const std::size_t side_count = expected_availability ? count : set.voters.size() - count;
     return std::ranges::any_of(set.challengers, [&](VoterMember challenger) {
-      const std::size_t own_vote_count = std::ranges::count(set.voters, challenger);
       return is_available_relay(challenger) == expected_availability && !has_waived(state, set, challenger) &&
-             (side_count > own_vote_count || !set.needs_second_voter());
+             (side_count > 1 || !set.needs_second_voter(challenger));
     });
   };
   return has_store ? count >= set.get_blocking_size() || can_challenge(true)
@@ -127,7 +126,7 @@ TimePoint find_unchallenged_time(const GroupState& state, const VoterSet& set) {
   for (const VoterMember challenger : set.challengers) {
     if (has_waived(state, set, challenger)) continue;
     if (record.is_challenged) return TimePoint::min();
-    TimePoint other_voters_time = set.needs_second_voter() ? TimePoint::max() : TimePoint::min();
+    TimePoint other_voters_time = set.needs_second_voter(challenger) ? TimePoint::max() : TimePoint::min();
     for (const VoterMember voter : set.voters) {
       if (voter != challenger) other_voters_time = std::min(other_voters_time, get_confirmation_time(voter));
     }

@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint32_t kReservedEpochCount = 256;
 // Above the floor of a new set. It is small, because every change of the voters uses it up.
 constexpr std::uint32_t kMinReservedEpochCount = 8;
-// A relay that has been silent for less than this may only be paused or cut off.
-constexpr Duration kAbsentChallengerTimeout = 60s;
 
 Epoch add_epochs(Epoch epoch, std::uint32_t count) { return Epoch{to_underlying(epoch) + count}; }
 
@@ -78,14 +76,6 @@ bool may_challenge(const GroupState& state, const VoterSet& set, VoterMember rel
          });
 }
 
-// One of three voters is less than half, so a relay that returns after the other two have failed needs a challenge. In
-// exchange, two of the three cannot continue without the store, and so the right expires.
-bool may_challenge_while_absent(const GroupState& state, const VoterSet& set, const VoterLink& link) {
-  return set.voters.size() == 3 && set.needs_second_voter() && link.is_known() && is_absent(state, link) &&
-         link.get_silence(state.get_running_time()) < kAbsentChallengerTimeout &&
-         is_configured_everywhere(state, link.address.id);
-}
-
 // Returns a set of the voters that answer. If it follows a working set `previous`, it also keeps those that are silent
 // but not yet absent, and omits the relays that are about to exit.
 VoterSet select_voters(const GroupState& state, const std::vector<VoterMember>& previous) {
@@ -105,10 +95,6 @@ VoterSet select_voters(const GroupState& state, const std::vector<VoterMember>& 
     // A relay that has only just gone silent may return, with or without its state, to find this one dead.
     if (!voter || link.get_relay_state().reaches_store) set.challengers.push_back(voter.value_or(VoterMember{id}));
   }
-  for (const auto& [id, link] : state.links) {
-    if (may_challenge_while_absent(state, set, link)) set.challengers.push_back({id});
-  }
-  std::ranges::sort(set.challengers, {}, &VoterMember::id);
   std::erase_if(set.challengers, [&](VoterMember challenger) { return !may_challenge(state, set, challenger); });
   return set;
 }
@@ -171,7 +157,7 @@ bool can_replace_sets(const GroupState& state, const LinkPredicate& predicate) {
   const auto is_second_voter = [&](const VoterLink& link) { return link.address.id != self.id && predicate(link); };
   return std::ranges::all_of(state.get_record()->sets, [&](const VoterSet& set) {
     return set.has_challenger(self) && set.generation > state.voter.get_waived_generation() &&
-           (!set.needs_second_voter() || count_voters(state, set, is_second_voter) > 0);
+           (!set.needs_second_voter(self) || count_voters(state, set, is_second_voter) > 0);
   });
 }
 

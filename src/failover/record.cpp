@@ -17,6 +17,10 @@ bool VoterSet::has_challenger(VoterMember relay) const {
   });
 }
 
+bool VoterSet::needs_second_voter(VoterMember challenger) const {
+  return is_witness(voters.back().id) && std::ranges::count(voters, challenger) != 0;
+}
+
 std::string format_endpoint_space(const VirtualEndpointSpace& space) {
   return fmt::format("first_address = {}, address_count = {}, first_port = {}, port_count = {}",
                      to_string(space.first_address), space.address_count, space.first_port, space.port_count);

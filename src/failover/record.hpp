@@ -49,9 +49,9 @@ struct VoterSet {
   // This many voters include one of every majority.
   std::size_t get_blocking_size() const { return voters.size() - voters.size() / 2; }
   bool has_challenger(VoterMember relay) const;
-  // With witnesses, a challenger needs another voter that has learned of its challenge. So the silence of a challenger
-  // alone never makes the lease depend on etcd.
-  bool needs_second_voter() const { return is_witness(voters.back().id); }
+  // With witnesses, a challenger that is a voter needs a second voter that has learned of its challenge. So the loss of
+  // one voter never makes the lease depend on etcd.
+  bool needs_second_voter(VoterMember challenger) const;
   bool operator==(const VoterSet&) const = default;
 };
 

@@ -134,79 +134,15 @@ INSTANTIATE_TEST_SUITE_P(Voters, ThreeVoterLossTest,
                          testing::Values(std::array{0, 1, 3}, std::array{0, 3, 4}, std::array{1, 2, 3},
                                          std::array{1, 3, 4}));
 
-// The parameters are two voters that are paused until they have lost their votes, and two that then crash.
-class ReturningVoterTest : public GroupTest, public testing::WithParamInterface<std::array<int, 4>> {};
-
-TEST_P(ReturningVoterTest, CostsOneChallenge) {
-  const auto [first_absent, second_absent, first_crashed, second_crashed] = GetParam();
-  for (const int index : {first_absent, second_absent}) set_isolated(index, true);
-  advance_time(2s);
-  ASSERT_EQ(count_stored_voters(), 3U);
-  for (const int index : {first_crashed, second_crashed}) kill_node(index);
-  for (const int index : {first_absent, second_absent}) set_isolated(index, false);
-  EXPECT_LT(measure_outage(), 500ms);
-}
-
-INSTANTIATE_TEST_SUITE_P(Voters, ReturningVoterTest,
-                         testing::Values(std::array{1, 2, 0, 3}, std::array{1, 2, 3, 4}, std::array{1, 3, 0, 2},
-                                         std::array{1, 3, 0, 4}, std::array{1, 3, 2, 4}, std::array{3, 4, 0, 1}));
-
-class AbsentStandbysTest : public GroupTest {
- protected:
-  void isolate_standbys(Duration duration) {
-    for (const int index : {1, 2}) set_isolated(index, true);
-    advance_time(duration);
-    ASSERT_EQ(count_stored_voters(), 3U);
+// Each host has a member of the store, so the third one takes its quorum.
+TEST_F(GroupTest, ThirdHostCanFailTogetherWithTheStore) {
+  for (const int index : {1, 2}) {
+    kill_node(index);
+    EXPECT_EQ(measure_outage(), 0ms);
   }
-};
-
-TEST_F(AbsentStandbysTest, AllRemainingVotersNeedNoStore) {
-  isolate_standbys(2s);
-  store.is_reachable = {false, true, true};
-  EXPECT_EQ(measure_outage(), 0ms);
-  EXPECT_EQ(get_active_index(), 0);
-}
-
-TEST_F(AbsentStandbysTest, MajorityWithoutTheStoreStopsBeforeAReturningRelayTakesOver) {
-  isolate_standbys(2s);
-  store.is_reachable = {false, true, true};
-  for (const int index : {0, 1, 2, 3}) {
-    set_cut(index, 4, index == 0 || index == 3);
-    set_cut(4, index, index == 0 || index == 3);
-  }
-  EXPECT_LT(measure_outage(), 500ms);
-  EXPECT_NE(get_active_index(), 0);
-}
-
-// The witness could be helping a standby to challenge; see journal/bugs/paused-voters-stay-removed.md.
-TEST_F(AbsentStandbysTest, KnownIssueLeaseWaitsForAStoreThatFailsWithAThirdVoterWithinAMinute) {
-  isolate_standbys(2s);
-  store.is_reachable = {};
-  kill_node(4);
-  const Duration outage = measure_outage();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 500ms), "outage");
-}
-
-TEST_F(AbsentStandbysTest, MajorityNeedsNoStoreAfterAMinute) {
-  is_appending = false;
-  isolate_standbys(2s);
-  const auto has_challengers = [&] { return !get_stored_record().sets.back().challengers.empty(); };
-  advance_time(57s);
-  EXPECT_TRUE(has_challengers());
-  advance_time(2s);
-  EXPECT_FALSE(has_challengers());
   store.is_reachable = {};
   kill_node(4);
   EXPECT_EQ(measure_outage(), 0ms);
-}
-
-// The active may be running without the store; see journal/bugs/paused-voters-stay-removed.md.
-TEST_F(ThreeRelaysTest, KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOverWithoutWitnesses) {
-  for (const int index : {1, 2}) pause_relay(index, 2s);
-  advance_time(1999ms);
-  kill_node(0);
-  const Duration outage = measure_outage();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 1s), "outage");
 }
 
 TEST_F(GroupTest, LossOfTheActiveWithTheWholeStoreCostsOneTakeover) {
