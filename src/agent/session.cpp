@@ -169,8 +169,8 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
       party.output_number_offset = previous_party.output_number_offset;
       party.last_output = previous_party.last_output;
       if (ToneInserter::is_applicable(request_->parties[1 - index], request_->parties[index])) {
-        tone_inserters_[index] =
-            std::make_unique<ToneInserter>(request_->parties[1 - index], request_->parties[index], formats, party);
+        tone_inserters_[index] = std::make_unique<ToneInserter>(request_->parties[1 - index], request_->parties[index],
+                                                                formats, party, Clock::now());
       }
       continue;
     }

@@ -29,8 +29,10 @@ bool ToneInserter::is_applicable(const Party& sender, const Party& receiver) {
          });
 }
 
-ToneInserter::ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route)
+ToneInserter::ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route,
+                           TimePoint now)
     : route_(&route),
+      creation_time_(now),
       initial_output_time_ns_(route.last_output.time_ns),
       frame_sample_count_(audio::count_samples(get_ptime_ms(receiver) * 1ms)),
       recent_events_(kRecentEventCount) {
@@ -91,8 +93,11 @@ void ToneInserter::handle_event(const packet::RtpHeader& header, const packet::T
     // After a re-pin or a change of the call, the engine's previous call has sent the tone so far.
     const bool is_continuation =
         !header.marker && route_->last_output.time_ns == initial_output_time_ns_ && recent_events_.empty();
+    // Audio can separate the repeated end packets of such a digit.
+    const bool precedes_inserter = !header.marker && recent_events_.empty() &&
+                                   now - audio::SampleDuration(to_samples(event.duration)) < creation_time_;
     recent_events_.push_back({key, now});
-    if (is_continuation && event.is_end) return;
+    if (event.is_end && (is_continuation || precedes_inserter)) return;
     start_tone(header, now, send_packet);
     if (!tone_) return;
     if (is_continuation) {

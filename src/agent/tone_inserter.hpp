@@ -24,7 +24,8 @@ class ToneInserter {
   static bool is_applicable(const Party& sender, const Party& receiver);
 
   // `route` is the receiver's. It must have its payload types, and outlive the inserter.
-  ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route);
+  ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route,
+               TimePoint now);
 
   // Takes a packet from the engine, and calls `send_packet` with each packet that the party gets instead. That function
   // must apply translate_output.
@@ -67,6 +68,7 @@ class ToneInserter {
   void continue_numbering(const packet::RtpHeader& header);
 
   PartyRoute* route_;
+  TimePoint creation_time_;
   // Of the last packet before the inserter, or 0.
   std::int64_t initial_output_time_ns_;
   std::int64_t frame_sample_count_;

@@ -20,7 +20,7 @@ class ToneInserterTest : public testing::Test {
         .parties = {{{.sent_codecs = {pcmu, make_codec("telephone-event", kEventType)}}, {.accepted_codecs = {pcmu}}}}};
     const agent::EngineFormats formats = list_sent_formats(request);
     map_payload_types(request.parties[1], formats, route);
-    inserter.emplace(request.parties[0], request.parties[1], formats, route);
+    inserter.emplace(request.parties[0], request.parties[1], formats, route, now);
   }
 
   void send_packet(packet::RtpHeader header, Bytes payload) {
@@ -175,6 +175,23 @@ TEST_F(ToneInserterTest, RepinDoesNotRepeatADigitThatHasEnded) {
   for (int count = 0; count < 2; ++count) send_event(timestamp - 800, 5, 800, /*is_end=*/true);
   send_audio(1);
   EXPECT_EQ(describe_stream(), "a");
+}
+
+TEST_F(ToneInserterTest, EndPacketAfterAudioRepeatsNoDigitOfThePreviousCall) {
+  const std::uint32_t start = timestamp - 800;
+  for (int count = 0; count < 2; ++count) {
+    send_audio(1);
+    send_event(start, 5, 800, /*is_end=*/true);
+  }
+  EXPECT_EQ(describe_stream(), "aa");
+}
+
+TEST_F(ToneInserterTest, FirstDigitIsHeardIfOnlyItsEndPacketArrives) {
+  send_audio(2);
+  const std::uint32_t start = timestamp;
+  advance_time(4);
+  send_event(start, 5, 800, /*is_end=*/true);
+  EXPECT_EQ(describe_stream(), "aaTTTTT");
 }
 
 TEST_F(ToneInserterTest, TonesLeadRealTimeByAtMostASecond) {
