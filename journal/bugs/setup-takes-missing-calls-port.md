@@ -11,6 +11,8 @@
 **Fix.** The roster names spare ports, which are far from the front of the allocation order, and the active renews them before the allocation gets there.
 An incomplete merge allocates those first: the rest of the never-used ports, or else up to 1,024 released ones. The guess for further ports now also avoids the neighbors of a port that receives packets.
 
+**A fault in the first version.** A second merge during the same wait allocated the same released ports again, and an independent test lost five of five calls. A merge now removes them from the roster.
+
 **Cost.** One roster change per 32,768 allocated ports, or per quarter of the free ones, and up to 4 KiB in the roster.
 
 **Open.** Setups beyond the spare ports still get guessed ones, and so do those after a second merge during the same wait. Only storing each allocation on a second engine

@@ -366,6 +366,9 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
     }
     const bool knows_all_slots = missing_engines.empty() && (newest.revision != 0 || epoch == Epoch{1});
     restore_free_slots(copies, config, knows_all_slots, state);
+    // They are now the next to be allocated, so they would be the worst choice for a further merge.
+    merge.clear_spare_released_slots();
+    merge.clear_first_spare_unused_slot();
     state.execute_command([&](proto::Command& command) { *command.mutable_set_merge_state() = merge; });
   });
 }

@@ -951,6 +951,16 @@ TEST_F(WrappedSlotsMergeTest, SetupsGetTheSpareSlotsFirst) {
   EXPECT_TRUE(list_calls().contains("held"));
 }
 
+TEST_F(WrappedSlotsMergeTest, SecondMergeDoesNotAllocateTheSpareSlotsAgain) {
+  create_call(describe_call("d", 3002), 1);
+  const LegSlot slot = get_rule("d").get_first_slot();
+  engines[1]->is_running = false;
+  restart_relays();
+  set_standbys({1});
+  ASSERT_EQ(execute_request(CreateCall{describe_emergency_call("new", 3006)}).outcome, Outcome::ok);
+  EXPECT_NE(get_rule("new").get_first_slot(), slot);
+}
+
 TEST_F(WrappedSlotsMergeTest, SetupsAvoidTheSlotsNextToAStream) {
   EXPECT_FALSE(allocates_held_slot(2000, /*has_adjacent_stream=*/true));
 }
