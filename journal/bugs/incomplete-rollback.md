@@ -10,9 +10,9 @@ ordinary update, and was skipped after a later change or a takeover.
 
 **Fix.** Responses about a call wait for its undecided changes, and a rollback also undoes the later ones. It restores
 the service's start time and the detached legs. The high bits of a version count rollbacks, so engines see a new version
-and clients the old one. A repetition at a new active gets the refusal. It is not undone there, because the previous
-description is not replicated.
+and clients the old one. A repetition at a new active gets the refusal. [A later fix](refused-update-survives-a-takeover.md)
+also undoes it there.
 
 **Cost.** A read of a call waits while the engines decide on a change of it: some milliseconds, and at most 5 s.
 
-**Tests.** `tests/control/refusal_test.cpp`. `KnownIssueChangeIsNotUndone` shows what remains.
+**Tests.** `tests/control/refusal_test.cpp`.

@@ -503,6 +503,7 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
   record_claimed_endpoints(call, state, state_);
+  state.set_fingerprint(to_underlying(fingerprint));
   state_.put_rule(state, call);
   if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint), pin);
   const rules::Rule& rule = *table_.find_rule(first_slot);

@@ -45,6 +45,10 @@ class EngineReplicator {
   bool has_confirmed(EngineIndex engine, rules::Revision revision, bool is_mapping) const;
   // Returns whether the engine is up and has not accepted the session: it is still starting it, or has refused it.
   bool is_pending(rules::Pin pin) const;
+  // Returns what undoes the last update of `rule`, if an earlier active made it and no engine has accepted it.
+  std::optional<Rollback> find_inherited_rollback(const rules::Rule& rule) const {
+    return is_pending(rule.pin) ? state_.get_undecided_updates().find_rollback(rule) : std::nullopt;
+  }
   const Backup* find_backup(rules::CallKey key) const;
 
  private:

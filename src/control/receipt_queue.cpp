@@ -104,6 +104,15 @@ void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHan
     const Refusal refusal{
         lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
         reason.value_or(fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count()))};
+    if (!pending.rollback && reason && call.version == rule->version) {
+      // The request repeats one that a takeover has interrupted.
+      pending.rollback = replicator_.find_inherited_rollback(*rule);
+      if (pending.rollback && is_caused_by_request(pending, *rule, *reason)) {
+        pending.is_write = true;
+      } else {
+        pending.rollback.reset();
+      }
+    }
     const bool fails_request = is_caused_by_request(pending, *rule, refusal.reason);
     if (fails_request && pending.rollback) {
       undo_requests(response, refusal, roll_back);

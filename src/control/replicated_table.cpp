@@ -108,6 +108,7 @@ void ReplicatedTable::rewrite_table(absl::FunctionRef<void()> change_table) {
   change_table();
   is_logging_ = true;
   recent_mappings_.clear();
+  undecided_updates_.remove_all_entries();
 }
 
 std::string ReplicatedTable::take_entry() {
@@ -132,6 +133,7 @@ std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() 
 void ReplicatedTable::reset_state() {
   if (!previous_table_) previous_table_ = std::move(table_);
   table_ = create_table(config_);
+  undecided_updates_.remove_all_entries();
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
@@ -141,6 +143,7 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
   if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
     return make_error("{} bytes are not a CommandBatch", chunk.size());
   }
+  undecided_updates_.record_batch(batch, *table_);
   table_->apply_batch(batch, *this);
   return {};
 }

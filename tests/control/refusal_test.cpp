@@ -313,10 +313,69 @@ TEST_F(RefusalAfterTakeoverTest, RepetitionGetsTheRefusal) {
   EXPECT_EQ(execute_request(update).outcome, Outcome::engine_refused);
 }
 
-// Only the previous active had the previous description.
-TEST_F(RefusalAfterTakeoverTest, KnownIssueChangeIsNotUndone) {
+TEST_F(RefusalAfterTakeoverTest, ChangeIsUndone) {
   execute_request(update);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_leg("a").remote.port, 1000), "3000");
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  EXPECT_EQ(get_client_version(get_rule("a").version), 1U);
+  EXPECT_NE(execute_request(update).outcome, Outcome::duplicate);
+}
+
+// The HTTP API sends this read for a repeated PATCH.
+TEST_F(RefusalAfterTakeoverTest, ReadThatStandsForARepetitionGetsTheRefusal) {
+  advance_time(3s);
+  EXPECT_EQ(execute_request(GetCall{.id = "a", .waits_for_drain = true}).outcome, Outcome::engine_refused);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+}
+
+TEST_F(RefusalAfterTakeoverTest, KnownIssueSetupIsNotUndone) {
+  const CreateCall setup{describe_recording("b", 2000)};
+  set_deciding(true);
+  submit_request(setup);
+  advance_time(20ms);
+  start_epoch(2, /*needs_merge=*/false, {1});
+  wait_until_serving();
+  advance_time(100ms);
+  set_deciding(false);
+  ASSERT_EQ(execute_request(setup).outcome, Outcome::engine_refused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list_calls().contains("b")), "list_calls");
+}
+
+class RepeatedUpdateTest : public RefusalTest {
+ protected:
+  std::uint16_t get_port_after_takeover_and_repetition() {
+    start_epoch(1, /*needs_merge=*/false, {2});
+    wait_until_serving();
+    set_deciding(false);
+    advance_time(2s);
+    execute_request(update);
+    return get_leg("a").remote.port;
+  }
+
+  const UpdateCall update{.call = describe_recording("a", 3000), .expected_version = 1, .fingerprint = Fingerprint{1}};
+};
+
+TEST_F(RepeatedUpdateTest, IsUndoneIfTheTakeoverFollowsTheFirstRefusal) {
+  engines[1]->is_deciding = engines[2]->is_deciding = true;
+  submit_request(update);
+  advance_time(50ms);
+  ASSERT_EQ(engines[0]->sessions.size(), 0U);
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 1000);
+}
+
+TEST_F(RepeatedUpdateTest, StaysIfItsEngineHadAcceptedItAndHasCrashed) {
+  engines[0]->recording_error.reset();
+  ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
+  engines[0]->is_running = false;
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
+}
+
+TEST_F(RepeatedUpdateTest, StaysIfItsEngineHadAcceptedItAndThenFailsIt) {
+  engines[0]->recording_error.reset();
+  ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
+  engines[0]->recording_error = engines[1]->recording_error;
+  engines[0]->results.push_back(engines[0]->last_result);
+  advance_time(50ms);
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
 }
 
 }  // namespace
