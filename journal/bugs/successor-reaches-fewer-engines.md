@@ -21,3 +21,6 @@ switchover once a standby has reached more for 500 ms, so those calls are silent
 `ActiveStaysIfNoStandbyReachesMoreEngines`.
 
 `tests/system/regression/test_partial_faults.py` has a case on real processes.
+
+**Open cost of the handover.** An independent test found that it starts even if every call fits on the other engines. If the standbys cannot reach the SBCs, which no
+relay detects, it then silences all calls. Starting it only while calls are unpinned has not been tried.

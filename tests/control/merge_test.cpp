@@ -212,8 +212,10 @@ TEST_F(MergeTest, EngineFailuresAndMergesNeitherMultiplyNorProlongTombstones) {
     start_engine(round % kNodeCount);
     advance_time(2s);
     restart_relays();
-    ASSERT_EQ(get_table().get_tombstones().get_size(), 1U);
+    // One for the identifier, and one for the dialogs.
+    ASSERT_EQ(get_table().get_tombstones().get_size(), 2U);
     ASSERT_EQ(get_table().get_tombstones().get_deadline(0), deadline);
+    ASSERT_EQ(get_table().get_tombstones().get_deadline(1), deadline);
   }
 }
 
