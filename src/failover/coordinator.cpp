@@ -51,8 +51,9 @@ Result<> Coordinator::recover_group(TimePoint now) {
   return election_.start_recovery();
 }
 
-void Coordinator::leave_group() {
+void Coordinator::leave_group(ExitCondition condition) {
   state_.is_leaving = true;
+  state_.exit_condition = condition;
   state_.request_heartbeats();
 }
 
@@ -68,7 +69,8 @@ bool Coordinator::can_exit() const {
   const bool awaits_removal = state_.is_store_reachable() && state_.get_record() &&
                               state_.now < state_.voter.get_grant_expiry() &&
                               std::ranges::any_of(state_.get_record()->sets, has_own_vote);
-  return state_.is_leaving && (!has_remaining_peer || (!state_.is_in_view() && !forwarding_ && !awaits_removal));
+  return (state_.may_exit_without_successor() && !has_remaining_peer) ||
+         (state_.is_leaving && !state_.is_in_view() && !forwarding_ && !awaits_removal);
 }
 
 void Coordinator::learn_view(const View& view) {

@@ -64,8 +64,8 @@ class Coordinator {
   Result<> recover_group(TimePoint now);
   // For shutdown: an active switches over, and a standby has itself evicted. Keep polling until can_exit, with a
   // timeout.
-  void leave_group();
-  // True after leave_group once no peer depends on this relay, or no peer can replace it.
+  void leave_group(ExitCondition condition = ExitCondition::no_dependent_peer);
+  // True once the condition of the last leave_group holds.
   bool can_exit() const;
 
   Effects poll_effects(TimePoint now);

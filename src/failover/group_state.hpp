@@ -18,6 +18,14 @@ struct MediaPath {
   TimePoint reply_time = TimePoint::min();
 };
 
+// When a relay that is leaving its group may exit.
+enum class ExitCondition : std::uint8_t {
+  // No peer depends on it, or none can replace it. In the second case only the engines keep the calls.
+  no_dependent_peer,
+  // No peer depends on it. So the last holder of the table stays and keeps its lease, even if all relays leave at once.
+  unlisted,
+};
+
 // What a relay knows about its group in any role. The coordinator writes the inputs here, and the roles decide on them.
 struct GroupState {
   GroupState(Config initial_config, TimePoint start_time);
@@ -44,6 +52,7 @@ struct GroupState {
   bool is_record_stored() const;
   bool is_other_version_running() const { return now < other_version_time + kAbsenceTimeout; }
   bool is_in_view() const { return view && (view->active == config.self || view->has_standby(config.self)); }
+  bool may_exit_without_successor() const { return is_leaving && exit_condition == ExitCondition::no_dependent_peer; }
 
   // Return null unless the configuration has that voter, and the given incarnation is the one that answers. A voter
   // may also have inherited the vote of that incarnation.
@@ -107,6 +116,7 @@ struct GroupState {
   // When each path began to look silent.
   std::array<std::optional<TimePoint>, kMediaPathCount> media_silence_times;
   bool is_leaving = false;
+  ExitCondition exit_condition{};
   // Empty until the control thread has handled the newest assignment, so that no decision rests on an older one.
   Progress progress;
 

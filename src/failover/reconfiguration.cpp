@@ -90,7 +90,9 @@ VoterSet select_voters(const GroupState& state, const std::vector<VoterMember>& 
     }
     std::optional<VoterMember> voter = member != previous.end() ? std::optional(*member) : std::nullopt;
     if (state.is_responsive(&link)) voter = link.get_voter();
-    if (link.get_relay_state().is_leaving && !state.is_leaving && !previous.empty()) voter.reset();
+    const bool exits_first =
+        link.get_relay_state().is_leaving && id != state.get_own_id() && !state.may_exit_without_successor();
+    if (exits_first && !previous.empty()) voter.reset();
     if (voter) set.voters.push_back(*voter);
     // A relay that has only just gone silent may return, with or without its state, to find this one dead.
     if (!voter || link.get_relay_state().reaches_store) set.challengers.push_back(voter.value_or(VoterMember{id}));

@@ -26,8 +26,7 @@ failover::Config complete_config(failover::Config config, MacAddress media_mac, 
 HeartbeatLoop::HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, dataplane::Dataplane& dataplane,
                              ControlThread control_thread)
     : control_thread_(std::move(control_thread)),
-      self_(config.failover.self),
-      state_file_(config.runtime_directory, config.failover.group, failover::to_voter_id(self_.relay)),
+      state_file_(config.runtime_directory, config.failover.group, failover::to_voter_id(config.failover.self.relay)),
       core_(complete_config(config.failover, media_mac, state_file_), config.stall_timeout, dataplane, Clock::now,
             *this),
       listener_(loop_, config.heartbeat_listen, "listen.heartbeat", make_datagram_handler()),
@@ -117,17 +116,9 @@ void HeartbeatLoop::report_recovery_result(const Result<>& result) {
 
 void HeartbeatLoop::leave_group(ExitCondition condition, std::function<void()> handler) {
   loop_.post_task([this, condition, handler = std::move(handler)] {
-    coordinator_.leave_group();
-    exit_condition_ = condition;
+    coordinator_.leave_group(condition);
     leave_handler_ = handler;
   });
-}
-
-bool HeartbeatLoop::can_exit() const {
-  if (!coordinator_.can_exit()) return false;
-  if (exit_condition_ == ExitCondition::no_dependent_peer) return true;
-  const std::optional<failover::View>& view = coordinator_.get_view();
-  return !view || (view->active != self_ && !view->has_standby(self_));
 }
 
 TimePoint HeartbeatLoop::run_iteration() {
@@ -136,7 +127,7 @@ TimePoint HeartbeatLoop::run_iteration() {
   if (auto progress = log_progress_.try_load()) coordinator_.handle_progress(std::move(*progress));
   const TimePoint next_time = core_.run_iteration();
   if (now >= next_status_time_) publish_status(now);
-  if (leave_handler_ && can_exit()) std::exchange(leave_handler_, nullptr)();
+  if (leave_handler_ && coordinator_.can_exit()) std::exchange(leave_handler_, nullptr)();
   return next_time;
 }
 

@@ -11,13 +11,7 @@
 
 namespace pomona::relay {
 
-// When a relay that is leaving its group may exit.
-enum class ExitCondition : std::uint8_t {
-  // No peer depends on it, or none can replace it. In the second case only the engines keep the calls.
-  no_dependent_peer,
-  // Also, the view lists only other relays. So the last holder of the table stays, even if all relays leave at once.
-  unlisted,
-};
+using failover::ExitCondition;
 
 class HeartbeatLoop final : private HeartbeatCore::Host {
  public:
@@ -55,7 +49,6 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   TimePoint run_iteration();
   witness::VoteSocket::Handler make_datagram_handler();
   void publish_status(TimePoint now);
-  bool can_exit() const;
   // Returns the refusal, or nothing if the switchover has started.
   std::optional<control::Response> start_switchover(std::optional<RelayId> successor);
 
@@ -70,7 +63,6 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   void send_renewal_datagram(const failover::Datagram& datagram) override { renewal_sockets_.send_request(datagram); }
 
   const ControlThread control_thread_;
-  const failover::Member self_;
   witness::StateFile state_file_;
   net::EventLoop loop_;
   net::EventLoop renewal_loop_;
@@ -84,7 +76,6 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   api::ResponseHandler switchover_handler_;
   std::optional<RelayId> requested_successor_;
   api::ResponseHandler recovery_handler_;
-  ExitCondition exit_condition_{};
   std::function<void()> leave_handler_;
   net::LogThrottle invalid_heartbeat_log_throttle_;
   TimePoint next_status_time_;

@@ -95,6 +95,23 @@ TEST_P(AnySizeTest, StandbysThatShutDownTakeTheirVotesOutOfTheSetFirst) {
   EXPECT_EQ(measure_outage(), 0ms);
 }
 
+TEST_P(AnySizeTest, LastHolderOfTheTableKeepsItsLeaseIfAllRelaysLeaveAtOnce) {
+  for (int index = 0; index < size.relay_count; ++index) get_coordinator(index).leave_group(ExitCondition::unlisted);
+  for (int index = 1; index < size.relay_count; ++index) {
+    ASSERT_LT(wait_until([&] { return get_coordinator(index).can_exit(); }), 20ms);
+    kill_node(index);
+  }
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
+  EXPECT_FALSE(get_coordinator(0).can_exit());
+  EXPECT_EQ(count_stored_voters(), 1 + size.witness_count);
+
+  start_node(1);
+  EXPECT_LT(wait_until([&] { return get_coordinator(0).can_exit(); }), 1100ms);
+  EXPECT_TRUE(is_serving(1));
+  EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
+}
+
 TEST_P(AnySizeTest, UnlistedRelayReplacesAnActiveThatDiesSoonAfterItsStandbys) {
   for (int index = 1; index < size.relay_count; ++index) kill_node(index);
   advance_time(450ms);
