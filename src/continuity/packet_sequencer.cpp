@@ -93,9 +93,13 @@ PacketSequencer::Restart PacketSequencer::confirm_restart(const Arrival& arrival
   const bool is_candidate_valid =
       candidate_ && static_cast<std::uint16_t>(sent.sequence_number - candidate_output_sequence_) <= max_sent_count;
   if (is_candidate ? !is_candidate_valid : sent.audio_time - arrival.time > 0ms) return {.end_time = now};
-  if (is_candidate_valid && precedes_packet(arrival.header, candidate_->header)) return {arrival};
-  if (is_candidate_valid && precedes_packet(candidate_->header, arrival.header)) {
-    return {now - candidate_->time <= timeout ? *candidate_ : arrival};
+  const bool is_predecessor = is_candidate_valid && precedes_packet(arrival.header, candidate_->header);
+  if (is_predecessor || (is_candidate_valid && precedes_packet(candidate_->header, arrival.header))) {
+    // Another source also waits until the anchored one's next packet is overdue, and for its own overtaken packets.
+    const StreamTime decision_time =
+        std::max(candidate_->time.extend_near(now), sent.audio_time.extend_near(now) + ptime) + kWaitTimeout;
+    if (arrival.header.ssrc != sent.ssrc && now < decision_time) return {.end_time = decision_time};
+    return {!is_predecessor && now - candidate_->time <= timeout ? *candidate_ : arrival};
   }
   candidate_ = arrival;
   if (!is_candidate) candidate_output_sequence_ = sent.sequence_number;

@@ -115,6 +115,43 @@ TEST_F(StreamTest, DistinguishesALatePacketOfThePreviousSourceFromItsReturn) {
   EXPECT_EQ(commit_count, 3);
 }
 
+// The first source's last packet is overtaken, and counts as its return. The second source must then return too.
+TEST_F(StreamTest, SourceThatReturnsInAReorderedBurstLosesNoPacket) {
+  std::array order{0, 1, 2};
+  do {
+    SCOPED_TRACE(testing::PrintToString(order));
+    StreamHarness harness;
+    const StreamTime& now = harness.context.now;
+    harness.send_delayed_audio(first, 3, 0ms);
+    harness.advance_time(60ms);
+    harness.send_packet(first.make_audio(now - 40ms));
+    harness.send_packet(second.make_audio(now));
+    harness.send_packet(first.make_audio(now - 20ms));
+    harness.advance_time(60ms);
+    const std::array burst{second.make_audio(now - 40ms), second.make_audio(now - 20ms), second.make_audio(now)};
+    for (const int index : order) harness.send_packet(burst.at(index));
+    harness.advance_time(kWaitTimeout);
+    EXPECT_EQ(harness.output.size(), 9U);
+    EXPECT_EQ(harness.find_violation(), "");
+  } while (std::ranges::next_permutation(order).found);
+}
+
+// A transcoder still empties the send queue of the first source, so two of its packets can arrive in one ptime.
+TEST_F(StreamTest, PreviousSourceDoesNotReturnWhileTheCurrentOneSends) {
+  send_audio(first, 5);
+  send_audio(second, 1);
+  for (int round = 0; round < 3; ++round) {
+    advance_time(1ms);
+    send_packet(first.make_audio(context.now));
+    advance_time(18ms);
+    send_packet(first.make_audio(context.now + 2ms));
+    send_audio(second, 1, 1ms);
+    send_audio(second, 1);
+  }
+  EXPECT_EQ(output.size(), 12U);
+  EXPECT_EQ(commit_count, 2);
+}
+
 TEST_F(StreamTest, CountsElapsedTimeAtThePreviousClockRateInACodecChange) {
   send_audio(first, 5);
   first.clock_rate = 48000;
