@@ -72,8 +72,11 @@ struct AgentRig {
     return run_until(loop, [&, start_time = Clock::now()] { return relay.last_progress_time > start_time; });
   }
 
+  // Time before the call does not count, because `loop` has not read the probe replies of that time.
   bool wait_until_unhealthy() {
-    return run_until(loop, [&] { return Clock::now() - relay.last_progress_time > 300ms; });
+    return run_until(loop, [&, start_time = Clock::now()] {
+      return Clock::now() - std::max(start_time, relay.last_progress_time) > 300ms;
+    });
   }
 
   // Asks rtpengine for its calls until `count` of them have a name that starts with `prefix`.
