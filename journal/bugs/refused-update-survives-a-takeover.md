@@ -12,6 +12,10 @@ accepted the update. A move therefore states in the log whether the call was sti
 
 **Cost.** A standby copies the previous description at each update. `PutRule` and `SetPins` have one new field each, which older relays ignore.
 
-**Open.** Without a repetition nothing is undone, and neither is a setup. A leg that the update had detached from another call stays detached.
+**Open.** Without a repetition or a read nothing is undone. Neither is a setup, nor an update that [may have been acknowledged](repetition-undoes-acknowledged-update.md).
+A relay that joins after the update cannot undo it, because a snapshot has only the table: a test that killed the active 200 ms after a standby's restart left 56 such calls in 21 kills.
+Entries in the snapshot were not built. They would have to match the moment at which each rule is read, and a mistake there undoes an acknowledged update.
+A leg that the update had detached from another call stays detached.
 
-**Tests.** `RefusalAfterTakeoverTest` and `RepeatedUpdateTest`. `KnownIssueSetupIsNotUndone` shows what remains.
+**Tests.** `RefusalAfterTakeoverTest` and `RepeatedUpdateTest`. `KnownIssueSetupIsNotUndone`, `KnownIssueUpdateOfARecordedCallIsNotUndone` and
+`KnownIssueUpdateIsNotUndoneByARelayThatJoinedAfterIt` show what remains.

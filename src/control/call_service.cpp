@@ -63,9 +63,7 @@ proto::Call parse_call(const rules::SerializedCall& serialized) {
   return call;
 }
 
-bool restarts_service(const rules::Rule& rule, const rules::CallDescription& call) {
-  const proto::Service previous = parse_call(rule.call).service();
-  const proto::Service service = parse_call(call.serialized).service();
+bool restarts_service(const proto::Service& previous, const proto::Service& service) {
   return previous.type() != service.type() || previous.prompt() != service.prompt();
 }
 
@@ -254,7 +252,11 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     state.set_service_start_time_us(rollback->previous_service_start_time.count());
   } else {
     state.set_version(rule.version + 1);
-    if (restarts_service(rule, call)) state.set_service_start_time_us(state_.get_time().count());
+    const proto::Call previous = parse_call(rule.call);
+    const proto::Call next = parse_call(call.serialized);
+    if (restarts_service(previous.service(), next.service()))
+      state.set_service_start_time_us(state_.get_time().count());
+    state.set_is_undoable(is_undoable_update(previous, next));
   }
   const GroupTime previous_service_start_time = rule.service_start_time;
   std::string previous_call(rule.call.get_bytes());

@@ -39,6 +39,8 @@ class EngineReplicator {
 
   // Returns the revision up to which every engine that is up has stored its part of the table.
   rules::Revision get_stored_revision() const;
+  // Returns the revision of the latest change of an engine's state.
+  rules::Revision get_roster_revision() const { return roster_revision_; }
   // Returns whether the engine of `rule` and that of its backup have it as of `revision`.
   bool is_stored(const rules::Rule& rule, rules::Revision revision) const;
   // An engine that is down has no say. For a backup, `is_mapping` must be false.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/media_settings.hpp"
 #include "control/refusal_history.hpp"
 
 namespace pomona::control {
@@ -28,8 +27,7 @@ bool is_caused_by_request(const PendingResponse& pending, const rules::Rule& rul
       !call.ParseFromString(std::string(rule.call.get_bytes()))) {
     return true;
   }
-  if (is_recording_error(reason)) return !previous.service().record();
-  return serialize_media_settings(previous) != serialize_media_settings(call);
+  return is_caused_by_update(previous, call, /*has_audio=*/is_recording_error(reason));
 }
 
 }  // namespace
@@ -91,27 +89,25 @@ void ReceiptQueue::release_effects(bool has_lease) {
 void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHandler roll_back, TimePoint now) {
   for (auto response = call_responses_.begin(); response != call_responses_.end(); ++response) {
     PendingResponse& pending = response->pending;
-    if (!pending.waits_for_acceptance) continue;
     const rules::Rule* rule = table_.find_rule(*pending.call_key);
     if (rule == nullptr || rule->pin != response->pin) continue;
     const bool lacks_engine = is_setup_without_engine(pending, *rule, table_);
     if (!lacks_engine && !replicator_.is_pending(rule->pin)) continue;
     CallRecord& call = pending.response.calls.front();
     if (refusals_.contains({rule->get_key(), call.version})) continue;
+    std::optional<Rollback> inherited_rollback;
+    if (call.version == rule->version) inherited_rollback = replicator_.find_inherited_rollback(*rule);
+    if (!pending.waits_for_acceptance && !inherited_rollback) continue;
     const std::optional<std::string> reason =
         rule->pin.is_set() ? find_refusal(*rule) : "its engine failed, and no other could take it";
     if (!reason && now < response->acceptance_deadline) continue;
     const Refusal refusal{
         lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
         reason.value_or(fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count()))};
-    if (!pending.rollback && reason && call.version == rule->version) {
-      // The request repeats one that a takeover has interrupted.
-      pending.rollback = replicator_.find_inherited_rollback(*rule);
-      if (pending.rollback && is_caused_by_request(pending, *rule, *reason)) {
-        pending.is_write = true;
-      } else {
-        pending.rollback.reset();
-      }
+    if (inherited_rollback) {
+      // A takeover has interrupted the update. Its repetition fails, and a read returns the previous description.
+      pending.rollback = std::move(inherited_rollback);
+      pending.is_write |= pending.waits_for_acceptance;
     }
     const bool fails_request = is_caused_by_request(pending, *rule, refusal.reason);
     if (fails_request && pending.rollback) {
@@ -290,7 +286,12 @@ bool ReceiptQueue::try_release_response(CallResponse& response) {
       (pending.waits_for_acceptance && replicator_.is_pending(rule->pin))) {
     return false;
   }
-  if (replicator_.is_pending(rule->pin) && follows_undecided_change(response)) return false;
+  if (replicator_.is_pending(rule->pin) &&
+      (follows_undecided_change(response) || replicator_.find_inherited_rollback(*rule))) {
+    return false;
+  }
+  // No receipt then shows that the standbys have the failure of the call's engine, which ends their right to undo.
+  if (!table_.has_live_engine() && committed_revision_ < replicator_.get_roster_revision()) return false;
   if (pending.waits_for_drain || pending.waits_for_all_engines) {
     add_group_response(std::move(pending), committed_revision_);
   } else {

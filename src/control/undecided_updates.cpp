@@ -2,11 +2,25 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/media_settings.hpp"
+
 namespace pomona::control {
+
+bool is_caused_by_update(const proto::Call& previous, const proto::Call& call, bool has_audio) {
+  if (has_audio) return !previous.service().record();
+  return serialize_media_settings(previous) != serialize_media_settings(call);
+}
+
+bool is_undoable_update(const proto::Call& previous, const proto::Call& call) {
+  return is_caused_by_update(previous, call, /*has_audio=*/true) &&
+         is_caused_by_update(previous, call, /*has_audio=*/false);
+}
 
 void UndecidedUpdates::record_batch(const proto::CommandBatch& batch, const rules::RuleTable& table) {
   for (const proto::Command& command : batch.commands()) {
-    if (command.has_put_rule()) record_update(command.put_rule(), table);
+    // The active of a new epoch may lack the entries, and then acknowledges a repetition while its call is pending.
+    if (rules::get_epoch(command.set_revision()) > rules::get_epoch(table.get_revision())) remove_all_entries();
+    if (command.put_rule().is_undoable()) record_update(command.put_rule(), table);
   }
   // These come last, because `table` does not show yet that the batch has taken an update's engine down.
   for (const proto::Command& command : batch.commands()) record_command(command);
@@ -22,7 +36,7 @@ void UndecidedUpdates::record_command(const proto::Command& command) {
 }
 
 void UndecidedUpdates::record_update(const proto::PutRule& update, const rules::RuleTable& table) {
-  if (update.version() == 1 || update.pin_token() == 0) return;
+  if (update.pin_token() == 0) return;
   const proto::LegState& leg = update.legs(0);
   const rules::Rule* rule = table.find_rule(rules::make_call_key(LegSlot{leg.slot()}, Ssrc{leg.ssrc()}));
   if (rule == nullptr || update.version() != rule->version + 1 || rule->pin.token != PinToken{update.pin_token()} ||

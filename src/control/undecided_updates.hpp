@@ -7,9 +7,16 @@
 
 namespace pomona::control {
 
-// Lets a standby that takes over undo an update that the engines refuse. It keeps what the log's recent updates have
-// replaced, and follows each call for as long as the log shows that no engine has accepted it. So if the call is still
-// pending on the entry's pin, the previous active has not acknowledged the update as accepted.
+// Returns whether a refusal fails the update from `previous` to `call`. It does not if the call has the same failure
+// without the update. `has_audio` is true for a recording error.
+bool is_caused_by_update(const proto::Call& previous, const proto::Call& call, bool has_audio);
+// Returns whether every refusal fails that update. Any other update can be acknowledged while it is pending.
+bool is_undoable_update(const proto::Call& previous, const proto::Call& call);
+
+// Lets a standby that takes over undo an update that the engines refuse. It keeps what the recent undoable updates of
+// one epoch have replaced, and follows each call for as long as the log shows that no engine has accepted it. Only the
+// active of that epoch and this relay can have answered for such a call, and neither does so while it is pending. So if
+// the call is still pending on the entry's pin, the update has not been acknowledged.
 class UndecidedUpdates {
  public:
   // Called before `batch`, which another relay has created, changes `table`.

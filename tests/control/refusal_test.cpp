@@ -327,6 +327,12 @@ TEST_F(RefusalAfterTakeoverTest, ReadThatStandsForARepetitionGetsTheRefusal) {
   EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
+// The ng front end answers some repetitions from such a read.
+TEST_F(RefusalAfterTakeoverTest, ReadDoesNotReturnTheChangeBeforeItIsUndone) {
+  EXPECT_EQ(execute_request(GetCall{"a"}).calls.at(0).description, describe_call("a", 1000).SerializeAsString());
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+}
+
 TEST_F(RefusalAfterTakeoverTest, KnownIssueSetupIsNotUndone) {
   const CreateCall setup{describe_recording("b", 2000)};
   set_deciding(true);
@@ -351,8 +357,93 @@ class RepeatedUpdateTest : public RefusalTest {
     return get_leg("a").remote.port;
   }
 
-  const UpdateCall update{.call = describe_recording("a", 3000), .expected_version = 1, .fingerprint = Fingerprint{1}};
+  // Relay 2 restarts and gets a snapshot while the engines decide on `update`, and then takes over.
+  void take_over_with_later_snapshot() {
+    set_deciding(true);
+    submit_request(update);
+    advance_time(20ms);
+    start_relay(2);
+    set_standbys({1}, /*joining_relay=*/2);
+    advance_time(100ms);
+    set_standbys({1, 2});
+    advance_time(20ms);
+    start_epoch(2, /*needs_merge=*/false, {1});
+    wait_until_serving();
+  }
+
+  // Call "a" then records at port 2000, and `update` adds a prompt.
+  void prepare_update_of_recorded_call() {
+    set_engine_error(std::nullopt);
+    ASSERT_EQ(update_call(describe_recording("a", 2000)), Outcome::ok);
+    proto::Call call = describe_recording("a", 3000);
+    call.mutable_service()->set_prompt("prompt.wav");
+    update = {.call = call, .expected_version = 2, .fingerprint = Fingerprint{1}};
+  }
+
+  UpdateCall update{.call = describe_recording("a", 3000), .expected_version = 1, .fingerprint = Fingerprint{1}};
 };
+
+TEST_F(RepeatedUpdateTest, StaysIfItWasAcknowledgedWithARecordingError) {
+  prepare_update_of_recorded_call();
+  set_engine_error("service.record: the recording disk is full");
+  ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
+  set_engine_error("service.prompt: the file is missing");
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
+}
+
+TEST_F(RepeatedUpdateTest, StaysIfAnActiveThatCouldNotUndoItHasAcknowledgedIt) {
+  take_over_with_later_snapshot();
+  ASSERT_EQ(execute_request(update).outcome, Outcome::duplicate);
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
+}
+
+TEST_F(RepeatedUpdateTest, StaysIfALateReportHasRestoredIt) {
+  set_standbys({});
+  engines[0]->recording_error.reset();
+  ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
+  engines[0]->is_running = get_active().is_running = false;
+  start_epoch(2, /*needs_merge=*/true);
+  wait_until_serving();
+  advance_time(500ms);
+  set_standbys({1});
+  advance_time(500ms);
+  engines[0]->recording_error = engines[1]->recording_error;
+  engines[0]->is_running = true;
+  advance_time(200ms);
+  ASSERT_EQ(get_leg("a").remote.port, 3000);
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
+}
+
+TEST_F(RepeatedUpdateTest, IsNotAnsweredUntilTheFailureOfTheLastEngineIsCommitted) {
+  set_deciding(true);
+  submit_request(update);
+  const RequestId repetition = submit_request(GetCall{.id = "a"});
+  engines[1]->is_running = engines[2]->is_running = false;
+  advance_time(500ms);
+  relays[1]->is_running = relays[2]->is_running = engines[0]->is_running = false;
+  wait_until([&] { return !get_table().has_live_engine(); });
+  advance_time(10ms);
+  EXPECT_FALSE(is_answered(repetition));
+  relays[1]->is_running = relays[2]->is_running = true;
+  EXPECT_EQ(wait_for_response(repetition).outcome, Outcome::ok);
+}
+
+TEST_F(RepeatedUpdateTest, KnownIssueUpdateIsNotUndoneByARelayThatJoinedAfterIt) {
+  take_over_with_later_snapshot();
+  set_deciding(false);
+  ASSERT_EQ(execute_request(update).outcome, Outcome::engine_refused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_leg("a").remote.port, 1000), "3000");
+}
+
+TEST_F(RepeatedUpdateTest, KnownIssueUpdateOfARecordedCallIsNotUndone) {
+  prepare_update_of_recorded_call();
+  set_engine_error("service.prompt: the file is missing");
+  set_deciding(true);
+  submit_request(update);
+  advance_time(20ms);
+  const std::uint16_t port = get_port_after_takeover_and_repetition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port, 2000), "3000");
+}
 
 TEST_F(RepeatedUpdateTest, IsUndoneIfTheTakeoverFollowsTheFirstRefusal) {
   engines[1]->is_deciding = engines[2]->is_deciding = true;
