@@ -20,6 +20,8 @@ constexpr Duration kSwitchoverFlightTime = 3ms;
 // A digit continues across a re-pin only on the relay that has seen its start. By this time after the re-pin, that
 // relay has committed the digit's anchor for the new engine.
 constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
+// Until then, the successor cannot tell a new engine's digit from the rest of one that its predecessor has begun.
+constexpr Duration kDrainDelayAfterSwitchover = 250ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
 // An engine that is dialing a relay has connected by this time after the relay's start (net/message_transport.hpp).
@@ -337,7 +339,10 @@ void Controller::supervise_engines(TimePoint now) {
   proto::Demand demand;
   demand.set_stored_revision(replicator.finish_round());
   const Duration probe_interval = get_probe_interval();
-  if (!replica_.is_backlogged() && !deferred_assignment_) executor_->engines.finish_round(probe_interval, now);
+  const bool may_drain = !dataplane_role_.follows_switchover || now >= activation_time_ + kDrainDelayAfterSwitchover;
+  if (!replica_.is_backlogged() && !deferred_assignment_) {
+    executor_->engines.finish_round(probe_interval, may_drain, now);
+  }
   active_->receipts.fail_refused_requests(
       [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); },
       std::bind_front(&CallService::roll_back, &executor_->calls), now);

@@ -46,7 +46,7 @@ void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, Ti
   }
 }
 
-void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
+void EngineSupervisor::finish_round(Duration probe_interval, bool may_drain, TimePoint now) {
   const bool is_repin_due = now >= next_repin_time_ && planned_moves_.empty();
   if (is_repin_due) {
     overdue_leg_count_ = 0;
@@ -58,7 +58,7 @@ void EngineSupervisor::finish_round(Duration probe_interval, TimePoint now) {
     plan_repin(now);
   }
   move_refused_calls(now);
-  drain_engines(now);
+  if (may_drain) drain_engines(now);
 }
 
 bool EngineSupervisor::request_capacity(TimePoint now) {

@@ -26,8 +26,8 @@ class EngineSupervisor {
         health_(config.engine_health) {}
 
   void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
-  // Called once per `probe_interval`.
-  void finish_round(Duration probe_interval, TimePoint now);
+  // Called once per `probe_interval`. Without `may_drain`, a call leaves only an engine that is down or refuses it.
+  void finish_round(Duration probe_interval, bool may_drain, TimePoint now);
   // Called for a request that found no capacity. Returns whether it should wait for an engine that is unconfirmed, has
   // only just gone down, or is recovering; such a recovery is shortened.
   bool request_capacity(TimePoint now);

@@ -20,6 +20,31 @@ TEST_F(ClusterTest, SwitchoverWaitsUntilTheCallsThatADrainHasMovedHaveTheirAncho
   EXPECT_NE(cluster.get_active_host(), active);
 }
 
+// The parameter is the time from the takeover to the drain request, in milliseconds.
+class DrainAfterSwitchoverTest : public ClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  DrainAfterSwitchoverTest() : ClusterTest({.has_mixed_media = true}) {}
+};
+
+TEST_P(DrainAfterSwitchoverTest, CutsNoDigit) {
+  environment.changes_source_during_digits = false;
+  for (int count = 0; count < 40; ++count) start_call(border.describe_call(2));
+  scheduler.advance_time(500ms);
+  const HostIndex previous = cluster.get_active_host();
+  cluster.get_relay(previous).request_switchover();
+  ASSERT_TRUE(
+      scheduler.wait_until([&] { return cluster.get_active_host() != previous && get_status().is_serving; }, 1s));
+  scheduler.advance_time(GetParam() * 1ms);
+  faults.drain_engine(/*group=*/0, /*engine_index=*/0, 2s);
+  scheduler.advance_time(1s);
+  const control::Status status = get_status();
+  EXPECT_EQ(std::ranges::find(status.engines, "engine-0", &control::EngineStatus::name)->call_count, 0U);
+  const dataplane::Counters counters = cluster.get_relay(cluster.get_active_host()).get_dataplane_counters();
+  EXPECT_EQ(counters.get_drop_count(dataplane::DropReason::repeated_digit), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, DrainAfterSwitchoverTest, testing::Values(0, 10, 20, 180, 260));
+
 class CanceledSwitchoverTest : public ClusterTest, public testing::WithParamInterface<int> {
  protected:
   CanceledSwitchoverTest() : ClusterTest({.relay_count = 2, .worker_count = 2}) {}

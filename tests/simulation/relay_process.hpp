@@ -21,6 +21,7 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
   ControlThread& get_control_thread() { return control_thread_; }
   control::Status get_status() { return control_thread_.get_controller().get_status(); }
   failover::Status get_failover_status() const { return coordinator_.get_status(); }
+  dataplane::Counters get_dataplane_counters() const { return dataplane_.get_counters(); }
   const std::vector<control::Event>& get_events() const { return events_; }
   void stall_control_thread(Duration duration) { control_thread_.stall_thread(duration); }
   void stall_worker(std::size_t worker_index, Duration duration);
