@@ -15,6 +15,7 @@ neither an engine nor a standby. The example sends it before every 2xx to an INV
 **Cost.** One more ng command and replicated update per call.
 
 **Remaining limit.** The call still ends if the outage lasts over 20 s, or starts between the two commands. SIP retransmits a 2xx for only 32 s.
+Dropping every copy would leave a call that can never be anchored without a BYE to its caller: `test_final_response_is_dropped_for_as_long_as_it_is_retransmitted`.
 An independent test found that a 2xx with the call's first offer also ended it while no engine or standby was up, because the probe of an
 unknown call tested neither. With the [flag `new-call`](ng-late-offer-refused-while-engine-is-missing.md) it does.
 A pause of all engines for 3 s then ended 2 of 30 such calls instead of 15: an engine that was up refused those two.

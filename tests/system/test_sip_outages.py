@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -168,3 +168,21 @@ def test_outage_between_the_probe_and_the_answer_keeps_the_call(cluster: Cluster
         subprocess.run(cluster.make_client_command("nft", "delete table ip fault"), check=True)
     callee.send_response(200, answer)
     check_promise("m=audio 0 " not in caller.receive_response(200).text, "the proxy declined the answer's media")
+
+
+@known_issue("the example forwards the eighth copy of a 2xx that it cannot anchor")
+def test_final_response_is_dropped_for_as_long_as_it_is_retransmitted(cluster: Cluster) -> None:
+    cluster.wait_for_standbys()
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), "")
+    callee.receive_request("INVITE")
+    caller.expects_declined_media = True
+    offer = callee.make_sdp()
+    with pause_nodes(cluster, "relays", excluded_name=cluster.get_status()["active"]):
+        wait_until(lambda: not cluster.get_status()["standbys"], "the active has no standby")
+        # RFC 3261 sends 11 copies in 32 s. The example counts them, so their intervals do not matter.
+        for _ in range(10):
+            callee.send_response(200, offer)
+        for _ in range(5):
+            with suppress(TimeoutError):
+                check_promise("m=audio 0 " not in caller.receive_response(200).text, "the proxy declined the media")

@@ -1,0 +1,21 @@
+# A restart of the example proxy broke the calls that were ringing
+
+**Found by** an independent test of the example proxy. Release 0.1.0 has the bug too.
+
+**Symptom.** Kamailio restarted between an INVITE and its responses. A 200 without SDP left the audio with a losing fork. A 200 with a late
+offer was forwarded with port 0, early media was dropped, and a CANCEL never arrived. Calls that did connect outlived their BYE by an hour.
+
+**Cause.** Only the transaction knew whether the request was a first INVITE and had an offer. A response without one was taken for a late copy of a 2xx,
+and got no `final` flag.
+
+**Fix.** The proxy puts its start time, those two flags and a late offer's media flags in its `Via`. A response with another start time and no transaction
+takes the usual route with them. A CANCEL without a transaction is forwarded statelessly, as RFC 3261, section 16.10, requires.
+
+**Failed attempt.** `$Tb` has whole seconds, so a proxy that had run for under a second did not notice its restart.
+
+**Cost.** About 30 bytes in each INVITE, UPDATE and PRACK and their responses, and 35 or more in addition if the request has no offer.
+
+**Still open.** A PRACK does not return the INVITE's `Via`. If it answers an offer from before the restart, it is taken for an offer, and the call is silent:
+`test_prack_answers_an_offer_from_before_the_restart`. A CANCEL matches only the first fork.
+
+**Tests.** `tests/system/test_sip_proxy_restart.py`.

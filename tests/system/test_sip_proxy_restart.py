@@ -1,0 +1,120 @@
+"""The example Kamailio configuration restarts between a request and its responses."""
+
+import re
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+
+import pytest
+
+from kamailio import run_kamailio
+from known_issues import check_promise, known_issue
+from lab import Cluster, wait_until
+from phone import Message, Phone
+from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
+
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
+
+
+@pytest.fixture
+def cluster(shared_cluster: Cluster) -> Cluster:
+    return shared_cluster
+
+
+@pytest.fixture
+def restart_proxy(cluster: Cluster) -> Iterator[Callable[[], None]]:
+    with ExitStack() as stack:
+        def replace_process() -> None:
+            stack.close()
+            stack.enter_context(run_kamailio(cluster))
+
+        replace_process()
+        yield replace_process
+
+
+def start_ringing(cluster: Cluster, sdp: str | None = None, user: str = "phone") -> tuple[Phone, Phone]:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(user), sdp)
+    callee.receive_request("INVITE")
+    callee.send_response(180)
+    caller.receive_response(180)
+    return caller, callee
+
+
+def get_branch(request: Message) -> str:
+    return re.findall("branch=([^;]+)", request.list_headers("Via")[0])[0]
+
+
+def accept_late_offer(caller: Phone, callee: Phone) -> None:
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", caller.make_sdp())
+    callee.receive_request("ACK")
+
+
+def test_ringing_call_gets_early_media_and_ends_with_its_bye(cluster, restart_proxy):
+    caller, callee = start_ringing(cluster)
+    restart_proxy()
+    callee.send_response(183, callee.make_sdp())
+    caller.receive_response(183)
+    check_audio(caller, callee)
+    accept_invite(caller, callee)
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+def test_canceled_call_is_deleted(cluster, restart_proxy):
+    caller, callee = start_ringing(cluster)
+    call_count = cluster.get_status()["call_count"]
+    restart_proxy()
+    caller.send_request("CANCEL", continues_transaction=True)
+    cancel = callee.receive_message("CANCEL ")
+    assert get_branch(cancel) == get_branch(callee.request)
+    callee.send_response(487)
+    caller.receive_response(487)
+    wait_until(lambda: cluster.get_status()["call_count"] == call_count - 1, "the relay has deleted the call")
+
+
+def test_final_response_without_sdp_connects_its_own_fork(cluster, restart_proxy):
+    caller, winner, loser = start_forked_call(cluster)
+    for fork in (winner, loser):
+        fork.send_response(183, fork.make_sdp())
+        caller.receive_response(183)
+    restart_proxy()
+    winner.send_response(200)
+    caller.receive_response(200)
+    caller.send_request("ACK")
+    check_audio(caller, winner)
+    end_call(cluster, caller, winner)
+
+
+def test_late_offer_keeps_its_media_flags(cluster, restart_proxy):
+    caller, callee = start_ringing(cluster, sdp="", user="112")
+    restart_proxy()
+    accept_late_offer(caller, callee)
+    check_audio(caller, callee)
+    assert cluster.call_api("GET", f"/v1/calls/{caller.call_id}")["priority"] == "emergency"
+    end_call(cluster, caller, callee)
+
+
+def test_reinvite_without_sdp_resumes_a_held_call(cluster, restart_proxy):
+    caller, callee = connect_call(Phone(cluster), Phone(cluster))
+    send_reinvite(caller, callee, "a=inactive")
+    accept_invite(caller, callee, "a=inactive")
+    callee.receive_request("ACK")
+    caller.send_request("INVITE")
+    callee.receive_request("INVITE")
+    restart_proxy()
+    accept_late_offer(caller, callee)
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+@known_issue("only the example's memory shows that a PRACK has an answer")
+def test_prack_answers_an_offer_from_before_the_restart(cluster, restart_proxy):
+    caller, callee = start_ringing(cluster, sdp="")
+    callee.send_response(183, callee.make_sdp())
+    caller.store_dialog(caller.receive_response(183), "To")
+    restart_proxy()
+    caller.send_request("PRACK", caller.make_sdp())
+    callee.receive_request("PRACK")
+    check_promise(callee.media.is_heard_by(caller.media), "the call is silent")
