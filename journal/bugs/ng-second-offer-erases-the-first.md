@@ -13,7 +13,9 @@ would break proxies that report no rejections.
 **Failed attempts.** At first its answer discarded the newer offer, which the property test showed. Then it ignored its own responses. An independent test showed that an accepted
 offer was still lost in that order, and that a rejected one returned.
 
+A later one showed that an answer in a 183 was still ignored. Such an answer applies now, and the offer stays suspended so that its rejection can undo it.
+
 **The same symptom in the example.** A provisional response that repeated a late offer made the proxy take the next PRACK's offer for an answer. Only a response with a new SDP counts now.
 Counting only the first response silenced a callee that changes its offer in a second one.
 
-**Tests.** `Reoffer.RejectedSecondOfferKeepsTheFirstPending`, the two after it, and `test_prack_after_a_second_response_with_a_late_offer`.
+**Tests.** `Reoffer.RejectedSecondOfferKeepsTheFirstPending`, the `FirstOfferIs…` and `RejectedFirstOffer…` tests after it, and `test_prack_after_a_second_response_with_a_late_offer`.

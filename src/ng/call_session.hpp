@@ -106,7 +106,7 @@ class CallSession {
   // In call_session_delete.cpp.
   std::string infer_from_tag(const DialogKeys& keys) const;
   std::optional<DialogMatch> find_rejected_offer(const DialogKeys& keys) const;
-  void reject_offer(DialogMatch match);
+  void undo_provisional_answers(proto::Dialog& dialog, const proto::OfferTransaction& transaction);
   bool survives_bye(const DialogKeys& keys) const;
   // Ends the dialog with both tags of `keys`, and keeps the first INVITE's offer for its other forks.
   DeleteEffect end_named_dialog(const DialogKeys& keys);

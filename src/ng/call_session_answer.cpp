@@ -33,9 +33,12 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
   proto::Dialog& dialog = *match.dialog;
   OfferTransaction& transaction = *match.get_from_party().mutable_transaction();
   std::optional<OfferTransaction> later_transaction;
-  if (!command.options.is_provisional && has_suspended_request(transaction, via_branch)) {
-    later_transaction = resume_suspended_offer(transaction);
-  }
+  if (has_suspended_request(transaction, via_branch)) later_transaction = resume_suspended_offer(transaction);
+  const auto restore_later_transaction = [&] {
+    if (!later_transaction) return;
+    if (command.options.is_provisional) *later_transaction->mutable_suspended() = transaction;
+    transaction = std::move(*later_transaction);
+  };
   AnswerFacts facts{.has_new_description = history_.add_description(command),
                     .is_acceptance = command.options.is_final && !is_accepted(dialog),
                     .is_in_dialog = history_.has_request(via_branch)};
@@ -46,6 +49,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
   }
   if (!is_current_answer(match, command, description, facts)) {
     if (!is_answered(dialog)) return make_error("via-branch: {:?} is not that of the dialog's offer", via_branch);
+    restore_later_transaction();
     return apply_superseded_answer(match, command, description, facts);
   }
 
@@ -71,7 +75,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
     transaction.clear_previous_legs();
     transaction.set_has_final_answer(command.options.is_final || is_accepted(dialog));
   }
-  if (later_transaction) transaction = std::move(*later_transaction);
+  restore_later_transaction();
   connect_answered_dialog(dialog, facts, command.options.is_provisional, claims);
   return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
 }

@@ -24,13 +24,17 @@ CallSession::DeleteEffect CallSession::apply_delete(DialogKeys keys, bool is_bye
   if (!sender || dialogs_.has_fork_ended(keys.via_branch)) return DeleteEffect::none;
   if (is_bye) return survives_bye(keys) ? end_named_dialog(keys) : DeleteEffect::deletes_call;
   if (const auto rejected = find_rejected_offer(keys)) {
-    reject_offer(*rejected);
+    proto::OfferTransaction& transaction = *rejected->get_from_party().mutable_transaction();
+    undo_provisional_answers(*rejected->dialog, transaction);
+    cancel_offer(transaction);
     return DeleteEffect::updates_call;
   }
   if (const auto suspended = dialogs_.find_match([&](DialogMatch match) {
         return has_suspended_request(match.get_from_party().transaction(), keys.via_branch);
       })) {
-    suspended->get_from_party().mutable_transaction()->clear_suspended();
+    proto::OfferTransaction& transaction = *suspended->get_from_party().mutable_transaction();
+    undo_provisional_answers(*suspended->dialog, transaction.suspended());
+    transaction.clear_suspended();
     return DeleteEffect::updates_call;
   }
   if (history_.has_request(keys.via_branch)) return DeleteEffect::none;
@@ -58,16 +62,12 @@ std::optional<DialogMatch> CallSession::find_rejected_offer(const DialogKeys& ke
   return match && is_rejection(match->get_from_party().transaction(), keys.via_branch, age_) ? match : std::nullopt;
 }
 
-void CallSession::reject_offer(DialogMatch match) {
-  proto::Dialog& dialog = *match.dialog;
-  proto::OfferTransaction& transaction = *match.get_from_party().mutable_transaction();
-  if (!transaction.previous_legs().empty()) {
-    *dialog.mutable_legs() = transaction.previous_legs();
-    if (dialog.is_connected()) {
-      connect_dialog(dialog, {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free});
-    }
+void CallSession::undo_provisional_answers(proto::Dialog& dialog, const proto::OfferTransaction& transaction) {
+  if (transaction.previous_legs().empty()) return;
+  *dialog.mutable_legs() = transaction.previous_legs();
+  if (dialog.is_connected()) {
+    connect_dialog(dialog, {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free});
   }
-  cancel_offer(transaction);
 }
 
 // The call continues if another fork has accepted it, or still can.

@@ -54,6 +54,31 @@ TEST_F(Reoffer, FirstOfferIsAnsweredWhileTheSecondIsPending) {
   }
 }
 
+TEST_F(Reoffer, FirstOfferIsAnsweredProvisionallyWhileTheSecondIsPending) {
+  const std::vector<std::vector<std::string>> rejection_orders{
+      {"update"}, {"update", "reinvite"}, {"reinvite", "update"}};
+  for (const auto& rejected_branches : rejection_orders) {
+    establish_call("invite");
+    send_offer({"a", "b", "reinvite"}, make_sdp(4002));
+    send_offer({"a", "b", "update"}, make_sdp(4004));
+    send_answer({"a", "b", "reinvite"}, make_sdp(5002), {"provisional"});
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+    for (const std::string& via_branch : rejected_branches) send_command("delete", {"a", "", via_branch});
+    EXPECT_THAT(get_remote_ports(), rejected_branches.size() == 1 ? ElementsAre(4002, 5002) : ElementsAre(4000, 5000));
+    send_final_command("delete", {"a", "b"});
+    call_id += "-next";
+  }
+}
+
+// The answer in a PRACK counts as final.
+TEST_F(Reoffer, KnownIssueRejectionKeepsALateOfferThatAPrackHasAnswered) {
+  establish_call("invite");
+  send_offer({"b", "a", "reinvite"}, make_sdp(5002));
+  send_answer({"b", "a", "prack"}, make_sdp(4002));
+  send_command("delete", {"a", "", "reinvite"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000)), "4002, 5002");
+}
+
 TEST_F(Reoffer, RejectedFirstOfferDoesNotReturnWithTheRejectionOfTheSecond) {
   establish_call("invite");
   send_offer({"a", "b", "reinvite"}, make_sdp(4002));
