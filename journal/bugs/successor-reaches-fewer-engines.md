@@ -14,13 +14,10 @@ once, because a standby detects a new engine later than the active.
 **Cost.** One field in the heartbeat. A switchover just after an engine's start can wait for the standby's next probe.
 
 **The active's own paths.** A relay that was already active with only some engines in reach kept the role, and calls that did not fit on those were silent. It now makes a
-switchover once a standby has reached more for 500 ms, so those calls are silent for about 1 s. If the fault follows the role, that repeats every 10 s, without losing a packet.
+switchover once a standby has reached more for 500 ms, so those calls are silent for about 1 s. It does so [only if it needs those engines](needless-engine-switchover.md).
 
 **Tests.** `LossyLinkTest`: `LossyActiveSelectsTheStandbyThatReachesAllEngines`, `SwitchoverSelectsTheStandbyThatReachesAllEngines`,
 `StandbyThatReachesAllEnginesWinsAfterACrash`, `ForwardingActiveStaysIfEveryStandbyReachesFewerEngines`, `ActiveThatReachesOnlySomeEnginesHandsOver`,
 `ActiveStaysIfNoStandbyReachesMoreEngines`.
 
 `tests/system/regression/test_partial_faults.py` has a case on real processes.
-
-**Open cost of the handover.** An independent test found that it starts even if every call fits on the other engines. If the standbys cannot reach the SBCs, which no
-relay detects, it then silences all calls. Starting it only while calls are unpinned has not been tried.

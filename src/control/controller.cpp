@@ -167,7 +167,9 @@ TimePoint Controller::poll(TimePoint now) {
   responses_.send_drained_responses(active_ ? active_->receipts.get_acknowledgeable_revision() : 0, now);
   engine_outbox_.send_due_batches(now);
 
-  if (failover::Progress progress = replica_.get_progress(now); progress != progress_) {
+  failover::Progress progress = replica_.get_progress(now);
+  progress.has_engine_shortage = has_engine_shortage(now);
+  if (progress != progress_) {
     progress_ = progress;
     effects_.report_progress(std::move(progress));
   }

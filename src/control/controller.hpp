@@ -81,6 +81,8 @@ class Controller {
   void update_dataplane_role(TimePoint now);
   void update_drained_engines();
   replication::Message::EngineCoverage get_engine_coverage() const;
+  // Returns failover::Progress::has_engine_shortage.
+  bool has_engine_shortage(TimePoint now) const;
   Duration get_probe_interval() const;
   Duration get_round_interval() const;
   void run_round(TimePoint now);

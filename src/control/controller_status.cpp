@@ -62,4 +62,12 @@ replication::Message::EngineCoverage Controller::get_engine_coverage() const {
   return 2 * connected_count >= up_count ? replication::Message::MOST : replication::Message::FEW;
 }
 
+bool Controller::has_engine_shortage(TimePoint now) const {
+  // Exceeds the time for which a standby must reach more engines before a switchover.
+  constexpr Duration kRefusalRetention = 1s;
+  return executor_ &&
+         (!state_.get_table().get_unpinned_calls().rules.empty() || executor_->engines.has_refused_calls() ||
+          now < executor_->capacity_refusal_time + kRefusalRetention);
+}
+
 }  // namespace pomona::control

@@ -44,6 +44,8 @@ class EngineSupervisor {
   std::vector<std::int32_t> compute_call_count_offsets() const;
   // Returns whether no engine has processed this relay's media for a second. The table then still lists them as up.
   bool has_media_outage() const { return has_media_outage_; }
+  // Returns whether an engine has recently refused the session of a call.
+  bool has_refused_calls() const { return !refusals_.is_empty(); }
   bool has_planned_moves() const { return !planned_moves_.empty(); }
   // Returns whether `engine` has calls, and is down because its media is silent.
   bool has_silent_calls(const rules::Engine& engine) const {

@@ -171,17 +171,27 @@ void ActiveRole::consider_handover() {
   state_.add_notice(Notice::Severity::warning, "event=handover cause={}", to_string(state_.health));
 }
 
-// Engines that only the active cannot reach cost no health, but their calls may not fit on the others.
+// Engines that only the active cannot reach cost no health, but their calls may not fit on the others. Nor do all
+// engines if no relay reaches the gateway. A successor may have an undetected fault, so calls that have audio stay.
 void ActiveRole::consider_engine_switchover() {
   const VoterLink* successor = find_successor(std::nullopt);
-  if (successor == nullptr || state_.health < Health::lossy_media ||
+  if (successor == nullptr || state_.health < Health::partial_media ||
+      successor->get_relay_state().health < state_.health ||
       successor->get_relay_state().reachable_engine_count <= state_.reachable_engine_count) {
     engine_deficit_time_.reset();
     return;
   }
   engine_deficit_time_ = engine_deficit_time_.value_or(state_.get_running_time());
-  if (!is_media_switchover_due(*engine_deficit_time_) || !start_switchover(successor->get_member().relay)) return;
+  if (state_.reachable_engine_count > 0 && !state_.progress.has_engine_shortage) return;
+  const Member member = successor->get_member();
+  // This role still exists, so that attempt has not succeeded.
+  if (last_engine_switchover_ && last_engine_switchover_->first == member &&
+      !state_.check_timeout(last_engine_switchover_->second, kMinLossySwitchoverInterval)) {
+    return;
+  }
+  if (!is_media_switchover_due(*engine_deficit_time_) || !start_switchover(member.relay)) return;
   engine_deficit_time_.reset();
+  last_engine_switchover_.emplace(member, state_.get_running_time());
   state_.add_notice(Notice::Severity::warning, "event=handover cause=engines_unreachable");
 }
 

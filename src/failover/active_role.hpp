@@ -67,6 +67,8 @@ class ActiveRole {
   std::optional<RunningTime> degradation_time_;
   // Since when a standby has reached more engines.
   std::optional<RunningTime> engine_deficit_time_;
+  // The successor and the start time of the last switchover for that reason.
+  std::optional<std::pair<Member, RunningTime>> last_engine_switchover_;
   // When media_loss_permille was last 0.
   TimePoint lossless_time_ = TimePoint::min();
 };

@@ -92,6 +92,8 @@ struct Progress {
   std::uint64_t assignment_version = 0;
   std::vector<FollowerProgress> followers;
   bool is_switchover_ready = false;
+  // Only in the active role: calls are silent or were just refused, and a further engine might serve them.
+  bool has_engine_shortage = false;
 
   bool operator==(const Progress&) const = default;
 };

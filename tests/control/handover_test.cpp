@@ -8,6 +8,8 @@ namespace {
 
 class HandoverTest : public ClusterTest {
  protected:
+  explicit HandoverTest(Topology topology = {}) : ClusterTest(std::move(topology)) {}
+
   void SetUp() override {
     ClusterTest::SetUp();
     start_call(border.describe_call(1));
@@ -55,6 +57,35 @@ TEST_F(HandoverTest, ActiveWithoutLinksToTheEnginesHandsOver) {
   ASSERT_NE(cluster.get_active_host(), unconnected_host);
   EXPECT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
   EXPECT_EQ(get_status().call_count, 2U);
+}
+
+class SilentGatewayTest : public HandoverTest {
+ protected:
+  SilentGatewayTest() : HandoverTest({.gateway = get_host_address(200)}) {}
+};
+
+TEST_F(SilentGatewayTest, ActiveThatAloneCannotReachTheEnginesHandsOver) {
+  scheduler.advance_time(1s);
+  ASSERT_EQ(cluster.get_relay(active).get_failover_status().health, failover::Health::partial_media);
+  for (const std::size_t index : {0, 1}) {
+    faults.cut_link({Plane::media, active, environment.topology.get_engine_host(index)}, 60s);
+  }
+  scheduler.advance_time(1200ms);
+  const HostIndex successor = cluster.get_active_host();
+  EXPECT_NE(successor, active);
+  scheduler.advance_time(12s);
+  EXPECT_EQ(cluster.get_active_host(), successor);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_F(SilentGatewayTest, ActiveStaysWhileNoRelayReachesTheEngines) {
+  for (const Duration duration : {40ms, 400ms, 700ms, 3000ms}) {
+    for (const std::size_t index : {0, 1}) {
+      faults.isolate_host(environment.topology.get_engine_host(index), Plane::media, duration);
+    }
+    scheduler.advance_time(duration + 2s);
+    EXPECT_EQ(cluster.get_active_host(), active);
+  }
 }
 
 // Nothing probes the SBCs, so a fault beyond the engines and the gateway goes unnoticed.

@@ -200,6 +200,28 @@ TEST_F(LossyLinkTest, ActiveThatReachesOnlySomeEnginesHandsOver) {
   EXPECT_EQ(cluster.get_active_host(), successor);
 }
 
+TEST_F(LossyLinkTest, ActiveThatMissesAnEngineStaysWhileEveryCallHasOne) {
+  // No relay detects this fault, so a switchover would silence every call.
+  for (const HostIndex standby : cluster.list_standby_hosts()) {
+    faults.cut_link({Plane::media, standby, environment.topology.get_border_host(0)}, 60s);
+  }
+  faults.cut_link({Plane::media, active, engine_host}, 60s);
+  scheduler.advance_time(12s);
+  EXPECT_EQ(cluster.get_active_host(), active);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_F(LossyLinkTest, ActiveThatMissesAnEngineHandsOverOnceItRefusesASetup) {
+  faults.cut_link({Plane::media, active, engine_host}, 60s);
+  scheduler.advance_time(2s);
+  start_calls(12);
+  ASSERT_EQ(cluster.get_active_host(), active);
+  start_call(border.describe_call(1));
+  scheduler.advance_time(300ms);
+  EXPECT_NE(cluster.get_active_host(), active);
+  start_calls(1);
+}
+
 TEST_F(LossyLinkTest, ActiveStaysIfNoStandbyReachesMoreEngines) {
   for (const HostIndex standby : cluster.list_standby_hosts()) cut_engine_paths(standby);
   cut_engine_paths(active);

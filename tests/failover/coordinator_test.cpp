@@ -294,6 +294,23 @@ TEST_F(GroupTest, SwitchoverIsCancelledIfTheSuccessorNeverBecomesReady) {
   EXPECT_FALSE(get_coordinator(0).get_status().is_switchover_in_progress);
 }
 
+TEST_F(GroupTest, CancelledSwitchoverForEnginesIsRepeatedOnlyAfterTenSeconds) {
+  const auto wait_for_attempt = [&] {
+    return wait_until([&] { return get_coordinator(0).get_status().is_switchover_in_progress; });
+  };
+  // Without new entries, the paused standby does not lag, and stays listed.
+  is_appending = false;
+  advance_time(10ms);
+  get_relay(2).control_thread.paused_until = get_time() + 2s;
+  get_coordinator(2).set_reachable_engine_count(1);
+  ASSERT_LT(wait_for_attempt(), 600ms);
+  advance_time(kSwitchoverTimeout + 10ms);
+  ASSERT_EQ(wait_for_attempt(), Duration::max());
+  EXPECT_TRUE(is_serving(0));
+  EXPECT_THAT(wait_for_attempt(), testing::AllOf(testing::Gt(4s), testing::Lt(5s)));
+  EXPECT_LT(wait_until([&] { return is_serving(2); }), 20ms);
+}
+
 TEST_F(GroupTest, SwitchoverThatBeginsToDrainJustBeforeItsTimeoutCompletes) {
   is_appending = false;
   advance_time(10ms);

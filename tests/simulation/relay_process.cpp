@@ -15,6 +15,7 @@ dataplane::DataplaneConfig make_dataplane_config(const Topology& topology, std::
                                     .control_ports = {kNgPort},
                                     .control_sources = {{get_host_address(topology.get_border_host(group)), 32}},
                                     .hold_capacity_bytes = std::size_t{1} << 20};
+  config.gateway = topology.gateway;
   for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
     const HostIndex peer_host = topology.get_relay_host(group, relay);
     if (peer_host != host) config.peer_media_addresses.push_back(get_host_address(peer_host));

@@ -29,6 +29,8 @@ struct Topology {
   bool has_mixed_media = false;
   // Engines and witnesses run on the machines of the relays, in turn.
   bool shares_machines = false;
+  // The relays' media.gateway. Every host is on-link, so it forwards nothing.
+  std::optional<Ipv4Address> gateway;
 
   HostIndex get_relay_host(std::size_t group, std::size_t relay) const { return group * relay_count + relay; }
   HostIndex get_engine_host(std::size_t engine) const { return group_count * relay_count + engine; }

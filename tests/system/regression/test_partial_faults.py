@@ -22,10 +22,17 @@ def test_links_resume_after_a_pause_during_a_control_outage():
 
 
 def test_active_hands_over_and_is_unhealthy_if_it_reaches_only_one_engine():
-    with Scenario() as cluster:
+    with Scenario(engine_capacity=2) as cluster:
+        cluster.create_calls("call", 20000, 2)
         index = cluster.list_indexes_by_role()[0]
         cluster.set_drop_rules(f"iifname relay{index} oifname engine1")
-        assert poll_until(lambda: (cluster.is_complete() or {}).get("unhealthy_standbys") == [f"relay-{index}"], 15)
+
+        def has_handed_over():
+            # No engine has room for this call. Its refusal is the reason for the handover.
+            cluster.send_request(index, "PUT", "/v1/calls/excess", cluster.build_call("echo", 30000))
+            return (cluster.is_complete() or {}).get("unhealthy_standbys") == [f"relay-{index}"]
+
+        assert poll_until(has_handed_over, 15)
         assert cluster.send_request(index, "GET", "/healthz")[0] == 503
 
 
