@@ -10,6 +10,9 @@ The only hint was an `info` line.
 **Fix.** Such frames are logged as an error, and pass while the configured group has never announced an epoch. Once it has, they are
 a second group's claim to its addresses, and are dropped as before.
 
-**Cost.** That guard filters nothing until the id is corrected. A wrong id whose epoch is in the state file still silences the group.
+A wrong id whose epoch was in the state file, or in the previous filter, still silenced the group. So a frame with a valid tag now also passes until the configured
+group has announced to this process, and suspends the stored epoch for IPv4 until then.
 
-**Test.** `KernelGuardTest.WrongGroupIdDoesNotSilenceTheGroup`.
+**Cost.** That guard filters nothing until the id is corrected. After its start it drops the group's media until the first announcement, if the stored epoch is higher.
+
+**Tests.** `KernelGuardTest`: `WrongGroupIdDoesNotSilenceTheGroup`, `WrongGroupIdWithAStoredEpochDoesNotSilenceTheGroup`, `OnlyAValidTagOfAnotherGroupSuspendsAStoredEpoch`.

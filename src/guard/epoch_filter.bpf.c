@@ -58,6 +58,8 @@ __u64 invalid_tag_count;
 __u64 other_group_count;
 // Indexed by group: a valid announcement has named the known epoch, and no invalid one has named a higher epoch since.
 __u8 is_epoch_confirmed[1 << 16];
+// Indexed by group: since its epoch was last confirmed, a valid announcement of its addresses has named another group.
+__u8 is_id_contradicted[1 << 16];
 
 static __always_inline int has_valid_tag(struct __sk_buff* frame, const struct ArpPadding* padding) {
   // The sender's MAC and address, the group, and the epoch.
@@ -73,7 +75,7 @@ static __always_inline int has_valid_tag(struct __sk_buff* frame, const struct A
 static __always_inline int filter_ipv4(__u16 identification, __u16 group, const struct GroupState* state) {
   const __u64 epoch = state->epoch;
   const __s16 distance = identification - (__u16)epoch;
-  return is_epoch_confirmed[group] ? distance == 0 : epoch == 0 || distance >= 0;
+  return is_epoch_confirmed[group] ? distance == 0 : epoch == 0 || is_id_contradicted[group] || distance >= 0;
 }
 
 static __always_inline int filter_arp(struct __sk_buff* frame, __u16 group, struct GroupState* state) {
@@ -84,8 +86,10 @@ static __always_inline int filter_arp(struct __sk_buff* frame, __u16 group, stru
   __u64 known_epoch = state->epoch;
   if (bpf_ntohs(padding.group) != group) {
     __sync_fetch_and_add(&other_group_count, 1);
-    // If the configured group has never announced, its id may be the mistake.
-    return known_epoch == 0;
+    // Until the configured group announces, its id may be the mistake, and a stored epoch that of other addresses.
+    if (is_epoch_confirmed[group] || !has_valid_tag(frame, &padding)) return known_epoch == 0;
+    is_id_contradicted[group] = 1;
+    return 1;
   }
   if (!has_valid_tag(frame, &padding)) {
     __sync_fetch_and_add(&invalid_tag_count, 1);
@@ -99,6 +103,7 @@ static __always_inline int filter_arp(struct __sk_buff* frame, __u16 group, stru
   }
   if (known_epoch != epoch) return 0;
   is_epoch_confirmed[group] = 1;
+  is_id_contradicted[group] = 0;
   return 1;
 }
 

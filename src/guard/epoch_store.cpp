@@ -38,6 +38,7 @@ void save_epochs(const std::filesystem::path& path, const EpochTable& epochs) {
   const std::string temporary_path = path.string() + ".new";
   const std::string directory_path = std::filesystem::absolute(path).parent_path();
 
+  std::filesystem::create_directories(directory_path);
   const port::Descriptor file(
       check_result(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0644)));
   for (std::string_view remaining = text; !remaining.empty();) {
@@ -51,8 +52,13 @@ void save_epochs(const std::filesystem::path& path, const EpochTable& epochs) {
 
 EpochWriter::EpochWriter(std::filesystem::path path, std::function<EpochTable()> get_epochs)
     : path_(std::move(path)), get_epochs_(std::move(get_epochs)), saved_epochs_(get_epochs_()) {
-  std::filesystem::create_directories(std::filesystem::absolute(path_).parent_path());
-  save_epochs(path_, saved_epochs_);
+  try {
+    save_epochs(path_, saved_epochs_);
+  } catch (const std::system_error& error) {
+    // Filters without a current file are better than none. Any other error is probably one of the configuration.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+    record_failure(error);
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) {
     while (waiter_.wait_unless_stopped(kPollInterval, stop)) save_if_changed();
     save_if_changed();
@@ -62,7 +68,7 @@ EpochWriter::EpochWriter(std::filesystem::path path, std::function<EpochTable()>
 void EpochWriter::save_if_changed() {
   try {
     const EpochTable epochs = get_epochs_();
-    if (epochs == saved_epochs_) return;
+    if (epochs == saved_epochs_ && !has_failed_) return;
     save_epochs(path_, epochs);
     for (const auto& [id, epoch] : epochs) {
       if (saved_epochs_[id] == epoch) continue;
@@ -71,9 +77,13 @@ void EpochWriter::save_if_changed() {
     saved_epochs_ = epochs;
     has_failed_ = false;
   } catch (const std::system_error& error) {
-    if (!std::exchange(has_failed_, true))
-      spdlog::error("event=guard_state_not_saved error={:?}", std::string_view(error.what()));
+    record_failure(error);
   }
+}
+
+void EpochWriter::record_failure(const std::system_error& error) {
+  if (!std::exchange(has_failed_, true))
+    spdlog::error("event=guard_state_not_saved error={:?}", std::string_view(error.what()));
 }
 
 }  // namespace pomona::guard

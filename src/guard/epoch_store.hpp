@@ -13,13 +13,13 @@ namespace pomona::guard {
 // A missing file yields an empty table. So does an unreadable one, with a warning: announcements restore the epochs.
 EpochTable load_epochs(const std::filesystem::path& path);
 
-// Replaces the file atomically and durably. Throws std::system_error.
+// Creates the directory of `path`, and replaces the file atomically and durably. Throws std::system_error.
 void save_epochs(const std::filesystem::path& path, const EpochTable& epochs);
 
 // Saves every change of `get_epochs()` from its own thread, so that forwarding never waits for the disk.
 class EpochWriter {
  public:
-  // Saves once before it returns, and throws std::system_error if that fails.
+  // Saves once before it returns, and throws std::system_error if that fails, unless the disk is full.
   EpochWriter(std::filesystem::path path, std::function<EpochTable()> get_epochs);
 
   // Checks for a change now instead of at the next poll. Does not block.
@@ -27,6 +27,7 @@ class EpochWriter {
 
  private:
   void save_if_changed();
+  void record_failure(const std::system_error& error);
 
   std::filesystem::path path_;
   std::function<EpochTable()> get_epochs_;

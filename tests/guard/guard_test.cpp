@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/mount.h>
 
 #include "guard/kernel_guard.hpp"
 #include "tests/support/bridge_namespace.hpp"
@@ -86,6 +87,8 @@ TEST(EpochStore, IgnoresAnUnreadableFileAndReportsAnUnwritableOne) {
   EXPECT_TRUE(load_epochs(directory.write_file("newer", "version = 2\n[[groups]]\nid = 7\nepoch = 5")).empty());
   EXPECT_TRUE(load_epochs(directory.write_file("corrupt", "\xff[[")).empty());
   EXPECT_THROW(save_epochs(directory.get_path() / "corrupt" / "state.toml", {}), std::system_error);
+  EXPECT_THROW(EpochWriter(directory.get_path() / "corrupt" / "state.toml", [] { return EpochTable{}; }),
+               std::system_error);
 }
 
 TEST(GuardConfig, ReadsTheExampleAndNamesMistakes) {
@@ -153,6 +156,44 @@ TEST_F(KernelGuardTest, WrongGroupIdDoesNotSilenceTheGroup) {
   EXPECT_EQ(guard->get_other_group_count(), 1U);
 }
 
+TEST_F(KernelGuardTest, WrongGroupIdWithAStoredEpochDoesNotSilenceTheGroup) {
+  constexpr GroupId kActualGroup{8};
+  ASSERT_TRUE(filter_frame(build_announcement(kEthernet, 50)));
+  guard.reset();
+  guard.emplace(config);
+  EXPECT_TRUE(filter_frame(build_announcement(kEthernet, 5, kActualGroup)));
+  EXPECT_TRUE(filter_frame(build_relay_frame(kEthernet, 5)));
+  EXPECT_FALSE(filter_frame(build_announcement(kEthernet, 49)));
+  // The id was right after all.
+  EXPECT_TRUE(filter_frame(build_announcement(kEthernet, 50)));
+  EXPECT_FALSE(filter_frame(build_announcement(kEthernet, 5, kActualGroup)));
+  EXPECT_FALSE(filter_frame(build_relay_frame(kEthernet, 5)));
+}
+
+TEST_F(KernelGuardTest, StartsWithAFullDiskAndSavesItsEpochOnceThereIsSpace) {
+  guard.reset();
+  remove_filters(config);
+  // The threads that start from here on share a new mount namespace.
+  ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  ASSERT_EQ(mount("disk", directory.get_path().c_str(), "tmpfs", 0, "size=1m"), 0);
+  const auto unmount = [](const char* path) { umount2(path, MNT_DETACH); };
+  const std::unique_ptr<const char, decltype(unmount)> mount_point(directory.get_path().c_str());
+  save_epochs(config.state_file, {{kGroup, Epoch{5}}});
+  std::ofstream(directory.get_path() / "filler") << std::string(1 << 20, 'x');
+  ASSERT_THROW(save_epochs(config.state_file, {}), std::system_error);
+
+  ASSERT_NO_THROW(guard.emplace(config));
+  EXPECT_FALSE(filter_frame(build_relay_frame(kEthernet, 4)));
+  EXPECT_TRUE(filter_frame(build_announcement(kEthernet, 6)));
+  guard.reset();
+  // This process starts with epoch 6 from the filter, so no later change causes the save.
+  guard.emplace(config);
+  std::filesystem::remove(directory.get_path() / "filler");
+  guard.reset();
+  EXPECT_EQ(load_epochs(config.state_file), (EpochTable{{kGroup, Epoch{6}}}));
+}
+
 TEST_F(KernelGuardTest, PassesNewerMediaAfterAStartFromAnOutdatedFile) {
   guard.reset();
   remove_filters(config);
@@ -162,9 +203,9 @@ TEST_F(KernelGuardTest, PassesNewerMediaAfterAStartFromAnOutdatedFile) {
   EXPECT_FALSE(filter_frame(build_relay_frame(kEthernet, 4)));
 }
 
-Frame build_signed_announcement(std::uint32_t epoch, const ClusterSecret& secret) {
+Frame build_signed_announcement(std::uint32_t epoch, const ClusterSecret& secret, GroupId group = kGroup) {
   return build_arp_frame(kEthernet,
-                         packet::sign_arp({.sender_mac = kEthernet.source, .sender_address = kVirtualAddress}, kGroup,
+                         packet::sign_arp({.sender_mac = kEthernet.source, .sender_address = kVirtualAddress}, group,
                                           Epoch{epoch}, {secret, packet::kArpKeyPurpose}));
 }
 
@@ -179,6 +220,16 @@ TEST_F(KernelGuardTest, OnlyAValidTagRaisesTheEpoch) {
     EXPECT_FALSE(filter_frame(build_relay_frame(kEthernet, expected_epoch - 1)));
   }
   EXPECT_EQ(guard->get_invalid_tag_count(), 2U);
+}
+
+TEST_F(KernelGuardTest, OnlyAValidTagOfAnotherGroupSuspendsAStoredEpoch) {
+  ASSERT_TRUE(filter_frame(build_announcement(kEthernet, 50)));
+  config.cluster_secret = "current";
+  guard.emplace(config);
+  for (const auto& [secret, is_valid] : {std::pair("other", false), {"current", true}}) {
+    EXPECT_EQ(filter_frame(build_signed_announcement(5, secret, GroupId{8})), is_valid);
+    EXPECT_EQ(filter_frame(build_relay_frame(kEthernet, 5)), is_valid);
+  }
 }
 
 TEST_F(KernelGuardTest, OutdatedSecretDoesNotSilenceTheNextActive) {
