@@ -188,6 +188,13 @@ TimePoint Dataplane::get_progress_time() const {
 
 bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up; }
 
+bool Dataplane::is_cut_off_by_gateway() const {
+  const SharedState& shared = state_->shared;
+  return shared.media_paths.is_gateway_down(shared.read_clock()) &&
+         std::ranges::any_of(shared.channels, [](const auto& channel) { return channel.routed_leg_count > 0; }) &&
+         std::ranges::all_of(shared.channels, [](const auto& channel) { return channel.on_link_leg_count == 0; });
+}
+
 SecondMacState Dataplane::get_second_mac_state() const { return state_->shared.second_mac_state; }
 
 const MediaPaths& Dataplane::get_media_paths() const { return state_->shared.media_paths; }

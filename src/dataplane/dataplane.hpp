@@ -57,6 +57,8 @@ class Dataplane {
   // has been blocked for that long, and a second MAC is not refused. Time during which the workers were stalled does
   // not count.
   bool is_media_link_up() const;
+  // Returns whether the gateway is down, some legs are behind it, and none is on-link.
+  bool is_cut_off_by_gateway() const;
   SecondMacState get_second_mac_state() const;
   Counters get_counters() const;
   const MediaPaths& get_media_paths() const;

@@ -5,8 +5,7 @@
 namespace pomona::dataplane {
 namespace {
 
-// A longer interval between sweeps means that this worker was not active, had no lease or was paused. A longer one
-// between the gateway's replies means that it is down.
+// A longer interval between sweeps means that this worker was not active, had no lease or was paused.
 constexpr Duration kMaxReceptionGap = 500ms;
 
 }  // namespace
@@ -47,6 +46,7 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.remote_rtcp = command.rtcp_mux || !remote.is_specified() ? remote : command.remote_rtcp;
   leg.rtcp_next_hop = neighbors_.acquire_next_hop(leg.remote_rtcp.address);
   ++get_address_use(leg).leg_count;
+  update_leg_counts(leg, 1);
 
   leg.stream.set_parameters({command.pin_token, command.payload_types, command.ptime_ms,
                              static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote});
@@ -178,9 +178,7 @@ void LegManager::sweep_legs() {
   if (std::max(interval, first_worker_delay) > kMaxReceptionGap || !context_.shared.is_media_link_up)
     reception_start_time_ = context_.now;
   reception_start_time_ = std::max(reception_start_time_, context_.activation_time);
-  if (context_.shared.media_paths.gateway.get_reply_time() < context_.now - kMaxReceptionGap) {
-    gateway_outage_time_ = context_.now;
-  }
+  if (context_.shared.media_paths.is_gateway_down(context_.now)) gateway_outage_time_ = context_.now;
 
   sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { sweep_leg(leg); });
 }
@@ -221,9 +219,7 @@ void LegManager::sweep_leg(Leg& leg) {
 
   if (std::exchange(leg.inbound.has_received, false)) leg.activity_time = context_.now;
   TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
-  if (neighbors_.get_neighbor(leg.outbound.next_hop).address == context_.config.gateway) {
-    silence_start_time = std::max(silence_start_time, gateway_outage_time_);
-  }
+  if (is_behind_gateway(leg)) silence_start_time = std::max(silence_start_time, gateway_outage_time_);
   const TimePoint expiry_time = silence_start_time + std::chrono::seconds{leg.idle_timeout_s};
   if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
     // Unlike the statistics, a mapping survives a takeover.
@@ -232,8 +228,19 @@ void LegManager::sweep_leg(Leg& leg) {
   }
 }
 
+bool LegManager::is_behind_gateway(const Leg& leg) const {
+  return neighbors_.get_neighbor(leg.outbound.next_hop).address == context_.config.gateway;
+}
+
+void LegManager::update_leg_counts(const Leg& leg, int change) {
+  if (leg.outbound.next_hop == NeighborIndex::none) return;
+  WorkerChannel& channel = context_.channel;
+  (is_behind_gateway(leg) ? channel.routed_leg_count : channel.on_link_leg_count) += change;
+}
+
 void LegManager::release_next_hops(const Leg& leg) {
   --get_address_use(leg).leg_count;
+  update_leg_counts(leg, -1);
   neighbors_.release_neighbor(leg.outbound.next_hop);
   neighbors_.release_neighbor(leg.rtcp_next_hop);
 }

@@ -46,6 +46,9 @@ class LegManager {
 
  private:
   Leg* find_leg(LegSlot slot) const { return table_.contains(slot) ? table_.find_leg(slot) : nullptr; }
+  bool is_behind_gateway(const Leg& leg) const;
+  // Adds `change` to the count of WorkerChannel that includes `leg`.
+  void update_leg_counts(const Leg& leg, int change);
   void release_next_hops(const Leg& leg);
   void release_held_frames(Leg& leg);
   void sweep_leg(Leg& leg);

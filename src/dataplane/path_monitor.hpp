@@ -42,6 +42,9 @@ class PathMonitor {
 
 // What a relay must reach to carry calls.
 struct MediaPaths {
+  // Also true without a gateway.
+  bool is_gateway_down(TimePoint now) const { return gateway.get_reply_time() < now - 500ms; }
+
   PathMonitor engines;
   PathMonitor gateway;
   // The paths to most of the engines that answer are lossy.

@@ -40,6 +40,9 @@ struct WorkerChannel {
   std::atomic<int> missed_echo_count = 0;
 
   alignas(kCacheLineSize) std::atomic<TimePoint> progress_time{};
+  // Of the worker's legs that have a remote endpoint: those behind the gateway, and the others.
+  std::atomic<int> routed_leg_count = 0;
+  std::atomic<int> on_link_leg_count = 0;
   // Written by the worker and read by any thread, through std::atomic_ref.
   Counters counters;
 };

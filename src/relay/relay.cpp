@@ -108,8 +108,8 @@ void Relay::submit_request(control::Request request, api::ResponseHandler handle
 
 ControlStatus Relay::get_control_status(const failover::Status& failover) const {
   ControlStatus status = control_.get_status();
-  status.controller.is_serving &=
-      may_serve(failover, Clock::now() - heartbeat_.get_lease_time()) && !has_media_outage(failover, status.controller);
+  status.controller.is_serving &= may_serve(failover, Clock::now() - heartbeat_.get_lease_time()) &&
+                                  !has_media_outage(failover, status.controller) && !dataplane_.is_cut_off_by_gateway();
   return status;
 }
 

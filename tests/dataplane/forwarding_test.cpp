@@ -263,6 +263,35 @@ TEST(Forwarding, GatewayOutageRestartsOnlyTheIdleTimersOfTheLegsBehindIt) {
   EXPECT_TRUE(is_idle(routed_leg));
 }
 
+TEST(Forwarding, GatewayOutageCutsOffARelayOnlyIfAllLegsAreBehindIt) {
+  constexpr Host kGateway = make_host(254);
+  DataplaneConfig config = make_config();
+  config.on_link_prefix = {kRelay.address, 16};
+  config.gateway = kGateway.address;
+  RelayHarness relay(config);
+  relay.activate_relay();
+  relay.advance_time(1s);
+  EXPECT_FALSE(relay.dataplane.is_cut_off_by_gateway()) << "no legs";
+  SetLeg routed_leg = make_leg(1);
+  routed_leg.remote.address = Ipv4Address{0xc6130001};
+  relay.submit_command(routed_leg);
+  EXPECT_TRUE(relay.dataplane.is_cut_off_by_gateway());
+  SetLeg second_leg = make_leg(2);
+  relay.submit_command(second_leg);
+  EXPECT_FALSE(relay.dataplane.is_cut_off_by_gateway()) << "an on-link leg";
+  second_leg.remote = {};
+  relay.submit_command(second_leg);
+  EXPECT_TRUE(relay.dataplane.is_cut_off_by_gateway()) << "a leg without a remote endpoint";
+  relay.hosts.push_back(kGateway);
+  relay.advance_time(250ms);
+  EXPECT_FALSE(relay.dataplane.is_cut_off_by_gateway());
+  relay.hosts.pop_back();
+  relay.advance_time(250ms);
+  EXPECT_FALSE(relay.dataplane.is_cut_off_by_gateway()) << "a short outage";
+  relay.advance_time(300ms);
+  EXPECT_TRUE(relay.dataplane.is_cut_off_by_gateway());
+}
+
 TEST(Forwarding, UsesTheGatewayAndVlanForOffLinkEndpoints) {
   constexpr Host kGateway = make_host(254);
   DataplaneConfig config = make_config();

@@ -36,6 +36,28 @@ def test_active_hands_over_and_is_unhealthy_if_it_reaches_only_one_engine():
         assert cluster.send_request(index, "GET", "/healthz")[0] == 503
 
 
+def test_active_does_not_report_serving_while_all_calls_are_behind_a_silent_gateway():
+    cluster = Scenario()
+    cluster.sbc_prefixes = [["203.0.113.0/24"]]
+    with cluster:
+        for index in range(cluster.relay_count):
+            cluster.replace_configuration_text(index, "[media]\n", f'[media]\ngateway = "{cluster.client_address}"\n')
+            cluster.restart_relay(index)
+            cluster.list_indexes_by_role()
+        call = {"service": {"type": "echo"}, "legs": [{"remote": "203.0.113.1:20000", "codec": "PCMU"}]}
+        assert cluster.send_to_active("PUT", "/v1/calls/routed", call)[0] == 200
+
+        def list_active_states():
+            return [(status["serving"], cluster.send_request(status["index"], "GET", "/healthz")[0])
+                    for status in cluster.list_statuses() if status["role"] == "active"]
+
+        assert poll_until(lambda: list_active_states() == [(True, 200)], 5)
+        cluster.set_drop_rules("iifname sbc")
+        assert poll_until(lambda: list_active_states() == [(False, 503)], 5)
+        cluster.set_drop_rules()
+        assert poll_until(lambda: list_active_states() == [(True, 200)], 5)
+
+
 def test_relay_without_media_or_voters_reports_it():
     with Scenario() as cluster:
         cluster.create_calls("call", 20000, 1)
