@@ -11,6 +11,6 @@
 
 **Cost.** Those calls are not reaped while the gateway is down, nor if it falls silent that long within each idle timeout.
 
-**Not fixed.** No relay sees an outage beyond the gateway.
+**Not fixed.** No relay sees an outage beyond the gateway, or of an on-link SBC's link: `HandoverTest.KnownIssueOutageOfThePathToTheSbcReapsItsCalls`.
 
 **Tests.** `GatewayOutageRestartsOnlyTheIdleTimersOfTheLegsBehindIt`, `AsksASilentGatewayByBroadcastBecauseItsMacMayHaveChanged`.

@@ -15,6 +15,9 @@ voter per range of endpoints would have helped the second group to start, on eng
 A witness that reboots, or hears nothing from its group for 1 s, can still go to the second group, and cannot know which was first. So a refused group that has an
 active gets a voter of its own, with another incarnation and only in memory. The renewal thread's requests now name the virtual endpoints too, to reach that voter.
 
-**Cost.** After a change of `[virtual_endpoints]`, the witnesses answer 1 s after the last relay has changed. A group that has lost a witness to another regains it only while it has an active.
+**Cost.** After a change of `[virtual_endpoints]`, the witnesses answer 1 s after the last relay has changed.
 
-**Tests.** `SharedWitnessTest`, `WitnessOwnerTest`.
+**Open.** A group that has lost its witnesses to another regains them only while it has an active. After all its relays were down for 1 s, one relay alone therefore does not start.
+Answering every refused group is the rejected design above: to a witness, that relay looks like the second group.
+
+**Tests.** `SharedWitnessTest`, `WitnessOwnerTest`; for the open case, `KnownIssueGroupWithoutAnActiveDoesNotRegainIt`.

@@ -97,6 +97,14 @@ TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
 }
 
+// The SBC keeps sending, but a relay cannot tell that from calls whose teardowns were lost.
+TEST_F(HandoverTest, KnownIssueOutageOfThePathToTheSbcReapsItsCalls) {
+  const Duration duration = control::Config{}.idle_timeout + 3s;
+  faults.isolate_host(environment.topology.get_border_host(0), Plane::media, duration);
+  scheduler.advance_time(duration - 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().call_count, 1U), "call_count");
+}
+
 TEST_F(HandoverTest, ActiveDoesNotReportServingWhileNoPacketArrives) {
   const auto is_serving = [&] {
     return get_status().is_serving &&

@@ -1,4 +1,6 @@
 // Witnesses that move to other hosts, and records from another history of the same group.
+#include <gtest/gtest-spi.h>
+
 #include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
@@ -95,6 +97,31 @@ class ForkedBackupTest : public GroupTest {
 TEST_F(ForkedBackupTest, RunningGroupOverwritesIt) { expect_overwritten_backup(0); }
 
 TEST_F(ForkedBackupTest, RunningGroupWithOtherRelayIdsOverwritesIt) { expect_overwritten_backup(10); }
+
+class UnrelatedBackupTest : public GroupTest {
+ protected:
+  // Every voter loses its state before the active has overwritten the backup, which lists `relays`.
+  void restore_and_reboot(std::vector<RelayId> relays) {
+    Record backup = decode_record(make_unrelated_backup()).value();
+    backup.relays = std::move(relays);
+    restore_store(encode_record(backup));
+    for (int index = 0; index < get_node_count(); ++index) reboot_node(index);
+  }
+};
+
+TEST_F(UnrelatedBackupTest, RebootedRelaysThatItListsStart) {
+  restore_and_reboot({RelayId{0}, RelayId{1}});
+  EXPECT_LT(wait_until_settled(), 1s);
+}
+
+// They cannot tell it from the record of a group that has removed them.
+TEST_F(UnrelatedBackupTest, KnownIssueRebootedRelaysThatItOmitsNeedARecovery) {
+  restore_and_reboot({RelayId{10}, RelayId{11}});
+  const Duration settling_time = wait_until_settled();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(settling_time, 5s), "settling_time");
+  ASSERT_TRUE(get_coordinator(0).recover_group(get_local_time(0)));
+  EXPECT_LT(wait_until_settled(), 2s);
+}
 
 }  // namespace
 }  // namespace pomona::failover

@@ -1,4 +1,6 @@
 // Relays whose group, virtual endpoints or store differ from those of their peers.
+#include <gtest/gtest-spi.h>
+
 #include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
@@ -190,6 +192,26 @@ TEST_F(SharedWitnessTest, RejoinsAfterACutOrARebootAlthoughASecondGroupHasTakenI
     }
   }
   expect_takeover_with_witnesses();
+}
+
+// Without an active, the witnesses cannot tell this group from a second one that must not start.
+TEST_F(SharedWitnessTest, KnownIssueGroupWithoutAnActiveDoesNotRegainIt) {
+  poll_from_second_group(TimePoint::max());
+  for (const int index : {0, 1, 2}) kill_node(index);
+  advance_time(1500ms);
+  start_node(1);
+  const Duration takeover_time = wait_until_takeover();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(takeover_time, 1s), "takeover_time");
+  start_node(0);
+  start_node(2);
+  EXPECT_LT(wait_until_settled(), 1s);
+}
+
+TEST_F(SharedWitnessTest, ServesARelayThatRestartsAloneIfThereIsNoSecondGroup) {
+  for (const int index : {0, 1, 2}) kill_node(index);
+  advance_time(1500ms);
+  start_node(1);
+  EXPECT_LT(wait_until_takeover(), 1s);
 }
 
 TEST_F(SharedWitnessTest, RejoinsAfterASecondGroupHasAbandonedIt) {
