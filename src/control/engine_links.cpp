@@ -254,6 +254,8 @@ Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Regi
   }
   if (const auto previous = connections_by_incarnation_.find(registration.incarnation());
       previous != connections_by_incarnation_.end()) {
+    // Identifiers increase, and a connection that the engine has abandoned can deliver its registration late.
+    if (previous->second > connection) return make_error("the engine has registered on a newer connection");
     links_.erase(previous->second);
   }
   connections_by_incarnation_[registration.incarnation()] = connection;

@@ -34,6 +34,15 @@ TEST_F(EngineStatusTest, DeadEngineIsReportedUntilADrainExpires) {
   EXPECT_EQ(count_down_engines(), 0);
 }
 
+TEST_F(EngineStatusTest, LateRegistrationOnAnAbandonedConnectionKeepsTheCurrentOne) {
+  const std::string registration = engines[0]->registration;
+  const ConnectionId abandoned_connection{0};
+  EXPECT_FALSE(get_active().controller.handle_engine_message(abandoned_connection, registration, now));
+  get_active().controller.handle_engine_disconnection(abandoned_connection);
+  advance_time(1s);
+  EXPECT_EQ(count_down_engines(), 0);
+}
+
 TEST_F(EngineStatusTest, RestartedEngineIsListedOnce) {
   create_call(describe_call("a", 1000), 0);
   for (std::size_t index = 0; index < kNodeCount; ++index) {

@@ -73,8 +73,8 @@ void ScriptedGroupTest::connect_engine(std::size_t engine, std::size_t relay) {
   engines[engine]->plane.handle_disconnected(get_relay_address(relay));
   engine::Effects effects;
   engines[engine]->plane.handle_connected(get_relay_address(relay), effects);
-  engines[engine]->relay_messages[relay].push_back(
-      std::get<proto::EngineMessage>(effects.relay_effects.at(0).body).SerializeAsString());
+  engines[engine]->registration = std::get<proto::EngineMessage>(effects.relay_effects.at(0).body).SerializeAsString();
+  engines[engine]->relay_messages[relay].push_back(engines[engine]->registration);
 }
 
 void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,

@@ -52,6 +52,8 @@ struct ScriptedEngine {
   engine::ControlPlane plane;
   engine::Effects effects;
   Incarnation incarnation{};
+  // The first message of its latest connection.
+  std::string registration;
   bool is_running = true;
   // While false, it still answers probes.
   bool reads_messages = true;
