@@ -27,12 +27,11 @@ RelayLinks::RelayLinks(ControlPlane& plane, Ipv4Address media_address, const Clu
 
 void RelayLinks::handle_open(net::ConnectionId id, RelayAddress relay) {
   const net::ConnectionId previous_id = find_link(relay);
-  transport_.close_link(previous_id, "replaced by a new connection");
-  links_.erase(previous_id);
-  links_[id] = {relay};
-  const auto open_link = [this, relay] { plane_.handle_connected(relay, effects_); };
-  transport_.handle_open(id, {.is_dialer = true}, open_link);
-  open_link();
+  transport_.handle_dial(id, previous_id, [this, id, previous_id, relay] {
+    links_.erase(previous_id);
+    links_.try_emplace(id, Link{relay});
+    plane_.handle_connected(relay, effects_);
+  });
 }
 
 void RelayLinks::handle_frame(net::ConnectionId id, std::string_view frame, TimePoint now) {

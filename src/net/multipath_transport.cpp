@@ -9,10 +9,23 @@ void MultipathTransport::handle_open(ConnectionId id, LinkOptions options, std::
   entries_.emplace(id, Entry{{to_underlying(id), local_, options}, std::move(handle_resume)});
 }
 
+void MultipathTransport::handle_dial(ConnectionId id, ConnectionId previous_id, std::function<void()> handle_start) {
+  handle_open(id, {.is_dialer = true}, std::move(handle_start));
+  Entry& entry = entries_.at(id);
+  if (!entries_.contains(previous_id)) return entry.handle_resume();
+  entry.is_open = false;
+  entry.previous_id = previous_id;
+}
+
 void MultipathTransport::handle_frame(ConnectionId id, std::string_view frame, TimePoint now) {
   const auto entry = entries_.find(id);
   if (entry == entries_.end() || !entry->second.link.has_connection()) return;
   const Result<std::string_view> message = entry->second.link.handle_frame(frame, now);
+  if (const auto previous_id = std::exchange(entry->second.previous_id, std::nullopt)) {
+    close_link(*previous_id, "replaced by a new connection");
+    entry->second.is_open = true;
+    entry->second.handle_resume();
+  }
   if (!message) return close_link(id, message.error());
   if (!message->empty()) handlers_.handle_message(id, *message);
 }

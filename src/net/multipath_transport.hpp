@@ -31,6 +31,9 @@ class MultipathTransport {
   // new streams. It must not close the link. Only close_link rules that out.
   void handle_open(
       ConnectionId id, LinkOptions options, std::function<void()> handle_resume = [] {});
+  // Replaces handle_open for the dialer. The peer's last link `previous_id` may still work by datagrams, so it ends
+  // only when the peer has answered on the new connection. `handle_start` is called then, and for each resumption.
+  void handle_dial(ConnectionId id, ConnectionId previous_id, std::function<void()> handle_start);
   void handle_frame(ConnectionId id, std::string_view frame, TimePoint now);
   void handle_close(ConnectionId id, std::string_view reason, TimePoint now);
   // Returns the link of `datagram` if it is authentic and no replay.
@@ -51,6 +54,8 @@ class MultipathTransport {
     bool is_open = true;
     // Once it has no connection: the values that the secret then had. It must not outlive any of them.
     std::vector<std::string> secret_values;
+    // The link that this one is waiting to replace.
+    std::optional<ConnectionId> previous_id;
   };
 
   void report_suspension(ConnectionId id);

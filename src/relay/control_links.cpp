@@ -23,10 +23,10 @@ ControlLinks::ControlLinks(const control::Config& config, control::Controller& c
 
 void ControlLinks::handle_peer_open(net::ConnectionId id, std::optional<RelayId> dialed_peer) {
   if (!dialed_peer) return transport_.handle_open(id, {});
-  const auto open_link = [this, peer = *dialed_peer] { controller_.handle_peer_connection(peer); };
-  transport_.handle_open(id, {.is_dialer = true}, open_link);
-  transport_.close_link(std::exchange(peer_links_[*dialed_peer], id), "replaced");
-  open_link();
+  transport_.handle_dial(id, peer_links_[*dialed_peer], [this, id, peer = *dialed_peer] {
+    peer_links_[peer] = id;
+    controller_.handle_peer_connection(peer);
+  });
 }
 
 void ControlLinks::handle_engine_open(net::ConnectionId id) {

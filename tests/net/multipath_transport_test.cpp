@@ -127,6 +127,28 @@ TEST_F(MultipathTest, OutlivesItsConnectionUntilDatagramsFailToo) {
   EXPECT_EQ(client.close_reason, "timeout on both networks");
 }
 
+TEST_F(MultipathTest, LinkIsReplacedOnlyWhenThePeerHasAnsweredOnTheNewConnection) {
+  close_connection(kKeepaliveTimeoutReason);
+  int start_count = 0;
+  client.transport.handle_dial(ConnectionId{2}, kId, [&] { ++start_count; });
+  client.transport.handle_close(ConnectionId{2}, kKeepaliveTimeoutReason, now);
+  client.send_message("request");
+  run_network(2s);
+  EXPECT_THAT(server.received_messages, ElementsAre("request"));
+  EXPECT_EQ(start_count, 0);
+
+  const ConnectionId new_id{3};
+  client.transport.handle_dial(new_id, kId, [&] { ++start_count; });
+  server.transport.handle_open(new_id, {});
+  client.transport.poll(now);
+  server.transport.handle_frame(new_id, client.frames.at(0), now);
+  server.transport.poll(now);
+  EXPECT_THAT(client.close_reason, IsEmpty());
+  client.transport.handle_frame(new_id, server.frames.at(0), now);
+  EXPECT_EQ(client.close_reason, "replaced by a new connection");
+  EXPECT_EQ(start_count, 1);
+}
+
 TEST_F(MultipathTest, ResumesAfterEachSilenceWithNewStreams) {
   close_connection(kKeepaliveTimeoutReason);
   run_network(1s);
