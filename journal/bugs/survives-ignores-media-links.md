@@ -9,4 +9,7 @@ The same test found that `PomonaCallsRefused` did not match the outcome `engine_
 
 **Fix.** A remaining relay must also be healthier than `partial_media`. The alert matches `engine_refused`.
 
-**Tests.** `GroupTest.SurvivingAFailureNeedsARelayThatCanForward`; `tests/relay/alerts_test.yml`.
+A later test found the same for standbys that had lost their control links to the agents, or their paths to most engines, which costs no health. No alert fired, and after the
+active's crash every setup was refused. The remaining relay must now also reach as many engines as the active, as for its `/healthz`, so `PomonaRedundancyLow` fires. That includes a lack of one engine that the calls would not need.
+
+**Tests.** `GroupTest.SurvivingAFailureNeedsARelayThatCanForward`, `SurvivingAFailureNeedsARelayThatReachesAsManyEnginesAsTheActive`; `tests/relay/alerts_test.yml`.

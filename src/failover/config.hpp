@@ -58,6 +58,8 @@ struct Config {
   Member self;
   // Voters with one control address are taken to share a host.
   Ipv4Address control_address{};
+  // Of the store's endpoints that are given by address. Only QuorumStatus depends on them.
+  std::vector<Ipv4Address> store_addresses;
   // The other relays of the group, and its witnesses.
   std::vector<VoterAddress> voters;
   ClusterSecret cluster_secret;

@@ -5,6 +5,26 @@
 namespace pomona::failover {
 namespace {
 
+// Returns whether `relay` could forward the media that the active forwards.
+bool can_forward_media(const GroupState& state, const VoterLink& relay) {
+  const auto is_self = [&](const VoterLink& link) { return link.address.id == state.get_own_id(); };
+  const auto get_engine_count = [&](const VoterLink& link) {
+    return is_self(link) ? state.reachable_engine_count : link.get_relay_state().reachable_engine_count;
+  };
+  const VoterLink* active = state.view ? state.find_link(to_voter_id(state.view->active.relay)) : nullptr;
+  return (is_self(relay) ? state.health : relay.get_relay_state().health) > Health::partial_media &&
+         (!state.is_reachable(active) || get_engine_count(relay) >= get_engine_count(*active));
+}
+
+// The endpoints need not list all members of the store, so each voter's host may have one if any does.
+bool may_store_lack_a_member(const GroupState& state) {
+  const auto has_endpoint = [&](const auto& entry) {
+    return std::ranges::count(state.config.store_addresses, entry.second.address.control.address) != 0;
+  };
+  return std::ranges::any_of(state.links, has_endpoint) &&
+         !std::ranges::all_of(state.links, [&](const auto& entry) { return state.is_reachable(&entry.second); });
+}
+
 // Returns whether some relay gets a lease, and some can forward, if only the voters that satisfy `remains` go on.
 bool can_continue(const GroupState& state, bool has_store, const LinkPredicate& remains) {
   const VoterSet& set = state.get_record()->sets.back();
@@ -14,9 +34,7 @@ bool can_continue(const GroupState& state, bool has_store, const LinkPredicate& 
     return !is_witness(voter.id) && link != nullptr && is_available(*link);
   };
   const auto can_forward = [&](VoterMember voter) {
-    if (!is_available_relay(voter)) return false;
-    const bool is_self = voter.id == state.get_own_id();
-    return (is_self ? state.health : state.find_link(voter)->get_relay_state().health) > Health::partial_media;
+    return is_available_relay(voter) && can_forward_media(state, *state.find_link(voter));
   };
   if (std::ranges::none_of(set.voters, can_forward)) return false;
   const std::size_t count = count_voters(state, set, is_available);
@@ -161,8 +179,9 @@ QuorumStatus make_quorum_status(const GroupState& state) {
   };
   status.survives_active = can_continue(state, has_store, is_not_active);
   status.survives_active_and_store = can_continue(state, false, is_not_active);
+  const bool keeps_store = has_store && !may_store_lack_a_member(state);
   status.survives_any_host = std::ranges::all_of(state.links, [&](const auto& failed) {
-    return can_continue(state, has_store, [&](const VoterLink& link) {
+    return can_continue(state, keeps_store, [&](const VoterLink& link) {
       return link.address.control.address != failed.second.address.control.address;
     });
   });

@@ -71,6 +71,9 @@ void read_listeners(const Table& table, RelayConfig& config) {
 void read_etcd(const Table& table, RelayConfig& config) {
   config.etcd.endpoints = table.get_parsed_list("endpoints", parse_origin);
   if (config.etcd.endpoints.empty()) table.report_error("endpoints", "expected at least one URL");
+  for (const net::Url& url : config.etcd.endpoints) {
+    if (const auto address = parse_ipv4_address(url.host)) config.failover.store_addresses.push_back(*address);
+  }
   config.etcd.key =
       fmt::format("{}/groups/{}/view", table.get_string("key_prefix", "/pomona"), to_underlying(config.failover.group));
   config.etcd.tls = read_tls_files(table, table.get_path("ca_file"));

@@ -311,6 +311,43 @@ TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatCanForward) {
   }
 }
 
+TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatReachesAsManyEnginesAsTheActive) {
+  for (const int index : {0, 1}) get_coordinator(index).set_reachable_engine_count(3);
+  get_coordinator(2).set_reachable_engine_count(1);
+  advance_time(100ms);
+  EXPECT_THAT(get_coordinator(0).get_status().quorum.list_survived_failures(), testing::Each(Pair(testing::_, true)));
+  get_coordinator(1).set_reachable_engine_count(1);
+  advance_time(100ms);
+  for (const int index : {0, 1}) {
+    EXPECT_THAT(get_coordinator(index).get_status().quorum.list_survived_failures(),
+                ElementsAre(Pair("active", false), Pair("active_and_etcd", false), Pair("any_host", false),
+                            Pair("control_network", true)));
+  }
+}
+
+TEST(QuorumStatus, LossOfAFurtherHostMayStopAStoreThatRunsBesideTheVoters) {
+  struct Case {
+    GroupSize size;
+    std::vector<int> dead_nodes;
+    bool expected_survival;
+  };
+  for (const auto& [size, dead_nodes, expected_survival] : std::vector<Case>{{{3, 0}, {}, true},
+                                                                             {{3, 0}, {2}, false},
+                                                                             {{3, 2}, {2}, true},
+                                                                             {{3, 2}, {2, 4}, true},
+                                                                             {{3, 2}, {3, 4}, false}}) {
+    SimulatedGroup group(1, size);
+    group.edit_config = [](Config& config) { config.store_addresses = {config.control_address}; };
+    group.start_node(1);
+    group.advance_time(1s);
+    for (const int index : dead_nodes) group.kill_node(index);
+    group.advance_time(1500ms);
+    SCOPED_TRACE(fmt::format("witness_count={} dead_node_count={}", size.witness_count, dead_nodes.size()));
+    EXPECT_EQ(group.get_relay(1).coordinator.get_status().quorum.survives_any_host, expected_survival);
+    EXPECT_TRUE(group.get_relay(0).coordinator.get_status().quorum.survives_any_host) << "a store on other hosts";
+  }
+}
+
 TEST_F(ThreeRelaysTest, LossOfAHostWithTheStoresLeaderCostsNoMoreThanThatOfItsRelay) {
   for (const int index : {2, 0}) {
     store.is_reachable = {};

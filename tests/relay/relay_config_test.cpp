@@ -42,6 +42,7 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_EQ(config.dataplane.on_link_prefix, parse_ipv4_prefix("198.51.100.0/24"));
   EXPECT_EQ(config.control.virtual_endpoints, VirtualEndpointSpace{*parse_ipv4_address("198.51.100.64")});
   EXPECT_EQ(config.etcd.key, "/pomona/groups/0/view");
+  EXPECT_EQ(config.failover.store_addresses.at(2), parse_ipv4_address("192.0.2.22"));
   EXPECT_EQ(config.api.token, "token-0123456789abcdef");
   EXPECT_EQ(config.api.relays.front().api_url, "https://192.0.2.10:8400");
   EXPECT_TRUE(config.dataplane.emits_udp_checksums);
