@@ -181,6 +181,9 @@ std::optional<std::uint32_t> Stream::map_digit_timestamp(const DigitPacket& pack
     return std::nullopt;
   }
   if (local_.is_position_inherited) return timestamp;
+  // Until audio has been sent at the anchor's clock rate, a receiver counts the elapsed time at the previous one.
+  if (hot_.clock_rate < get_clock_rate() && subtract_serial(timestamp, get_next_timestamp(now)) > 0)
+    return std::nullopt;
   // Audio that is sent during a digit may be ahead of its start. A digit whose start no relay has sent follows the
   // audio.
   const bool may_precede_audio =

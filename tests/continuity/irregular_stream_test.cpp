@@ -267,6 +267,42 @@ TEST_F(IrregularStreamTest, OutageDoesNotCountAtAClockRateThatWasNeverUsed) {
   EXPECT_EQ(find_violation(), "");
 }
 
+// All audio at the new clock rate expires during the commit of its anchor.
+TEST_F(IrregularStreamTest, DigitDoesNotCountAnOutageAtAClockRateThatWasNeverUsed) {
+  constexpr std::uint8_t kOpusType = 111;
+  parameters.payload_types = PayloadTypeTable(8000);
+  parameters.payload_types.add_payload_type(kOpusType, {48000});
+  parameters.payload_types.add_payload_type(kEventPayloadType, {48000, true});
+  stream.set_parameters(parameters);
+  for (const bool resumes_with_opus : {false, true}) {
+    send_audio(source, 10);
+    const auto set_clock_rate = [&](std::uint32_t clock_rate) {
+      source.timestamp_origin += to_ticks(context.now, source.clock_rate) - to_ticks(context.now, clock_rate);
+      source.clock_rate = clock_rate;
+    };
+    const auto send_opus = [&] {
+      for (int index = 0; index < 15; ++index) {
+        advance_time(20ms);
+        TestPacket packet = source.make_audio(context.now);
+        packet.header.payload_type = kOpusType;
+        send_packet(packet);
+      }
+    };
+    const std::size_t packet_count = output.size();
+    commits_at_once = false;
+    set_clock_rate(48000);
+    send_opus();
+    expire_held_packets();
+    commits_at_once = true;
+    send_digit(source, 5);
+    if (!resumes_with_opus) set_clock_rate(8000);
+    resumes_with_opus ? send_opus() : send_audio(source, 15);
+    EXPECT_EQ(output.size() - packet_count, 12U + 15U);
+    EXPECT_EQ(find_violation(), "");
+  }
+  EXPECT_EQ(list_digits(), "55");
+}
+
 TEST_F(IrregularStreamTest, ClockThatStopsInEachSilenceNeedsNoCommitPerTalkspurt) {
   for (int round = 0; round < 100; ++round) {
     send_audio(source, 50);
