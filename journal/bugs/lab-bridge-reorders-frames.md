@@ -6,10 +6,14 @@
 moment, later frames overtake those in its queue, and the verdict blamed the relay. With a stall of 50 ms around the `nft` command,
 four of four runs failed.
 
-**Fix.** The thread records each frame that it has held for over 5 ms across such a return as reordered by the lab. The verdict excuses only
-recorded frames. The same four runs pass.
+**Fix.** The thread records each frame that it has held for over 5 ms across such a return as overtaken, unless its link
+stays redirected. The verdict excuses only the order of those frames within their stream. The same four runs pass.
+
+**First attempt.** The frames were recorded like those that `impair` reorders. A review of the changed tests showed that this also excused their loss,
+their delay and a stale epoch, on any link, and that the test passed even if no frame had been held.
 
 **Rejected.** Checking the queue just before the return leaves the time that `nft` takes, 30 ms or more. Never returning a link would
 limit the rest of the run to that thread's packet rate.
 
-**Test.** `test_stall_of_the_bridge_while_a_link_returns_to_the_kernel_is_no_violation`.
+**Test.** `test_stall_of_the_bridge_while_a_link_returns_to_the_kernel_is_no_violation`, `ExcusesOnlyTheOrderOfAFrameThatTheBridgeHeld`,
+`RecordsOvertakenFramesOnlyOnLinksWithoutARule`.

@@ -176,7 +176,7 @@ class BridgeNode final : public Node, FrameSink {
       forwarder.forward_frame(frame->mark.ingress, frame->bytes);
       // The kernel cannot hold a restored link's frames for this thread, so a stall here lets them overtake.
       if (arrival_time <= restore_time_.load() && Clock::now() - arrival_time > kMaxOrderedDelay) {
-        forwarder.record_impairment(frame->bytes, ImpairmentEffect::reordered);
+        forwarder.record_overtaken_frame(frame->mark.ingress, frame->mark.egress, frame->bytes);
       }
     }
   }

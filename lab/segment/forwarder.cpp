@@ -1,5 +1,7 @@
 #include "lab/segment/forwarder.hpp"
 
+#include <algorithm>
+
 #include "port/steering.hpp"
 
 namespace pomona::lab {
@@ -170,6 +172,11 @@ void Forwarder::send_under_rules(Link link, Bytes frame) {
       ++counters_[SegmentCounter::delay_overflow_frames];
     }
   }
+}
+
+void Forwarder::record_overtaken_frame(PortIndex ingress, PortIndex egress, Bytes frame) {
+  const auto is_matching = [&](const LinkRule& rule) { return is_matching_rule(rule, {ingress, egress}, frame); };
+  if (std::ranges::none_of(topology_->link_rules, is_matching)) record_impairment(frame, ImpairmentEffect::overtaken);
 }
 
 void Forwarder::record_impairment(Bytes frame, ImpairmentEffect effect) {

@@ -37,8 +37,9 @@ class Forwarder {
   // Like forward_frame, but returns false and does nothing if the guard finds a newer epoch in `frame`.
   bool forward_frame_of_known_epoch(PortIndex ingress, Bytes frame);
 
-  // Lets the verdict excuse `effect` on `frame`.
-  void record_impairment(Bytes frame, ImpairmentEffect effect);
+  // Records `frame` as ImpairmentEffect::overtaken, unless a rule keeps later frames of its link from bypassing this
+  // object.
+  void record_overtaken_frame(PortIndex ingress, PortIndex egress, Bytes frame);
 
   SegmentCounters& get_counters() { return counters_; }
 
@@ -70,6 +71,7 @@ class Forwarder {
   void deliver_frame(PortIndex egress, Bytes frame);
   bool is_matching_rule(const LinkRule& rule, Link link, Bytes frame) const;
   bool draw_event(double probability);
+  void record_impairment(Bytes frame, ImpairmentEffect effect);
 
   Switch& switch_;
   FrameSink& sink_;

@@ -6,7 +6,13 @@
 
 namespace pomona::lab {
 
-enum class ImpairmentEffect : std::uint8_t { dropped, reordered, duplicated };
+enum class ImpairmentEffect : std::uint8_t {
+  dropped,
+  reordered,
+  duplicated,
+  // The bridge held the frame while its link returned to the kernel. That excuses only the order within its stream.
+  overtaken,
+};
 
 // Records that an `impair` fault hit the Ethernet `frame` at lab time `now`. The verdict excuses only these frames, so
 // frames that any other fault drops must not be recorded.

@@ -101,7 +101,8 @@ Evidence::Evidence(const RunLog& log) : processes(log.records.size()) {
   std::ranges::sort(digits, {},
                     [](const DigitRecord& digit) { return std::tuple(digit.stream, digit.start_time, digit.is_sent); });
   std::ranges::stable_sort(anomalies, {}, &AnomalyRecord::time);
-  for (PacketIndex* index : {&injected_losses_, &injected_loss_times_, &injected_disorders_, &late_arrivals_})
+  for (PacketIndex* index :
+       {&injected_losses_, &injected_loss_times_, &injected_disorders_, &overtaken_packets_, &late_arrivals_})
     std::ranges::sort(*index);
   std::span<const LegEvidence> remaining_legs = legs;
   std::span<const GapEvidence> remaining_gaps = gaps_;
@@ -143,12 +144,14 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
   visit_records<ImpairmentRecord>(records.records, [&](const ImpairmentRecord& record) {
     ++impaired_packet_counts.at(to_underlying(record.effect));
     const PayloadTag& tag = record.tag;
-    if (record.is_audio && record.effect != ImpairmentEffect::duplicated) {
+    const bool is_overtaken = record.effect == ImpairmentEffect::overtaken;
+    if (record.is_audio && record.effect != ImpairmentEffect::duplicated && !is_overtaken) {
       injected_losses_.emplace_back(make_packet_key(tag.stream, tag.sender, tag.packet_index), record.time);
       injected_loss_times_.emplace_back(to_underlying(tag.stream), tag.send_time);
     }
     if (!record.is_tunneled && record.effect != ImpairmentEffect::dropped) {
-      injected_disorders_.emplace_back(make_packet_key(record.ssrc, record.sequence_number), record.time);
+      PacketIndex& index = is_overtaken ? overtaken_packets_ : injected_disorders_;
+      index.emplace_back(make_packet_key(record.ssrc, record.sequence_number), record.time);
     }
   });
 }
@@ -168,6 +171,10 @@ bool Evidence::is_loss_injected(StreamId stream, TimeRange range) const {
 
 bool Evidence::is_disorder_injected(const AnomalyRecord& anomaly) const {
   return contains_packet(injected_disorders_, make_packet_key(anomaly.ssrc, anomaly.sequence_number), anomaly.time);
+}
+
+bool Evidence::is_overtaken_in_bridge(const AnomalyRecord& anomaly) const {
+  return contains_packet(overtaken_packets_, make_packet_key(anomaly.ssrc, anomaly.sequence_number), anomaly.time);
 }
 
 bool Evidence::has_arrived_late(const PayloadTag& tag) const {

@@ -83,6 +83,8 @@ class Evidence {
   bool is_loss_injected(StreamId stream, TimeRange range) const;
   // Returns whether `impair` reordered or duplicated the packet of `anomaly` between the relay and the border.
   bool is_disorder_injected(const AnomalyRecord& anomaly) const;
+  // Returns whether the lab's bridge let later frames overtake that packet there.
+  bool is_overtaken_in_bridge(const AnomalyRecord& anomaly) const;
   // Returns whether the packet arrived after a later one.
   bool has_arrived_late(const PayloadTag& tag) const;
 
@@ -95,7 +97,7 @@ class Evidence {
   // By group index and epoch: the earliest send time of a packet that followed one of another epoch.
   std::map<std::pair<std::uint32_t, std::uint16_t>, TimePoint> takeover_times;
   // Indexed by ImpairmentEffect.
-  std::array<std::uint64_t, 3> impaired_packet_counts{};
+  std::array<std::uint64_t, 4> impaired_packet_counts{};
 
  private:
   // Sorted pairs of a packet's identity, whose counters wrap, and a time.
@@ -108,6 +110,7 @@ class Evidence {
   // By stream and send time.
   PacketIndex injected_loss_times_;
   PacketIndex injected_disorders_;
+  PacketIndex overtaken_packets_;
   PacketIndex late_arrivals_;
 };
 

@@ -33,8 +33,8 @@ Report judge_run(const ClusterPlan& plan, const RunLog& log) {
   judge_digits(judgment);
   measure_load(judgment, lost_packet_count + judge_unrecorded_gaps(judgment));
   Report& report = judgment.report;
-  const auto [dropped_count, reordered_count, duplicated_count] = evidence.impaired_packet_counts;
-  report.media.impaired_packets = {dropped_count, reordered_count, duplicated_count};
+  const auto [dropped_count, reordered_count, duplicated_count, overtaken_count] = evidence.impaired_packet_counts;
+  report.media.impaired_packets = {dropped_count, reordered_count + overtaken_count, duplicated_count};
   report.series.interval_s = to_seconds(SampleRecord::kInterval);
   report.passed = report.violations == Violations{} && report.load.generated;
   std::ranges::stable_sort(report.examples, {}, &ViolationExample::at_s);

@@ -65,7 +65,8 @@ bool is_excused(const Judgment& judgment, const AnomalyEvidence& record) {
   switch (record.anomaly) {
     case Anomaly::sequence_step:
     case Anomaly::timestamp_step:
-      return record.count == 1 && record.actual <= 0 && judgment.evidence.is_disorder_injected(record);
+      return record.count == 1 && record.actual <= 0 &&
+             (judgment.evidence.is_disorder_injected(record) || judgment.evidence.is_overtaken_in_bridge(record));
     case Anomaly::stale_epoch:
       // The frame passed the guard before `impair` delayed it.
       return record.count == 1 && judgment.evidence.is_disorder_injected(record);

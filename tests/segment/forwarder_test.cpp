@@ -115,6 +115,23 @@ TEST(Forwarder, RecordsImpairedFramesButNotThoseOnACutLink) {
               ElementsAre(ImpairmentEffect::dropped, ImpairmentEffect::duplicated, ImpairmentEffect::reordered));
 }
 
+TEST(Forwarder, RecordsOvertakenFramesOnlyOnLinksWithoutARule) {
+  TestSwitch network;
+  network.shared_switch.set_link_rules({{.source = make_mac_address(2), .impairment = {.delay_ms = 2}}});
+  network.forwarder.advance_time(TimePoint{});
+  Frame rtp(packet::kRtpHeaderSize);
+  packet::write_rtp_header(rtp.data(), {});
+  const auto count_records = [&](PortIndex ingress, PortIndex egress) {
+    network.forwarder.record_overtaken_frame(ingress, egress,
+                                             packet::build_udp_frame({make_header(ingress, egress)}, rtp));
+    int record_count = 0;
+    visit_records<ImpairmentRecord>(network.records.copy_content(), [&](const ImpairmentRecord&) { ++record_count; });
+    return record_count;
+  };
+  EXPECT_EQ(count_records(2, 3), 0);
+  EXPECT_EQ(count_records(3, 2), 1);
+}
+
 TEST(Forwarder, KeepsOrderWhenADelayEnds) {
   TestSwitch network;
   network.send_unicast(3, 3);

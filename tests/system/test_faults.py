@@ -106,13 +106,16 @@ def test_stall_of_the_bridge_while_a_link_returns_to_the_kernel_is_no_violation(
         """)
     (tmp_path / "nft").chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
-    fault = make_fault(1, "impair", "border_controller:0", duration_s=0.5, delay_ms=2)
+    # The bridge drops all frames of a stall that the host prolongs, so there are several stalls.
+    faults = [make_fault(time, "impair", "border_controller:0", duration_s=0.5, delay_ms=2) for time in range(1, 5)]
     report_path = tmp_path / "report.json"
     # The stall can also exceed the maximum transit delay, so only the order is checked.
-    scenario_path = write_scenario(tmp_path, duration_s=2.5, faults=[fault])
+    scenario_path = write_scenario(tmp_path, duration_s=5.5, faults=faults)
     run_lab("run", scenario_path, "--report", report_path, "--network", "xdp")
     assert (tmp_path / "nft.stalled").exists()
-    assert json.loads(report_path.read_text())["violations"]["sequence_violations"] == 0
+    report = json.loads(report_path.read_text())
+    assert report["media"]["impaired_packets"]["reordered"] > 0
+    assert report["violations"]["sequence_violations"] == 0
 
 
 def test_stalled_switch_delivers_nothing_to_reused_endpoints(tmp_path: Path, network: str) -> None:

@@ -208,6 +208,27 @@ TEST_F(PacketCheck, ExcusesOnlyTheReorderingThatImpairInjected) {
   EXPECT_EQ(count_violations(), (Violations{.sequence_violations = 1, .timestamp_violations = 1}));
 }
 
+TEST_F(PacketCheck, ExcusesOnlyTheOrderOfAFrameThatTheBridgeHeld) {
+  ++epoch;
+  advance_time(1s);
+  edit_next_audio(kToBorder, [&](FakePacket& packet) {
+    packet.delay = 45ms;
+    log_impairment(packet, ImpairmentEffect::overtaken);
+  });
+  EXPECT_EQ(count_violations(), Violations{});
+  edit_next_audio(kToBorder, [&](FakePacket& packet) {
+    --packet.epoch;
+    log_impairment(packet, ImpairmentEffect::overtaken);
+  });
+  EXPECT_EQ(count_violations(), Violations{.stale_epoch_packets = 1});
+  advance_time(200ms, [&](FakePacket& packet) {
+    packet.is_dropped = true;
+    log_impairment(packet, ImpairmentEffect::overtaken);
+  });
+  advance_time(1s);
+  EXPECT_EQ(count_violations(), (Violations{.stale_epoch_packets = 1, .unaffected_stream_gaps = 2}));
+}
+
 TEST_F(PacketCheck, CountsAGoodbyeAtTheBorder) {
   edit_next_audio(kToBorder, [](FakePacket& packet) {
     packet.is_rtcp = true;
