@@ -9,6 +9,6 @@ when the delayed one failed too.
 progress for their round trip, which makes the other engine seem to have stalled alone.
 
 **Not fixed**, and not attempted. The health monitor would have to ignore the replies to probes that were sent without a lease.
-The simulation excuses this refusal for 300 ms after a lapse, if some engine has had a fault.
+The simulation excuses this refusal for 300 ms after a lapse during which an engine's media was delayed.
 
 **Test.** `KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed`.

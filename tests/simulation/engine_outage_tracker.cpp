@@ -95,20 +95,23 @@ void EngineOutageTracker::update_missing_engines(std::size_t group) {
 bool EngineOutageTracker::may_lack_live_engine(std::size_t group) {
   const TimePoint now = scheduler_.get_time();
   const HostIndex active = cluster_.get_active_host(group);
-  groups_[group].active_times[active] = now;
-  if (!processes_[active]->is_alive) return false;
-  if (!cluster_.get_relay(active).get_failover_status().has_lease) groups_[group].lease_lapse_time = now;
-  if (fault_times_[active][active].health >= now - kRejoinTime) return true;
-  // An engine that has failed repeatedly must be healthy for up to max_recovery_time before it is up again.
-  const TimePoint min_time = now - kRejoinTime - placement::HealthConfig{}.max_recovery_time;
+  Group& state = groups_[group];
+  const std::vector<FaultTimes>& times = fault_times_[active];
   // An active inherits which engines are down from its predecessors.
-  return std::ranges::any_of(groups_[group].active_times, [&](const auto& entry) {
-    const auto may_be_down = [&](HostIndex engine) { return fault_times_[entry.first][engine].health >= min_time; };
-    // KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed shows how one engine's fault can affect all.
-    const bool may_affect_all = groups_[group].lease_lapse_time >= now - kRejoinTime;
-    return entry.second >= min_time &&
-           (may_affect_all ? std::ranges::any_of(engines_, may_be_down) : std::ranges::all_of(engines_, may_be_down));
-  });
+  const auto get_fault_time = [&](HostIndex engine) { return times[engine].health; };
+  state.pool_fault_time =
+      std::max(state.pool_fault_time, get_fault_time(std::ranges::min(engines_, {}, get_fault_time)));
+  if (!processes_[active]->is_alive) return false;
+  // See KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed.
+  const auto is_delayed = [&](HostIndex engine) {
+    return cluster_.environment.network.get_impairment(Plane::media, active, engine).delay > 0s;
+  };
+  if (!cluster_.get_relay(active).get_failover_status().has_lease && std::ranges::any_of(engines_, is_delayed)) {
+    state.delayed_lapse_time = now;
+  }
+  if (std::max(times[active].health, state.delayed_lapse_time) >= now - kRejoinTime) return true;
+  // An engine that has failed repeatedly must be healthy for up to max_recovery_time before it is up again.
+  return state.pool_fault_time >= now - kRejoinTime - placement::HealthConfig{}.max_recovery_time;
 }
 
 bool EngineOutageTracker::has_fault(Plane plane, HostIndex first, HostIndex second) const {
