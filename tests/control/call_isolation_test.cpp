@@ -130,7 +130,6 @@ TEST_P(ShortPauseTest, KnownIssueLongSeriesOfMediaStallsMissesTheDeadline) {
 
 INSTANTIATE_TEST_SUITE_P(EngineCounts, ShortPauseTest, testing::Values(3, 4));
 
-// With three engines, the calls would wait for the first one to resume, as they do after two crashes.
 using OverlappingPauseTest = CallIsolationTest;
 
 TEST_P(OverlappingPauseTest, KeepsTheDeadline) {
@@ -187,6 +186,21 @@ TEST_P(LastEngineTest, PoolKeepsAnEngineIfACallCrashesEnginesAfterADelay) {
 TEST_P(LastEngineTest, KnownIssueCallsOfTwoCrashedEnginesMissTheDeadline) {
   crash_engines_of_target_call(2);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(environment.checker.get_longest_silence(), 300ms), "get_longest_silence");
+}
+
+// The faults of OverlappingPauseTest. The calls wait for the first engine to resume.
+TEST_P(LastEngineTest, KnownIssueOverlappingPausesMissTheDeadline) {
+  Duration longest_silence{};
+  for (int count = 0; count < 10 && !get_call(target_call).engine_name.empty(); ++count) {
+    faults.pause_host(get_host(get_engine_index(target_call)), 1s);
+    for (int step = 0; step < 70; ++step) {
+      scheduler.advance_time(10ms);
+      longest_silence = std::max(longest_silence, environment.checker.get_longest_silence());
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_silence, 300ms + kPtime), "longest_silence");
+  scheduler.advance_time(3s);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
 }
 
 TEST_P(LastEngineTest, KnownIssueCallCrashesAPoolWithoutRestarts) {
