@@ -222,5 +222,54 @@ TEST_F(LargePoolTest, RestartedEngineServesAtMostThreeGroupsAndIsDownInNone) {
   EXPECT_THAT(std::ranges::count(memberships, "engine-0", &control::EngineStatus::name), testing::AnyOf(2, 3));
 }
 
+// Up to 20 engines serve every group. Two more let some of them retire a group.
+class GrowingPoolTest : public CapacityTest {
+ protected:
+  static constexpr std::size_t kSmallPoolSize = 20;
+  static constexpr std::size_t kGroupCount = 3;
+
+  GrowingPoolTest()
+      : CapacityTest({.group_count = kGroupCount,
+                      .relay_count = 2,
+                      .engine_capacities = std::vector(kSmallPoolSize + 2, 60U),
+                      .max_served_group_count = kGroupCount - 1}) {}
+
+  std::ptrdiff_t count_memberships(bool (*predicate)(const control::EngineStatus&)) {
+    std::ptrdiff_t count = 0;
+    for (std::size_t group = 0; group < kGroupCount; ++group) {
+      count += std::ranges::count_if(cluster.get_relay(cluster.get_active_host(group)).get_status().engines, predicate);
+    }
+    return count;
+  }
+};
+
+TEST_F(GrowingPoolTest, EngineThatRetiresAGroupKeepsItsCallsUntilTheyEnd) {
+  const auto is_serving = [](const control::EngineStatus& engine) { return engine.is_up && engine.quota > 0; };
+  const auto is_retiring = [](const control::EngineStatus& engine) { return engine.quota == 0 && engine.load > 0; };
+  for (const std::size_t index : {kSmallPoolSize, kSmallPoolSize + 1}) {
+    faults.restart_host(environment.topology.get_engine_host(index), 6s);
+  }
+  scheduler.advance_time(5s);
+  ASSERT_EQ(count_memberships(is_serving), kGroupCount * kSmallPoolSize);
+  for (std::size_t count = 0; count < kGroupCount * kSmallPoolSize; ++count) {
+    Border& client = cluster.get_border(count % kGroupCount);
+    client.start_call(client.describe_call(1),
+                      [](const Response& response) { EXPECT_EQ(response.outcome, Outcome::ok); });
+  }
+  scheduler.advance_time(500ms);
+  environment.checker.set_expectations({.max_gap = 3ms, .forbids_loss = true, .forbids_refusals = true});
+  scheduler.advance_time(4s);
+  environment.checker.check_running_gaps();
+  EXPECT_GT(count_memberships(is_retiring), 0);
+
+  for (std::size_t group = 0; group < kGroupCount; ++group) {
+    Border& client = cluster.get_border(group);
+    for (const CallNumber call : client.list_live_calls()) client.end_call(call, /*loses_teardown=*/false);
+  }
+  scheduler.advance_time(1s);
+  EXPECT_EQ(count_memberships([](const control::EngineStatus& engine) { return !engine.is_up || engine.load > 0; }), 0);
+  EXPECT_LT(count_memberships([](const control::EngineStatus&) { return true; }), kGroupCount * (kSmallPoolSize + 2));
+}
+
 }  // namespace
 }  // namespace pomona::simulation
