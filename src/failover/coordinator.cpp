@@ -145,7 +145,10 @@ void Coordinator::update_measurements() {
   state_.silence_timeout = std::min(state_.lease_duration, state_.config.timers.lease_duration + kMaxLeaseExtension);
   // One lossy path does not show which of its ends is at fault.
   const bool is_lossy = lossy_count > 1 && lossy_count == reachable_count;
-  state_.health = std::min(reported_health_, is_lossy ? Health::lossy_control : Health::healthy);
+  const Health control_health = is_lossy ? Health::lossy_control : Health::healthy;
+  state_.health = std::min(reported_health_, control_health);
+  const bool has_media_loss_ended = reported_health_ == Health::lossy_media && !state_.has_recent_media_loss;
+  state_.recent_health = has_media_loss_ended ? control_health : state_.health;
   for (std::size_t index = 0; index < kMediaPathCount; ++index) {
     const Duration silence = state_.media_paths.at(index).unanswered_duration;
     std::optional<TimePoint>& start_time = state_.media_silence_times.at(index);

@@ -84,7 +84,7 @@ std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState&
   if (link == nullptr) return "restarted_or_removed";
   if (link->get_relay_state().is_leaving) return "leaving";
   if (link->get_relay_state().store_state == StoreState::mismatched) return "etcd_mismatch";
-  const Duration delay = link->get_relay_state().health > state_.health ? kYieldDelay : Duration::zero();
+  const Duration delay = link->get_relay_state().health > state_.recent_health ? kYieldDelay : Duration::zero();
   const Duration lag = get_progress(follower.member).lag;
   const Duration noise = std::max(link->get_longest_silence(state_.get_running_time()),
                                   std::min(link->estimate_worker_stall(state_.get_running_time()), kNoiseLimit));

@@ -112,6 +112,8 @@ struct GroupState {
   std::array<MediaPath, kMediaPathCount> media_paths;
   std::uint32_t media_loss_permille = 0;
   bool has_recent_media_loss = false;
+  // Like `health`, but without a media loss that has ended and only remains in the estimate.
+  Health recent_health = Health::healthy;
   std::uint32_t reachable_engine_count = 0;
   // When each path began to look silent.
   std::array<std::optional<TimePoint>, kMediaPathCount> media_silence_times;

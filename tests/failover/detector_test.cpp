@@ -104,6 +104,31 @@ TEST_F(DetectorTest, ActiveWithALossyControlLinkSwitchesOverIfItCanStillCommit) 
   EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
 }
 
+// The estimate of the loss keeps the active lossy_media for seconds.
+TEST_F(DetectorTest, MediaLossDelaysAnEvictionOnlyWhileItLasts) {
+  const auto measure_eviction = [&](bool is_loss_recent) {
+    get_coordinator(0).set_health(Health::lossy_media);
+    get_coordinator(0).set_media_loss(0.1, is_loss_recent);
+    advance_time(10ms);
+    const std::size_t standby_count = chosen_view.standbys.size();
+    pause_relay(static_cast<int>(standby_count), 1s);
+    return wait_until([&] { return chosen_view.standbys.size() < standby_count; });
+  };
+  EXPECT_LT(measure_eviction(/*is_loss_recent=*/false), 30ms);
+  EXPECT_GE(measure_eviction(/*is_loss_recent=*/true), kYieldDelay);
+  EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
+}
+
+TEST_F(DetectorTest, EndedMediaLossDoesNotHideALossyControlLink) {
+  get_coordinator(0).set_health(Health::lossy_media);
+  for (int index = 1; index < get_node_count(); ++index) {
+    links[0][index].loss = links[index][0].loss = 0.5;
+  }
+  advance_time(1s);
+  pause_relay(1, 1s);
+  EXPECT_GT(wait_until([&] { return chosen_view.standbys.size() < 2; }), 100ms);
+}
+
 TEST_F(DetectorTest, JitterIsNotTakenForLoss) {
   for (int index = 1; index < get_node_count(); ++index) links[0][index].jitter = links[index][0].jitter = 15ms;
   EXPECT_EQ(measure_outage(5s), 0ms);
