@@ -291,6 +291,7 @@ class Stream {
   RtpCounters get_passed_counters(StreamTime now) const;
   std::uint32_t get_insertion_timestamp(StreamTime now) const;
   bool is_inherited_digit_overtaken(const DigitPacket& packet) const;
+  bool precedes_fixed_digit(const packet::RtpHeader& audio, std::uint32_t max_delay) const;
   std::optional<std::uint32_t> find_anchored_timestamp(const DigitPacket& packet) const;
   std::optional<std::uint32_t> map_digit_timestamp(const DigitPacket& packet, StreamTime now) const;
   bool is_derivable(const DigitAnchor& digit, bool is_inserted) const;

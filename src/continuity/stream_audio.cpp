@@ -17,7 +17,8 @@ Verdict Stream::translate_audio(InputPacket& packet, const Context& context) {
     // While it waited for confirmation, a later digit has ended its anchor.
     if (!is_anchored() && local_.sequencer.is_restart_candidate(packet.get_arrival()))
       return Verdict::unconfirmed_source;
-    if (local_.digits.has_overtaken_audio(packet.header, to_ticks(kMaxReorderDelay, packet.clock_rate)))
+    const std::uint32_t max_delay = to_ticks(kMaxReorderDelay, packet.clock_rate);
+    if (local_.digits.has_overtaken_audio(packet.header, max_delay) || precedes_fixed_digit(packet.header, max_delay))
       return Verdict::late_or_duplicate;
     if (const auto verdict = wait_for_predecessors(packet, 1, context.now)) return *verdict;
     return start_source(packet, context);

@@ -155,6 +155,17 @@ bool Stream::is_inherited_digit_overtaken(const DigitPacket& packet) const {
          packet.header.marker != follows_audio;
 }
 
+// Returns whether `audio` is at most `max_delay` ticks before a digit that this relay has yet to send, and whose
+// timestamp it must keep because an earlier active may have used it. A new anchor would put `audio` ahead of that.
+bool Stream::precedes_fixed_digit(const packet::RtpHeader& audio, std::uint32_t max_delay) const {
+  if (!local_.has_proposed_digit || local_.is_digit_anchor_unused || local_.has_sent_packet || !mapping_ ||
+      !mapping_->digit) {
+    return false;
+  }
+  const DigitKey& key = mapping_->digit->key;
+  return key.source_ssrc == audio.ssrc && key.input_timestamp - audio.timestamp - 1 < max_delay;
+}
+
 // Returns the timestamp of the committed DigitAnchor, if this relay has yet to use it and `packet` is of its digit.
 std::optional<std::uint32_t> Stream::find_anchored_timestamp(const DigitPacket& packet) const {
   if (!mapping_ || !mapping_->digit || mapping_->digit->key != packet.get_key()) return std::nullopt;

@@ -120,6 +120,29 @@ TEST(Event, DigitWithoutItsFirstPacketsIsNotBehindTheAudio) {
   EXPECT_EQ(harness.find_violation(), "");
 }
 
+// The previous active may have sent the digit's start, so its timestamp is fixed.
+TEST(Event, ReorderedAudioDoesNotOvertakeTheFirstDigitAfterATakeover) {
+  StreamHarness harness;
+  Source source{Ssrc{1}, 5, 6};
+  harness.send_audio(source, 10);
+  const TestPacket late_audio = source.make_audio(harness.context.now + 20ms);
+  const StreamTime start_time = harness.context.now + 40ms;
+  source.make_event(9, start_time, 0);
+  harness.advance_time(50ms);
+  harness.take_over();
+  harness.advance_time(10ms);
+  harness.commits_at_once = false;
+  harness.send_packet(source.make_event(9, start_time, 1));
+  harness.send_packet(late_audio);
+  harness.commits_at_once = true;
+  harness.send_digit(source, 9, 2);
+  harness.send_audio(source, 3);
+  for (std::size_t index = 1; index < harness.output.size(); ++index) EXPECT_GE(harness.get_timestamp_step(index), 0);
+  EXPECT_EQ(harness.list_digits(), "9");
+  EXPECT_EQ(harness.output.size(), 10U + kDigitPacketCount - 1 + 3);
+  EXPECT_EQ(harness.find_violation(), "");
+}
+
 TEST(Event, MayBeTheFirstPacketOfAStream) {
   StreamHarness harness;
   Source source{Ssrc{1}, 5, 6};
