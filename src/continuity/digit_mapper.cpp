@@ -11,6 +11,8 @@ constexpr StreamTime kMinDigitPause = 40ms;
 constexpr StreamTime kMaxSourceOverlap = 100ms;
 // A source sends at most this many audio packets between two packets of one digit.
 constexpr std::int32_t kMaxInterleavedPacketCount = 10;
+// A full duration field, scaled from 48 to 8 kHz.
+constexpr std::uint16_t kMinSegmentDuration = UINT16_MAX / 6;
 
 // A stall delays the rest of a digit by any time, but it delays the audio too.
 bool may_follow_stall(const DigitPacket& packet, std::uint32_t output_sequence) {
@@ -22,6 +24,11 @@ bool may_follow_stall(const DigitPacket& packet, std::uint32_t output_sequence) 
 
 bool DigitMapper::Digit::is_ahead_of(const DigitPacket& packet, std::int32_t max_distance) const {
   return static_cast<std::uint16_t>(input_sequence - packet.header.sequence_number) < max_distance;
+}
+
+// Some senders, and a transcoding rtpengine, let the duration field wrap instead of starting a segment.
+bool DigitMapper::Digit::wraps_duration(const DigitPacket& packet) const {
+  return !packet.header.marker && duration - packet.event.duration > INT16_MAX;
 }
 
 // A source that lasted only a few packets may be unknown, so at first the start can come from any.
@@ -56,7 +63,7 @@ std::optional<DigitMatch> DigitMapper::Digit::match_own_packet(const DigitPacket
   }
   const bool is_restart = event.is_end
                               ? has_end && packet.header.marker && packet.arrival_time - latest_time > kMinDigitPause
-                              : has_end || event.duration < duration;
+                              : has_end || (event.duration < duration && !wraps_duration(packet));
   return is_restart ? std::nullopt : std::optional(DigitMatch::latest_digit);
 }
 
@@ -67,7 +74,7 @@ std::optional<DigitMatch> DigitMapper::Digit::match_missing_part(const DigitPack
   if (lacks_start(packet) || ends_missing_start(packet)) return DigitMatch::late;
 
   const bool is_next_part = has_end ? event.is_end && event.duration == duration && !packet.header.marker
-                                    : event.is_end || event.duration > duration;
+                                    : event.is_end || event.duration > duration || wraps_duration(packet);
   const StreamTime pause = packet.estimate_start_time() - latest_time;
   // The source of the missing start has sent no later part.
   const bool may_be_delayed = may_follow_stall(packet, output_sequence) &&
@@ -143,6 +150,7 @@ DigitMatch DigitMapper::classify_packet(const DigitPacket& packet, StreamTime pr
   if (const auto match = match_digits(&Digit::match_own_packet)) return *match;
 
   if (is_behind_recent_digit(packet)) return DigitMatch::late;
+  if (find_segment_timestamp(packet)) return DigitMatch::new_digit;
   if (is_from_latest_source(packet) && may_have_new_timestamp(packet)) {
     if (const auto match = match_digits(&Digit::match_missing_part)) return *match;
   }
@@ -206,6 +214,19 @@ std::int32_t DigitMapper::get_sequence_step(const DigitPacket& packet, DigitMatc
   // A new active does not know which packets of a digit its predecessor has sent.
   const bool has_known_predecessor = packet.has_known_start && !is_history_inherited();
   return match == DigitMatch::latest_digit || packet.claims_start() || has_known_predecessor ? 1 : 2;
+}
+
+// A transcoder scales the duration at which a segment ends, and rounds it.
+std::optional<std::uint32_t> DigitMapper::find_segment_timestamp(const DigitPacket& packet) const {
+  const std::optional<Digit>& latest = digits_[0];
+  if (!latest || !latest->is_sent || latest->has_end || packet.header.marker || !is_from_latest_source(packet) ||
+      packet.event.code != latest->latest_key.code || latest->duration < kMinSegmentDuration ||
+      packet.event.duration >= latest->duration) {
+    return std::nullopt;
+  }
+  const std::int64_t step = subtract_serial(packet.header.timestamp, latest->latest_key.input_timestamp);
+  return std::abs(step - latest->duration) <= 1 ? std::optional<std::uint32_t>(latest->output_timestamp + step)
+                                                : std::nullopt;
 }
 
 bool DigitMapper::may_have_passed(const DigitPacket& packet) const {

@@ -71,6 +71,8 @@ class DigitMapper {
   bool has_overtaken_audio(const packet::RtpHeader& audio, std::uint32_t max_delay) const;
   // Whether the latest digit has filled its duration field, so that a further segment follows without a marker.
   bool expects_segment() const { return digits_[0] && !digits_[0]->has_end && digits_[0]->duration == UINT16_MAX; }
+  // If `packet` is of a segment that starts where the latest one ends, returns the output timestamp of that end.
+  std::optional<std::uint32_t> find_segment_timestamp(const DigitPacket& packet) const;
 
  private:
   struct Digit {
@@ -96,6 +98,7 @@ class DigitMapper {
     bool has_late_start : 1 = false;
 
     bool is_ahead_of(const DigitPacket& packet, std::int32_t max_distance = kMaxMisorder) const;
+    bool wraps_duration(const DigitPacket& packet) const;
     bool lacks_start(const DigitPacket& packet) const;
     bool ends_missing_start(const DigitPacket& packet) const;
     void set_start_ssrc(Ssrc ssrc);

@@ -290,6 +290,7 @@ class Stream {
   std::uint32_t get_highest_timestamp(StreamTime now) const { return include_digits(hot_.highest_timestamp, now); }
   RtpCounters get_passed_counters(StreamTime now) const;
   std::uint32_t get_insertion_timestamp(StreamTime now) const;
+  std::uint32_t select_insertion_timestamp(std::optional<std::uint32_t> segment_timestamp, StreamTime now) const;
   bool is_inherited_digit_overtaken(const DigitPacket& packet) const;
   bool precedes_fixed_digit(const packet::RtpHeader& audio, std::uint32_t max_delay) const;
   std::optional<std::uint32_t> find_anchored_timestamp(const DigitPacket& packet) const;

@@ -59,10 +59,12 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
     return Verdict::repeated_digit;
   }
 
-  const DigitAnchor digit{digit_packet.get_key(),
-                          match == DigitMatch::latest_digit
-                              ? local_.digits.get_latest_digit()->output_timestamp
-                              : anchored_timestamp.value_or(mapped_timestamp.value_or(get_insertion_timestamp(now)))};
+  const auto segment_timestamp = local_.digits.find_segment_timestamp(digit_packet);
+  const DigitAnchor digit{
+      digit_packet.get_key(),
+      match == DigitMatch::latest_digit
+          ? local_.digits.get_latest_digit()->output_timestamp
+          : anchored_timestamp.value_or(mapped_timestamp.value_or(select_insertion_timestamp(segment_timestamp, now)))};
   if (!is_derivable(digit, is_inserted)) {
     // The wait for missing audio is over. Sending it during the commit would overtake the digit's timestamp.
     if (!is_inserted && step < kMaxNeighborDistance && !local_.is_anchor_unused) hot_.highest_sequence = sequence - 1;
@@ -72,8 +74,9 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   if (const auto verdict = wait_for_window(packet, {sequence, digit.output_timestamp}, context)) return *verdict;
 
   if (is_inserted) ++hot_.sequence_offset;
-  packet.header.marker = match == DigitMatch::new_digit &&
-                         (packet.header.marker || (local_.is_digit_anchor_unused && !local_.digits.expects_segment()));
+  const bool is_segment = segment_timestamp || local_.digits.expects_segment();
+  packet.header.marker =
+      match == DigitMatch::new_digit && (packet.header.marker || (local_.is_digit_anchor_unused && !is_segment));
   local_.is_digit_anchor_unused = false;
   digit_packet.output_sequence = sequence - 1;
   local_.digits.record_packet(digit_packet, match, digit.output_timestamp);
@@ -137,6 +140,14 @@ RtpCounters Stream::get_passed_counters(StreamTime now) const {
 std::uint32_t Stream::get_insertion_timestamp(StreamTime now) const {
   if (!mapping_) return get_next_timestamp(now);
   return get_next_timestamp(now - std::max(now - get_audio_time(), 0ms) % get_ptime()) - 1;
+}
+
+// A further segment starts where the previous one ends, unless that is ahead of real time.
+std::uint32_t Stream::select_insertion_timestamp(std::optional<std::uint32_t> segment_timestamp, StreamTime now) const {
+  const std::uint32_t timestamp = get_insertion_timestamp(now);
+  const bool fits =
+      segment_timestamp && subtract_serial(*segment_timestamp, timestamp + 2 * get_ticks_per_packet()) <= 0;
+  return fits ? *segment_timestamp : timestamp;
 }
 
 // Returns whether `packet` is of a digit that an earlier active has committed, and this relay has since sent audio that
