@@ -48,7 +48,8 @@ void EngineOutageTracker::sample_faults() {
     const Process& process = cluster_.get_process(host);
     const bool was_killed = std::exchange(processes_[host], &process) != &process || !process.is_alive;
     if (was_killed && !topology_.is_relay(host)) killed_engines_.insert(host);
-    is_stopped.push_back(was_killed || !process.is_running() || now < process.thread_stalled_until);
+    is_stopped.push_back(was_killed || !process.is_running() || now < process.thread_stalled_until ||
+                         process.preempted_thread_count > 0);
   }
   for (HostIndex relay = 0; relay < fault_times_.size(); ++relay) {
     for (HostIndex host = 0; host < processes_.size(); ++host) {

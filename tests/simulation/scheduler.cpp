@@ -65,6 +65,7 @@ void Thread::reach_preemption_point() {
   if (preemption_countdown_ == 0 || --preemption_countdown_ > 0) return;
   Scheduler& scheduler = process_.scheduler;
   is_preempted_ = true;
+  ++process_.preempted_thread_count;
   process_.running_thread = nullptr;
   scheduler.advance_time(preempted_until_ - scheduler.get_time());
   while (scheduler.get_time() < process_.paused_until)
@@ -72,6 +73,7 @@ void Thread::reach_preemption_point() {
   if (!process_.is_alive) throw ProcessKilled{};
   scheduler.add_trace("a preempted thread of host {} resumes", process_.host);
   is_preempted_ = false;
+  --process_.preempted_thread_count;
   process_.running_thread = this;
   wake_thread();
 }

@@ -69,6 +69,8 @@ struct Process {
   TimePoint paused_until;
   // The end of the last stall or preemption of any of its threads.
   TimePoint thread_stalled_until;
+  // Preemptions nest on one stack, so one lasts at least until the end of each that began during it.
+  int preempted_thread_count = 0;
   Thread* running_thread = nullptr;
 };
 
