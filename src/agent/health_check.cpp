@@ -17,6 +17,8 @@ constexpr Duration kCallLifetime = 5s;
 // rtpengine stops reading a socket for good once 250 packets are queued on it, which is 1.25 s at the shortest ptime.
 constexpr Duration kMaxQueuedDuration = 800ms;
 constexpr std::uint32_t kMaxUnansweredPacketCount = 40;
+// Up to this count, further packets follow at kRetryInterval. Only their ICMP error shows that a hung engine has ended.
+constexpr std::uint32_t kMaxQueuedPacketCount = 200;
 // A call gets these packets after its replacement is ready. They show whether the engine restarted between the setups.
 constexpr std::uint32_t kOverlapPacketCount = 4;
 
@@ -71,9 +73,11 @@ void HealthCheck::send_packet(TimePoint now) {
   ++silent_interval_count_;
   if (next_call_ && next_call_->get_status() == Status::ready) {
     ++overlap_packet_count_;
-  } else if (unanswered_packet_count_ >= kMaxUnansweredPacketCount) {
+  } else if (unanswered_packet_count_ >=
+             (now < last_packet_time_ + kRetryInterval ? kMaxUnansweredPacketCount : kMaxQueuedPacketCount)) {
     return;
   }
+  last_packet_time_ = now;
   ++unanswered_packet_count_;
   ++sent_packet_count_;
   --timely_packet_balance_;

@@ -52,6 +52,7 @@ class HealthCheck final : private BackendCall::Observer {
   // The number of timely packets less that of the others.
   std::int64_t timely_packet_balance_ = 0;
   TimePoint next_send_time_;
+  TimePoint last_packet_time_;
   TimePoint create_time_;
   bool is_alive_ = false;
   TimePoint output_deadline_ = TimePoint::max();

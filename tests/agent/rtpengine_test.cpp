@@ -297,6 +297,14 @@ TEST_F(RtpengineTest, NoticesARestartAfterALongHang) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
+TEST_F(RtpengineTest, NoticesTheEndOfAHungEngineBeforeItsRestart) {
+  relay.inventory.reset();
+  rtpengine->send_signal(SIGSTOP);
+  run_for(1s);
+  rtpengine.reset();
+  EXPECT_TRUE(run_until(loop, [&] { return relay.inventory.has_value(); }));
+}
+
 TEST_F(PreparedCallsTest, FinalTimeoutOfTheEngineIsNoRestart) {
   ASSERT_TRUE(start_agent({"--final-timeout=8"}));
   const std::uint64_t incarnation = relay.registration.incarnation();
