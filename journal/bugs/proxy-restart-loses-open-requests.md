@@ -11,6 +11,9 @@ and got no `final` flag.
 **Fix.** The proxy puts its start time, those two flags and a late offer's media flags in its `Via`. A response with another start time and no transaction
 takes the usual route with them. A CANCEL without a transaction is forwarded statelessly, as RFC 3261, section 16.10, requires.
 
+The probe before a 2xx also depended on the `dialog` module's state, so a relay outage could end a call from before the restart at its next refresh.
+It now runs for every trusted source.
+
 **Failed attempt.** `$Tb` has whole seconds, so a proxy that had run for under a second did not notice its restart.
 
 **Cost.** About 30 bytes in each INVITE, UPDATE and PRACK and their responses, and 35 or more in addition if the request has no offer.

@@ -70,6 +70,16 @@ TEST_F(Reoffer, FirstOfferIsAnsweredProvisionallyWhileTheSecondIsPending) {
   }
 }
 
+// The second ACK looks like a copy of the first. RFC 3261 requires a new branch for each.
+TEST_F(Reoffer, KnownIssueAnswerInAnAckWithAConstantBranchIsIgnored) {
+  establish_call("invite");
+  for (const std::uint32_t port : {4002, 4004}) {
+    send_offer({"b", "a", fmt::format("reinvite-{}", port)}, make_sdp(5000));
+    send_answer({"b", "a", "ack"}, make_sdp(port));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4004, 5000)), "4002, 5000");
+}
+
 // The answer in a PRACK counts as final.
 TEST_F(Reoffer, KnownIssueRejectionKeepsALateOfferThatAPrackHasAnswered) {
   establish_call("invite");

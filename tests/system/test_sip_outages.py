@@ -1,11 +1,9 @@
 """A call survives a 2xx that reaches the example Kamailio configuration during an outage."""
 
-import os
-import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import suppress
 
 import pytest
 
@@ -15,6 +13,7 @@ from lab import Cluster, wait_until
 from phone import Phone
 from rtp import RtpEndpoint
 from sip_calls import accept_invite, connect_call, end_call, send_reinvite
+from sip_outages import pause_nodes, retransmit_until_forwarded, send_during_relay_outage
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
 
@@ -23,18 +22,6 @@ pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=T
 def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
     with run_kamailio(shared_cluster):
         yield shared_cluster
-
-
-@contextmanager
-def pause_nodes(cluster: Cluster, node_type: str, excluded_name: str = "") -> Iterator[None]:
-    pids = [node["pid"] for node in cluster.description[node_type] if node["name"] != excluded_name]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 def establish_call(cluster: Cluster) -> tuple[Phone, Phone]:
@@ -81,31 +68,6 @@ def test_final_responses_while_all_engines_are_silent(cluster: Cluster) -> None:
         callee.receive_request("ACK")
     for phones in (with_sdp, without_sdp, refreshed, moved, late_offer):
         check_call_recovers(cluster, *phones)
-
-
-def retransmit_until_forwarded(send_message: Callable[[], None], receive_message: Callable[[], object]) -> None:
-    def retransmit_message() -> object:
-        send_message()
-        try:
-            return receive_message()
-        except TimeoutError:
-            return None
-
-    wait_until(retransmit_message, "the proxy has forwarded the message")
-
-
-def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
-                             receive_message: Callable[[], object], creates_call: bool = False) -> None:
-    with pause_nodes(cluster, "relays"):
-        send_message()
-        # The example's ng timeout is 2 s.
-        time.sleep(3)
-    cluster.wait_for_standbys()
-    if creates_call:
-        # The probe tests neither free capacity nor whether an engine accepts the call.
-        wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
-                   "all engines are up and have a quota")
-    retransmit_until_forwarded(send_message, receive_message)
 
 
 def test_session_refresh_while_all_relays_are_silent(cluster: Cluster) -> None:

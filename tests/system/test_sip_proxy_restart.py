@@ -11,6 +11,7 @@ from known_issues import check_promise, known_issue
 from lab import Cluster, wait_until
 from phone import Message, Phone
 from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
+from sip_outages import send_during_relay_outage
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
 
@@ -118,3 +119,16 @@ def test_prack_answers_an_offer_from_before_the_restart(cluster, restart_proxy):
     caller.send_request("PRACK", caller.make_sdp())
     callee.receive_request("PRACK")
     check_promise(callee.media.is_heard_by(caller.media), "the call is silent")
+
+
+def test_call_from_before_the_restart_survives_a_refresh_during_an_outage(cluster, restart_proxy):
+    caller, callee = connect_call(Phone(cluster), Phone(cluster))
+    callee.receive_request("ACK")
+    restart_proxy()
+    send_reinvite(caller, callee)
+    answer = callee.make_sdp()
+    send_during_relay_outage(cluster, lambda: callee.send_response(200, answer), lambda: caller.receive_response(200))
+    caller.send_request("ACK")
+    wait_until(lambda: caller.media.is_heard_by(callee.media) & callee.media.is_heard_by(caller.media),
+               "the call has audio in both directions")
+    end_call(cluster, caller, callee)
