@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from lab import Cluster, wait_until
+from lab import Cluster, get_process_state, wait_until
 
 
 @contextmanager
@@ -15,6 +15,8 @@ def pause_nodes(cluster: Cluster, node_type: str, excluded_name: str = "") -> It
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
+        # The signal takes effect later, and call_api selects a relay by its state.
+        wait_until(lambda: all(get_process_state(pid) == "T" for pid in pids), "the nodes have stopped")
         yield
     finally:
         for pid in pids:
