@@ -1,5 +1,7 @@
 // After a canceled switchover the active forwards later packets than those that it passed on. The checker fails a test
 // if the successor sends the earlier ones after the next handover.
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -18,6 +20,37 @@ TEST_F(ClusterTest, SwitchoverWaitsUntilTheCallsThatADrainHasMovedHaveTheirAncho
   EXPECT_TRUE(get_status().is_serving);
   scheduler.advance_time(50ms);
   EXPECT_NE(cluster.get_active_host(), active);
+}
+
+class LeavingSuccessorTest : public ClusterTest {
+ protected:
+  // Starts a switchover, and makes its successor leave `delay` after the active has begun to forward frames to it.
+  // Returns the checker's violation, or an empty string.
+  std::string run_switchover(Duration delay) {
+    for (int count = 0; count < 60; ++count) start_call(border.describe_call(1));
+    scheduler.advance_time(500ms);
+    RelayProcess& active = cluster.get_relay(cluster.get_active_host());
+    RelayProcess& successor = cluster.get_relay(cluster.list_standby_hosts().front());
+    environment.checker.set_expectations({100ms, /*forbids_loss=*/true});
+    scheduler.advance_time(100ms);
+    active.request_switchover();
+    try {
+      EXPECT_TRUE(scheduler.wait_until([&] { return !active.get_status().is_serving; }, 1s));
+      scheduler.advance_time(delay);
+      successor.leave_group();
+      scheduler.advance_time(1s);
+    } catch (const Violation& violation) {
+      return violation.what();
+    }
+    return "";
+  }
+};
+
+TEST_F(LeavingSuccessorTest, ShutdownAfterTheSwitchoverLosesNoPacket) { EXPECT_EQ(run_switchover(60ms), ""); }
+
+TEST_F(LeavingSuccessorTest, KnownIssueShutdownOfTheSuccessorLosesTheForwardedFrames) {
+  const std::string violation = run_switchover(1ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "lost a packet");
 }
 
 // The parameter is the time from the takeover to the drain request, in milliseconds.

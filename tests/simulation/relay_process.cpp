@@ -131,6 +131,10 @@ void RelayProcess::request_switchover() {
   });
 }
 
+void RelayProcess::leave_group() {
+  heartbeat_thread_.post_task([this] { coordinator_.leave_group(); });
+}
+
 ControlThread::Outputs RelayProcess::make_control_outputs() {
   relay::ControlOutputs outputs{.report_event = std::bind_front(&RelayProcess::record_event, this)};
   outputs.report_progress = [this](failover::Progress progress) {

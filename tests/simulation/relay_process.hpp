@@ -34,6 +34,8 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
     control_thread_.submit_request(request, handle_response);
   }
   void request_switchover();
+  // As SIGTERM does, but the process does not exit.
+  void leave_group();
 
   // A worker is preempted for this long around the time at which it applies the next change of role.
   std::optional<Duration> role_change_preemption;
