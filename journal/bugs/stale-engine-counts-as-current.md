@@ -14,7 +14,7 @@ acknowledged `PATCH` was gone for good.
 **Cost.** Those requests are refused until the engines report or restart, for at most 5 minutes.
 
 **Second fix.** The same happened if the stale engines were at least half of the pool. Their records show for how long no active has kept them current. From 2 s on, an incomplete
-merge now takes every call for stale, also if only the previous active's host is silent. The cost is that an outage of 2 s, together with a dead engine, causes the same refusals.
+merge now takes every call for stale, also if only the previous active's host is silent. The cost is that an outage of 2 s, together with a dead engine, causes [the same refusals](outage-and-dead-engine-refuse-updates.md).
 
 **Open.** A cut that has lasted less than 2 s at the merge. The engines then have the same state as after a restart of all relays with one dead engine, where
 distrust would block all updates for 5 minutes. Only the voters could tell the two apart, if they kept the time of the last lease; that fails when they reboot.

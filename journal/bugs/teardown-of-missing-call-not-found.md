@@ -10,7 +10,9 @@
 An ng `delete` is answered as before, because a proxy does not repeat it.
 
 **Failed attempt.** Refusing also after a merge without any copy failed the simulation: that is every start of a group whose nodes have all restarted. The answer is still 404 then.
+A second attempt refused only for the 32 s in which reads are refused. It gave the right answer for a silent engine's call, but failed 2 of 300 seeds: a group that had lost
+all its nodes refused the teardowns of refused setups while no fault was present. The relay has the same state in both cases, and 204 would be wrong in the second.
 
 **Cost.** One retry per `DELETE` of an unknown call while a merge lacks an engine.
 
-**Test.** `MergeTest.TeardownOfAMissingEnginesCallTakesEffectButIsRefusedOnce`.
+**Tests.** `MergeTest.TeardownOfAMissingEnginesCallTakesEffectButIsRefusedOnce`. `KnownIssueTeardownGetsNotFoundWhileAMergeHasNoCopy` shows what remains.

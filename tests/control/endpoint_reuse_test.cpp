@@ -55,6 +55,18 @@ TEST_F(EndpointReuseTest, CallOfAMovedSbcCanBeUpdated) {
   EXPECT_EQ(execute_request(CreateCall{describe_call("new", 1004)}).outcome, Outcome::wrong_group);
 }
 
+// See journal/bugs/reverted-prefix-leaves-legs-mute.md.
+TEST_F(EndpointReuseTest, KnownIssueReceiveOnlyLegStaysMuteAfterItsPrefixReturns) {
+  proto::Call call = describe_call("a", 1000);
+  call.mutable_legs(0)->set_direction(proto::RECVONLY);
+  create_call(call, 0);
+  move_sbc_to_another_group();
+  advance_time(200ms);
+  get_active().controller.set_group_prefixes({{}});
+  advance_time(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("a").awaits_source), "awaits_source");
+}
+
 TEST_F(EndpointReuseTest, LegOfAMovedSbcWaitsForItsNextPacket) {
   const CallRecord call = create_call(describe_call("old", 1000), 0);
   move_sbc_to_another_group();

@@ -1104,6 +1104,55 @@ TEST_F(MergeTest, TeardownOfAMissingEnginesCallTakesEffectButIsRefusedOnce) {
   EXPECT_THAT(list_calls(), ElementsAre("b", "c"));
 }
 
+// See journal/bugs/teardown-of-missing-call-not-found.md.
+TEST_F(MergeTest, KnownIssueTeardownGetsNotFoundWhileAMergeHasNoCopy) {
+  restart_relays_without_engines();
+  set_standbys({1});
+  start_engine(1);
+  advance_time(500ms);
+  ASSERT_TRUE(get_table().has_live_engine());
+  const Outcome outcome = execute_request(DeleteCall{"a"}).outcome;
+  resume_engine(0);
+  resume_engine(2);
+  ASSERT_THAT(list_calls(), ElementsAre("c"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::not_found), "outcome");
+}
+
+// See journal/bugs/outage-and-dead-engine-refuse-updates.md.
+TEST_F(MergeTest, KnownIssueCallOfALiveEngineIsRefusedAfterALongOutageWithADeadEngine) {
+  create_call(describe_held_call("held", 2000), 1);
+  for (const auto& relay : relays) relay->is_running = false;
+  engines[0]->is_running = false;
+  advance_time(2500ms);
+  restart_relays();
+  set_standbys({1});
+  advance_time(40s);
+  const Outcome read = execute_request(GetCall{"held"}).outcome;
+  const Outcome update = execute_request(UpdateCall{describe_call("held", 2000), 1, {}, Fingerprint{1}}).outcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read, Outcome::ok), "read");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(update, Outcome::ok), "update");
+}
+
+// The merge sees the same reports as in the previous test.
+TEST_F(MergeTest, ReinviteOfAnOutdatedCallLosesNoAcknowledgedUpdate) {
+  engines[1]->is_running = false;
+  isolate_engine(2);
+  advance_time(2s);
+  proto::Call recorded_call = describe_call("b", 1002);
+  recorded_call.mutable_service()->set_record(true);
+  ASSERT_EQ(execute_request(UpdateCall{recorded_call, 1, {}, Fingerprint{1}}).outcome, Outcome::ok);
+  for (const auto& engine : engines) engine->is_running = !engine->is_running;
+  restart_relays();
+  set_standbys({1});
+  advance_time(40s);
+  const Outcome outcome = execute_request(UpdateCall{describe_call("b", 3000), 1, {}, Fingerprint{2}}).outcome;
+  resume_engine(0);
+  EXPECT_EQ(get_leg("b").remote.port, outcome == Outcome::ok ? 3000 : 1002);
+  proto::Call call;
+  ASSERT_TRUE(call.ParseFromString(execute_request(GetCall{"b"}).calls.at(0).description));
+  EXPECT_TRUE(call.service().record());
+}
+
 class SharedHostMergeTest : public MergeTest {
  protected:
   SharedHostMergeTest() : MergeTest(/*shares_hosts=*/true) {}
