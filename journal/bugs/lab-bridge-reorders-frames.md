@@ -12,6 +12,9 @@ stays redirected. The verdict excuses only the order of those frames within thei
 **First attempt.** The frames were recorded like those that `impair` reorders. A review of the changed tests showed that this also excused their loss,
 their delay and a stale epoch, on any link, and that the test passed even if no frame had been held.
 
+**Second attempt.** The thread looked for the link in the present rules. If the next fault began during the stall, it recorded nothing, and the test failed 3 times in 12
+on a busy host. It now uses the rules of the time of the return.
+
 **Rejected.** Checking the queue just before the return leaves the time that `nft` takes, 30 ms or more. Never returning a link would
 limit the rest of the run to that thread's packet rate.
 

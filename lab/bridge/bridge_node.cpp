@@ -147,6 +147,7 @@ class BridgeNode final : public Node, FrameSink {
       const LinkSet previous_links = std::exchange(redirected_links_, {});
       add_impaired_links();
       if (redirected_links_ == previous_links) continue;
+      rules_at_restore_ = std::make_shared<const std::vector<LinkRule>>(rules_);
       restore_time_ = TimePoint::max();
       update_ruleset();
       restore_time_ = Clock::now();
@@ -176,7 +177,8 @@ class BridgeNode final : public Node, FrameSink {
       forwarder.forward_frame(frame->mark.ingress, frame->bytes);
       // The kernel cannot hold a restored link's frames for this thread, so a stall here lets them overtake.
       if (arrival_time <= restore_time_.load() && Clock::now() - arrival_time > kMaxOrderedDelay) {
-        forwarder.record_overtaken_frame(frame->mark.ingress, frame->mark.egress, frame->bytes);
+        forwarder.record_overtaken_frame(*rules_at_restore_.load(), frame->mark.ingress, frame->mark.egress,
+                                         frame->bytes);
       }
     }
   }
@@ -204,6 +206,8 @@ class BridgeNode final : public Node, FrameSink {
   std::atomic<TimePoint> idle_time_ = TimePoint::min();
   // By Clock: when links last returned to the kernel, or TimePoint::max() while they do.
   std::atomic<TimePoint> restore_time_ = TimePoint::min();
+  // Their links stayed redirected at restore_time_. The link of a later rule did not.
+  std::atomic<std::shared_ptr<const std::vector<LinkRule>>> rules_at_restore_;
   // Protects the next four.
   std::mutex mutex_;
   std::vector<LinkRule> rules_;

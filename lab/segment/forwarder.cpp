@@ -174,9 +174,10 @@ void Forwarder::send_under_rules(Link link, Bytes frame) {
   }
 }
 
-void Forwarder::record_overtaken_frame(PortIndex ingress, PortIndex egress, Bytes frame) {
+void Forwarder::record_overtaken_frame(const std::vector<LinkRule>& rules, PortIndex ingress, PortIndex egress,
+                                       Bytes frame) {
   const auto is_matching = [&](const LinkRule& rule) { return is_matching_rule(rule, {ingress, egress}, frame); };
-  if (std::ranges::none_of(topology_->link_rules, is_matching)) record_impairment(frame, ImpairmentEffect::overtaken);
+  if (std::ranges::none_of(rules, is_matching)) record_impairment(frame, ImpairmentEffect::overtaken);
 }
 
 void Forwarder::record_impairment(Bytes frame, ImpairmentEffect effect) {

@@ -37,9 +37,9 @@ class Forwarder {
   // Like forward_frame, but returns false and does nothing if the guard finds a newer epoch in `frame`.
   bool forward_frame_of_known_epoch(PortIndex ingress, Bytes frame);
 
-  // Records `frame` as ImpairmentEffect::overtaken, unless a rule keeps later frames of its link from bypassing this
-  // object.
-  void record_overtaken_frame(PortIndex ingress, PortIndex egress, Bytes frame);
+  // Records `frame` as ImpairmentEffect::overtaken, unless one of `rules` has kept later frames of its link from
+  // bypassing this object.
+  void record_overtaken_frame(const std::vector<LinkRule>& rules, PortIndex ingress, PortIndex egress, Bytes frame);
 
   SegmentCounters& get_counters() { return counters_; }
 

@@ -117,12 +117,14 @@ TEST(Forwarder, RecordsImpairedFramesButNotThoseOnACutLink) {
 
 TEST(Forwarder, RecordsOvertakenFramesOnlyOnLinksWithoutARule) {
   TestSwitch network;
-  network.shared_switch.set_link_rules({{.source = make_mac_address(2), .impairment = {.delay_ms = 2}}});
+  const std::vector<LinkRule> rules{{.source = make_mac_address(2), .impairment = {.delay_ms = 2}}};
+  // A rule that was set after the links had returned to the kernel does not count.
+  network.shared_switch.set_link_rules({{.impairment = {.delay_ms = 2}}});
   network.forwarder.advance_time(TimePoint{});
   Frame rtp(packet::kRtpHeaderSize);
   packet::write_rtp_header(rtp.data(), {});
   const auto count_records = [&](PortIndex ingress, PortIndex egress) {
-    network.forwarder.record_overtaken_frame(ingress, egress,
+    network.forwarder.record_overtaken_frame(rules, ingress, egress,
                                              packet::build_udp_frame({make_header(ingress, egress)}, rtp));
     int record_count = 0;
     visit_records<ImpairmentRecord>(network.records.copy_content(), [&](const ImpairmentRecord&) { ++record_count; });
