@@ -18,11 +18,10 @@ bool can_repacketize(const PayloadFormat& format) {
 }
 
 // rtpengine passes one ptime of samples to the encoder as one frame. At an unsupported size it sends nothing, or
-// aborts.
+// aborts. Version 10.5 supports further sizes for G.722, but 12.5 does not, and ng does not report the version.
 bool can_encode_ptime(const PayloadFormat& format, std::uint32_t ptime_ms) {
   if (has_name(format, {"PCMU", "PCMA"})) return true;
   if (has_name(format, {"G729", "G729a"})) return ptime_ms % 10 == 0;
-  if (has_name(format, {"G722"})) return ptime_ms <= 40;
   if (has_name(format, {"opus"})) return ptime_ms == 10 || (ptime_ms % 20 == 0 && ptime_ms <= 60);
   if (has_name(format, {"G723"})) return ptime_ms == 30;
   if (has_name(format, {"iLBC"})) return ptime_ms == (get_format_parameter(format, "mode", "30") == "20" ? 20 : 30);

@@ -43,6 +43,15 @@ TEST(Negotiation, TranscodesBetweenPackingsButNotForAnotherPtimeOfACodecWithoutA
   EXPECT_FALSE(needs_transcoding(request));
 }
 
+TEST(Negotiation, RequestsG722OnlyInFramesOf20Ms) {
+  for (const std::uint32_t ptime_ms : {10, 30, 40}) {
+    agent::CallRequest request = make_request(make_codec("G722", 9), make_codec("PCMU", 0));
+    for (agent::Party& party : request.parties) party.ptime_ms = ptime_ms;
+    const boost::json::object command = agent::Negotiation(request).make_command();
+    EXPECT_THAT(serialize(command), testing::AllOf(HasSubstr("a=ptime:20"), HasSubstr(R"("ptime-reverse":20)")));
+  }
+}
+
 // Returns the ptime toward a party with PCMA and `common_codec` from one with PCMU and `common_codec`, both at 20 ms.
 std::uint32_t select_g711_ptime(const proto::Codec& common_codec) {
   agent::CallRequest request = make_request(make_codec("PCMA", 8), make_codec("PCMU", 0));
