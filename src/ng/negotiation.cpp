@@ -102,11 +102,11 @@ const PayloadFormat* find_transcoded_codec(const proto::Offer& offer, const Payl
     return common.find_payload_type(payload_type) == nullptr ? offered.find_payload_type(payload_type) : nullptr;
   }
   if (common.find_format(is_audio_codec) != nullptr) return nullptr;
-  // Transcoding is most likely to succeed for a well-known codec.
-  const PayloadFormat* codec =
-      offered.find_format([](const PayloadFormat& format) { return sdp::find_codec(format.name); });
-  if (codec == nullptr) codec = offered.find_format(has_encoder);
-  return codec != nullptr ? codec : offered.find_format(is_voice_codec);
+  // Transcoding is most likely to succeed for a well-known codec. The AMR encoders are optional in rtpengine.
+  return &*std::ranges::min_element(offered, {}, [](const PayloadFormat& format) {
+    return std::tuple(!is_voice_codec(format), !has_encoder(format), has_name(format, {"AMR", "AMR-WB"}),
+                      sdp::find_codec(format.name) == nullptr);
+  });
 }
 
 LegFormats select_offerer_formats(const proto::Offer& offer, const PayloadFormats& forwarded,

@@ -55,6 +55,17 @@ TEST_F(Negotiation, TranscodesToACodecWithAnEncoderRatherThanToTheOfferersFirst)
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "8")), HasSubstr("RTP/AVP 98\r"));
 }
 
+TEST_F(Negotiation, TranscodesToAmrOnlyIfNoOtherCodecHasAnEncoder) {
+  for (const auto& [formats, flags, expected_type] : std::vector<std::tuple<std::string, json::array, int>>{
+           {"97 98 3 0", {"codec-transcode-PCMA"}, 0},
+           {"97 98 3", {"codec-transcode-PCMA"}, 3},
+           {"2 98 97", {"codec-transcode-PCMA"}, 97},
+           {"97 98 0", {"codec-transcode-PCMA", "codec-accept-AMR-WB"}, 97}}) {
+    send_offer({"a"}, make_sdp(4000, formats + "\na=rtpmap:97 AMR-WB/16000\na=rtpmap:98 AMR/8000"), flags);
+    EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "8")), HasSubstr(fmt::format("RTP/AVP {}\r", expected_type)));
+  }
+}
+
 TEST_F(Negotiation, PassesUnknownCodecThrough) {
   send_offer({"a"}, make_sdp(4000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=5.9-24.4"));
   EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, "97\na=rtpmap:97 EVS/16000\na=fmtp:97 br=13.2")),
