@@ -54,11 +54,14 @@ Bytes DigitFilter::filter_input(MutableBytes packet, std::uint8_t party_payload_
   }
   const std::optional<packet::TelephoneEvent> event = convert_event(packet, *rtp, rates->second);
   if (!event) return {};
+  const bool continues_digit = digit_ && !rtp->header.marker && digit_->header.ssrc == rtp->header.ssrc &&
+                               digit_->header.timestamp == rtp->header.timestamp && digit_->event.code == event->code;
   // rtpengine would send the rest of such a digit under a new timestamp.
-  if (digit_ && digit_->has_timed_out && !rtp->header.marker && digit_->header.ssrc == rtp->header.ssrc &&
-      digit_->header.timestamp == rtp->header.timestamp && digit_->event.code == event->code) {
-    return {};
-  }
+  if (continues_digit && digit_->has_timed_out) return {};
+  if (!continues_digit) tone_progress_ = {};
+  const Duration duration = Duration(1s) * event->duration / std::max(rates->second.destination, 1U);
+  if (output_ == Output::tones && !tone_progress_.advance_to(duration, route_->epoch) && has_open_digit())
+    return end_digit(rtp->header.sequence_number);
   // The kernel forwards most audio.
   if (!has_open_digit() && route_->has_audio != 0) audio_ssrc_ = Ssrc{ntohl(route_->last_audio_ssrc)};
   const Bytes pause_packet = make_pause_packet(rtp->header, *event, rates->second.destination);
@@ -100,9 +103,14 @@ Bytes DigitFilter::filter_audio(MutableBytes packet, const packet::RtpHeader& he
   // A source's first audio would move the rest of the digit to the encoder's timestamps, and so double it.
   if (!interrupts_digit || !ends_digit) return audio_ssrc_ == header.ssrc ? packet : Bytes{};
   // The end packet replaces audio that rtpengine would discard, so the sequence numbers stay consecutive.
+  return end_digit(header.sequence_number);
+}
+
+Bytes DigitFilter::end_digit(std::uint16_t sequence_number) {
+  digit_->event.is_end = true;
   digit_->has_timed_out = true;
   digit_->header.marker = false;
-  digit_->header.sequence_number = header.sequence_number;
+  digit_->header.sequence_number = sequence_number;
   packet::write_telephone_event(packet::write_rtp_header(end_packet_.data(), digit_->header), digit_->event);
   return end_packet_;
 }

@@ -6,6 +6,7 @@
 
 #include "agent/backend.hpp"
 #include "agent/route.h"
+#include "agent/tone_progress.hpp"
 #include "packet/rtp.hpp"
 
 namespace pomona::agent {
@@ -68,6 +69,8 @@ class DigitFilter {
   // Returns the packet that replaces the first one of a digit, or nothing if the engine needs no pause before it.
   Bytes make_pause_packet(packet::RtpHeader header, const packet::TelephoneEvent& event, std::uint32_t clock_rate);
   Bytes filter_audio(MutableBytes packet, const packet::RtpHeader& header, TimePoint now);
+  // Returns an end packet for the digit so far, and drops its later packets.
+  Bytes end_digit(std::uint16_t sequence_number);
 
   const PartyRoute* route_;
   Output output_;
@@ -81,6 +84,7 @@ class DigitFilter {
   // After a timeout, it stays until the engine sends events again.
   std::optional<TimePoint> confirmation_deadline_;
   std::optional<Digit> digit_;
+  ToneProgress tone_progress_;
   // Of the last audio that the engine got outside a digit.
   std::optional<Ssrc> audio_ssrc_;
   std::array<std::uint8_t, packet::kRtpHeaderSize + packet::kTelephoneEventSize> end_packet_{};

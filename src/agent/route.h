@@ -93,6 +93,7 @@ struct PartyRoute {
 
   // rtpengine's transcoder withholds up to 10 packets after a missing one, so it gets consecutive sequence numbers.
   __u8 closes_gaps;
+  // Of the party's last RTP packet, or 0 before the first.
   __u32 epoch;
   // An InputQueue has earlier packets, which a new stream must not overtake.
   __u16 has_waiting_packets;
@@ -238,6 +239,8 @@ static inline __attribute__((always_inline)) enum InputAction translate_input(st
     const __u16 translated_number = number + numbering->offset;
     packet[2] = translated_number >> 8;
     packet[3] = translated_number & 0xff;
+  } else {
+    party->epoch = epoch;
   }
   return translate_payload_type(party->types_to_engine, packet) ? kInputForward : kInputDrop;
 }

@@ -147,7 +147,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
   pause_fillers_.clear();
   paddings_.clear();
   ssrc_aliases_ = {};
-  tone_inserters_ = {};
+  const auto previous_inserters = std::exchange(tone_inserters_, {});
   for (int index = 0; index < int{kPartyCount}; ++index) {
     const packet::TunnelHeader header =
         description_.address.make_header(std::min(index, description_.call.legs_size() - 1), packet::TunnelType::rtp);
@@ -171,6 +171,7 @@ void Session::start_forwarding(const EngineFormats& first_formats, const EngineF
       if (ToneInserter::is_applicable(request_->parties[1 - index], request_->parties[index])) {
         tone_inserters_[index] = std::make_unique<ToneInserter>(request_->parties[1 - index], request_->parties[index],
                                                                 formats, party, Clock::now());
+        if (previous_inserters[index]) tone_inserters_[index]->take_state(*previous_inserters[index]);
       }
       continue;
     }
@@ -235,7 +236,7 @@ void Session::handle_engine_packet(std::size_t party_index, MutableBytes packet)
     digit_filters_[1 - party_index].confirm_event();
   const TimePoint now = Clock::now();
   if (!tone_inserters_[party_index]) return send_output(party_index, packet, now);
-  tone_inserters_[party_index]->filter_output(packet, now,
+  tone_inserters_[party_index]->filter_output(packet, route_->parties[1 - party_index].epoch, now,
                                               [&](MutableBytes bytes) { send_output(party_index, bytes, now); });
 }
 

@@ -58,14 +58,30 @@ ToneInserter::ToneInserter(const Party& sender, const Party& receiver, const Eng
   }
 }
 
-void ToneInserter::filter_output(MutableBytes packet, TimePoint now, const SendFunction& send_packet) {
+void ToneInserter::take_state(ToneInserter& previous) {
+  const auto is_same_entry = [](const auto& left, const auto& right) {
+    return left.first == right.first && left.second.engine_payload_type == right.second.engine_payload_type &&
+           has_same_encoding(left.second.codec, right.second.codec);
+  };
+  if (!std::ranges::equal(tone_formats_, previous.tone_formats_, is_same_entry)) return;
+  creation_time_ = previous.creation_time_;
+  initial_output_time_ns_ = previous.initial_output_time_ns_;
+  recent_events_ = previous.recent_events_;
+  tone_ = std::exchange(previous.tone_, std::nullopt);
+  playback_end_time_ = previous.playback_end_time_;
+  has_dropped_packet_ = previous.has_dropped_packet_;
+  route_->filters_all_output = has_dropped_packet_ ? 1 : 0;
+}
+
+void ToneInserter::filter_output(MutableBytes packet, std::uint32_t epoch, TimePoint now,
+                                 const SendFunction& send_packet) {
   const auto rtp = packet::parse_rtp(packet);
   if (!rtp || has_rtcp_type(packet.data()) != 0) return send_packet(packet);
   if (const auto rate = event_clock_rates_.find(rtp->header.payload_type); rate != event_clock_rates_.end()) {
     std::atomic_ref(route_->filters_all_output) = 1;
     has_dropped_packet_ = true;
     if (const auto event = packet::parse_telephone_event(rtp->payload); event && event->code < audio::kDtmfCodeCount)
-      handle_event(rtp->header, *event, rate->second, now, send_packet);
+      handle_event(rtp->header, *event, rate->second, epoch, now, send_packet);
     return;
   }
   if (suppress_audio(rtp->header, now)) return;
@@ -76,7 +92,8 @@ void ToneInserter::filter_output(MutableBytes packet, TimePoint now, const SendF
 }
 
 void ToneInserter::handle_event(const packet::RtpHeader& header, const packet::TelephoneEvent& event,
-                                std::uint32_t clock_rate, TimePoint now, const SendFunction& send_packet) {
+                                std::uint32_t clock_rate, std::uint32_t epoch, TimePoint now,
+                                const SendFunction& send_packet) {
   const auto to_samples = [&](std::int64_t tick_count) { return tick_count * audio::kSampleRate / clock_rate; };
   const EventKey key{header.ssrc, header.timestamp, event.code};
   const bool has_open_tone = tone_ && tone_->is_open;
@@ -108,6 +125,10 @@ void ToneInserter::handle_event(const packet::RtpHeader& header, const packet::T
   tone_->later_audio_count = 0;
   tone_->is_open = !event.is_end;
   const std::int64_t end = tone_->segment_start + to_samples(event.duration);
+  if (!tone_->progress.advance_to(audio::SampleDuration(end), epoch)) {
+    tone_->is_open = false;
+    return;
+  }
   tone_->position = std::max(tone_->position, end - kMaxSamplesPerEvent);
   while (end - tone_->position >= (event.is_end ? 1 : frame_sample_count_)) {
     audio::Samples samples = audio::generate_dtmf(event.code, event.volume, tone_->position,

@@ -7,6 +7,7 @@
 
 #include "agent/backend.hpp"
 #include "agent/route.h"
+#include "agent/tone_progress.hpp"
 #include "audio/audio_codec.hpp"
 #include "packet/rtp.hpp"
 
@@ -27,9 +28,12 @@ class ToneInserter {
   ToneInserter(const Party& sender, const Party& receiver, const EngineFormats& formats, PartyRoute& route,
                TimePoint now);
 
+  // Continues the digit of the inserter that served the session's previous call, if the formats of tones are the same.
+  void take_state(ToneInserter& previous);
+
   // Takes a packet from the engine, and calls `send_packet` with each packet that the party gets instead. That function
-  // must apply translate_output.
-  void filter_output(MutableBytes packet, TimePoint now, const SendFunction& send_packet);
+  // must apply translate_output. `epoch` is that of the sender's last packet.
+  void filter_output(MutableBytes packet, std::uint32_t epoch, TimePoint now, const SendFunction& send_packet);
 
  private:
   struct EventKey {
@@ -54,12 +58,13 @@ class ToneInserter {
     // Positions in samples from the start of the digit. A long digit has several segments.
     std::int64_t segment_start = 0;
     std::int64_t position = 0;
+    ToneProgress progress{};
     int later_audio_count = 0;
     bool is_open = true;
   };
 
   void handle_event(const packet::RtpHeader& header, const packet::TelephoneEvent& event, std::uint32_t clock_rate,
-                    TimePoint now, const SendFunction& send_packet);
+                    std::uint32_t epoch, TimePoint now, const SendFunction& send_packet);
   void start_tone(const packet::RtpHeader& header, TimePoint now, const SendFunction& send_packet);
   void send_frame(const audio::Samples& samples, TimePoint now, const SendFunction& send_packet);
   // Returns whether the tone replaces the audio with `header`.

@@ -29,12 +29,6 @@ class ForwardingTest : public RtpengineTest, public testing::WithParamInterface<
     relay.send_message(make_session(1, make_call({make_leg("PCMU"), make_leg("PCMU")})));
     ASSERT_EQ(pass_payload(1, 0, 0, Buffer(160)), 0);
   }
-
-  void take_over() {
-    relay.epoch = Epoch{to_underlying(relay.epoch) + 1};
-    run_for(50ms);
-    ASSERT_TRUE(wait_until_healthy());
-  }
 };
 
 INSTANTIATE_TEST_SUITE_P(, ForwardingTest, testing::Bool(), [](auto test) { return test.param ? "Kernel" : "User"; });

@@ -29,6 +29,12 @@ class RtpengineTest : public testing::Test, protected AgentRig {
     ASSERT_TRUE(start_agent({"--timeout=3"}));
   }
 
+  void take_over() {
+    relay.epoch = Epoch{to_underlying(relay.epoch) + 1};
+    run_for(50ms);
+    ASSERT_TRUE(wait_until_healthy());
+  }
+
   void send_payload(std::uint64_t pin_token, std::uint8_t leg_index, std::uint8_t payload_type, Bytes payload) {
     packet::RtpHeader& header = headers[{pin_token, leg_index}];
     header.ssrc = static_cast<Ssrc>(2 * pin_token + leg_index);

@@ -1,5 +1,6 @@
 #include "agent/tone_inserter.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <spandsp.h>
 
 #include "agent/payload_mapping.hpp"
@@ -26,7 +27,7 @@ class ToneInserterTest : public testing::Test {
   void send_packet(packet::RtpHeader header, Bytes payload) {
     header.sequence_number = ++sequence_numbers[header.ssrc];
     Buffer bytes = make_rtp(header, payload);
-    inserter->filter_output(bytes, now, [&](MutableBytes output) {
+    inserter->filter_output(bytes, epoch, now, [&](MutableBytes output) {
       ASSERT_TRUE(translate_output(&route, output.data(), output.size(), now.time_since_epoch() / 1ns));
       const packet::RtpPacket rtp = packet::parse_rtp(output).value();
       stream.push_back({rtp.header, {rtp.payload.begin(), rtp.payload.end()}});
@@ -92,6 +93,7 @@ class ToneInserterTest : public testing::Test {
   PartyRoute route{.output = kOutputRtpAndRtcp};
   std::optional<agent::ToneInserter> inserter;
   std::map<Ssrc, std::uint16_t> sequence_numbers;
+  std::uint32_t epoch = 1;
   TimePoint now{1h};
   std::uint32_t timestamp = 8000;
   Stream stream;
@@ -162,6 +164,38 @@ TEST_F(ToneInserterTest, SegmentsOfALongDigitAreOneTone) {
   for (const int step : {1, 2, 3}) send_event(start, 5, 160 * step);
   send_event(start + 480, 5, 320, /*is_end=*/true);
   EXPECT_EQ(describe_stream(), "TTTTT");
+}
+
+TEST_F(ToneInserterTest, ToneEndsEarlyOnlyIfATakeoverInterruptsItsDetectablePart) {
+  for (const auto& [sent_count, next_step, has_takeover, expected_count] : {std::tuple{2, 5, true, 2},
+                                                                            {2, 5, false, 8},
+                                                                            {2, 4, true, 2},
+                                                                            {2, 3, true, 8},
+                                                                            {1, 5, true, 8},
+                                                                            {0, 5, true, 8}}) {
+    send_audio(3);
+    stream.clear();
+    const std::uint32_t start = timestamp;
+    for (int step = 1; step <= 8; ++step) {
+      if (step == next_step && has_takeover) ++epoch;
+      if (step <= sent_count || step >= next_step) send_event(start, 5, 160 * step, step == 8);
+      advance_time();
+    }
+    send_audio(2);
+    EXPECT_EQ(describe_stream(), std::string(expected_count, 'T') + "aa");
+  }
+}
+
+TEST_F(ToneInserterTest, KnownIssueTakeoverThatLosesOnlyOutputSplitsATone) {
+  const std::uint32_t start = timestamp;
+  for (int step = 1; step <= 8; ++step) {
+    if (step == 5) ++epoch;
+    send_event(start, 5, 160 * step, step == 8);
+    advance_time();
+  }
+  // The receiver plays silence instead of a frame that the relays lose.
+  if (stream.size() > 4) stream[4].payload = Buffer(160, 0xff);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detect_digits(), "5"), R"("55")");
 }
 
 TEST_F(ToneInserterTest, RepinDoesNotRepeatTheStartOfADigit) {

@@ -64,6 +64,26 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     header.timestamp += codec.clock_rate() / 10;
   }
 
+  // Sends a packet of the digit 5 on leg 0, and waits 20 ms. The digit follows that leg's last audio.
+  void send_event(std::uint16_t duration_ms, bool is_end = false) {
+    packet::RtpHeader& header = headers[{last_pin_token, 0}];
+    Buffer payload(packet::kTelephoneEventSize);
+    packet::write_telephone_event(payload.data(), {5, is_end, 10, static_cast<std::uint16_t>(8 * duration_ms)});
+    relay.send_rtp(last_pin_token, 0,
+                   {duration_ms == 20, 101, ++header.sequence_number, header.timestamp + 160, header.ssrc}, payload);
+    if (is_end) header.timestamp += 8 * duration_ms;
+    run_for(20ms);
+  }
+
+  // Sends audio on leg 0 until 3 silent packets end `stream`, and returns the number of its packets with a tone.
+  std::ptrdiff_t count_tone_packets(const Stream& stream) {
+    EXPECT_TRUE(run_until(loop, [&] {
+      send_audio(last_pin_token, 0, make_codec("PCMU", 0), 1);
+      return describe_tones(stream).ends_with("...");
+    }));
+    return std::ranges::count(describe_tones(stream), 'T');
+  }
+
   // Starts the bridge `last_pin_token`, sends audio on `leg_index` until it passes, and returns the other leg's stream.
   Stream& start_bridge(const proto::Leg& sender, const proto::Leg& receiver, int leg_index) {
     const std::uint64_t pin_token = ++last_pin_token;
@@ -413,6 +433,36 @@ TEST_P(TranscoderTest, SequenceNumbersAfterTonesContinueWhenARecordingStarts) {
   relay.send_message(make_session(last_pin_token, call));
   ASSERT_TRUE(run_until(loop, [&] { return !relay.recording_paths.empty(); }));
   EXPECT_EQ(measure_offset(2), offset);
+}
+
+TEST_P(TranscoderTest, ToneContinuesWhenARecordingStarts) {
+  const proto::Leg sender = make_leg("PCMU");
+  const proto::Leg receiver = make_leg("PCMU", 20, 0);
+  const Stream& stream = start_bridge(sender, receiver, 0);
+  send_event(20);
+  ASSERT_TRUE(run_until(loop, [&] { return describe_tones(stream).ends_with('T'); }));
+  proto::Call call = make_call({sender, receiver});
+  call.mutable_service()->set_record(true);
+  relay.send_message(make_session(last_pin_token, call));
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.recording_paths.empty(); }));
+  send_event(40, /*is_end=*/true);
+  run_until(
+      loop, [&] { return describe_tones(stream).ends_with("TT"); }, 5s);
+  EXPECT_EQ(count_tone_packets(stream), 2);
+}
+
+// A detector would take the part after the outage for a second digit.
+TEST_P(TranscoderTest, ToneEndsAtATakeoverThatLosesItsEvents) {
+  for (const char* codec_name : {"PCMU", "PCMA"}) {
+    SCOPED_TRACE(codec_name);
+    const Stream& stream = start_bridge(make_leg("PCMU"), make_leg(codec_name, 20, 0), 0);
+    for (const int duration_ms : {20, 40, 60}) send_event(duration_ms);
+    ASSERT_TRUE(run_until(loop, [&] { return describe_tones(stream).ends_with("TTT"); }));
+    take_over();
+    headers[{last_pin_token, 0}].sequence_number += 3;
+    for (const int duration_ms : {140, 160, 180}) send_event(duration_ms, duration_ms == 180);
+    EXPECT_EQ(count_tone_packets(stream), 3);
+  }
 }
 
 TEST_P(TranscoderTest, CommonG711PassesUnchangedAroundTheTonesForALegWithoutEvents) {
