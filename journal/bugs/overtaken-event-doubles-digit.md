@@ -15,4 +15,7 @@ In the sixth, 2 had a doubled digit, and 50 lacked the same one, probably from a
 
 **Cost.** The transcoder's events return through user space. In that overload the backlog lasted about 400 ms longer; on an idle host there was no difference.
 
-**Test.** `InputQueue.NoPacketFollowsAnEventUntilTheTranscoderHasSentItOrATimeout`.
+**Still open.** A stall beyond the timeout doubles the digit. Without a timeout, an event that rtpengine withholds would stop the party's audio for good.
+
+**Tests.** `InputQueue.NoPacketFollowsAnEventUntilTheTranscoderHasSentItOrATimeout`. `TranscoderStallTest` delays one event before a real rtpengine: by 180 ms, and in
+`KnownIssueStallBeyondTheConfirmationTimeoutDoublesADigit` by 400 ms.

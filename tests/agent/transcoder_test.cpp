@@ -532,6 +532,14 @@ TEST_P(TranscoderTest, TranscodesToACommonCodecThatBypassesTheTranscoder) {
   }
 }
 
+TEST_P(TranscoderTest, KnownIssueCommonCodecIsTranscodedIfTheReceiverPrefersAnother) {
+  Stream& stream = start_bridge(make_leg("G722"), add_codecs(make_leg("G729"), {"G722"}), 0);
+  send_audio(last_pin_token, 0, make_leg("G722").codec(), 3);
+  ASSERT_TRUE(run_until(loop, [&] { return !stream.empty(); }));
+  const int payload_type = stream.back().header.payload_type;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload_type, 9), "18");
+}
+
 TEST_P(TranscoderTest, DigitFollowsComfortNoiseBesideACodecThatBypassesTheTranscoder) {
   proto::Leg sender = make_leg("PCMA");
   proto::Leg receiver = add_codecs(make_leg("PCMA"), {"opus"});
