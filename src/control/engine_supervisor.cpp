@@ -352,8 +352,9 @@ void EngineSupervisor::drain_engines(TimePoint now) {
     if (!engine.is_emptying() && !has_avoidable_loss) continue;
     drain_offset_ = (drain_offset_ + kDrainBatchSize) % rules.size();
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
-    const std::vector<placement::Move> moves =
+    std::vector<placement::Move> moves =
         plan_drain(engine, std::span(rules).subspan(std::min(drain_offset_, rules.size() - batch_size), batch_size));
+    drain_window_.admit_moves(moves, std::bind_front(&EngineSupervisor::is_drain_undecided, this), now);
     for (const placement::Move& move : moves) {
       record_drain_source(*move.rule, engine, now);
       // The call cannot return, so it tries every other engine again.

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "control/drain_window.hpp"
 #include "control/engine_replicator.hpp"
 #include "control/refusal_history.hpp"
 #include "control/token_generator.hpp"
@@ -119,6 +120,7 @@ class EngineSupervisor {
   PendingEvent repin_event_;
   // Hops through the calls of a draining engine, so that some that fit nowhere do not block the rest.
   std::size_t drain_offset_ = 0;
+  DrainWindow drain_window_;
   std::map<EngineIndex, std::size_t> drained_call_counts_;
   absl::btree_map<rules::CallKey, DrainSource> drain_sources_;
   // The keys of drain_sources_ for which is_drain_undecided may still hold.
