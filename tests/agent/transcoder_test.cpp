@@ -96,10 +96,10 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
       ++sent_count;
       return stream.size() >= 3;
     }));
-    // A slow setup leaves a backlog in the transcoder. An encoder keeps up to two packets.
-    EXPECT_TRUE(run_until(
-        loop, [&] { return (stream.size() + 2) * receiver.ptime_ms() >= sent_count * sender.ptime_ms(); }, 1s))
-        << "received " << stream.size() << " of " << sent_count << " packets";
+    // A slow setup leaves a backlog in the transcoder. An encoder keeps up to two packets. The wait times out if one
+    // of rtpengine's threads has started the stream with a later packet of the backlog: it then discards earlier ones.
+    run_until(
+        loop, [&] { return (stream.size() + 2) * receiver.ptime_ms() >= sent_count * sender.ptime_ms(); }, 1s);
     stream.clear();
     return stream;
   }
@@ -183,6 +183,14 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     return stream.size();
   }
 
+  bool is_open_in_engine(const std::filesystem::path& path) const {
+    return std::ranges::any_of(std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", rtpengine->get_pid())),
+                               [&](const std::filesystem::path& descriptor) {
+                                 std::error_code error;
+                                 return equivalent(descriptor, path, error);
+                               });
+  }
+
   // Deletes the session, and returns the RTP packets in its recording.
   std::vector<Buffer> finish_recording(std::uint64_t pin_token) {
     constexpr std::size_t kFileHeaderSize = 24;
@@ -192,7 +200,7 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     relay.send_message(make_deletion(pin_token));
     EXPECT_TRUE(run_until(loop, [&] { return !is_empty(directory.get_path() / "metadata"); }));
     // rtpengine closes the recording after its metadata.
-    run_for(200ms);
+    EXPECT_TRUE(run_until(loop, [&] { return !is_open_in_engine(relay.recording_paths.at(0)); }));
     std::ifstream file(relay.recording_paths.at(0));
     const Buffer bytes(std::istreambuf_iterator<char>{file}, {});
     std::vector<Buffer> packets;

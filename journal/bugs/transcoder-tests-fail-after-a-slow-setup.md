@@ -1,0 +1,9 @@
+# The transcoder tests failed after a slow call setup
+
+**Found by** repeating `agent_test` on a busy machine: six failures in four runs, such as "received 5 of 8 packets".
+
+**Cause.** The tests' helper required that every packet sent during the setup arrives. rtpengine starts a stream at the first packet that one of its threads hands to the
+sequencer, and discards earlier ones. A pause of rtpengine during the setup reproduces the loss.
+
+**Fix.** The helper still waits for the backlog, but its timeout is no failure. The tests' own checks are unchanged. Three further runs had no such failure.
+Another helper now waits until rtpengine has closed a recording, not for 200 ms.
