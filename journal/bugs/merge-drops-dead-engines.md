@@ -1,4 +1,4 @@
-# A recovery removed dead engines from the status
+# A recovery removed dead engines from the status (open)
 
 **Found by** an independent test of the operator's tools.
 
@@ -9,8 +9,7 @@ at the end of the wait for an engine that had died during the outage.
 
 **Rejected.** Keeping every down engine with a quota of 0 would keep one that has restarted and now serves other groups.
 
-**Fix.** In both cases the engine gets a quota of 1. It is down, so no call can use that.
+**Failed attempt.** In both cases the engine got a quota of 1. Dead engines then accumulated, and each counted as silent in later merges. Once they were
+the majority, every recovery muted the legs that only listen: 9 of 9 in an independent test. That is worse than a lost alert, so the change was undone.
 
-**Cost.** The dead engine counts as silent in later merges too, as it did in the first.
-
-**Tests.** `EngineStatusTest.DeadEngineIsReportedAfterMergesUntilItRestarts` and `EngineThatAMergeLacksGetsNoCallAndIsReportedAfterTheWait`.
+**Test.** `KnownIssueDeadEngineIsNotReportedAfterAMerge`.

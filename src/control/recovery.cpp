@@ -335,15 +335,8 @@ void Recovery::expire_unmerged_engines() {
   record_replaced_engines();
   const bool has_all_peer_copies = std::ranges::none_of(config_.peers, std::bind_front(&Recovery::needs_copy, this));
   for (const rules::Engine& engine : table.get_engines()) {
-    const bool is_replaced = replaced_engines_.contains(engine.record.incarnation());
-    const bool is_expired = (has_all_peer_copies && is_replaced) || !table.is_adopting(state_.get_time());
-    if (!engine.record.is_unmerged() || !copies_.empty() || !is_expired) continue;
-    set_unmerged(engine, false);
-    if (is_replaced || engine.record.is_up() || engine.record.quota() > 0 || links_.is_connected(engine)) continue;
-    // The merge has set the quota of this dead engine to 0, which would now remove it from the status.
-    proto::EngineRecord record = engine.record;
-    record.set_quota(1);
-    state_.put_engine(record);
+    const bool is_lost = has_all_peer_copies && replaced_engines_.contains(engine.record.incarnation());
+    if (copies_.empty() && (is_lost || !table.is_adopting(state_.get_time()))) set_unmerged(engine, false);
   }
 }
 

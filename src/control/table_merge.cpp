@@ -360,10 +360,8 @@ void merge_copies(std::span<TableCopy> copies, const Config& config, Epoch epoch
       if (!engine.is_present()) continue;
       const auto copy = std::ranges::find(copies, engine.record.incarnation(), &TableCopy::engine_incarnation);
       proto::EngineRecord record = engine.record;
-      // A quota of 0 means that the engine has left the group, and would remove a dead one from the status.
-      const std::uint32_t min_quota = record.is_up() ? 0 : std::min(record.quota(), 1U);
       record.set_quota(copy != copies.end() ? std::min(copy->pages.front().quota(), record.capacity())
-                                            : std::max<std::uint64_t>(engine.calls.load, min_quota));
+                                            : engine.calls.load);
       state.put_engine(record);
     }
     const bool knows_all_slots = missing_engines.empty() && (newest.revision != 0 || epoch == Epoch{1});
