@@ -14,11 +14,13 @@ takes the usual route with them. A CANCEL without a transaction is forwarded sta
 The probe before a 2xx also depended on the `dialog` module's state, so a relay outage could end a call from before the restart at its next refresh.
 It now runs for every trusted source.
 
-**Failed attempt.** `$Tb` has whole seconds, so a proxy that had run for under a second did not notice its restart.
+**Failed attempts.** `$Tb` has whole seconds, so a proxy that had run for under a second did not notice its restart.
+At first a first INVITE's failure sent `delete`. An independent test showed that a copy of a 407 then ended the caller's retry, and one fork's 486 the other fork.
 
 **Cost.** About 30 bytes in each INVITE, UPDATE and PRACK and their responses, and 35 or more in addition if the request has no offer.
 
 **Still open.** A PRACK does not return the INVITE's `Via`. If it answers an offer from before the restart, it is taken for an offer, and the call is silent:
 `test_prack_answers_an_offer_from_before_the_restart`. A CANCEL matches only the first fork.
+A call that fails after the restart stays until its hold timeout: `test_call_that_fails_after_the_restart_is_deleted`.
 
 **Tests.** `tests/system/test_sip_proxy_restart.py`.

@@ -63,16 +63,31 @@ def test_ringing_call_gets_early_media_and_ends_with_its_bye(cluster, restart_pr
     end_call(cluster, caller, callee)
 
 
-def test_canceled_call_is_deleted(cluster, restart_proxy):
+def test_cancel_reaches_the_callee(cluster, restart_proxy):
+    caller, callee = start_ringing(cluster)
+    restart_proxy()
+    caller.send_request("CANCEL", continues_transaction=True)
+    assert get_branch(callee.receive_message("CANCEL ")) == get_branch(callee.request)
+
+
+def test_failure_of_one_fork_keeps_the_offer_for_the_other(cluster, restart_proxy):
+    caller, winner, loser = start_forked_call(cluster)
+    restart_proxy()
+    loser.send_response(486)
+    caller.receive_message("SIP/2.0 486 ")
+    accept_invite(caller, winner)
+    check_audio(caller, winner)
+    end_call(cluster, caller, winner)
+
+
+@known_issue("the example cannot tell whether the response ends the call")
+def test_call_that_fails_after_the_restart_is_deleted(cluster, restart_proxy):
     caller, callee = start_ringing(cluster)
     call_count = cluster.get_status()["call_count"]
     restart_proxy()
-    caller.send_request("CANCEL", continues_transaction=True)
-    cancel = callee.receive_message("CANCEL ")
-    assert get_branch(cancel) == get_branch(callee.request)
-    callee.send_response(487)
-    caller.receive_response(487)
-    wait_until(lambda: cluster.get_status()["call_count"] == call_count - 1, "the relay has deleted the call")
+    callee.send_response(486)
+    caller.receive_response(486)
+    check_promise(cluster.get_status()["call_count"] < call_count, "the call stays until its hold timeout")
 
 
 def test_final_response_without_sdp_connects_its_own_fork(cluster, restart_proxy):
