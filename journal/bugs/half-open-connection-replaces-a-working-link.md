@@ -10,6 +10,8 @@ network until both Hellos have crossed the lossy one.
 
 **Fix.** The previous link stays until the peer has answered on the new connection.
 
+**Failed attempt.** At first the new link forgot the return path of the previous one. An independent test showed that a lost registration then still downed the engine.
+
 **Cost.** Such a reconnection takes one more round trip.
 
-**Test.** `LinkIsReplacedOnlyWhenThePeerHasAnsweredOnTheNewConnection`.
+**Tests.** `LinkIsReplacedOnlyWhenThePeerHasAnsweredOnTheNewConnection`, `RegistrationThatANewConnectionLosesArrivesByDatagram`.

@@ -28,8 +28,9 @@ RelayLinks::RelayLinks(ControlPlane& plane, Ipv4Address media_address, const Clu
 void RelayLinks::handle_open(net::ConnectionId id, RelayAddress relay) {
   const net::ConnectionId previous_id = find_link(relay);
   transport_.handle_dial(id, previous_id, [this, id, previous_id, relay] {
-    links_.erase(previous_id);
-    links_.try_emplace(id, Link{relay});
+    // The relay sends no datagram before the registration, which may need the previous link's return path.
+    const auto previous = links_.extract(previous_id);
+    links_.try_emplace(id, previous ? previous.mapped() : Link{relay});
     plane_.handle_connected(relay, effects_);
   });
 }
