@@ -12,7 +12,7 @@ and got no `final` flag.
 takes the usual route with them. A CANCEL without a transaction is forwarded statelessly, as RFC 3261, section 16.10, requires.
 
 The probe before a 2xx also depended on the `dialog` module's state, so a relay outage could end a call from before the restart at its next refresh.
-It now runs for every trusted source.
+It now also runs for every trusted source.
 
 **Failed attempts.** `$Tb` has whole seconds, so a proxy that had run for under a second did not notice its restart.
 At first a first INVITE's failure sent `delete`. An independent test showed that a copy of a 407 then ended the caller's retry, and one fork's 486 the other fork.
