@@ -7,11 +7,15 @@ detects, and 16 of 16 streams went silent. An engine without a route to the virt
 
 **Cause.** The decision compared only the numbers of reachable engines, and did not remember a cancelled attempt.
 
-**Fix.** The control thread reports whether a call is unpinned, an engine has refused one, or a request was refused for capacity in the last second. Without that, only an active that
+**Fix.** The control thread reports whether a call is unpinned or on an engine that is down, an engine has refused one, or a request was refused for capacity in the last second. Without that, only an active that
 reaches no engine hands over. An attempt is repeated with the same successor only after 10 s.
 
-**Cost.** The active keeps working with less reserve, so one setup can be refused before it hands over, and calls that do not fit after a further engine's crash are silent for about 1 s.
+**Failed attempts.** At first only unpinned calls counted. A call keeps its pin for 1 s, so an independent test measured 1.17 s for a further engine's crash.
+Remembering the deficit across a tie of the two counts was a wrong guess, and changed nothing.
+
+**Cost.** The active keeps working with less reserve, so one setup can be refused before it hands over. A drain that has no reachable target does not end.
 With such a shortage, it still hands over to a standby that cannot reach the SBCs.
 
-**Tests.** `LossyLinkTest`: `ActiveThatMissesAnEngineStaysWhileEveryCallHasOne`, `ActiveThatMissesAnEngineHandsOverOnceItRefusesASetup`;
+**Tests.** `LossyLinkTest`: `ActiveThatMissesAnEngineStaysWhileEveryCallHasOne`, `ActiveThatMissesAnEngineHandsOverOnceItRefusesASetup`,
+`ActiveThatMissesAnEngineKeepsTheDeadlineOfAnEngineCrash`, `KnownIssueActiveThatReachesOnlyADrainingEngineStays`;
 `GroupTest.CancelledSwitchoverForEnginesIsRepeatedOnlyAfterTenSeconds`.

@@ -65,8 +65,12 @@ replication::Message::EngineCoverage Controller::get_engine_coverage() const {
 bool Controller::has_engine_shortage(TimePoint now) const {
   // Exceeds the time for which a standby must reach more engines before a switchover.
   constexpr Duration kRefusalRetention = 1s;
+  const auto has_silent_calls = [](const rules::Engine& engine) {
+    return !engine.record.is_up() && !engine.calls.rules.empty();
+  };
   return executor_ &&
-         (!state_.get_table().get_unpinned_calls().rules.empty() || executor_->engines.has_refused_calls() ||
+         (std::ranges::any_of(state_.get_table().get_engines(), has_silent_calls) ||
+          !state_.get_table().get_unpinned_calls().rules.empty() || executor_->engines.has_refused_calls() ||
           now < executor_->capacity_refusal_time + kRefusalRetention);
 }
 

@@ -222,6 +222,25 @@ TEST_F(LossyLinkTest, ActiveThatMissesAnEngineHandsOverOnceItRefusesASetup) {
   start_calls(1);
 }
 
+TEST_F(LossyLinkTest, ActiveThatMissesAnEngineKeepsTheDeadlineOfAnEngineCrash) {
+  start_calls(16);
+  faults.cut_link({Plane::media, active, engine_host}, 60s);
+  scheduler.advance_time(3s);
+  ASSERT_EQ(cluster.get_active_host(), active);
+  faults.restart_host(environment.topology.get_engine_host(3), 60s);
+  scheduler.advance_time(300ms - kPtime);
+  EXPECT_NE(cluster.get_active_host(), active);
+  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlyADrainingEngineStays) {
+  cut_engine_paths(active);
+  scheduler.advance_time(2s);
+  ASSERT_EQ(execute_request(control::SetEngineDraining{"engine-0"}).outcome, Outcome::ok);
+  scheduler.advance_time(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_engine_calls(), 0U), "count_engine_calls");
+}
+
 TEST_F(LossyLinkTest, ActiveStaysIfNoStandbyReachesMoreEngines) {
   for (const HostIndex standby : cluster.list_standby_hosts()) cut_engine_paths(standby);
   cut_engine_paths(active);
