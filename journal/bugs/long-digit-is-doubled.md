@@ -8,10 +8,12 @@ became a new digit.
 **Cause.** The duration field is full after 1.365 s at 48 kHz. rtpengine, and some phones, let it wrap, and the relay took the smaller duration for the start of a digit.
 Toward 8 kHz, rtpengine scales a segment's last duration to 10,923, and the relay recognized only 65,535 as the end of a segment.
 
-**Fix.** Without a marker, a duration that falls by more than half of its range continues the digit. A packet without a marker whose timestamp is the end of an open digit
+**Fix.** Without a marker, a duration that falls by more than an eighth of its range continues the digit. A packet without a marker whose timestamp is the end of an open digit
 of at least that scaled duration starts its next segment, and gets the output timestamp of that end.
 
-**Remains.** If a new active's first packet is the one that wraps, the rest of the digit is dropped. If the last packet of a scaled segment is lost after a takeover
+**Failed attempt.** At first the fall had to exceed half of the range. An independent test showed that rtpengine scales a wrapping Opus duration to a sixth, so 13 of 19 such calls still doubled a digit.
+
+**Remains.** If a new active's first packet is the one that wraps, the rest of the digit is dropped. If the last packet of a segment is lost or overtaken after a takeover
 or a re-pin, the next segment still gets a marker.
 
-**Test.** `LongDigitTest`.
+**Tests.** `LongDigitTest`, and the expected failures of `LongDigitTakeoverTest`.

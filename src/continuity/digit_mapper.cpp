@@ -28,7 +28,7 @@ bool DigitMapper::Digit::is_ahead_of(const DigitPacket& packet, std::int32_t max
 
 // Some senders, and a transcoding rtpengine, let the duration field wrap instead of starting a segment.
 bool DigitMapper::Digit::wraps_duration(const DigitPacket& packet) const {
-  return !packet.header.marker && duration - packet.event.duration > INT16_MAX;
+  return !packet.header.marker && duration - packet.event.duration > kMinSegmentDuration * 3 / 4;
 }
 
 // A source that lasted only a few packets may be unknown, so at first the start can come from any.

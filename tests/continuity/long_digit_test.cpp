@@ -1,4 +1,5 @@
 // Digits that outlast their 16-bit duration field, which takes 1,365 ms at 48 kHz.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/continuity/stream_harness.hpp"
@@ -28,12 +29,12 @@ class LongDigitTest : public testing::TestWithParam<int>, protected StreamHarnes
         TestPacket packet = source.make_event(5, start_time, index);
         packet.header.timestamp += segment_start;
         packet.event->is_end = index == kPacketCount - 1;
-        packet.event->duration = static_cast<std::uint16_t>(duration);
+        packet.event->duration = static_cast<std::uint16_t>(duration % duration_modulus);
         send_packet(packet);
       };
       const std::uint32_t duration = to_ticks((index + 1) * 20ms, source.clock_rate);
       if (segment_duration != 0 && duration - segment_start > segment_duration) {
-        send_event(segment_duration);
+        if (sends_segment_ends) send_event(segment_duration);
         segment_start += segment_duration;
       }
       send_event(duration - segment_start);
@@ -68,6 +69,8 @@ class LongDigitTest : public testing::TestWithParam<int>, protected StreamHarnes
   }
 
   Source source{Ssrc{1}, 100, 1000};
+  std::uint32_t duration_modulus = 1 << 16;
+  bool sends_segment_ends = true;
 };
 
 TEST_P(LongDigitTest, WrappingDurationStartsNoDigitAcrossATakeover) {
@@ -87,6 +90,13 @@ TEST_P(LongDigitTest, WrappingDurationStartsNoDigitAcrossARepin) {
   EXPECT_EQ(count_end_packets(), 1);
 }
 
+TEST_P(LongDigitTest, WrappingDurationThatATranscoderHasScaledStartsNoDigit) {
+  duration_modulus = 10923;
+  send_long_digit(0, [&] { replace_engine(); });
+  EXPECT_EQ(count_digits(), 1);
+  EXPECT_EQ(count_end_packets(), 1);
+}
+
 TEST_P(LongDigitTest, ScaledSegmentsContinueAcrossATakeover) {
   check_scaled_segments([&] { take_over(); });
 }
@@ -97,6 +107,22 @@ TEST_P(LongDigitTest, ScaledSegmentsContinueAcrossARepin) {
 
 INSTANTIATE_TEST_SUITE_P(FaultIndexes, LongDigitTest,
                          testing::Values(kNever, 20, kWrapIndex - 1, kWrapIndex, kWrapIndex + 1, 90));
+
+class LongDigitTakeoverTest : public LongDigitTest {};
+
+TEST_P(LongDigitTakeoverTest, KnownIssueTakeoverAtTheWrapShortensALongDigit) {
+  source.clock_rate = 48000;
+  send_long_digit(0, [&] { take_over(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_end_packets(), 1), "count_end_packets");
+}
+
+TEST_P(LongDigitTakeoverTest, KnownIssueMissingEndOfASegmentSplitsADigitAfterATakeover) {
+  source.clock_rate = 48000;
+  sends_segment_ends = false;
+  EXPECT_NONFATAL_FAILURE(send_long_digit(UINT16_MAX, [&] { take_over(); }), "marker");
+}
+
+INSTANTIATE_TEST_SUITE_P(FaultIndexes, LongDigitTakeoverTest, testing::Values(kWrapIndex));
 
 }  // namespace
 }  // namespace pomona::continuity
