@@ -24,3 +24,6 @@ At first a first INVITE's failure sent `delete`. An independent test showed that
 A call that fails after the restart stays until its hold timeout: `test_call_that_fails_after_the_restart_is_deleted`.
 
 **Tests.** `tests/system/test_sip_proxy_restart.py`.
+
+**A fault in those tests.** They stop Kamailio milliseconds after its start. A child that was being forked missed `SIGTERM` and kept the port, once in 84 quick restarts.
+The fixture now kills the process group, and waits until the port is free.

@@ -1,8 +1,10 @@
 """Runs the example Kamailio configuration in a lab's client namespace."""
 
+import os
+import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from lab import Cluster, wait_until
@@ -34,15 +36,25 @@ def run_client_process(cluster: Cluster, name: str, *command: str | Path) -> Ite
                 process.kill()
 
 
-def wait_until_bound(cluster: Cluster, port: int) -> None:
+def is_port_bound(cluster: Cluster, port: int) -> bool:
     command = cluster.make_client_command("ss", "--no-header", "--numeric", "--udp", "--all", f"sport = {port}")
-    wait_until(lambda: subprocess.check_output(command), f"UDP port {port} is bound")
+    return bool(subprocess.check_output(command))
+
+
+def wait_until_bound(cluster: Cluster, port: int) -> None:
+    wait_until(lambda: is_port_bound(cluster, port), f"UDP port {port} is bound")
 
 
 @contextmanager
 def run_kamailio(cluster: Cluster, *options: str) -> Iterator[None]:
     # Kamailio signals its whole process group when it exits, so it gets its own.
     with run_client_process(cluster, "kamailio", "setsid", "kamailio", "-DD", "-E", "-m", "256", "-f", CONFIG_PATH,
-                            "-Y", cluster.state_directory, *options):
-        wait_until_bound(cluster, PROXY_PORT)
-        yield
+                            "-Y", cluster.state_directory, *options) as process:
+        try:
+            wait_until_bound(cluster, PROXY_PORT)
+            yield
+        finally:
+            # A child that is being forked can miss SIGTERM, and would keep the port.
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+    wait_until(lambda: not is_port_bound(cluster, PROXY_PORT), f"UDP port {PROXY_PORT} is free")
