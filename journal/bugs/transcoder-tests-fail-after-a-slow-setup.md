@@ -5,5 +5,5 @@
 **Cause.** The tests' helper required that every packet sent during the setup arrives. rtpengine starts a stream at the first packet that one of its threads hands to the
 sequencer, and discards earlier ones. A pause of rtpengine during the setup reproduces the loss.
 
-**Fix.** The helper still waits for the backlog, but its timeout is no failure. The tests' own checks are unchanged. Three further runs had no such failure.
+**Fix.** If the backlog does not arrive, the helper sends eight more packets, which must meet the same bound. At first the timeout was simply no failure, which a review found less strict.
 Another helper now waits until rtpengine has closed a recording, not for 200 ms.

@@ -98,8 +98,16 @@ class TranscoderTest : public RtpengineTest, public testing::WithParamInterface<
     }));
     // A slow setup leaves a backlog in the transcoder. An encoder keeps up to two packets. The wait times out if one
     // of rtpengine's threads has started the stream with a later packet of the backlog: it then discards earlier ones.
-    run_until(
-        loop, [&] { return (stream.size() + 2) * receiver.ptime_ms() >= sent_count * sender.ptime_ms(); }, 1s);
+    const auto is_complete = [&] {
+      return (stream.size() + 2) * receiver.ptime_ms() >= sent_count * sender.ptime_ms();
+    };
+    if (!run_until(loop, is_complete, 1s)) {
+      // The call is set up now, so the same bound must hold for further packets.
+      stream.clear();
+      sent_count = 8;
+      send_audio(pin_token, leg_index, sender.codec(), static_cast<int>(sent_count));
+    }
+    EXPECT_TRUE(run_until(loop, is_complete, 1s)) << "received " << stream.size() << " of " << sent_count << " packets";
     stream.clear();
     return stream;
   }
