@@ -25,13 +25,28 @@ struct ForwardingConfig {
 // The parts of KernelLeg::ownership. While kKernelOwned is set, only a CPU that has set kKernelBusy may access the rest
 // of the entry. The worker takes the entry back by clearing kKernelOwned and waiting for the end of kKernelBusy. So the
 // kernel never waits for a worker, which may be paused.
-inline constexpr uint32_t kKernelOwned = 1U << 31;
-inline constexpr uint32_t kKernelBusy = 1U << 30;
+inline constexpr uint64_t kKernelOwned = 1ULL << 63;
+inline constexpr uint64_t kKernelBusy = 1ULL << 62;
+inline constexpr uint64_t kCountMask = (1 << 15) - 1;
 // Each direction has 15 bits for its pending count: the number of its frames that the worker has been given and not yet
 // released. Later ones must follow them.
-constexpr uint32_t get_pending_unit(Direction direction) { return direction == Direction::to_engine ? 1 : 1U << 15; }
-constexpr uint32_t get_pending_count(uint32_t ownership, Direction direction) {
-  return ownership / get_pending_unit(direction) % (1U << 15);
+constexpr uint64_t get_pending_unit(Direction direction) { return direction == Direction::to_engine ? 1 : 1 << 15; }
+constexpr uint32_t get_pending_count(uint64_t ownership, Direction direction) {
+  return ownership / get_pending_unit(direction) & kCountMask;
+}
+// It has 15 more for its in-order count: the number of its latest pending frames that the kernel has not overtaken.
+constexpr uint64_t get_in_order_unit(Direction direction) { return get_pending_unit(direction) << 30; }
+constexpr bool has_overtaken_frames(uint64_t ownership, Direction direction) {
+  return get_pending_count(ownership, direction) > (ownership / get_in_order_unit(direction) & kCountMask);
+}
+// What one frame that has not been overtaken adds to KernelLeg::ownership.
+constexpr uint64_t get_frame_unit(Direction direction) {
+  return get_pending_unit(direction) + get_in_order_unit(direction);
+}
+// Returns `ownership` without the oldest pending frame of `direction`.
+constexpr uint64_t remove_pending_frame(uint64_t ownership, Direction direction) {
+  return ownership -
+         (has_overtaken_frames(ownership, direction) ? get_pending_unit(direction) : get_frame_unit(direction));
 }
 // Keeps one stream from filling the queue.
 inline constexpr uint32_t kMaxPendingCount = 1024;
@@ -46,9 +61,9 @@ enum class StreamValidity : uint8_t {
 
 // A copy of all that a leg's steady RTP needs, in both directions.
 struct alignas(128) KernelLeg {
-  uint32_t ownership;
-  uint32_t remote_address;
+  uint64_t ownership;
   uint64_t pin_token;
+  uint32_t remote_address;
   uint16_t remote_port;
   uint16_t engine_index;
   uint16_t engine_port;

@@ -35,6 +35,8 @@ class Queue {
 
   // Returns a batch of frames without blocking. They stay valid and writable until the next call.
   virtual std::span<const MutableBytes> receive_frames() = 0;
+  // Returns the time since the first frame of that batch arrived, or 0 if the port does not record arrival times.
+  virtual Duration get_batch_age() const { return {}; }
 
   // Appends a frame of `size` bytes, at most kMaxFrameSize, to the transmit batch and returns its buffer. Returns
   // nullptr when the batch is full. It never transmits, so the caller can check its lease before every transmission.

@@ -373,7 +373,7 @@ inline xdp_action forward_to_successor(const Pass& pass, Config& config, const M
 template <Direction Path>
 inline xdp_action forward_frame(Pass pass, Config& config, const volatile uint64_t& lease) {
   // These two loads start the cache misses for the entry, which then overlap with those for the payload.
-  const uint32_t ownership = static_cast<volatile KernelLeg*>(pass.leg)->ownership;
+  const uint64_t ownership = static_cast<volatile KernelLeg*>(pass.leg)->ownership;
   (void)static_cast<volatile KernelLeg*>(pass.leg)->source_mac;
   MediaPacket packet;
   if (!parse_media<Path>(pass.context, config, packet)) return XDP_PASS;
@@ -396,8 +396,11 @@ inline xdp_action forward_frame(Pass pass, Config& config, const volatile uint64
   } else if (pass.now_ns < pass.worker->successor_end_time_ns) {
     action = forward_to_successor<Path>(pass, config, packet);
   }
+  if (action == XDP_TX && get_pending_count(ownership, Path) > 0) {
+    __sync_fetch_and_and(&pass.leg->ownership, ~(kCountMask * get_in_order_unit(Path)));
+  }
   // The kernel orders an atomic operation after the earlier stores only if its result is used.
-  uint32_t previous = __sync_fetch_and_add(&pass.leg->ownership, -kKernelBusy);
+  uint64_t previous = __sync_fetch_and_add(&pass.leg->ownership, -kKernelBusy);
   hide_from_optimizer(previous);
   return action;
 }

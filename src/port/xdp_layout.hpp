@@ -32,6 +32,8 @@ inline constexpr uint32_t kFrameClassCount = 4;
 struct FrameRecord {
   // The leg whose pending count for `direction` includes the frame, or kNoSlot.
   uint32_t slot;
+  // The low bits of CLOCK_MONOTONIC.
+  uint32_t arrival_time_ms;
   uint16_t frame_size;
   Direction direction;
   FrameClass frame_class;

@@ -51,7 +51,8 @@ namespace {
   if (record == nullptr) return increment_counter(&KernelCounters::receive_drop_count);
   record->slot = slot;
   record->direction = direction;
-  if (leg != nullptr) __sync_fetch_and_add(&leg->ownership, get_pending_unit(direction));
+  record->arrival_time_ms = read_clock_ns() / 1'000'000;
+  if (leg != nullptr) __sync_fetch_and_add(&leg->ownership, get_frame_unit(direction));
   uint64_t flags = 0;
   if (worker != nullptr)
     flags = __sync_lock_test_and_set(&worker->has_wake_request, 0) != 0 ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP;

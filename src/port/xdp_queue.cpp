@@ -57,11 +57,17 @@ std::span<const MutableBytes> XdpQueue::receive_frames() {
   return receive_batch_.get_frames();
 }
 
+Duration XdpQueue::get_batch_age() const {
+  const auto now_ms = static_cast<std::uint32_t>(Clock::now().time_since_epoch() / 1ms);
+  return std::chrono::milliseconds{static_cast<std::int32_t>(now_ms - batch_arrival_time_ms_)};
+}
+
 // A negative result ends ring_buffer__consume after this record.
 int XdpQueue::store_record(void* queue, void* data, std::size_t /*size*/) {
   XdpQueue& self = *static_cast<XdpQueue*>(queue);
   Batch& batch = self.receive_batch_;
   const auto* const record = static_cast<const FrameRecord*>(data);
+  if (batch.get_frames().empty()) self.batch_arrival_time_ms_ = record->arrival_time_ms;
   std::memcpy(batch.append_frame(record->frame_size).data(), record + 1, record->frame_size);
   if (self.worker_ != nullptr) ++self.class_counts_[to_underlying(record->frame_class)];
   if (record->slot < self.legs_.size()) {
@@ -74,7 +80,10 @@ int XdpQueue::store_record(void* queue, void* data, std::size_t /*size*/) {
 void XdpQueue::release_frames(std::uint64_t frame_count) {
   for (; released_count_ < frame_count; ++released_count_, pending_records_.pop_front()) {
     const FrameRecord& record = pending_records_.front();
-    std::atomic_ref(legs_[record.slot].ownership) -= get_pending_unit(record.direction);
+    const std::atomic_ref ownership(legs_[record.slot].ownership);
+    for (std::uint64_t value = ownership;
+         !ownership.compare_exchange_weak(value, remove_pending_frame(value, record.direction));) {
+    }
   }
 }
 

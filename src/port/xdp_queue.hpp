@@ -20,6 +20,7 @@ class XdpQueue final : public Queue {
   XdpQueue(Descriptor ring_map, Descriptor tap_queue);
 
   std::span<const MutableBytes> receive_frames() override;
+  Duration get_batch_age() const override;
   std::uint8_t* allocate_frame(std::size_t size) override;
   void transmit_frames() override { transmit_frames_if({}); }
   void transmit_frames_if(const TransmitCondition& condition) override;
@@ -71,6 +72,8 @@ class XdpQueue final : public Queue {
   std::uint64_t released_count_ = 0;
   // Of `receive_batch_`, by FrameClass.
   std::array<std::uint32_t, kFrameClassCount> class_counts_{};
+  // Of the first frame in `receive_batch_`.
+  std::uint32_t batch_arrival_time_ms_ = 0;
   Batch receive_batch_;
   Batch transmit_batch_;
   Waiter waiter_;

@@ -170,6 +170,20 @@ TEST_P(XdpPortTest, CountsFramesForWhichTheRingHasNoSpace) {
   }
 }
 
+TEST_P(XdpPortTest, DatesABatchByTheArrivalOfItsFirstFrame) {
+  Queue& queue = relay->get_queue(1);
+  for (const Duration delay : {50ms, 0ms}) {
+    const TimePoint send_time = Clock::now();
+    send_frames(host->get_queue(0), {build_host_frame(to_relay, 2)});
+    Waiter().wait_until_readable(queue.get_descriptor(), 10s);
+    std::this_thread::sleep_for(delay);
+    ASSERT_EQ(queue.receive_frames().size(), 1U);
+    const Duration age = queue.get_batch_age();
+    EXPECT_GE(age, delay);
+    EXPECT_LE(age, Clock::now() - send_time + 1ms);
+  }
+}
+
 TEST_P(XdpPortTest, ReopensAtOnce) {
   relay.reset();
   relay = bridge.open_port("relay", kVirtualAddress);

@@ -27,6 +27,8 @@ class MemoryPort::MemoryQueue final : public Queue {
     return received_views_;
   }
 
+  Duration get_batch_age() const override { return port_.batch_age_; }
+
   std::uint8_t* allocate_frame(std::size_t size) override {
     check_frame_size(size);
     // A real port's buffer is not zeroed either.

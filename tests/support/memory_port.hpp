@@ -26,6 +26,9 @@ class MemoryPort final : public Port {
   // Runs `action` at the start of the next receive_frames(), as a concurrent thread might. Not thread-safe.
   void run_before_next_receive(std::function<void()> action) { receive_action_ = std::move(action); }
 
+  // For Queue::get_batch_age. Not thread-safe.
+  void set_batch_age(Duration age) { batch_age_ = age; }
+
   // Returns the frames that all queues have transmitted since the previous call, in order.
   std::vector<Frame> take_transmitted_frames();
 
@@ -41,6 +44,7 @@ class MemoryPort final : public Port {
   std::size_t batch_size_;
   KernelForwarder* kernel_forwarder_;
   std::function<void()> receive_action_;
+  Duration batch_age_{};
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<MemoryQueue>> queues_;
   std::vector<Frame> transmitted_frames_;
