@@ -129,6 +129,9 @@ class Stream {
   bool is_proposal_awaited() const { return local_.is_blocked || local_.is_at_position_limit; }
   bool has_anchor_of_earlier_pin() const { return mapping_ && mapping_->anchor.pin_token != parameters_.pin_token; }
   bool has_mapping() const { return mapping_.has_value(); }
+  bool is_event_type(std::uint8_t payload_type) const {
+    return parameters_.payload_types.get_class(payload_type).is_event;
+  }
 
   // Returns whether this relay, under `context`, sent this packet or a later one, and its successor may not
   // know that.

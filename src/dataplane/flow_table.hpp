@@ -6,6 +6,7 @@
 #include "continuity/reception_statistics.hpp"
 #include "continuity/rtcp_translator.hpp"
 #include "dataplane/neighbor_table.hpp"
+#include "port/xdp_layout.hpp"
 
 namespace pomona::dataplane {
 
@@ -91,6 +92,8 @@ class LegLender {
   virtual void reclaim_leg_for_poll(Leg& leg) = 0;
   virtual void lend_leg(Leg& leg) = 0;
   virtual void prefetch_leg(const Leg& leg) const = 0;
+  // For a reclaimed leg. Returns whether the kernel has forwarded a later packet than one that the worker still has.
+  virtual bool has_overtaken_frames(const Leg& leg, port::Direction direction) const = 0;
 };
 
 // Slots are allocated first-in first-out, so in time all are used. Legs are therefore stored densely, behind an index
@@ -134,6 +137,10 @@ class FlowTable {
     if (is_lent) lender_->reclaim_leg(leg);
     visitor(leg);
     if (is_lent) lender_->lend_leg(leg);
+  }
+
+  bool has_overtaken_frames(const Leg& leg, port::Direction direction) const {
+    return lender_ != nullptr && lender_->has_overtaken_frames(leg, direction);
   }
 
   void prefetch_kernel_copy(const Leg& leg) const {

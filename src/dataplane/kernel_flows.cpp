@@ -111,6 +111,10 @@ void KernelFlows::prefetch_leg(const Leg& leg) const {
   prefetch_bytes(&entries_[to_underlying(*leg.slot)], sizeof(port::KernelLeg));
 }
 
+bool KernelFlows::has_overtaken_frames(const Leg& leg, port::Direction direction) const {
+  return port::has_overtaken_frames(std::atomic_ref(entries_[to_underlying(*leg.slot)].ownership), direction);
+}
+
 void KernelFlows::reclaim_leg_for_poll(Leg& leg) {
   reclaim_leg(leg);
   (leg.held_frames.is_empty() ? reclaimed_slots_ : holding_slots_).push_back(*leg.slot);

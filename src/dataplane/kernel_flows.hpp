@@ -54,6 +54,7 @@ class KernelFlows final : LegLender {
   void reclaim_leg_for_poll(Leg& leg) override;
   void lend_leg(Leg& leg) override;
   void prefetch_leg(const Leg& leg) const override;
+  bool has_overtaken_frames(const Leg& leg, port::Direction direction) const override;
   void lend_legs(std::vector<LegSlot>& slots);
   void update_switchover(bool is_handing_over, TimePoint stall_time);
   void import_leg(Leg& leg, const port::KernelLeg& entry);

@@ -83,6 +83,9 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
   if (!rtp) [[unlikely]] {
     return context_.count_drop(DropReason::malformed_media);
   }
+  if (table_.has_overtaken_frames(leg, port::Direction::to_engine)) [[unlikely]] {
+    if (!leg.remote_payload_types.get_class(rtp->header.payload_type).is_event) return context_.count_drop(DropReason::late_or_duplicate);
+  }
   const MacAddress* const next_hop = resolve_engine(frame, flow);
   if (next_hop == nullptr) return;
   if (repin_hold_.has_engine(flow.engine)) [[unlikely]] {
@@ -125,6 +128,10 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
 [[gnu::noinline]] void MediaForwarder::forward_irregular_rtp(const MediaFrame& frame, Leg& leg,
                                                              const MacAddress& next_hop) {
   auto [header, payload] = *packet::parse_rtp(frame.media);
+  // Its counters could be too far behind to tell from restarted ones. A late digit is still worth sending.
+  if (table_.has_overtaken_frames(leg, port::Direction::to_remote) && !leg.stream.is_event_type(header.payload_type)) {
+    return context_.count_drop(DropReason::late_or_duplicate);
+  }
   const continuity::Context& stream_context = context_.stream_context;
   const Verdict verdict = leg.stream.translate_irregular_packet(
       header, payload, context_.to_stream_time(pool_.get_arrival_time(frame.frame)), stream_context);

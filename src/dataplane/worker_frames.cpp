@@ -183,7 +183,9 @@ void Worker::receive_frames(Disposition disposition) {
     context_.continuous_frame_count += unhandled_frames_.size();
     WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());
     disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
-    if (remaining_discard_time_ > Duration::zero()) disposition_ = Disposition::discard;
+    if (remaining_discard_time_ > Duration::zero() || queue.get_batch_age() > kMaxStallDelay) {
+      disposition_ = Disposition::discard;
+    }
     handle_frames(std::exchange(unhandled_frames_, {}));
   }
 }

@@ -269,6 +269,18 @@ TEST_F(FencingTest, DropsMediaThatQueuedDuringALongStall) {
   EXPECT_EQ(get_drop_count(DropReason::queued_during_stall), 499U);
 }
 
+TEST_F(FencingTest, DropsMediaThatHasQueuedTooLongForAWorkerThatNeverStalls) {
+  activate_relay();
+  for (std::uint16_t index = 0; const Duration age : {0ms, 300ms, 301ms, 0ms}) {
+    port.set_batch_age(age);
+    receive_media(index++);
+    advance_time(20ms);
+  }
+  EXPECT_EQ(sent.to_engine.size(), 3U);
+  EXPECT_EQ(sent.to_remote.size(), 3U);
+  EXPECT_EQ(get_drop_count(DropReason::queued_during_stall), 2U);
+}
+
 TEST_F(FencingTest, KeepsDroppingQueuedMediaAfterASecondShorterStall) {
   activate_relay();
   receive_media(0);

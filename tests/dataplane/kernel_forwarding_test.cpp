@@ -39,6 +39,24 @@ class KernelRelay {
     }
   }
 
+  // Makes `frame`, of the leg in `slot`, wait in its worker's queue. No queue is read until resume_workers().
+  void queue_frame(const Frame& frame, LegSlot slot) {
+    const std::atomic_ref ownership(forwarder_.get_legs()[to_underlying(slot)].ownership);
+    const std::uint64_t initial_ownership = ownership & ~port::kKernelBusy;
+    reads_queues_ = false;
+    send_frames({frame});
+    for (const TimePoint deadline = Clock::now() + 10s; (ownership & ~port::kKernelBusy) == initial_ownership;) {
+      check_invariant(Clock::now() < deadline, "the XDP program moves the frame to a queue");
+    }
+  }
+
+  void resume_workers() {
+    reads_queues_ = true;
+    while (collect_frame()) harness.run_until_idle();
+  }
+
+  void overload_worker(std::size_t index) { forwarder_.get_worker(index).overload_end_time_ns = UINT64_MAX; }
+
   // Sends `frames` while no worker reads its queue, and returns how many of them the XDP program drops.
   std::uint64_t count_dropped_frames(const std::vector<Frame>& frames) {
     const std::uint64_t initial_count = port_->get_counters().receive_drop_count;
@@ -97,11 +115,10 @@ class KernelRelay {
       queue.transmit_frames();
       return true;
     }
-    for (std::size_t index = 0; index < kWorkerCount; ++index) {
-      for (const Bytes frame : port_->get_queue(index).receive_frames()) {
-        harness.port.inject_frame(frame);
-        return true;
-      }
+    for (std::size_t index = 0; reads_queues_ && index < kWorkerCount; ++index) {
+      const auto frames = port_->get_queue(index).receive_frames();
+      for (const Bytes frame : frames) harness.port.inject_frame(frame);
+      if (!frames.empty()) return true;
     }
     return false;
   }
@@ -109,6 +126,7 @@ class KernelRelay {
   std::unique_ptr<port::Port> port_;
   std::unique_ptr<port::Port> hosts_;
   port::KernelForwarder& forwarder_ = *port_->get_kernel_forwarder();
+  bool reads_queues_ = true;
 
  public:
   RelayHarness harness;
@@ -455,12 +473,74 @@ TEST_P(KernelForwardingTest, OvertakesPendingPacketsOfAnOverloadedWorkerWithoutA
   kernel->set_lease(epoch, TimePoint::min());
   inject_frame(make_frame(source, make_audio(source)));
   kernel->set_lease(epoch, TimePoint::max());
-  kernel->harness.port.get_kernel_forwarder()->get_worker(0).overload_end_time_ns = UINT64_MAX;
+  kernel->overload_worker(0);
   source.header.timestamp += 160;
   inject_frame(make_frame(source, make_audio(source)));
   advance_time(20ms);
   ASSERT_EQ(kernel->harness.sent.to_remote.size(), 1U);
   EXPECT_EQ(kernel->harness.sent.to_remote[0].get_rtp_header().sequence_number, source.header.sequence_number);
+}
+
+TEST_P(KernelForwardingTest, DropsAudioThatItHasOvertakenHoweverOldThatIs) {
+  exchange_audio(5);
+  take_streams(kernel->harness);
+  const auto leg_sources = std::span(sources).first(2);
+  kernel->set_lease(epoch, TimePoint::min());
+  for (int round = 0; round < 3; ++round, advance_time(20ms)) {
+    for (Source& source : leg_sources) kernel->queue_frame(make_frame(source, make_audio(source)), legs[0].slot);
+  }
+  kernel->set_lease(epoch, TimePoint::max());
+  kernel->overload_worker(0);
+  // By Source::is_engine.
+  std::array<std::vector<Frame>, 2> expected_payloads;
+  const auto send_audio = [&](int round_count) {
+    for (int round = 0; round < round_count; ++round, advance_time(20ms)) {
+      for (Source& source : leg_sources) {
+        const Frame media = make_audio(source);
+        expected_payloads[source.is_engine].emplace_back(media.end() - kAudioSize, media.end());
+        kernel->inject_frame(make_frame(source, media));
+      }
+    }
+  };
+  send_audio(50);
+  kernel->resume_workers();
+  advance_time(20ms);
+  // These need the worker.
+  for (Source& source : leg_sources) source.header.payload_type = 8;
+  send_audio(5);
+
+  const SentFrames& sent = kernel->harness.sent;
+  for (const bool is_engine : {false, true}) {
+    std::vector<Frame> payloads;
+    for (const SentDatagram& datagram : is_engine ? sent.to_remote : sent.to_engine) {
+      payloads.emplace_back(datagram.payload.end() - kAudioSize, datagram.payload.end());
+    }
+    EXPECT_TRUE(payloads == expected_payloads[is_engine]) << payloads.size() << " packets, is_engine=" << is_engine;
+  }
+  EXPECT_EQ(kernel->harness.get_drop_count(DropReason::late_or_duplicate), 6U);
+}
+
+TEST_P(KernelForwardingTest, StillSendsADigitThatItHasOvertaken) {
+  exchange_audio(5);
+  const auto leg_sources = std::span(sources).first(2);
+  for (Source& source : leg_sources) {
+    packet::RtpHeader header = source.header;
+    header.marker = true;
+    header.payload_type = kEventType;
+    header.sequence_number = ++source.header.sequence_number;
+    kernel->queue_frame(make_frame(source, test::make_rtp(header, Frame{7, 0x80, 0, 160})), legs[0].slot);
+  }
+  kernel->overload_worker(0);
+  for (int round = 0; round < 50; ++round) {
+    advance_time(20ms);
+    for (Source& source : leg_sources) kernel->inject_frame(make_frame(source, make_audio(source)));
+  }
+  take_streams(kernel->harness);
+  kernel->resume_workers();
+  advance_time(20ms);
+  EXPECT_EQ(kernel->harness.sent.to_engine.size(), 1U);
+  ASSERT_EQ(kernel->harness.sent.to_remote.size(), 1U);
+  EXPECT_EQ(kernel->harness.sent.to_remote[0].get_rtp_header().payload_type, kEventType);
 }
 
 }  // namespace
