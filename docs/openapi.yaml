@@ -379,6 +379,7 @@ components:
         group: {type: integer}
         role: {$ref: "#/components/schemas/Role"}
         epoch: {type: integer}
+        feature_level: {type: integer, description: Every voter of the group runs a release of at least this level.}
         serving: {type: boolean, description: This relay is the active and forwards media.}
         call_count: {type: integer}
         unpinned_call_count: {type: integer}

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/feature_level.hpp"
 #include "control/requests.hpp"
 #include "control/status.hpp"
 #include "failover/status.hpp"
@@ -43,6 +44,7 @@ struct RelayStatus {
   GroupId group{};
   Role role = Role::joining;
   Epoch epoch{};
+  FeatureLevel feature_level{};
   // Relay names. `active` is empty if unknown; `standbys` is in the order of the view.
   std::string active;
   std::vector<std::string> standbys;

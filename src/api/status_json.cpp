@@ -119,6 +119,7 @@ json::object format_status(const RelayStatus& status, const std::vector<TimedEve
           {"group", to_underlying(status.group)},
           {"role", get_role_name(status.role)},
           {"epoch", to_underlying(status.epoch)},
+          {"feature_level", to_underlying(status.feature_level)},
           {"serving", status.control.is_serving},
           {"call_count", status.control.call_count},
           {"unpinned_call_count", status.control.unpinned_call_count},

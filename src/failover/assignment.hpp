@@ -71,6 +71,8 @@ struct Assignment {
   EpochCause cause = EpochCause::unknown;
   // Only in the active role: when the previous active was last heard, or the start of the epoch if it never was.
   TimePoint last_heartbeat_time;
+  // Of the view. The active uses no log command or field of a higher level.
+  FeatureLevel feature_level{};
 
   bool operator==(const Assignment&) const = default;
 };

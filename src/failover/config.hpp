@@ -74,6 +74,8 @@ struct Config {
   GroupTime initial_group_time{};
   // Rules hold only slots, so relays with different values refuse each other.
   VirtualEndpointSpace virtual_endpoints;
+  // What this relay reports. A simulation lowers it to play an older release.
+  FeatureLevel feature_level = kFeatureLevel;
 };
 
 Result<> validate_config(const Config& config);

@@ -223,6 +223,7 @@ Assignment Coordinator::make_assignment() const {
   if (const std::optional<View>& view = state_.view) {
     assignment.epoch = view->epoch;
     assignment.cause = view->cause;
+    assignment.feature_level = view->feature_level;
     assignment.lacks_clock_sample = view->active != state_.config.self && !clock_tracker_.is_valid();
     if (active_role_ || view->active != state_.config.self) assignment.active = view->active;
     if (view->has_standby(state_.config.self)) {

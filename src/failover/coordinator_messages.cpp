@@ -50,7 +50,9 @@ Result<> Coordinator::check_sender(const Heartbeat& heartbeat) {
                       format_endpoint_space(config.virtual_endpoints));
   }
   state_.mismatched_peers.erase(sender);
-  return {};
+  return check_feature_level(heartbeat, state_.view).and_then([&] {
+    return check_feature_level(heartbeat, state_.voter.get_accepted_view());
+  });
 }
 
 void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network network) {
@@ -83,6 +85,7 @@ void Coordinator::handle_relay_state(VoterLink& link, const Heartbeat& heartbeat
 Heartbeat Coordinator::answer_request(const VoterLink& link, const Heartbeat& request) {
   Heartbeat reply = state_.voter.handle_request(request, state_.now);
   if (request.relay) reply.relay = make_relay_state(link);
+  reply.feature_level = state_.config.feature_level;
   return reply;
 }
 
@@ -95,7 +98,8 @@ Heartbeat Coordinator::make_request(const VoterLink& link) const {
           .record_id = record_id,
           .record = link.get_record_id() < record_id ? record : std::nullopt,
           .relay = is_witness(link.address.id) ? std::nullopt : std::optional(make_relay_state(link)),
-          .body = proposer_.make_request(link)};
+          .body = proposer_.make_request(link),
+          .feature_level = state_.config.feature_level};
 }
 
 RelayState Coordinator::make_relay_state(const VoterLink& destination) const {

@@ -64,6 +64,7 @@ void FollowerSet::update_unlisted_followers() {
 
 void FollowerSet::propose_standbys() {
   View view = *state_.view;
+  view.feature_level = state_.compute_feature_level();
   for (const auto& [relay, follower] : followers_) {
     if (follower.stage == FollowerStage::listed) {
       if (const auto cause = detect_failure(follower)) {

@@ -109,11 +109,22 @@ bool GroupState::was_relay_seen(RelayId relay, TimePoint time) const {
   });
 }
 
+FeatureLevel GroupState::compute_feature_level() const {
+  FeatureLevel level = config.feature_level;
+  for (const auto& [id, link] : links) level = std::min(level, link.get_feature_level());
+  return view ? std::max(level, view->feature_level) : level;
+}
+
 View GroupState::make_successor_view(View previous, Member active, EpochCause cause) const {
   std::erase_if(previous.standbys, [&](Member standby) {
     return needs_merge(cause) || standby.relay == active.relay || !is_responsive(find_link(standby));
   });
-  return {Epoch{to_underlying(previous.epoch) + 1}, previous.sequence + 1, cause, active, std::move(previous.standbys)};
+  return {Epoch{to_underlying(previous.epoch) + 1},
+          previous.sequence + 1,
+          cause,
+          active,
+          std::move(previous.standbys),
+          std::max(previous.feature_level, compute_feature_level())};
 }
 
 }  // namespace pomona::failover

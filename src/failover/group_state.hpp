@@ -67,6 +67,8 @@ struct GroupState {
   Duration get_longest_round_trip() const;
   // Returns whether any other voter has received a request from `relay` after `time`.
   bool was_relay_seen(RelayId relay, TimePoint time) const;
+  // Returns the highest level that the known view has, or that every voter has reported.
+  FeatureLevel compute_feature_level() const;
   // Returns a view of the epoch after that of `previous`, with `active` and the other standbys that are responsive.
   View make_successor_view(View previous, Member active, EpochCause cause) const;
 

@@ -103,6 +103,11 @@ struct Heartbeat {
   // Between relays, except in a LeaseRenewer's requests and their replies.
   std::optional<RelayState> relay;
   std::variant<VoteRequest, VoteReply> body;
+  // Of the sender's release.
+  FeatureLevel feature_level = kFeatureLevel;
 };
+
+// Fails if the sender of `heartbeat` could misread the log of a group that has `view`.
+Result<> check_feature_level(const Heartbeat& heartbeat, const std::optional<View>& view);
 
 }  // namespace pomona::failover

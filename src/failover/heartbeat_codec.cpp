@@ -72,7 +72,8 @@ class HeartbeatReader : public ProtoReader {
                         .requester = Incarnation{message.requester()},
                         .timestamp = read_time("timestamp", message.timestamp()),
                         .echo = read_time("echo", message.echo()),
-                        .record_id = {message.record_generation(), Incarnation{message.record_author()}}};
+                        .record_id = {message.record_generation(), Incarnation{message.record_author()}},
+                        .feature_level = FeatureLevel{message.feature_level()}};
     if (message.has_record()) heartbeat.record = read_record(message.record());
     if (message.has_relay() || !message.has_reply()) read_relay_id("sender", message.sender());
     if (message.has_relay()) heartbeat.relay = read_relay_state(message.relay());
@@ -165,6 +166,7 @@ std::string HeartbeatCodec::encode_heartbeat(const Heartbeat& heartbeat) const {
   message.set_echo(heartbeat.echo.time_since_epoch().count());
   message.set_record_generation(heartbeat.record_id.generation);
   message.set_record_author(to_underlying(heartbeat.record_id.author));
+  message.set_feature_level(to_underlying(heartbeat.feature_level));
   if (heartbeat.record) *message.mutable_record() = to_proto(*heartbeat.record);
   if (heartbeat.relay) write_relay_state(*heartbeat.relay, *message.mutable_relay());
   std::visit([&](const auto& body) { write_body(body, message); }, heartbeat.body);

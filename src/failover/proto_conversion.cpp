@@ -20,6 +20,7 @@ proto::GroupView to_proto(const View& view) {
   message.set_epoch(to_underlying(view.epoch));
   message.set_sequence(view.sequence);
   message.set_cause(to_underlying(view.cause));
+  message.set_feature_level(to_underlying(view.feature_level));
   *message.mutable_active() = make_member(view.active.relay, view.active.incarnation);
   for (const auto& [relay, incarnation] : view.standbys) *message.add_standbys() = make_member(relay, incarnation);
   return message;
@@ -96,6 +97,8 @@ View ProtoReader::read_view(const proto::GroupView& message) {
             .sequence = read_counter("sequence", message.sequence()),
             .cause = is_known_cause ? static_cast<EpochCause>(message.cause()) : EpochCause::unknown,
             .active = read_member(message.active())};
+  view.feature_level = static_cast<FeatureLevel>(
+      read_integer("feature level of the view", message.feature_level(), 0, to_underlying(kFeatureLevel)));
   read_integer("number of standbys", message.standbys_size(), 0, kMaxRelayCount - 1);
   for (const proto::GroupMember& element : message.standbys()) {
     const Member standby = view.standbys.emplace_back(read_member(element));

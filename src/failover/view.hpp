@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/feature_level.hpp"
 #include "common/identifiers.hpp"
 #include "common/result.hpp"
 
@@ -45,6 +46,8 @@ struct View {
   EpochCause cause = EpochCause::unknown;
   Member active;
   std::vector<Member> standbys;
+  // Every voter has reported at least this level. It never decreases.
+  FeatureLevel feature_level{};
 
   bool has_standby(Member member) const;
   // The standbys and the active.

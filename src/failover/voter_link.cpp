@@ -41,6 +41,7 @@ bool VoterLink::accept_reply(const Heartbeat& reply, Network network, TimePoint 
     if (is_new_voter) first_reply_time_ = now;
     if (is_new_voter && vote_.waived_generation != 0) previous_vote_ = vote_;
   }
+  feature_level_ = reply.feature_level;
   const Duration silence = get_silence(running_time);
   if (is_new_process || silence > kNoiseLimit) {
     reconnection_time_ = running_time;

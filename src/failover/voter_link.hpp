@@ -34,7 +34,8 @@ class VoterLink {
   Member get_member() const { return {static_cast<RelayId>(address.id), relay_state_.incarnation}; }
   const RelayState& get_relay_state() const { return relay_state_; }
 
-  // The next six describe the newest reply.
+  // The next seven describe the newest reply.
+  FeatureLevel get_feature_level() const { return feature_level_; }
   const VoteReply& get_vote() const { return vote_; }
   RecordId get_record_id() const { return record_id_; }
   TimePoint get_request_time() const { return answered_request_time_; }
@@ -74,6 +75,7 @@ class VoterLink {
   // The last one of the previous incarnation, whose waiver outlasts it.
   VoteReply previous_vote_;
   RecordId record_id_;
+  FeatureLevel feature_level_{};
   RelayState relay_state_;
   // On the voter's clock.
   TimePoint reply_timestamp_;

@@ -27,6 +27,8 @@ Result<std::string> Witness::handle_datagram(Bytes datagram, TimePoint now) {
         voters_.try_emplace({group, id}, GroupVoter{{storage_.load_state(group, id), incarnation_, now}, now}).first;
   }
   auto& [voter, owner_request_time, unstored_state] = entry->second;
+  if (Result<> result = check_feature_level(*request, voter.get_accepted_view()); !result)
+    return tl::make_unexpected(result.error());
   const std::optional<Record>& record = voter.get_record();
   if (record && endpoints && endpoints != record->virtual_endpoints && now < owner_request_time + kAbsenceTimeout) {
     if (body.view && extra_voters_.size() < kMaxGroupCount) {

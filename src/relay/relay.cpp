@@ -120,6 +120,7 @@ api::RelayStatus Relay::get_status() {
                           .group = config_.failover.group,
                           .role = get_api_role(failover),
                           .epoch = view.epoch,
+                          .feature_level = view.feature_level,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
                           .is_arbiter_reachable = failover.is_store_usable(),
                           .control = get_control_status(failover).controller,

@@ -121,7 +121,8 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kRestoreTombstones:
       return tombstones_.restore_keys(command.restore_tombstones());
     case proto::Command::BODY_NOT_SET:
-      return;
+      // A relay that skipped a command of a later release would confirm a table that it does not have.
+      return check_invariant(command.ByteSizeLong() == 0, "the log has only commands that this release knows");
   }
 }
 

@@ -276,8 +276,9 @@ void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& d
   if (std::optional<Witness>& witness = witnesses_.at(index)) {
     receiver_index_ = index;
     const Result<std::string> reply = witness->handle_datagram(to_bytes(datagram.payload), now_ + index * 1h);
-    check_property(reply || (allows_witness_refusals && reply.error().starts_with("[virtual_endpoints]")),
-                   "a witness refuses a heartbeat");
+    const bool is_mismatch =
+        !reply && (reply.error().starts_with("[virtual_endpoints]") || reply.error().ends_with("upgrade it"));
+    check_property(reply || (allows_witness_refusals && is_mismatch), "a witness refuses a heartbeat");
     if (reply) send_datagram(index, {source, *reply}, kHeartbeatPort);
   }
   if (!is_running(index)) return;

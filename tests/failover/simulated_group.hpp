@@ -142,7 +142,7 @@ class SimulatedGroup : private Witness::Storage {
   Store store;
   // Applied to the configuration of each relay that starts. While it is set, relays may refuse heartbeats.
   std::function<void(Config&)> edit_config;
-  // While true, a witness may refuse a heartbeat for its [virtual_endpoints].
+  // While true, a witness may refuse a heartbeat for its [virtual_endpoints] or its feature level.
   bool allows_witness_refusals = false;
   Duration max_thread_delay = 50us;
   bool is_appending = true;

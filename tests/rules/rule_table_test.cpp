@@ -100,6 +100,16 @@ TEST(RuleTable, ChangingARemoteReleasesOnlyTheOldEndpoint) {
   EXPECT_EQ(table.get_unpinned_calls().load, 2U);
 }
 
+TEST(RuleTableDeathTest, UnknownCommandIsFatal) {
+  RuleTable table({.slot_count = 2});
+  ReleaseRecorder observer;
+  proto::Command command;
+  table.apply_command(command, 0s, observer);
+  // Field 1000, with the value 1.
+  ASSERT_TRUE(command.ParseFromString("\xc0\x3e\x01"));
+  EXPECT_DEATH(table.apply_command(command, 0s, observer), "only commands that this release knows");
+}
+
 TEST(RuleTable, TombstoneLastsForItsLifetime) {
   RuleTable table({.tombstone_lifetime = 32s});
   ReleaseRecorder observer;
