@@ -535,6 +535,7 @@ TEST_P(KernelForwardingTest, StillSendsADigitThatItHasOvertaken) {
     advance_time(20ms);
     for (Source& source : leg_sources) kernel->inject_frame(make_frame(source, make_audio(source)));
   }
+  advance_time(20ms);
   take_streams(kernel->harness);
   kernel->resume_workers();
   advance_time(20ms);
