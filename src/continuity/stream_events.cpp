@@ -10,6 +10,8 @@ namespace {
 
 // One commit reserves this many sequence numbers for inserted packets.
 constexpr std::uint16_t kSequenceReservation = 16;
+// Leaves a packet that turns out to start a digit time for its commit, before the data plane drops it at 200 ms.
+constexpr StreamTime kMaxUndecidedTime = 150ms;
 
 }  // namespace
 
@@ -32,7 +34,6 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   const bool is_late = is_anchored_source && is_late_event(digit_packet, mapped, now);
   if (is_late && (!event->is_end || local_.digits.may_have_passed(digit_packet))) {
     local_.sequencer.record_late_packet(packet.get_arrival());
-    local_.digits.record_packet(digit_packet, DigitMatch::late, std::nullopt);
     return Verdict::late_or_duplicate;
   }
   const bool fits_anchor = is_anchored_source && can_map_event(mapped, now);
@@ -47,9 +48,9 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   digit_packet.has_known_start = (anchored_timestamp && !local_.is_digit_anchor_unused) ||
                                  (mapped_timestamp && mapped_timestamp != mapping_->anchor.first_timestamp);
   const DigitMatch match = local_.digits.classify_packet(digit_packet, context.predecessor_end_time);
-  if (match == DigitMatch::late) {
-    local_.digits.record_packet(digit_packet, match, std::nullopt);
-    return Verdict::late_or_duplicate;
+  if (match == DigitMatch::late || match == DigitMatch::undecided) {
+    const StreamTime end_time = packet.arrival_time + kMaxUndecidedTime;
+    return match == DigitMatch::undecided && now < end_time ? wait_until(end_time) : Verdict::late_or_duplicate;
   }
   const std::int32_t step = is_inserted ? local_.digits.get_sequence_step(digit_packet, match)
                                         : subtract_serial(sequence, hot_.highest_sequence);
@@ -75,8 +76,8 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
 
   if (is_inserted) ++hot_.sequence_offset;
   const bool is_segment = segment_timestamp || local_.digits.expects_segment();
-  packet.header.marker =
-      match == DigitMatch::new_digit && (packet.header.marker || (local_.is_digit_anchor_unused && !is_segment));
+  packet.header.marker = match == DigitMatch::new_digit &&
+                         (packet.header.marker || (local_.digits.may_have_dropped_start(digit_packet) && !is_segment));
   local_.is_digit_anchor_unused = false;
   digit_packet.output_sequence = sequence - 1;
   local_.digits.record_packet(digit_packet, match, digit.output_timestamp);

@@ -1,5 +1,4 @@
 // Digits that outlast their 16-bit duration field, which takes 1,365 ms at 48 kHz.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/continuity/stream_harness.hpp"
@@ -110,16 +109,25 @@ INSTANTIATE_TEST_SUITE_P(FaultIndexes, LongDigitTest,
 
 class LongDigitTakeoverTest : public LongDigitTest {};
 
-TEST_P(LongDigitTakeoverTest, KnownIssueTakeoverAtTheWrapShortensALongDigit) {
+TEST_P(LongDigitTakeoverTest, TakeoverAtTheWrapAtWorstShortensTheDigit) {
   source.clock_rate = 48000;
   send_long_digit(0, [&] { take_over(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_end_packets(), 1), "count_end_packets");
+  EXPECT_EQ(count_digits(), 1);
+  EXPECT_GE(output.size(), 10U + kWrapIndex + 10);
 }
 
-TEST_P(LongDigitTakeoverTest, KnownIssueMissingEndOfASegmentSplitsADigitAfterATakeover) {
+TEST_P(LongDigitTakeoverTest, MissingEndOfASegmentAddsNoMarkerAfterATakeover) {
   source.clock_rate = 48000;
   sends_segment_ends = false;
-  EXPECT_NONFATAL_FAILURE(send_long_digit(UINT16_MAX, [&] { take_over(); }), "marker");
+  send_long_digit(UINT16_MAX, [&] { take_over(); });
+  EXPECT_EQ(count_end_packets(), 1);
+}
+
+TEST_P(LongDigitTakeoverTest, MissingEndOfASegmentAddsNoMarkerAfterARepin) {
+  source.clock_rate = 48000;
+  sends_segment_ends = false;
+  send_long_digit(UINT16_MAX, [&] { replace_engine(); });
+  EXPECT_EQ(count_end_packets(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(FaultIndexes, LongDigitTakeoverTest, testing::Values(kWrapIndex));

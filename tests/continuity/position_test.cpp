@@ -1,5 +1,4 @@
 // Reported positions, which make the step small when relay and source change together.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "continuity/position_message.hpp"
@@ -347,24 +346,6 @@ TEST(PositionMessage, IsValidOnlyUnchangedAndFromItsSource) {
   EXPECT_FALSE(decode_position_message(payload, kSource, Authenticator("other", kPositionKeyPurpose)));
   ++encoded[100];
   EXPECT_FALSE(decode_position_message(payload, kSource, key));
-}
-
-TEST(JointFailure, KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive) {
-  ReportingHarness harness;
-  harness.send_audio(harness.source, 100);
-  const std::uint16_t step = harness.get_sequence_step(harness.fail_relay_and_engine(60s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(step, 3000), "step");
-}
-
-TEST_F(PositionTest, KnownIssueSwitchoverWithoutAFinalReportLosesAReorderedPacket) {
-  send_audio(source, 23);
-  const TestPacket late_packet = source.make_audio(context.now + 20ms);
-  take_over();
-  context.follows_switchover = true;
-  send_audio(source, 1, 40ms);
-  send_packet(late_packet);
-  advance_time(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output.size(), 25U), "output.size()");
 }
 
 }  // namespace

@@ -193,7 +193,7 @@ class StreamHarness {
     const Verdict verdict = stream.translate_steady_packet(header, payload.size(), context)
                                 ? Verdict::forward
                                 : stream.translate_irregular_packet(header, payload, packet.time, context);
-    if (verdict == Verdict::forward) output.push_back({header, packet.event, context.now});
+    if (verdict == Verdict::forward) output.push_back({header, packet.event, context.now, payload.size()});
     if (verdict == Verdict::wait) retry_time_ = std::min(retry_time_, stream.get_retry_time(context.now));
     if (verdict == Verdict::hold || verdict == Verdict::wait) {
       const auto is_successor = [&](const TestPacket& held) { return precedes_packet(packet.header, held.header); };
