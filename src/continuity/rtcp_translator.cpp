@@ -18,11 +18,6 @@ std::uint8_t* write_packet(const RtcpPacket& part, std::uint8_t* output) {
   return std::ranges::copy(part.body, packet::write_rtcp_header(output, part.type, part.count, part.body.size())).out;
 }
 
-// Returns the size of what precedes the report blocks.
-std::size_t get_report_prefix_size(RtcpType type) {
-  return kSsrcSize + (type == RtcpType::sender_report ? packet::kRtcpSenderInfoSize : 0);
-}
-
 // The CNAME is derived from `ssrc`, so it is the same under every engine and relay.
 std::uint8_t* write_source_description(Ssrc ssrc, std::uint8_t* output) {
   constexpr std::uint8_t kCnameItem = 1;
@@ -71,10 +66,6 @@ std::uint8_t* write_extended_report(const RtcpPacket& part, Ssrc ssrc, const Sou
   return end;
 }
 
-bool is_report(const RtcpPacket& part) {
-  return part.type == RtcpType::sender_report || part.type == RtcpType::receiver_report;
-}
-
 bool has_whole_words(const RtcpPacket& part) { return !part.body.empty() && part.body.size() % 4 == 0; }
 
 }  // namespace
@@ -85,7 +76,7 @@ std::size_t RtcpTranslator::translate_to_remote(const packet::RtcpCompound& comp
   std::uint8_t* cursor = output;
   bool has_description = false;
   for (const RtcpPacket part : compound) {
-    if (is_report(part)) {
+    if (part.is_report()) {
       cursor = write_report_to_remote(part, ssrc, source, cursor);
     } else if (part.type == RtcpType::source_description && !has_description) {
       has_description = true;
@@ -105,7 +96,7 @@ std::size_t RtcpTranslator::translate_to_engine(const packet::RtcpCompound& comp
   std::uint8_t* cursor = output;
   for (const RtcpPacket part : compound) {
     if (!has_whole_words(part)) continue;
-    if (is_report(part)) {
+    if (part.is_report()) {
       cursor = write_report_to_engine(part, ssrc, source, cursor);
     } else if (part.type >= RtcpType::source_description && part.type <= RtcpType::application) {
       cursor = write_packet(part, cursor);
@@ -154,7 +145,7 @@ std::uint8_t* RtcpTranslator::write_report_to_engine(const RtcpPacket& report, S
   std::uint8_t* cursor = std::ranges::copy(report.body.first(prefix_size), output + kRtcpHeaderSize).out;
   std::uint8_t block_count = 0;
   for (std::size_t index = 0; source && index < report.count; ++index) {
-    const Bytes block = report.body.subspan(prefix_size + index * kRtcpReportBlockSize, kRtcpReportBlockSize);
+    const Bytes block = report.get_report_block(index);
     const auto sequence = extend_sequence(load_big_endian<std::uint16_t>(&block[10]), source->highest_sequence);
     const std::int32_t packet_index = subtract_serial(sequence, source->first_sequence);
     if (load_big_endian<Ssrc>(block.data()) != ssrc || packet_index < 0) continue;

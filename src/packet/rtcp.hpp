@@ -28,6 +28,11 @@ inline constexpr std::size_t kRtcpReportBlockSize = 24;
 // because some devices send digits as payload type 95.
 inline bool is_rtcp(Bytes bytes) { return bytes.size() >= 2 && bytes[1] >= 192 && bytes[1] < 223; }
 
+// Returns the size of what precedes the blocks in the body of a sender or receiver report.
+constexpr std::size_t get_report_prefix_size(RtcpType type) {
+  return sizeof(Ssrc) + (type == RtcpType::sender_report ? kRtcpSenderInfoSize : 0);
+}
+
 // One packet of a compound packet.
 struct RtcpPacket {
   RtcpType type{};
@@ -35,6 +40,12 @@ struct RtcpPacket {
   std::uint8_t count = 0;
   // Excludes the header and the padding. For reports and BYE it is known to hold all `count` items.
   Bytes body;
+
+  bool is_report() const { return type == RtcpType::sender_report || type == RtcpType::receiver_report; }
+  // Requires is_report(), and an `index` below `count`.
+  Bytes get_report_block(std::size_t index) const {
+    return body.subspan(get_report_prefix_size(type) + index * kRtcpReportBlockSize, kRtcpReportBlockSize);
+  }
 };
 
 // A validated compound packet: a range of RtcpPacket.
@@ -60,7 +71,8 @@ class RtcpCompound {
   Bytes bytes_;
 };
 
-// Accepts any type as the first packet, as reduced-size RTCP (RFC 5506) requires.
+// Accepts any type as the first packet, as reduced-size RTCP (RFC 5506) requires. The result ends before the first
+// malformed packet, which is an error only if that is the first. A padding bit without possible padding is ignored.
 Parsed<RtcpCompound> parse_rtcp(Bytes bytes);
 
 // Writes kRtcpHeaderSize bytes and returns the address of the body. `body_size` is a multiple of 4.

@@ -165,14 +165,35 @@ TEST(Rtcp, MarkedPacketOfPayloadType95IsRtp) {
   EXPECT_FALSE(is_rtcp(decode_hex("80df")));
 }
 
-TEST(Rtcp, ValidatesEveryPacket) {
+TEST(Rtcp, RequiresAValidFirstPacket) {
   const auto parse_hex = [](const std::string& text) { return get_error_name(parse_rtcp(decode_hex(text))); };
   EXPECT_EQ(parse_hex(""), "truncated_rtcp");
   EXPECT_EQ(parse_hex("80c90002 00000001"), "truncated_rtcp");
   EXPECT_EQ(parse_hex("81c90001 00000001"), "truncated_rtcp");
   EXPECT_EQ(parse_hex("80c80001 00000001"), "truncated_rtcp");
-  EXPECT_EQ(parse_hex("80c90001 00000001 00000000"), "invalid_rtcp_header");
-  EXPECT_EQ(parse_hex("a0cc0001 00000005"), "invalid_rtcp_padding");
+  EXPECT_EQ(parse_hex("00000000 80c90001 00000001"), "invalid_rtcp_header");
+}
+
+std::vector<std::size_t> list_body_sizes(const std::string& text) {
+  const Frame bytes = decode_hex(text);
+  const RtcpCompound compound = parse_rtcp(bytes).value();
+  std::vector<std::size_t> sizes;
+  for (const RtcpPacket packet : compound) sizes.push_back(packet.body.size());
+  return sizes;
+}
+
+TEST(Rtcp, IgnoresAPaddingBitWithoutPossiblePadding) {
+  using Sizes = std::vector<std::size_t>;
+  EXPECT_EQ(list_body_sizes("80c90001 00000001 a1ca0002 00000001 01014100"), (Sizes{4, 8}));
+  EXPECT_EQ(list_body_sizes("a0cc0001 00000005"), Sizes{4});
+  // The last byte of the report could be a padding size, but the report needs it.
+  EXPECT_EQ(list_body_sizes("a0c90001 00000004 a1ca0003 00000001 01014100 00000004"), (Sizes{4, 8}));
+}
+
+TEST(Rtcp, KeepsThePacketsBeforeAMalformedOne) {
+  for (const char* const rest : {"00", "00000000", "81ca0009 00000001", "81c90001 00000001 80cb0000"}) {
+    EXPECT_EQ(list_body_sizes(std::string("80c90001 00000001 ") + rest), std::vector<std::size_t>{4}) << rest;
+  }
 }
 
 TEST(Tunnel, HasTheDocumentedLayout) {
