@@ -23,7 +23,9 @@ void ControlSocket::receive_datagram(const packet::UdpDatagram& datagram) {
       std::ranges::count(config.control_ports, datagram.destination.port) == 0) {
     return context_.count_drop(DropReason::other_destination);
   }
-  if (!admit_source(datagram.source.address)) return;
+  if (!contains_address(config.control_sources, datagram.source.address)) {
+    return context_.count_drop(DropReason::control_source_denied);
+  }
   if (!context_.has_bulk_event_space() || context_.shared.queued_datagram_size > kMaxReceiveQueueSize) {
     return context_.count_drop(DropReason::control_overflow);
   }
@@ -33,17 +35,11 @@ void ControlSocket::receive_datagram(const packet::UdpDatagram& datagram) {
                                       context_.now + kMaxForwardedRequestAge});
 }
 
-void ControlSocket::receive_fragment(const packet::Ipv4Packet& fragment) {
-  const packet::Ipv4Header& header = fragment.header;
-  if (header.destination != context_.config.endpoint_space.first_address || context_.config.control_ports.empty()) {
-    return context_.count_drop(DropReason::other_destination);
-  }
-  if (!admit_source(header.source)) return;
-  const auto payload = reassembler_.add_fragment(fragment);
-  if (!payload) return;
-  const auto datagram = packet::parse_udp({{.source = header.source, .destination = header.destination}, *payload});
-  if (!datagram) return context_.count_drop(to_drop_reason(datagram.error()));
-  receive_datagram(*datagram);
+Reassembler* ControlSocket::find_reassembler(const packet::Ipv4Header& header) {
+  const DataplaneConfig& config = context_.config;
+  const bool may_be_request = header.destination == config.endpoint_space.first_address &&
+                              !config.control_ports.empty() && contains_address(config.control_sources, header.source);
+  return may_be_request ? &reassembler_ : nullptr;
 }
 
 void ControlSocket::queue_datagram(ControlDatagram datagram) {
@@ -80,12 +76,6 @@ void ControlSocket::send_datagrams(bool may_transmit) {
     neighbors_.release_neighbor(queued.next_hop);
     return true;
   });
-}
-
-bool ControlSocket::admit_source(Ipv4Address source) {
-  const bool is_allowed = contains_address(context_.config.control_sources, source);
-  if (!is_allowed) context_.count_drop(DropReason::control_source_denied);
-  return is_allowed;
 }
 
 void ControlSocket::send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,

@@ -13,9 +13,10 @@ class ControlSocket {
   ControlSocket(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
       : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
 
-  // Both take any packet for a virtual IP, and drop those that are not for a control port.
+  // Takes any datagram for a virtual IP, and drops it unless it is for a control port.
   void receive_datagram(const packet::UdpDatagram& datagram);
-  void receive_fragment(const packet::Ipv4Packet& fragment);
+  // Returns nullptr unless a fragment with `header` may be part of a request. No other host can displace those.
+  Reassembler* find_reassembler(const packet::Ipv4Header& header);
 
   void queue_datagram(ControlDatagram datagram);
   // Sends the queued datagrams whose next hop is resolved, if `may_transmit`, and drops what has waited too long.
@@ -29,7 +30,6 @@ class ControlSocket {
     TimePoint deadline;
   };
 
-  bool admit_source(Ipv4Address source);
   void send_ipv4(Fencing fencing, const MacAddress& next_hop, const packet::Ipv4Packet& packet);
   void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,
                 std::string_view payload);
@@ -37,7 +37,7 @@ class ControlSocket {
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
-  Reassembler reassembler_{context_};
+  Reassembler reassembler_{context_, {kMaxDatagramSize, 64, 500ms}};
   std::deque<QueuedDatagram> queued_datagrams_;
   // Kept until this relay is active again: a reply that waits for the drain interval can outlast the next switchover.
   std::optional<MacAddress> successor_;

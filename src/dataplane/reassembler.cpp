@@ -1,22 +1,20 @@
 #include "dataplane/reassembler.hpp"
 
 namespace pomona::dataplane {
-namespace {
-
-constexpr std::size_t kMaxDatagramCount = 64;
-// Short, so that a reused Identification does not join fragments of two datagrams.
-constexpr Duration kReassemblyTimeout = 500ms;
-
-}  // namespace
 
 std::optional<std::vector<std::uint8_t>> Reassembler::add_fragment(const packet::Ipv4Packet& fragment) {
   const auto& [header, bytes] = fragment;
   const std::size_t end_offset = header.fragment_offset + bytes.size();
+  if (end_offset > limits_.max_datagram_size) {
+    context_.count_drop(DropReason::oversized);
+    return std::nullopt;
+  }
+  expire_datagrams();
   const auto datagram = find_or_add_datagram(header);
   const bool has_valid_end =
       header.more_fragments ? end_offset % kBlockSize == 0 : end_offset >= datagram->payload.size();
-  if (!has_valid_end || end_offset > (datagram->has_last_fragment ? datagram->payload.size() : kMaxDatagramSize)) {
-    datagrams_.erase(datagram);
+  if (!has_valid_end || (datagram->has_last_fragment && end_offset > datagram->payload.size())) {
+    erase_datagram(datagram);
     context_.count_drop(DropReason::malformed_frame);
     return std::nullopt;
   }
@@ -31,7 +29,7 @@ std::optional<std::vector<std::uint8_t>> Reassembler::add_fragment(const packet:
     return std::nullopt;
   }
   std::vector<std::uint8_t> payload = std::move(datagram->payload);
-  datagrams_.erase(datagram);
+  erase_datagram(datagram);
   return payload;
 }
 
@@ -40,11 +38,12 @@ void Reassembler::expire_datagrams() {
 }
 
 void Reassembler::take_fragments(const std::function<void(const packet::Ipv4Packet&)>& handle_fragment) {
+  datagrams_by_key_.clear();
   for (const Datagram& datagram : std::exchange(datagrams_, {})) {
     const Bytes payload = datagram.payload;
-    packet::Ipv4Header header{.source = datagram.source,
-                              .destination = context_.config.endpoint_space.first_address,
-                              .identification = datagram.identification};
+    packet::Ipv4Header header{.source = datagram.key.source,
+                              .destination = datagram.key.destination,
+                              .identification = datagram.key.identification};
     for (std::size_t start = 0, end = 0; start < payload.size(); start = end += kBlockSize) {
       while (end < payload.size() && datagram.received_blocks[end / kBlockSize]) end += kBlockSize;
       header.fragment_offset = start;
@@ -55,17 +54,19 @@ void Reassembler::take_fragments(const std::function<void(const packet::Ipv4Pack
 }
 
 std::list<Reassembler::Datagram>::iterator Reassembler::find_or_add_datagram(const packet::Ipv4Header& header) {
-  const auto found = std::ranges::find_if(datagrams_, [&](const Datagram& datagram) {
-    return datagram.source == header.source && datagram.identification == header.identification;
-  });
-  if (found != datagrams_.end()) return found;
-  if (datagrams_.size() == kMaxDatagramCount) drop_oldest_datagram();
-  return datagrams_.insert(datagrams_.end(),
-                           Datagram{header.source, header.identification, context_.now + kReassemblyTimeout});
+  const Key key{header.source, header.destination, header.identification};
+  if (const auto found = datagrams_by_key_.find(key); found != datagrams_by_key_.end()) return found->second;
+  if (datagrams_.size() == limits_.max_datagram_count) drop_oldest_datagram();
+  return datagrams_by_key_[key] = datagrams_.insert(datagrams_.end(), Datagram{key, context_.now + limits_.timeout});
+}
+
+void Reassembler::erase_datagram(std::list<Datagram>::iterator datagram) {
+  datagrams_by_key_.erase(datagram->key);
+  datagrams_.erase(datagram);
 }
 
 void Reassembler::drop_oldest_datagram() {
-  datagrams_.pop_front();
+  erase_datagram(datagrams_.begin());
   context_.count_drop(DropReason::incomplete_datagram);
 }
 

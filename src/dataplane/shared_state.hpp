@@ -25,6 +25,12 @@ struct alignas(8) RecentArpRequest {
   std::uint32_t time_ms = 0;
 };
 
+// A datagram that arrived in fragments, as one frame.
+struct ReassembledFrame {
+  std::vector<std::uint8_t> bytes;
+  TimePoint arrival_time;
+};
+
 struct WorkerChannel {
   static constexpr std::size_t kCommandCapacity = 8192;
   static constexpr std::size_t kEventCapacity = 8192;
@@ -34,6 +40,8 @@ struct WorkerChannel {
   boost::lockfree::spsc_queue<Event> events{kEventCapacity};
   // From worker 0, which receives all ARP. A binding that does not fit is requested again.
   boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};
+  // From worker 0, which receives all fragments.
+  boost::lockfree::spsc_queue<ReassembledFrame> reassembled_frames{1024};
   // The control thread has commands that did not fit, and needs a wake-up when there is space.
   std::atomic<bool> has_command_backlog = false;
   // The worker's consecutive echo requests that no peer has answered, although peers have answered other workers.

@@ -47,6 +47,7 @@ Duration Worker::poll_queues() {
 
   repin_hold_.release_due_frames();
   replay_backlog(disposition);
+  receive_reassembled_frames(disposition);
   receive_frames(disposition);
 
   vote_socket_.send_datagrams();
@@ -179,6 +180,7 @@ void Worker::run_timers(bool is_forwarding) {
   }
   positions_.send_due_messages(is_forwarding);
   pool_.expire_frames(returned_frames_, DropReason::not_active);
+  media_reassembler_.expire_datagrams();
   neighbors_.refresh_neighbors();
   link_monitor_.check_link();
   receive_queue_monitor_.check_queues();

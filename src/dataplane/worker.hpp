@@ -58,6 +58,8 @@ class Worker {
 
   std::size_t get_frames_per_poll() const;
   void receive_frames(Disposition disposition);
+  void receive_reassembled_frames(Disposition disposition);
+  void select_disposition(Disposition disposition, Duration frame_age);
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
   void handle_group(std::span<const MutableBytes> frames);
@@ -69,6 +71,7 @@ class Worker {
   void dispatch_own_datagram(Bytes frame, const packet::UdpDatagram& datagram);
   void dispatch_other_frame(Bytes frame);
   void dispatch_non_udp_packet(Bytes frame, packet::ParseError error);
+  void receive_fragment(const packet::EthernetHeader& ethernet, const packet::Ipv4Packet& fragment);
   bool admit_frame(Bytes frame, Ipv4Address destination);
   bool is_overtaken(const MediaFrame& frame) const;
   void divert_frame(Bytes frame);
@@ -92,6 +95,7 @@ class Worker {
   EngineTable engines_{context_, transmitter_, neighbors_, link_monitor_};
   LinkSocket link_socket_{context_, transmitter_, neighbors_};
   ControlSocket control_socket_{context_, transmitter_, neighbors_};
+  Reassembler media_reassembler_{context_, {kMaxIpv4PayloadSize, 1024, 100ms}};
   VoteSocket vote_socket_{context_, transmitter_, neighbors_};
   FlowTable table_{context_.config.endpoint_space.get_slot_count()};
   LegManager legs_{context_, table_, neighbors_, pool_, backlog_};

@@ -182,12 +182,23 @@ void Worker::receive_frames(Disposition disposition) {
     last_batch_size_ += unhandled_frames_.size();
     context_.continuous_frame_count += unhandled_frames_.size();
     WorkerContext::add_count(context_.channel.counters.received_frame_count, unhandled_frames_.size());
-    disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
-    if (remaining_discard_time_ > Duration::zero() || queue.get_batch_age() > kMaxStallDelay) {
-      disposition_ = Disposition::discard;
-    }
+    select_disposition(disposition, queue.get_batch_age());
     handle_frames(std::exchange(unhandled_frames_, {}));
   }
+}
+
+void Worker::receive_reassembled_frames(Disposition disposition) {
+  auto& frames = context_.channel.reassembled_frames;
+  for (std::size_t count = frames.read_available(); count > 0; --count, frames.pop()) {
+    select_disposition(disposition, context_.now - frames.front().arrival_time);
+    handle_frames(std::array{MutableBytes(frames.front().bytes)});
+  }
+}
+
+// For frames that have just been received, and that arrived `frame_age` ago.
+void Worker::select_disposition(Disposition disposition, Duration frame_age) {
+  disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
+  if (remaining_discard_time_ > Duration::zero() || frame_age > kMaxStallDelay) disposition_ = Disposition::discard;
 }
 
 void Worker::replay_backlog(Disposition disposition) {
@@ -239,8 +250,30 @@ void Worker::dispatch_other_frame(Bytes frame) {
 
 void Worker::dispatch_non_udp_packet(Bytes frame, packet::ParseError error) {
   if (error != packet::ParseError::ipv4_fragment) return context_.count_drop(to_drop_reason(error));
-  const auto fragment = packet::parse_ipv4(packet::parse_ethernet(frame)->payload);
-  if (admit_frame(frame, fragment->header.destination)) control_socket_.receive_fragment(*fragment);
+  const auto ethernet = packet::parse_ethernet(frame);
+  const auto fragment = packet::parse_ipv4(ethernet->payload);
+  if (admit_frame(frame, fragment->header.destination)) receive_fragment(ethernet->header, *fragment);
+}
+
+// Passes a complete datagram of media to the worker that would have received it unfragmented.
+void Worker::receive_fragment(const packet::EthernetHeader& ethernet, const packet::Ipv4Packet& fragment) {
+  const packet::Ipv4Header& header = fragment.header;
+  Reassembler* const control_reassembler = control_socket_.find_reassembler(header);
+  const auto payload = (control_reassembler != nullptr ? *control_reassembler : media_reassembler_).add_fragment(fragment);
+  if (!payload) return;
+  const auto datagram = packet::parse_udp({{.source = header.source, .destination = header.destination}, *payload});
+  if (!datagram) return context_.count_drop(to_drop_reason(datagram.error()));
+  const Endpoint destination = datagram->destination;
+  if (!is_tunnel_port(destination.port) && !context_.config.endpoint_space.find_slot(destination)) {
+    return control_socket_.receive_datagram(*datagram);
+  }
+  if (payload->size() > kMaxIpv4PayloadSize) return context_.count_drop(DropReason::oversized);
+  const std::size_t worker_index = get_steering_bucket(destination.port) % context_.shared.channels.size();
+  if (!context_.shared.channels[worker_index].reassembled_frames.push(
+          {packet::build_udp_frame({ethernet, datagram->source, destination}, datagram->payload), context_.now})) {
+    return context_.count_drop(DropReason::hold_overflow);
+  }
+  if (worker_index != context_.worker_index) context_.shared.port.get_queue(worker_index).wake();
 }
 
 // A new active takes a stream's position from its first packet, so no relay may already have sent a later one. Returns

@@ -17,19 +17,7 @@ DataplaneConfig make_control_config() {
 }
 
 std::vector<Frame> make_fragments(const std::string& payload, std::uint16_t identification) {
-  constexpr std::size_t kHeaderSize = packet::kEthernetHeaderSize + packet::kIpv4HeaderSize;
-  constexpr std::size_t kFragmentSize = 1000;
-  const Frame whole = make_udp_frame(kBorder, kRemote.port, kLocal, to_bytes(payload));
-  packet::Ipv4Header header{.source = kRemote.address, .destination = kLocal.address, .identification = identification};
-  std::vector<Frame> fragments;
-  for (std::size_t offset = kHeaderSize; offset < whole.size(); offset += kFragmentSize) {
-    const std::size_t size = std::min(kFragmentSize, whole.size() - offset);
-    header.fragment_offset = offset - kHeaderSize;
-    header.more_fragments = offset + size < whole.size();
-    Frame& frame = fragments.emplace_back(whole.begin(), whole.begin() + kHeaderSize + size);
-    std::copy_n(&whole[offset], size, packet::write_ipv4_header(&frame[packet::kEthernetHeaderSize], header, size));
-  }
-  return fragments;
+  return split_frame(make_udp_frame(kBorder, kRemote.port, kLocal, to_bytes(payload)), 1000, identification);
 }
 
 std::string make_text(std::size_t size) {

@@ -458,6 +458,22 @@ TEST_P(KernelForwardingTest, ForwardsOneDirectionWhileTheOtherWaitsForTheWorker)
   expect_same_output();
 }
 
+TEST_P(KernelForwardingTest, ForwardsFragmentedPacketsBetweenWholeOnes) {
+  exchange_audio(5);
+  take_streams(kernel->harness);
+  take_streams(*reference);
+  for (std::uint16_t identification = 0; identification < 3 * sources.size(); exchange_audio(1)) {
+    for (Source& source : sources) {
+      const Frame frame = make_frame(source, make_audio(source, 640));
+      for (const Frame& fragment : split_frame(frame, 552, identification++)) kernel->inject_frame(fragment);
+      reference->inject_frame(frame);
+    }
+    advance_time(20ms);
+  }
+  EXPECT_EQ(reference->sent.to_engine.size() + reference->sent.to_remote.size(), 6 * sources.size());
+  expect_same_output();
+}
+
 TEST_P(KernelForwardingTest, ForwardsNothingOfADeletedLeg) {
   exchange_audio(5);
   const std::uint64_t initial_count = get_kernel_packet_count();

@@ -76,6 +76,22 @@ inline Frame make_engine_frame(const SetLeg& leg, Bytes media, const Host& engin
   return make_udp_frame(engine, kFirstTunnelPort, {kFirstVirtualAddress, get_tunnel_port(leg.slot)}, payload);
 }
 
+// Returns the IPv4 fragments of an untagged frame. `fragment_size` is a multiple of 8.
+inline std::vector<Frame> split_frame(const Frame& frame, std::size_t fragment_size, std::uint16_t identification) {
+  constexpr std::size_t kHeaderSize = packet::kEthernetHeaderSize + packet::kIpv4HeaderSize;
+  packet::Ipv4Header header = packet::read_ipv4_header(&frame[packet::kEthernetHeaderSize]);
+  header.identification = identification;
+  std::vector<Frame> fragments;
+  for (std::size_t offset = kHeaderSize; offset < frame.size(); offset += fragment_size) {
+    const std::size_t size = std::min(fragment_size, frame.size() - offset);
+    header.fragment_offset = offset - kHeaderSize;
+    header.more_fragments = offset + size < frame.size();
+    Frame& fragment = fragments.emplace_back(frame.begin(), frame.begin() + kHeaderSize + size);
+    std::copy_n(&frame[offset], size, packet::write_ipv4_header(&fragment[packet::kEthernetHeaderSize], header, size));
+  }
+  return fragments;
+}
+
 inline Frame make_arp_frame(const packet::ArpPacket& packet) {
   return test::build_arp_frame({packet::kBroadcastMac, packet.message.sender_mac}, packet);
 }
