@@ -361,7 +361,7 @@ components:
         detached: {type: boolean, description: A newer call has taken the remote endpoint.}
         statistics:
           type: object
-          description: RTP between this relay and the SBC since the relay became active.
+          description: RTP between the relays and the SBC. Loss and jitter are those of the RTP from the SBC.
           additionalProperties: false
           properties:
             received_packet_count: {type: integer}
@@ -369,6 +369,14 @@ components:
             lost_packet_count: {type: integer}
             jitter_ms: {type: number}
             sent_packet_count: {type: integer}
+            receiver_report:
+              type: object
+              description: The SBC's latest RTCP report on the RTP sent to it. Absent until the active has received one.
+              additionalProperties: false
+              properties:
+                expected_packet_count: {type: integer}
+                lost_packet_count: {type: integer}
+                jitter_ms: {type: number}
     Role: {enum: [active, standby, joining, table_lost]}
     Status:
       type: object

@@ -197,6 +197,12 @@ void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, jso
                             {"lost_packet_count", statistics->lost_packet_count},
                             {"jitter_ms", statistics->jitter_ms},
                             {"sent_packet_count", statistics->sent_packet_count}};
+    if (statistics->reported_expected_count != 0) {
+      object["statistics"].get_object()["receiver_report"] = {
+          {"expected_packet_count", statistics->reported_expected_count},
+          {"lost_packet_count", statistics->reported_lost_count},
+          {"jitter_ms", statistics->reported_jitter_ms}};
+    }
   }
 }
 

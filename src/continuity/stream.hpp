@@ -62,6 +62,7 @@ struct SourceView {
   // Totals over all sources. Both are 0 until this relay has forwarded a packet.
   std::uint32_t packet_count = 0;
   std::uint32_t octet_count = 0;
+  std::uint32_t clock_rate = 0;
 };
 
 class Stream {

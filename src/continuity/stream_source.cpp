@@ -11,7 +11,8 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
                     .timestamp_offset = hot_.timestamp_offset,
                     .first_sequence = mapping_->anchor.first_sequence,
                     .highest_sequence = hot_.highest_sequence,
-                    .is_first_source = !local_.has_replaced_source};
+                    .is_first_source = !local_.has_replaced_source,
+                    .clock_rate = get_clock_rate()};
   if (local_.lacks_octet_count) return source;
   source.packet_count = hot_.highest_sequence + 1 - mapping_->initial_sequence;
   // A standby may already hold the pending mapping, so both limits apply.

@@ -204,11 +204,15 @@ struct NextHopDelay {
 };
 
 struct LegStatistics {
-  // RTP from the SBC, as seen by this relay since it became active.
+  // RTP from the SBC. The counts include those that earlier actives have reported.
   std::uint64_t received_packet_count = 0;
   std::uint64_t received_byte_count = 0;
   std::uint64_t lost_packet_count = 0;
   double jitter_ms = 0;
+  // What the SBC's latest RTCP report says of the RTP to it. The first is 0 if this relay has received none.
+  std::uint32_t reported_expected_count = 0;
+  std::uint32_t reported_lost_count = 0;
+  double reported_jitter_ms = 0;
   // RTP to the SBC.
   std::uint64_t sent_packet_count = 0;
 };

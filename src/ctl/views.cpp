@@ -63,6 +63,14 @@ json::value compute_loss(const json::value& leg) {
   return compute_percentage(lost_count, lost_count + statistics->at("received_packet_count").to_number<double>(), 2);
 }
 
+json::value compute_sent_loss(const json::value& leg) {
+  json::error_code error;
+  const json::value* report = leg.find_pointer("/statistics/receiver_report", error);
+  if (report == nullptr) return nullptr;
+  return compute_percentage(report->at("lost_packet_count").to_number<double>(),
+                            report->at("expected_packet_count").to_number<double>(), 2);
+}
+
 json::value summarize_engines(const json::value& status) {
   const json::array& engines = status.at("engines").as_array();
   const auto up_count =
@@ -187,7 +195,9 @@ std::string format_call(const json::value& call) {
                                        {"RECEIVED", "/statistics/received_packet_count"},
                                        {"LOST", "/statistics/lost_packet_count"},
                                        {"LOSS", compute_loss},
-                                       {"JITTER_MS", "/statistics/jitter_ms"}});
+                                       {"JITTER_MS", "/statistics/jitter_ms"},
+                                       {"SENT_LOSS", compute_sent_loss},
+                                       {"SENT_JITTER_MS", "/statistics/receiver_report/jitter_ms"}});
 }
 
 std::string format_groups(const json::value& response) {

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "continuity/receiver_report.hpp"
 #include "continuity/reception_statistics.hpp"
 #include "continuity/rtcp_translator.hpp"
 #include "dataplane/neighbor_table.hpp"
@@ -62,13 +63,16 @@ struct alignas(kCacheLineSize) Leg {
   bool needs_source_report : 1 = false;
   // The slot is in the queue of proposals to send.
   bool is_proposal_queued : 1 = false;
+  // The low bits of the packet counts in both directions, when they were last sent to the standbys.
+  std::uint8_t reported_packet_count = 0;
+  std::uint32_t swept_sent_packet_count = 0;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;
   // Engine frames that the stream holds, and SBC frames that wait for a re-pin.
   FrameList held_frames;
   std::optional<continuity::ShortTime> release_time;
   std::uint32_t idle_timeout_s = 0;
-  std::uint32_t swept_sent_packet_count = 0;
+  continuity::ReceiverReport receiver_report;
   TimePoint activity_time;
 
   // Returns false if `payload_type`, from the SBC, is that of an event.
@@ -184,6 +188,7 @@ class LegSweep {
         const Leg& next = entries[index_ + kLookAheadCount];
         prefetch_bytes(&next.stream, continuity::Stream::kReportSize);
         prefetch_line(&next.slot);
+        prefetch_line(&next.inbound);
         table.prefetch_kernel_copy(entries[index_ + kLookAheadCount / 2]);
       }
       if (entries[index_].slot) table.visit_leg(entries[index_], visit_leg);

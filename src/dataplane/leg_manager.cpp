@@ -133,6 +133,9 @@ LegStatistics LegManager::get_statistics(LegSlot slot) const {
           .received_byte_count = received.byte_count,
           .lost_packet_count = received.lost_count,
           .jitter_ms = 1000.0 * received.scaled_jitter / continuity::kJitterScale / leg->inbound.clock_rate,
+          .reported_expected_count = leg->receiver_report.expected_packet_count,
+          .reported_lost_count = leg->receiver_report.lost_packet_count,
+          .reported_jitter_ms = leg->receiver_report.jitter_ms,
           .sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count};
 }
 

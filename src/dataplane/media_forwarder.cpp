@@ -84,7 +84,8 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
     return context_.count_drop(DropReason::malformed_media);
   }
   if (table_.has_overtaken_frames(leg, port::Direction::to_engine)) [[unlikely]] {
-    if (!leg.remote_payload_types.get_class(rtp->header.payload_type).is_event) return context_.count_drop(DropReason::late_or_duplicate);
+    if (!leg.remote_payload_types.get_class(rtp->header.payload_type).is_event)
+      return context_.count_drop(DropReason::late_or_duplicate);
   }
   const MacAddress* const next_hop = resolve_engine(frame, flow);
   if (next_hop == nullptr) return;
@@ -177,11 +178,12 @@ bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);
+  const auto source = leg.stream.find_source(context_.stream_context);
+  if (source) update_receiver_report(leg.receiver_report, *compound, leg.outbound.ssrc, *source);
   const MacAddress* const next_hop = resolve_engine(frame, leg.inbound);
   if (next_hop == nullptr) return;
   std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
-  const std::size_t size = leg.rtcp_translator.translate_to_engine(
-      *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
+  const std::size_t size = leg.rtcp_translator.translate_to_engine(*compound, leg.outbound.ssrc, source, buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
   send_to_engine(frame, leg.inbound, *next_hop, packet::TunnelType::rtcp, {buffer.data(), size});
 }

@@ -136,6 +136,34 @@ TEST_F(ForwardingTest, CarriesRtcpOnItsOwnPortOrMultiplexedEvenOnHold) {
   }
 }
 
+TEST_F(ForwardingTest, KeepsWhatTheSbcReportsOfTheRtpToIt) {
+  // The sequence number wraps, which the report need not count.
+  for (std::uint16_t index = 0; index < 120; ++index, advance_time(20ms)) {
+    const packet::RtpHeader header{.sequence_number = static_cast<std::uint16_t>(index - 50),
+                                   .timestamp = index * 160U};
+    receive_frame(make_engine_frame(leg, test::make_rtp(header, Frame(kAudioSize))));
+  }
+  const auto send_report = [&](Ssrc ssrc, std::uint32_t loss, std::uint32_t highest_sequence) {
+    Frame report{0x81, 201, 0, 7};
+    report.resize(32);
+    packet::store_big_endian(&report[8], ssrc);
+    packet::store_big_endian(&report[12], loss);
+    packet::store_big_endian(&report[16], highest_sequence);
+    packet::store_big_endian(&report[20], std::uint32_t{36});
+    receive_frame(make_remote_frame(leg, report));
+    submit_command(QueryLegStatistics{1, leg.slot});
+    const LegStatistics statistics = get_events<LegStatisticsReply>().back().statistics;
+    return std::tuple(statistics.reported_expected_count, statistics.reported_lost_count,
+                      statistics.reported_jitter_ms);
+  };
+  EXPECT_EQ(send_report(Ssrc{7}, 10, 49), std::tuple(0, 0, 0));
+  EXPECT_EQ(send_report(leg.ssrc, 0x1900'000a, 49), std::tuple(100, 10, 4.5));
+  // No packet with this sequence number has been sent.
+  EXPECT_EQ(send_report(leg.ssrc, 20, 70), std::tuple(100, 10, 4.5));
+  EXPECT_EQ(send_report(leg.ssrc, 0xff'ffff, 0x1'0045), std::tuple(120, 0, 4.5));
+  EXPECT_EQ(send_report(leg.ssrc, 5000, 69), std::tuple(120, 120, 4.5));
+}
+
 TEST_F(ForwardingTest, MeasuresLossAndJitter) {
   for (std::uint16_t index = 0; index < 200; ++index) {
     advance_time(index % 2 == 0 ? 15ms : 25ms);

@@ -1,0 +1,21 @@
+// What an SBC has reported in RTCP about the stream that it receives (RFC 3550 section 6.4.1).
+#pragma once
+
+#include "continuity/stream.hpp"
+#include "packet/rtcp.hpp"
+
+namespace pomona::continuity {
+
+struct ReceiverReport {
+  // From the stream's first packet to the highest one that the SBC had received. 0 if there is no report.
+  std::uint32_t expected_packet_count = 0;
+  // At most expected_packet_count.
+  std::uint32_t lost_packet_count = 0;
+  float jitter_ms = 0;
+};
+
+// Replaces `report` if `compound` has a block about `ssrc`, the leg's, that names a packet which `source` has sent.
+void update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
+                            const SourceView& source);
+
+}  // namespace pomona::continuity
