@@ -1,5 +1,5 @@
 // A message is its type, the source address, its fields and the tag. The fields of a batch are its epoch and those of
-// each LegPosition.
+// each LegPosition, or those of each LegTotals.
 #include "continuity/position_message.hpp"
 
 #include "common/virtual_endpoint_space.hpp"
@@ -8,7 +8,7 @@
 namespace pomona::continuity {
 namespace {
 
-enum class MessageType : std::uint8_t { request = 1, reply, batch };
+enum class MessageType : std::uint8_t { request = 1, reply, batch, totals };
 
 auto tie_request(auto& request) {
   return std::tie(request.incarnation, request.time, request.worker_index, request.worker_count);
@@ -26,14 +26,26 @@ auto tie_position(auto& leg, auto& source_flag) {
                   sequence_offset, lead, source_flag);
 }
 
+auto tie_totals(auto& totals) {
+  return std::tie(totals.slot, totals.ssrc, totals.received_packet_count, totals.lost_packet_count,
+                  totals.received_byte_count, totals.sent_packet_count);
+}
+
+void append_entry(const LegPosition& position, EncodedPositionMessage& encoded) {
+  const std::uint8_t source_flag = position.has_confirmed_source ? 1 : 0;
+  append_fields(tie_position(position, source_flag), encoded);
+}
+
+void append_entry(const LegTotals& totals, EncodedPositionMessage& encoded) {
+  append_fields(tie_totals(totals), encoded);
+}
+
+template <typename Entries = std::span<const LegTotals>>
 EncodedPositionMessage encode_message(MessageType type, Ipv4Address source, const Authenticator& key,
-                                      const auto& fields, std::span<const LegPosition> positions) {
+                                      const auto& fields, const Entries& entries = {}) {
   EncodedPositionMessage encoded;
   append_fields(std::tuple_cat(std::tie(type, source), fields), encoded);
-  for (const LegPosition& position : positions) {
-    const std::uint8_t source_flag = position.has_confirmed_source ? 1 : 0;
-    append_fields(tie_position(position, source_flag), encoded);
-  }
+  for (const auto& entry : entries) append_entry(entry, encoded);
   const std::uint64_t tag = key.compute_tag({encoded.data(), encoded.size()});
   append_fields(std::tie(tag), encoded);
   return encoded;
@@ -45,18 +57,21 @@ bool is_worker_count(std::uint8_t count) { return count >= 1 && count <= kSteeri
 
 EncodedPositionMessage encode_position_message(const PositionRequest& request, Ipv4Address source,
                                                const Authenticator& key) {
-  return encode_message(MessageType::request, source, key, tie_request(request), {});
+  return encode_message(MessageType::request, source, key, tie_request(request));
 }
 
 EncodedPositionMessage encode_position_message(const PositionReply& reply, Ipv4Address source,
                                                const Authenticator& key) {
-  return encode_message(MessageType::reply, source, key, tie_reply(reply), {});
+  return encode_message(MessageType::reply, source, key, tie_reply(reply));
 }
 
 EncodedPositionMessage encode_position_message(const PositionBatch& batch, Ipv4Address source,
                                                const Authenticator& key) {
-  return encode_message(MessageType::batch, source, key, std::tie(batch.epoch),
-                        {batch.positions.data(), batch.positions.size()});
+  return encode_message(MessageType::batch, source, key, std::tie(batch.epoch), batch.positions);
+}
+
+EncodedPositionMessage encode_position_message(const TotalsBatch& batch, Ipv4Address source, const Authenticator& key) {
+  return encode_message(MessageType::totals, source, key, std::tie(), batch.totals);
 }
 
 std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Address source, const Authenticator& key) {
@@ -76,6 +91,12 @@ std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Addres
   if (PositionReply reply; type == MessageType::reply) {
     const bool is_valid = take_fields(tie_reply(reply), input) && input.empty() && is_worker_count(reply.worker_count);
     return is_valid ? std::optional<PositionMessage>(reply) : std::nullopt;
+  }
+  if (TotalsBatch batch; type == MessageType::totals) {
+    for (LegTotals totals; batch.totals.size() < batch.totals.capacity() && take_fields(tie_totals(totals), input);) {
+      batch.totals.push_back(totals);
+    }
+    return input.empty() ? std::optional<PositionMessage>(batch) : std::nullopt;
   }
   PositionBatch batch;
   if (type != MessageType::batch || !take_fields(std::tie(batch.epoch), input)) return std::nullopt;

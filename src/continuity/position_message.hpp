@@ -1,4 +1,5 @@
-// The datagrams with which a standby's worker requests stream positions, and the active's worker reports them.
+// The datagrams with which a standby's worker requests stream positions, and the active's worker reports them and
+// the legs' totals.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -54,7 +55,27 @@ struct PositionBatch {
   bool operator==(const PositionBatch&) const = default;
 };
 
-using PositionMessage = std::variant<PositionRequest, PositionReply, PositionBatch>;
+// A leg's RTP since its setup, under all actives.
+struct LegTotals {
+  LegSlot slot{};
+  // The leg's own, which tells it from the slot's other legs.
+  Ssrc ssrc{};
+  std::uint32_t received_packet_count = 0;
+  std::uint32_t lost_packet_count = 0;
+  std::uint64_t received_byte_count = 0;
+  std::uint32_t sent_packet_count = 0;
+
+  bool operator==(const LegTotals&) const = default;
+};
+
+// A replayed one is harmless, because totals only grow.
+struct TotalsBatch {
+  boost::container::static_vector<LegTotals, 52> totals;
+
+  bool operator==(const TotalsBatch&) const = default;
+};
+
+using PositionMessage = std::variant<PositionRequest, PositionReply, PositionBatch, TotalsBatch>;
 
 // The tag covers `source`, the sender's media address.
 EncodedPositionMessage encode_position_message(const PositionRequest& request, Ipv4Address source,
@@ -63,6 +84,7 @@ EncodedPositionMessage encode_position_message(const PositionReply& reply, Ipv4A
                                                const Authenticator& key);
 EncodedPositionMessage encode_position_message(const PositionBatch& batch, Ipv4Address source,
                                                const Authenticator& key);
+EncodedPositionMessage encode_position_message(const TotalsBatch& batch, Ipv4Address source, const Authenticator& key);
 // Returns nullopt unless `payload` is a valid message from `source`.
 std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Address source, const Authenticator& key);
 

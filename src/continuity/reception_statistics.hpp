@@ -17,6 +17,8 @@ struct ReceptionStatistics {
   // In timestamp units, times kJitterScale.
   uint32_t scaled_jitter;
   uint16_t highest_sequence;
+  // Clear while only the counts are valid.
+  bool has_source;
 };
 
 // `size` includes the RTP header. The timestamp of an RFC 4733 event says nothing about jitter.
@@ -29,8 +31,9 @@ struct ReceptionStatistics {
 
   const uint32_t transit = arrival_ticks - packet.timestamp;
   const auto step = static_cast<int16_t>(packet.sequence_number - statistics.highest_sequence);
-  if (packet.ssrc != statistics.ssrc || statistics.packet_count == 0 || step >= kMaxDropout || step <= -kMaxMisorder)
+  if (packet.ssrc != statistics.ssrc || !statistics.has_source || step >= kMaxDropout || step <= -kMaxMisorder)
       [[unlikely]] {
+    statistics.has_source = true;
     statistics.ssrc = packet.ssrc;
     statistics.highest_sequence = packet.sequence_number;
     statistics.transit = transit;

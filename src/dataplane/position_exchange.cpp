@@ -13,6 +13,8 @@ using continuity::StreamTime;
 constexpr Duration kRequestInterval = 20ms;
 // A network outage thus ends the reports before streams resume beyond their limits, which would cost a commit each.
 constexpr Duration kSubscriptionTimeout = 5 * kRequestInterval;
+// Totals that have not changed are still repeated, for a standby that is new or has missed them.
+constexpr std::uint64_t kRoundsPerRepetition = 10;
 
 }  // namespace
 
@@ -62,7 +64,7 @@ void PositionExchange::handle_message(Ipv4Address source, const continuity::Posi
   const continuity::PositionReply reply{request, context_.group_clock.to_group_time(context_.shared.read_clock()),
                                         context_.role.epoch, worker_count_};
   send_message({source, get_position_port(request.worker_index)}, encode_message(reply));
-  send_batch(*subscription);
+  send_batches(*subscription);
 }
 
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::PositionReply& reply) {
@@ -91,6 +93,18 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
   }
 }
 
+void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::TotalsBatch& batch) {
+  for (const continuity::LegTotals& totals : batch.totals) {
+    Leg* const leg = table_.contains(totals.slot) ? table_.find_leg(totals.slot) : nullptr;
+    if (leg == nullptr || leg->outbound.ssrc != totals.ssrc) continue;
+    if (totals.received_packet_count > leg->inbound.statistics.packet_count) {
+      leg->inbound.statistics = {totals.received_byte_count, totals.received_packet_count, totals.lost_packet_count};
+    }
+    leg->swept_sent_packet_count = std::max<std::uint32_t>(
+        totals.sent_packet_count, leg->swept_sent_packet_count + std::exchange(leg->outbound.sent_packet_count, 0));
+  }
+}
+
 void PositionExchange::send_due_messages(bool is_forwarding) {
   for (Subscription& subscription : subscriptions_) {
     std::erase_if(subscription.expiry_times, [&](const auto& entry) { return entry.second <= context_.now; });
@@ -99,7 +113,7 @@ void PositionExchange::send_due_messages(bool is_forwarding) {
     return subscription.expiry_times.empty() || subscription.batch.epoch != context_.role.epoch;
   });
   if (is_forwarding && context_.stream_context.reports_positions) {
-    sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_position(leg, /*is_final=*/false); });
+    sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_leg(leg, /*is_final=*/false); });
   } else if (!context_.role.is_active && context_.now >= next_request_time_ && !table_.get_entries().empty()) {
     send_requests();
   }
@@ -124,30 +138,52 @@ void PositionExchange::report_final_positions() {
   if (context_.stream_context.epoch != context_.role.epoch || !context_.stream_context.reports_positions) return;
   LegSweep sweep(continuity::kPositionInterval, context_.now);
   sweep.make_all_legs_due(table_);
-  sweep.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_position(leg, /*is_final=*/true); });
-  for (Subscription& subscription : subscriptions_) send_batch(subscription);
+  sweep.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_leg(leg, /*is_final=*/true); });
+  for (Subscription& subscription : subscriptions_) send_batches(subscription);
 }
 
-void PositionExchange::report_position(Leg& leg, bool is_final) {
+void PositionExchange::report_leg(Leg& leg, bool is_final) {
   const auto report = leg.stream.report_position(context_.stream_context, is_final);
-  if (!report) return;
+  const auto totals = take_due_totals(leg, is_final);
   const std::uint8_t bucket = get_steering_bucket(*leg.slot);
   for (Subscription& subscription : subscriptions_) {
-    continuity::PositionBatch& batch = subscription.batch;
     if (bucket % subscription.worker_count != subscription.worker_index) continue;
+    const auto append_entry = [&](const auto& batch, auto& entries, const auto& entry) {
+      entries.push_back(entry);
+      if (entries.size() == entries.capacity()) send_batch(subscription, batch, entries);
+    };
     // The log gets a confirmation only at the next sweep.
-    batch.positions.push_back({*leg.slot, *report, is_final && leg.has_confirmed_source()});
-    if (batch.positions.size() == batch.positions.capacity()) send_batch(subscription);
+    if (report) {
+      append_entry(subscription.batch, subscription.batch.positions,
+                   continuity::LegPosition{*leg.slot, *report, is_final && leg.has_confirmed_source()});
+    }
+    if (totals) append_entry(subscription.totals_batch, subscription.totals_batch.totals, *totals);
   }
 }
 
-void PositionExchange::send_batch(Subscription& subscription) {
-  if (subscription.batch.positions.empty()) return;
-  const continuity::EncodedPositionMessage payload = encode_message(subscription.batch);
+std::optional<continuity::LegTotals> PositionExchange::take_due_totals(Leg& leg, bool is_final) const {
+  const continuity::ReceptionStatistics& received = leg.inbound.statistics;
+  const std::uint32_t sent_count = leg.swept_sent_packet_count + leg.outbound.sent_packet_count;
+  const auto packet_count = static_cast<std::uint8_t>(received.packet_count + sent_count);
+  const bool has_changed = std::exchange(leg.reported_packet_count, packet_count) != packet_count;
+  const std::uint64_t round = context_.stream_context.now / continuity::kPositionInterval + to_underlying(*leg.slot);
+  if (!has_changed && !is_final && round % kRoundsPerRepetition != 0) return std::nullopt;
+  return continuity::LegTotals{*leg.slot,           leg.outbound.ssrc,   received.packet_count,
+                               received.lost_count, received.byte_count, sent_count};
+}
+
+void PositionExchange::send_batches(Subscription& subscription) {
+  send_batch(subscription, subscription.batch, subscription.batch.positions);
+  send_batch(subscription, subscription.totals_batch, subscription.totals_batch.totals);
+}
+
+void PositionExchange::send_batch(const Subscription& subscription, const auto& batch, auto& entries) {
+  if (entries.empty()) return;
+  const continuity::EncodedPositionMessage payload = encode_message(batch);
   for (const auto& [address, expiry_time] : subscription.expiry_times) {
     send_message({address, get_position_port(subscription.worker_index)}, payload);
   }
-  subscription.batch.positions.clear();
+  entries.clear();
 }
 
 void PositionExchange::update_stream_context() {

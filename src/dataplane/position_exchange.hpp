@@ -1,4 +1,5 @@
-// Carries stream positions from the active's workers to the standbys' workers, between the relays' media addresses.
+// Carries stream positions and totals from the active's workers to the standbys' workers, between the relays' media
+// addresses.
 #pragma once
 
 #include <map>
@@ -35,6 +36,7 @@ class PositionExchange {
     std::uint8_t worker_index = 0;
     std::uint8_t worker_count = 1;
     continuity::PositionBatch batch;
+    continuity::TotalsBatch totals_batch;
     std::map<Ipv4Address, TimePoint> expiry_times;
   };
 
@@ -51,9 +53,13 @@ class PositionExchange {
   void handle_message(Ipv4Address source, const continuity::PositionRequest& request);
   void handle_message(Ipv4Address source, const continuity::PositionReply& reply);
   void handle_message(Ipv4Address source, const continuity::PositionBatch& batch);
+  void handle_message(Ipv4Address source, const continuity::TotalsBatch& batch);
   void send_requests();
-  void report_position(Leg& leg, bool is_final);
-  void send_batch(Subscription& subscription);
+  void report_leg(Leg& leg, bool is_final);
+  std::optional<continuity::LegTotals> take_due_totals(Leg& leg, bool is_final) const;
+  void send_batches(Subscription& subscription);
+  // Sends `batch` unless `entries`, which are its own, are empty, and clears them.
+  void send_batch(const Subscription& subscription, const auto& batch, auto& entries);
   continuity::EncodedPositionMessage encode_message(const auto& message) const {
     return continuity::encode_position_message(message, context_.config.media_address, key_);
   }

@@ -259,7 +259,8 @@ void Worker::dispatch_non_udp_packet(Bytes frame, packet::ParseError error) {
 void Worker::receive_fragment(const packet::EthernetHeader& ethernet, const packet::Ipv4Packet& fragment) {
   const packet::Ipv4Header& header = fragment.header;
   Reassembler* const control_reassembler = control_socket_.find_reassembler(header);
-  const auto payload = (control_reassembler != nullptr ? *control_reassembler : media_reassembler_).add_fragment(fragment);
+  const auto payload =
+      (control_reassembler != nullptr ? *control_reassembler : media_reassembler_).add_fragment(fragment);
   if (!payload) return;
   const auto datagram = packet::parse_udp({{.source = header.source, .destination = header.destination}, *payload});
   if (!datagram) return context_.count_drop(to_drop_reason(datagram.error()));

@@ -14,8 +14,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(ParseError, std::uint8_t, truncated_ethernet, unsu
                               unsupported_arp, truncated_ipv4, invalid_ipv4_header, invalid_ipv4_checksum,
                               ipv4_fragment, unsupported_ip_protocol, truncated_udp, invalid_udp_checksum,
                               truncated_rtp, invalid_rtp_version, invalid_rtp_padding, truncated_telephone_event,
-                              truncated_rtcp, invalid_rtcp_header, truncated_tunnel,
-                              invalid_tunnel_header, invalid_probe, invalid_tag)
+                              truncated_rtcp, invalid_rtcp_header, truncated_tunnel, invalid_tunnel_header,
+                              invalid_probe, invalid_tag)
 
 // Returns the enumerator's name, for use as a metric label.
 inline std::string_view to_string(ParseError error) { return boost::describe::enum_to_string(error, "unknown"); }

@@ -81,7 +81,8 @@ TEST_P(FragmentTest, DatagramIsCheckedLikeAWholeOne) {
   Frame corrupt_frame = make_remote_frame(legs[1], make_large_rtp(1));
   ++corrupt_frame.back();
   receive_fragments(corrupt_frame);
-  for (const std::size_t size : {1452, 1453, 1500}) receive_fragments(make_remote_frame(legs[1], make_large_rtp(1, size)));
+  for (const std::size_t size : {1452, 1453, 1500})
+    receive_fragments(make_remote_frame(legs[1], make_large_rtp(1, size)));
   EXPECT_EQ(sent.to_engine.size(), 1U);
   EXPECT_EQ(get_drop_count(DropReason::wrong_source), 1U);
   EXPECT_EQ(get_drop_count(DropReason::bad_checksum), 1U);

@@ -75,6 +75,40 @@ class PositionExchangeTest : public testing::Test {
     send_audio(standby, make_rtp(3));
   }
 
+  // Exchanges the packets from `first_index` to before `end_index` on every leg. The SBC's packet 3 is lost.
+  void exchange_audio(Relay& relay, std::uint16_t first_index, std::uint16_t end_index) {
+    for (std::uint16_t index = first_index; index < end_index; ++index) {
+      for (std::uint32_t slot = 0; slot < kLegCount && index != 3; ++slot) {
+        inject_frame(relay, make_remote_frame(make_leg(slot), make_rtp(index)));
+      }
+      send_audio(relay, make_rtp(index));
+    }
+  }
+
+  void take_over(bool is_switchover) {
+    if (is_switchover) active.dataplane.submit_command(SetRole{.epoch = kPreviousEpoch, .successor = kRelay.mac});
+    is_active_running_ = is_switchover;
+    advance_time(2ms);
+    standby.dataplane.set_lease(kEpoch, now + 1h);
+    standby.dataplane.submit_command(SetRole{.is_active = true, .epoch = kEpoch, .follows_switchover = is_switchover});
+  }
+
+  // Expects that the totals of every leg on the standby lack at most `max_missing_count` of `packet_count` packets.
+  void expect_totals(std::uint64_t packet_count, std::uint64_t max_missing_count, std::uint64_t lost_count = 1) {
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) {
+      standby.dataplane.submit_command(QueryLegStatistics{slot, LegSlot{slot}});
+    }
+    advance_time(5ms);
+    ASSERT_EQ(statistics_.size(), kLegCount);
+    for (const LegStatistics& statistics : statistics_) {
+      const std::uint64_t missing_count = packet_count - statistics.sent_packet_count;
+      ASSERT_LE(missing_count, max_missing_count);
+      ASSERT_EQ(statistics.lost_packet_count, lost_count);
+      ASSERT_EQ(statistics.received_packet_count, packet_count - missing_count - lost_count);
+      ASSERT_EQ(statistics.received_byte_count, statistics.received_packet_count * make_rtp(0).size());
+    }
+  }
+
   void expect_steps(std::pair<int, int> sequence_range, std::pair<Duration, Duration> timestamp_range) const {
     ASSERT_EQ(steps_.size(), kLegCount);
     for (const auto& [sequence_step, timestamp_step] : steps_) {
@@ -83,25 +117,8 @@ class PositionExchangeTest : public testing::Test {
     }
   }
 
-  TimePoint now{100s};
-  Relay active{kPeer, kRelay, 2, now};
-  Relay standby{kRelay, kPeer, 3, now};
-  // Between the relays.
-  Duration link_delay{};
-
- private:
   void submit_to_both(const Command& command) {
     for (Relay* relay : {&active, &standby}) relay->dataplane.submit_command(command);
-  }
-
-  static void inject_frame(Relay& relay, Frame frame) {
-    packet::store_mac_address(frame.data(), relay.port.get_mac_address());
-    relay.port.inject_frame(frame);
-  }
-
-  void send_audio(Relay& relay, Bytes rtp) {
-    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) inject_frame(relay, make_engine_frame(make_leg(slot), rtp));
-    advance_time(20ms);
   }
 
   void advance_time(Duration duration) {
@@ -114,6 +131,23 @@ class PositionExchangeTest : public testing::Test {
     }
   }
 
+  TimePoint now{100s};
+  Relay active{kPeer, kRelay, 2, now};
+  Relay standby{kRelay, kPeer, 3, now};
+  // Between the relays.
+  Duration link_delay{};
+
+ private:
+  static void inject_frame(Relay& relay, Frame frame) {
+    packet::store_mac_address(frame.data(), relay.port.get_mac_address());
+    relay.port.inject_frame(frame);
+  }
+
+  void send_audio(Relay& relay, Bytes rtp) {
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) inject_frame(relay, make_engine_frame(make_leg(slot), rtp));
+    advance_time(20ms);
+  }
+
   void poll_relay(Relay& relay, Relay& peer) {
     relay.dataplane.flush_commands();
     for (std::size_t index = 0; index < relay.dataplane.get_worker_count(); ++index) relay.dataplane.poll_worker(index);
@@ -122,6 +156,7 @@ class PositionExchangeTest : public testing::Test {
     for (const Event& event : events) {
       if (const auto* proposal = std::get_if<MappingProposal>(&event))
         submit_to_both(SetMapping{proposal->slot, proposal->mapping});
+      if (const auto* reply = std::get_if<LegStatisticsReply>(&event)) statistics_.push_back(reply->statistics);
     }
     for (const Frame& frame : relay.port.take_transmitted_frames()) {
       const auto udp = packet::parse_udp_frame(frame);
@@ -146,7 +181,44 @@ class PositionExchangeTest : public testing::Test {
   std::multimap<TimePoint, std::pair<Relay*, Frame>> in_flight_;
   std::map<Ssrc, packet::RtpHeader> latest_headers_;
   std::vector<std::pair<int, Duration>> steps_;
+  std::vector<LegStatistics> statistics_;
 };
+
+TEST_F(PositionExchangeTest, SwitchoverKeepsTheExactTotals) {
+  exchange_audio(active, 0, 12);
+  take_over(/*is_switchover=*/true);
+  exchange_audio(standby, 12, 15);
+  expect_totals(15, 0);
+}
+
+TEST_F(PositionExchangeTest, TakeoverKeepsTheTotalsOfAllButTheLast120Ms) {
+  exchange_audio(active, 0, 12);
+  take_over(/*is_switchover=*/false);
+  exchange_audio(standby, 12, 15);
+  expect_totals(15, 6);
+}
+
+TEST_F(PositionExchangeTest, StandbyThatMissedTheTotalsOfSilentLegsGetsThemWithinASecond) {
+  link_delay = 1h;
+  exchange_audio(active, 0, 12);
+  advance_time(200ms);
+  link_delay = {};
+  advance_time(1200ms);
+  expect_totals(12, 0);
+}
+
+TEST_F(PositionExchangeTest, LateTotalsDoNotReachTheNextLegOfASlot) {
+  link_delay = 300ms;
+  exchange_audio(active, 0, 25);
+  for (std::uint32_t slot = 0; slot < kLegCount; ++slot) {
+    SetLeg leg = make_leg(slot);
+    leg.ssrc = Ssrc{7};
+    submit_to_both(ClearLeg{leg.slot});
+    submit_to_both(leg);
+  }
+  advance_time(400ms);
+  expect_totals(0, 0, 0);
+}
 
 TEST_F(PositionExchangeTest, StepIsSmallBetweenRelaysWithDifferentWorkerCounts) {
   run_joint_failure();
