@@ -14,7 +14,7 @@ namespace pomona::test {
 class TableBackend : public api::Backend, private control::Effects {
  public:
   static constexpr std::uint32_t kEngineCapacity = 500'000;
-  static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 1000};
+  static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 950, 95, 2.5, 1000};
 
   std::function<std::string()> format_metrics = [] { return "pomona_calls 0\n"; };
 

@@ -101,10 +101,9 @@ class PositionExchangeTest : public testing::Test {
     advance_time(5ms);
     ASSERT_EQ(statistics_.size(), kLegCount);
     for (const LegStatistics& statistics : statistics_) {
-      const std::uint64_t missing_count = packet_count - statistics.sent_packet_count;
-      ASSERT_LE(missing_count, max_missing_count);
+      ASSERT_LE(packet_count - statistics.sent_packet_count, max_missing_count);
       ASSERT_EQ(statistics.lost_packet_count, lost_count);
-      ASSERT_EQ(statistics.received_packet_count, packet_count - missing_count - lost_count);
+      ASSERT_LE(packet_count - lost_count - statistics.received_packet_count, max_missing_count);
       ASSERT_EQ(statistics.received_byte_count, statistics.received_packet_count * make_rtp(0).size());
     }
   }

@@ -1,9 +1,13 @@
 """Sends the irregular streams and digits of real endpoints through the reference engine and through rtpengine."""
 
 import itertools
+import json
 import re
 import shutil
+import socket
 import struct
+import subprocess
+from contextlib import ExitStack
 from dataclasses import replace
 
 import pytest
@@ -185,6 +189,62 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
         optional_digits = decode_digits(outage_packets, EVENTS.payload_type)
         pattern = "".join(digit + "?" * (digit in optional_digits) for digit in "12345")
         assert re.fullmatch(pattern, decode_digits(received[call], EVENTS.payload_type))
+
+
+def test_fragmented_audio_arrives_whole(shared_cluster):
+    wait_until_redundant(shared_cluster)
+    schedules = {}
+    for _ in range(4):
+        source = RtpSource(ptime_ms=80)
+        source.add_audio(PCMU, 480)
+        call = connect_call(NgCall(shared_cluster))
+        # The option is IP_MTU_DISCOVER, and the value IP_PMTUDISC_DONT.
+        call.parties["a"].socket.setsockopt(socket.IPPROTO_IP, 10, 0)
+        schedules[call] = source.packets
+
+    def run_ip(arguments):
+        return subprocess.check_output(shared_cluster.make_client_command("ip", *arguments.split()), text=True)
+
+    addresses = {call.parties["a"].relay_endpoint[0] for call in schedules}
+    with ExitStack() as routes:
+        for address in addresses:
+            device = json.loads(run_ip(f"-json route get {address}"))[0]["dev"]
+            run_ip(f"route add {address} dev {device} mtu lock 576")
+            routes.callback(run_ip, f"route delete {address}")
+        received = send_to_callees(schedules)
+    for call, packets in schedules.items():
+        assert [packet.payload for packet in received[call]] == [packet.payload for packet in packets]
+
+
+def test_statistics_survive_a_switchover_and_a_takeover(shared_cluster):
+    call, source = connect_call(NgCall(shared_cluster)), RtpSource()
+    received = []
+    for action in ("switchover", "restart", None):
+        wait_until_redundant(shared_cluster)
+        source.packets, source.time_s = [], 0
+        source.add_audio(PCMU, 400)
+        received += send_to_callees({call: source.packets})[call]
+        if action:
+            epoch = shared_cluster.get_status()["epoch"]
+            shared_cluster.apply_fault(action, "active")
+            shared_cluster.wait_for_standbys()
+            assert shared_cluster.get_status()["epoch"] > epoch
+    assert len(received) == 60
+
+    callee = call.parties["b"]
+    report = struct.pack("!BBH7I", 0x81, 201, 7, 1, received[-1].ssrc, 6, received[-1].sequence_number, 40, 0, 0)
+    callee.socket.sendto(report, callee.relay_endpoint)
+
+    def get_statistics():
+        return [leg["statistics"] for leg in shared_cluster.call_api("GET", f"/v1/calls/{call.call_id}")["legs"]]
+
+    wait_until(lambda: "receiver_report" in get_statistics()[1], "the relay has the callee's report")
+    expected_count = (received[-1].sequence_number - received[0].sequence_number) % 2**16 + 1
+    assert get_statistics()[1]["receiver_report"] == {
+        "expected_packet_count": expected_count, "lost_packet_count": 6, "jitter_ms": 5}
+    assert get_statistics()[1]["sent_packet_count"] == 60
+    assert call.send_command("delete", {"from-tag": "a"})["totals"]["RTP"] == {
+        "packets": 60, "bytes": 60 * 172, "errors": 0}
 
 
 @pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
