@@ -1,4 +1,4 @@
-# A drain during a digit can exceed one ptime (open)
+# A drain during a digit can exceed one ptime (a limit)
 
 **Found** by a review that compared the fault tests with those of release 0.1.0. The simulation's limit for a drain had been
 raised from 20 to 21 ms. It is 20 ms again.
@@ -11,4 +11,4 @@ dropped as a duplicate, so only its second starts the commit of its anchor, and 
 **Not fixed.** Sending an event packet before the commit could double the digit at a takeover. Starting the commit with the duplicate
 would let any late packet of another source replace the digit's anchor.
 
-**Test.** `KnownIssueDrainDuringADigitDelaysItsNextPacketByACommit`.
+**Test.** `DrainDuringADigitDelaysItsNextPacketByAtMostOneCommit`.

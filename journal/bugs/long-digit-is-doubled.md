@@ -13,7 +13,7 @@ of at least that scaled duration starts its next segment, and gets the output ti
 
 **Failed attempt.** At first the fall had to exceed half of the range. An independent test showed that rtpengine scales a wrapping Opus duration to a sixth, so 13 of 19 such calls still doubled a digit.
 
-**Remains.** If a new active's first packet is the one that wraps, the rest of the digit is dropped. If the last packet of a segment is lost or overtaken after a takeover
-or a re-pin, the next segment still gets a marker.
+**Remains.** If a new active's first packet is the one that wraps, the rest of the digit is dropped. A segment after a lost last packet no longer gets a marker,
+see [digits.md](../digits.md#keys-and-waiting-instead-of-guessing).
 
-**Tests.** `LongDigitTest`, and the expected failures of `LongDigitTakeoverTest`.
+**Tests.** `LongDigitTest`, and `LongDigitTakeoverTest`.

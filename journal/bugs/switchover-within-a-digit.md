@@ -11,4 +11,4 @@ that it saw of an inserted digit at once, although an earlier one might follow.
 **Tests.** `SwitchoverWithinADigitLosesNoPacketOfASourceWithAFastClock`, `SwitchoverLosesNoReorderedPacketOfAnInsertedDigit`. The episode then passed 1,000 of 1,000 seeds, and later 499 of 500.
 
 **Still open.** That seed switched over 5 ms after a new anchor, and its next two packets were reordered. The successor probably lacked the final report:
-`KnownIssueSwitchoverWithoutAFinalReportLosesAReorderedPacket` has the same symptom.
+`SwitchoverWithoutAFinalReportLosesAtMostTheOvertakenOneOfItsFirstPackets` has the same symptom.

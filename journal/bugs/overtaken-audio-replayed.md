@@ -1,0 +1,31 @@
+# A slow worker sent old audio after newer audio
+
+**Found by** a stress test: 280 calls, 15% loss from the SBC, and a worker that shared its core with a busy loop for 6 s. In three runs, 9,293, 8,800 and
+13,823 of about 110,000 packets were older than one that the SBC already had, by up to 2.1 s. Their counters advanced, so no checker of headers saw it.
+
+**Cause.** When a worker is 2,048 frames behind, the kernel overtakes the frames that wait for it. The worker knew neither that, nor how long a frame had
+waited: it dated each frame by the poll that read it. It had only the counters to go by, and a packet that is over 500 ms or 99 sequence numbers behind looks like a sender's restart.
+Two such packets confirmed each other and got a new anchor. Toward the engine there was no check at all, and the engine returned those packets just as late.
+
+**Fix.** Both facts are now recorded.
+
+- The word that counts a leg's pending frames also counts how many of the latest are still in order. The kernel zeroes that when it overtakes. While the counts differ,
+  the worker drops the audio of that direction. Digits are exempt: only a worker sends them, so they are in order among themselves, and a late digit is better than none.
+- Each frame in the ring has its arrival time. A batch whose first frame is older than 300 ms is dropped, which is the rule that already applied to a worker
+  whose own polls were that far apart. It covers what the count cannot: a relay without kernel forwarding, and an overloaded predecessor that passes its queue to a successor.
+
+| Option | Objection |
+|---|---|
+| A wider bound on what counts as late | It is still a guess, and each restart inside the bound loses audio |
+| Never overtake | Legs then never return to the kernel, see [kernel-forwarding.md](../kernel-forwarding.md) |
+| Compare a generation number when the ring is read | The kernel can overtake between that and the worker's turn, which is when a starved worker is descheduled |
+| Overtake only frames that are still in the ring | A switchover's backlog is outside the ring, and must be overtaken too |
+| One flag, cleared when no frame is pending | A stream that needs the worker would keep the flag set, and stay silent for the whole overload |
+| Give `Stream` the true arrival times | Exact, but it changes every wait and expiry on a path that the simulation does not run |
+
+**Cost.** The count is released per poll, so a packet in order can be dropped if it shares a poll with an overtaken one.
+
+RESULTS
+
+**Tests.** `KernelForwardingTest.DropsAudioThatItHasOvertakenHoweverOldThatIs`, `StillSendsADigitThatItHasOvertaken`,
+`FencingTest.DropsMediaThatHasQueuedTooLongForAWorkerThatNeverStalls`, `XdpPortTest.DatesABatchByTheArrivalOfItsFirstFrame`.
