@@ -10,4 +10,4 @@ add 60 ms. The test's streams of one packet per second normally step by 19 to 23
 then reaches the limit within a position's lifetime. It needed 15 commits instead of 2, and a packet waits for each. That is worse than
 four more packets in the receiver's loss count, so the change was not kept.
 
-**Test.** `StreamLimitTest.SequenceStepOfASilentStreamIsAtMost29WhileItsPositionIsValid`, which is expected to fail.
+**Test.** `StreamLimit.SequenceStepOfASilentStreamIsAtMost29WhileItsPositionIsValid`.
