@@ -65,6 +65,13 @@ void KernelFlows::finish_poll(const PollResult& result) {
     lend_legs(reclaimed_slots_);
     if (result.waiting_frame_count == 0) lend_legs(holding_slots_);
   }
+  // These stay reclaimed, and the next poll may release the frames that they have begun to hold.
+  std::erase_if(reclaimed_slots_, [&](LegSlot slot) {
+    const Leg* const leg = table_.peek_leg(slot);
+    if (leg == nullptr || leg->held_frames.is_empty()) return false;
+    holding_slots_.push_back(slot);
+    return true;
+  });
   release_frames(result);
   store_if_changed(state_.poll_time_ns, port::to_kernel_time(context_.shared.read_clock()));
   store_if_changed(state_.waiting_frame_count, result.waiting_frame_count);
