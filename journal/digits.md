@@ -59,7 +59,8 @@ What the comparison found:
 
 - A replay cannot be accepted at its marker if the digit has no end: a late copy of that packet during a stall is the same. That caused five of the eight new doublings that were traced. The replay now starts when it repeats
   the digit's latest packet too. One of the three doublings that remain had late copies of both; in the other two, an earlier late packet had already been taken for a digit.
-- Remembering an undecided packet by its SSRC doubled digits, because the digit's own rest can come from that SSRC. It is remembered by its timestamp.
+- Remembering an undecided packet by its SSRC doubled digits, because the digit's own rest can come from that SSRC. It is remembered by its key.
+- A whole key did not fit into a leg, and I assumed that the timestamp alone would identify one. The simulation, whose sources start just below the wrap, lost a digit in seed 79. A hash of both is stored.
 - Deriving the source of a missing start from the current anchor, without state, doubled a digit when the source changed again during the wait. The digit stores it, as before.
 - A waiting packet is classified again, and by then another digit may have started. It is then dropped.
 - Of the newly lost digits that were traced, most were still waiting when a takeover came, or followed a digit that a takeover had cut.

@@ -1,4 +1,4 @@
-# A drain during a digit can exceed one ptime (a limit)
+# A drain during a digit exceeded one ptime
 
 **Found** by a review that compared the fault tests with those of release 0.1.0. The simulation's limit for a drain had been
 raised from 20 to 21 ms. It is 20 ms again.
@@ -8,7 +8,10 @@ raised from 20 to 21 ms. It is 20 ms again.
 **Cause.** The call moves during a digit that replaces its audio. The new engine's first packet repeats the latest duration and is
 dropped as a duplicate, so only its second starts the commit of its anchor, and waits for it. The digit's durations and the sequence numbers have no hole.
 
-**Not fixed.** Sending an event packet before the commit could double the digit at a takeover. Starting the commit with the duplicate
-would let any late packet of another source replace the digit's anchor.
+**Rejected.** Sending an event packet before the commit could double the digit at a takeover. Starting the commit with any duplicate
+would let a late packet of another source replace the digit's anchor.
 
-**Test.** `DrainDuringADigitDelaysItsNextPacketByAtMostOneCommit`.
+**Fix.** After a re-pin no packet of an earlier source arrives, so that objection does not apply. A packet that then repeats the latest duration in time continues the digit, and is sent.
+It was first kept as a limit, but then 3 of 100 seeds failed once another change had shifted their schedules.
+
+**Test.** `DigitKeyTest.NewEngineThatRepeatsTheLatestDurationDelaysNoLaterPacket`.

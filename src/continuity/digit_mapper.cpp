@@ -7,8 +7,7 @@ namespace pomona::continuity {
 // A later digit can have the same key, if its sender's clock has stopped or it replays a recording.
 std::optional<DigitMatch> DigitMapper::Digit::match_key(const DigitPacket& packet) {
   const auto& [header, event] = std::tie(packet.header, packet.event);
-  const bool has_alias =
-      event.code == key.code && header.timestamp == first_timestamp && first_timestamp != key.input_timestamp;
+  const bool has_alias = event.code == key.code && packet.get_key().compute_hash() == first_key_hash;
   if (packet.get_key() != key) return has_alias ? std::optional(DigitMatch::late) : std::nullopt;
   if (!is_sent && header.marker && packet.is_first()) return std::nullopt;
   const StreamTime interval = packet.arrival_time - latest_time;
@@ -40,7 +39,7 @@ bool DigitMapper::Digit::follows_packet(const DigitPacket& packet) const {
 // a part has been replaced, so only a new digit goes on.
 std::optional<DigitMatch> DigitMapper::Digit::match_part(const DigitPacket& packet, bool follows_repin) {
   const auto& [header, event] = std::tie(packet.header, packet.event);
-  const bool is_candidate = candidate != Candidate::none && header.timestamp == candidate_timestamp;
+  const bool is_candidate = candidate != Candidate::none && packet.get_key().compute_hash() == candidate_key_hash;
   if (event.code != key.code || (is_candidate && candidate == Candidate::new_digit)) return std::nullopt;
   // A source that lasted only a few packets may be unknown. One that stops within a digit may end its own part.
   const StreamTime age = packet.arrival_time - first_time;
@@ -59,15 +58,17 @@ std::optional<DigitMatch> DigitMapper::Digit::match_part(const DigitPacket& pack
 
   const StreamTime pause = packet.estimate_start_time() - latest_time;
   const bool may_be_delayed = packet.may_follow_stall(output_sequence);
+  // A new engine may repeat the latest duration. Sending that packet starts the commit for the rest.
   if (has_end ? event.is_end && event.duration == duration && !header.marker
-              : event.is_end || event.duration > duration || wraps_duration(packet)) {
+              : event.is_end || event.duration > duration || wraps_duration(packet) ||
+                    (follows_repin && event.duration == duration && pause < kMinDigitPause)) {
     if (pause < (packet.claims_start() || is_candidate ? kMinDigitPause : kStartTimeTolerance))
       return DigitMatch::latest_digit;
     // It may also belong to the next digit, whose start an outage has cut.
     return may_be_delayed && !is_candidate ? std::optional(DigitMatch::unknown_timestamp) : std::nullopt;
   }
   if (has_end) return !packet.is_first() && pause < -kMinDigitPause ? std::optional(DigitMatch::late) : std::nullopt;
-  // A new engine may repeat what the previous one has sent.
+  // A new engine may repeat more of what the previous one has sent.
   if (pause < kMinDigitPause || (may_be_delayed && follows_repin)) return DigitMatch::late;
   if (!may_be_delayed) return std::nullopt;
   set_candidate(packet);
@@ -107,7 +108,7 @@ DigitMatch DigitMapper::classify_packet(const DigitPacket& packet, StreamTime pr
   for (auto& digit : digits_) {
     if (!digit || digit->candidate == Candidate::none || digit->key.code != packet.event.code) continue;
     digit->candidate = Candidate::new_digit;
-    digit->candidate_timestamp = packet.header.timestamp;
+    digit->candidate_key_hash = packet.get_key().compute_hash();
   }
   return DigitMatch::new_digit;
 }
@@ -119,7 +120,7 @@ void DigitMapper::record_packet(const DigitPacket& packet, DigitMatch match,
       match == DigitMatch::unknown_timestamp && latest && !latest->is_sent && latest->key.code == packet.event.code;
   if (match != DigitMatch::latest_digit && !continues_dropped_digit) {
     const bool owns_start = packet.claims_start() || packet.has_known_start || is_from_latest_source(packet);
-    previous = std::exchange(latest, Digit{.first_timestamp = packet.header.timestamp,
+    previous = std::exchange(latest, Digit{.first_key_hash = packet.get_key().compute_hash(),
                                            .first_time = packet.arrival_time,
                                            .output_timestamp = output_timestamp.value_or(0),
                                            .start_ssrc = packet.start_ssrc.value_or(Ssrc{}),

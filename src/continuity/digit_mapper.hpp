@@ -88,8 +88,8 @@ class DigitMapper {
   bool may_have_dropped_start(const DigitPacket& packet) const {
     return std::ranges::any_of(digits_, [&](const std::optional<Digit>& digit) {
       return digit && digit->key.code == packet.event.code &&
-             (digit->has_repeated_start ||
-              (digit->candidate == Candidate::new_digit && digit->candidate_timestamp == packet.header.timestamp));
+             (digit->has_repeated_start || (digit->candidate == Candidate::new_digit &&
+                                            digit->candidate_key_hash == packet.get_key().compute_hash()));
     });
   }
   // If `packet` is of a segment that starts where the latest one ends, returns the output timestamp of that end.
@@ -102,16 +102,16 @@ class DigitMapper {
   struct Digit {
     // Of its latest packet.
     DigitKey key;
-    // Of its first packet. A source's timestamps start at a random value, so this identifies the first key.
-    std::uint32_t first_timestamp = 0;
+    // The alias. Like candidate_key_hash, it is shorter than a key, which keeps a leg at its size.
+    std::uint32_t first_key_hash = 0;
     ShortTime first_time;
     ShortTime latest_time;
     std::uint32_t output_timestamp = 0;
     std::uint32_t output_sequence = 0;
     // The source that has sent the missing start, if has_start_ssrc.
     Ssrc start_ssrc{};
-    // The input timestamp of the packets that `candidate` describes.
-    std::uint32_t candidate_timestamp = 0;
+    // Of the packets that `candidate` describes.
+    std::uint32_t candidate_key_hash = 0;
     std::uint16_t input_sequence = 0;
     // Another source may have sent the packets with a shorter duration.
     std::uint16_t missing_duration = 0;
@@ -134,7 +134,7 @@ class DigitMapper {
     void set_candidate(const DigitPacket& packet) {
       if (candidate == Candidate::new_digit) return;
       candidate = Candidate::undecided;
-      candidate_timestamp = packet.header.timestamp;
+      candidate_key_hash = packet.get_key().compute_hash();
     }
     bool follows_packet(const DigitPacket& packet) const;
     bool may_move_to(const DigitPacket& packet) const;

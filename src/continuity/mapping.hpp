@@ -41,6 +41,9 @@ struct DigitKey {
   std::uint32_t input_timestamp = 0;
   std::uint8_t code = 0;
 
+  // Differs for keys that differ in only the SSRC or only the timestamp. It omits the code.
+  std::uint32_t compute_hash() const { return to_underlying(source_ssrc) * 0x9e37'79b1U + input_timestamp; }
+
   bool operator==(const DigitKey&) const = default;
 };
 

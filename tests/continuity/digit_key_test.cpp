@@ -86,6 +86,28 @@ TEST_F(DigitKeyTest, LateMiddlePartFromAThirdSourceDoublesNoDigit) {
   EXPECT_EQ(list_digits(), "1");
 }
 
+TEST_F(DigitKeyTest, DigitWithTheFirstTimestampOfASplitOneIsHeard) {
+  const StreamTime start_time = context.now + 20ms;
+  send_digit(source, kCode, 0, 3);
+  send_digit(second_source, kCode, 4);
+  send_audio(second_source, 10);
+  third_source.timestamp_origin = source.timestamp_origin - to_ticks(context.now + 20ms - start_time, 8000);
+  send_digit(third_source, kCode);
+  EXPECT_EQ(list_digits(), "11");
+}
+
+TEST_F(DigitKeyTest, NewEngineThatRepeatsTheLatestDurationDelaysNoLaterPacket) {
+  const StreamTime start_time = context.now + 20ms;
+  send_digit(source, kCode, 0, 1);
+  advance_time(19ms);
+  repin_call();
+  send_packet(second_source.make_event(kCode, start_time, 1));
+  advance_time(20ms);
+  commits_at_once = false;
+  EXPECT_EQ(send_packet(second_source.make_event(kCode, start_time, 2)), Verdict::forward);
+  EXPECT_EQ(list_digits(), "1");
+}
+
 TEST(DigitKey, DigitWithoutItsMarkerIsHeardAfterAnEqualOneWithoutItsEndFromAnotherSource) {
   for (int last_index = 1; last_index <= 8; ++last_index) {
     for (int first_index = 1; first_index <= last_index; ++first_index) {

@@ -118,21 +118,6 @@ TEST(StreamLimit, DigitThatANewEngineStartsAgainIsDoubledOnlyAfterAPauseThatSepa
   }
 }
 
-// The new engine's first packet repeats the digit's latest duration, so it is dropped and starts no commit.
-TEST_F(StreamLimitTest, DrainDuringADigitDelaysItsNextPacketByAtMostOneCommit) {
-  const StreamTime start_time = context.now + 20ms;
-  send_digit(source, 1, 0, 1);
-  advance_time(19ms);
-  repin_call();
-  send_packet(second_source.make_event(1, start_time, 1));
-  advance_time(20ms);
-  commits_at_once = false;
-  send_packet(second_source.make_event(1, start_time, 2));
-  commit_proposal();
-  EXPECT_EQ(output.size(), kInitialPacketCount + 3);
-  EXPECT_EQ(list_digits(), "1");
-}
-
 // It is identical to the rest of the first digit, from a sender that has stalled.
 TEST_F(StreamLimitTest, DigitThatLacksAllThatAnEqualOneWithoutAnEndHadIsLostOnlyWithinTenPackets) {
   for (const int audio_packet_count : {10, 11}) {
