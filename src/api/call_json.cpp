@@ -2,11 +2,11 @@
 
 #include <absl/strings/match.h>
 #include <boost/json/monotonic_resource.hpp>
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
+#include "api/json_text.hpp"
 #include "common/text.hpp"
 #include "control/requests.hpp"
 #include "sdp/codecs.hpp"
@@ -212,12 +212,10 @@ Result<proto::Call> parse_call(std::string_view id, std::string_view body) {
 Result<proto::Call> patch_call(proto::Call call, std::string_view body) {
   std::array<unsigned char, 2048> buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
-  json::error_code syntax_error;
-  const json::value document =
-      json::parse(skip_byte_order_mark(body), syntax_error, &memory, {.max_depth = kMaxJsonDepth});
-  if (syntax_error) return make_error("body: invalid JSON: {}", syntax_error.message());
+  const Result<json::value> document = parse_json(skip_byte_order_mark(body), &memory, kMaxJsonDepth);
+  if (!document) return make_error("body: {}", document.error());
   std::string error;
-  read_call(Field(document, error), call);
+  read_call(Field(*document, error), call);
   if (!error.empty()) return tl::make_unexpected(std::move(error));
   return validate_call(call).map([&] { return std::move(call); });
 }

@@ -62,9 +62,11 @@ class Field {
   }
 
   std::uint64_t read_integer(std::uint64_t minimum, std::uint64_t maximum) const {
-    if (value_.is_uint64() || (value_.is_int64() && value_.get_int64() >= 0)) {
-      const auto number = value_.to_number<std::uint64_t>();
-      if (number >= minimum && number <= maximum) return number;
+    // From 2^53 on, a double may differ from the integer that was written.
+    if (!value_.is_double() || (value_.get_double() >= 0 && value_.get_double() < 0x1p53)) {
+      boost::json::error_code error;
+      const auto number = value_.to_number<std::uint64_t>(error);
+      if (!error && number >= minimum && number <= maximum) return number;
     }
     reject_value(fmt::format("an integer from {} to {}", minimum, maximum));
     return minimum;

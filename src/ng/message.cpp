@@ -1,8 +1,8 @@
 #include "ng/message.hpp"
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "api/json_text.hpp"
 #include "ng/bencode.hpp"
 
 namespace pomona::ng {
@@ -13,13 +13,6 @@ namespace json = boost::json;
 constexpr std::size_t kMaxCookieLength = 256;
 constexpr std::size_t kTypicalMessageSize = 1000;
 
-Result<json::value> decode_json(std::string_view text, const json::storage_ptr& storage) {
-  json::error_code error;
-  json::value value = json::parse(text, error, storage, {.max_depth = kMaxNestingDepth});
-  if (error) return make_error("invalid JSON: {}", error.message());
-  return value;
-}
-
 }  // namespace
 
 std::optional<Message> split_message(std::string_view datagram) {
@@ -29,8 +22,9 @@ std::optional<Message> split_message(std::string_view datagram) {
 }
 
 Result<json::object> decode_body(const Message& message, const json::storage_ptr& storage) {
-  const auto decode_value = message.get_encoding() == Encoding::json ? decode_json : decode_bencode;
-  Result<json::value> value = decode_value(message.body, storage);
+  Result<json::value> value = message.get_encoding() == Encoding::json
+                                  ? api::parse_json(message.body, storage, kMaxNestingDepth)
+                                  : decode_bencode(message.body, storage);
   if (!value) return tl::make_unexpected(value.error());
   if (!value->is_object()) return make_error("{:?} is not a dictionary", message.body.substr(0, 20));
   return std::move(value->get_object());

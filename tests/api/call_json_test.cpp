@@ -63,9 +63,26 @@ TEST(CallJson, ReadsAndClearsTheFormatsOfEachDirection) {
   EXPECT_TRUE(leg.other_codecs().empty() && leg.sent_codecs().empty());
 }
 
+TEST(CallJson, AcceptsIntegersInEveryNotationThatIsExact) {
+  for (std::uint32_t ptime = 5; ptime <= 120; ++ptime) {
+    for (const char* suffix : {".0", ".000", "e0", "0E-1"}) {
+      const Result<proto::Call> call = parse_call("a", make_body(fmt::format(R"("ptime_ms": {}{})", ptime, suffix)));
+      EXPECT_EQ(call.value().legs(0).ptime_ms(), ptime) << suffix;
+    }
+  }
+  const proto::Call call = parse_call("a", make_body(R"("ptime_ms": 20)")).value();
+  EXPECT_EQ(patch_call(call, R"({"request_order": 1.7e15})").value().request_order(), 1'700'000'000'000'000U);
+  EXPECT_FALSE(patch_call(call, R"({"request_order": 9007199254740993.0})"));
+}
+
 TEST(CallJson, ErrorsNameFieldAndValue) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"", "body: invalid JSON"},
+      {"", "body: invalid JSON at line 1, column 1: incomplete JSON"},
+      {R"({"legs": [}})", "body: invalid JSON at line 1, column 11: syntax error"},
+      {"{\n  \"cost\": 1\n  \"legs\": []}", "body: invalid JSON at line 3, column 3: syntax error"},
+      {"{} x", "body: invalid JSON at line 1, column 4: extra data"},
+      {make_body(R"("ptime_ms": -20.0)"), "legs[0].ptime_ms: -20.0 is not an integer"},
+      {make_body(R"("ptime_ms": 1e300)"), "legs[0].ptime_ms: 1.e+300 is not an integer"},
       {"[1]", "body: [1] is not an object"},
       {std::string(100, '['), "too deep"},
       {"{}", "legs: required field is missing"},
