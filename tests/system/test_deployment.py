@@ -15,7 +15,7 @@ from types import SimpleNamespace
 import pytest
 
 from conftest import require_root
-from lab import BIN_DIRECTORY, open_socket, parse_endpoint
+from lab import BIN_DIRECTORY, open_socket, parse_endpoint, wait_until
 from machines import Machine
 from rtp import Format, RtpEndpoint, RtpSource, exchange_packets
 
@@ -116,6 +116,24 @@ def check_open_ports(machines: Machines) -> None:
             ), (name, target)
 
 
+def start_prometheus(admin: Machine) -> None:
+    """Runs the configuration of docs/monitoring.md."""
+    (configuration,) = re.findall(r"^```yaml\n(.*?)^```", GUIDE_PATH.with_name("monitoring.md").read_text(),
+                                  re.DOTALL | re.MULTILINE)
+    (admin.home_directory / "prometheus.yml").write_text(configuration)
+    admin.run_script("apt-get install --yes --no-install-recommends prometheus\n"
+                     "install -D -m 640 -g prometheus -t /etc/prometheus prometheus.yml "
+                     "credentials/{monitoring.token,ca.crt}\n"
+                     "systemctl restart prometheus")
+
+
+def list_target_errors(admin: Machine) -> list[str]:
+    """Returns an entry for each target of Prometheus, which is empty if its last scrape succeeded."""
+    response = json.loads(admin.run_script("curl --silent --fail http://127.0.0.1:9090/api/v1/targets"))
+    return ["" if target["health"] == "up" else target["lastError"] or target["health"]
+            for target in response["data"]["activeTargets"]]
+
+
 def run_ctl(machines: Machines, arguments: str) -> str:
     return machines["admin"].run_script(f". ./pomona.env; pomona ctl {arguments}")
 
@@ -202,7 +220,9 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     check_open_ports(machines)
     assert "election = 100ms" in machines["host-1"].run_script("journalctl --quiet -u etcd")
 
+    start_prometheus(machines["admin"])
     check_host_failures(machines)
+    wait_until(lambda: list_target_errors(machines["admin"]) == [""] * 3, "Prometheus has scraped every relay")
     assert "event=guard_epoch_saved" in machines["switch"].read_log()
 
     host = machines["host-2"]
