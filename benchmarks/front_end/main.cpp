@@ -124,8 +124,7 @@ void run_ng_calls(benchmark::State& state) {
   boost::asio::io_context context;
   std::function<void(std::vector<dataplane::ControlDatagram>&)> handle_replies;
   api::ContextQueue<dataplane::ControlDatagram> replies(context, SIZE_MAX, std::ref(handle_replies));
-  ng::Service service(make_ng_config(), backend,
-                      [&](dataplane::ControlDatagram reply) { replies.push_item(std::move(reply)); });
+  ng::Service service(backend, [&](dataplane::ControlDatagram reply) { replies.push_item(std::move(reply)); });
 
   // The local endpoint, which the reply repeats, carries the call's number and step.
   const auto send_command = [&](std::uint32_t call_number, std::uint16_t step) {

@@ -207,6 +207,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   text += format_group_tables(plan);
   if (plan.scenario.cluster.engines_per_failure_domain > 1) text += "\n[calls]\nreserve = \"largest_failure_domain\"\n";
   text += fmt::format("\n[api]\nlisten = {:?}\ntoken_file = \"api.token\"\n", to_string(relay.api_endpoint));
+  if (!kLoopbackPrefix.contains(relay.api_endpoint.address)) text += "allow_plain_http = true\n";
   text += fmt::format("\n[ng]\nport = {}\nallowed_sources = {}\n", group.ng_endpoint.port,
                       format_prefixes(group.border_prefixes));
   return text + plan.scenario.cluster.relay_config;

@@ -24,12 +24,7 @@ constexpr std::size_t kMaxUnicastNeighborCount = 256;
 }  // namespace
 
 Announcer::Announcer(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
-    : context_(context), transmitter_(transmitter), neighbors_(neighbors) {
-  if (context.config.uses_virtual_mac || !context.is_first_worker()) return;
-  for (const Ipv4Prefix& source : context.config.control_sources) {
-    if (source.length == 32) neighbors.acquire_next_hop(source.address);
-  }
-}
+    : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
 
 void Announcer::announce_epoch() {
   epoch_start_time_ = context_.now;

@@ -59,6 +59,7 @@ void ControlSocket::queue_datagram(ControlDatagram datagram) {
 }
 
 void ControlSocket::send_datagrams(bool may_transmit) {
+  update_sources();
   reassembler_.expire_datagrams();
   if (context_.role.is_active || context_.role.successor) successor_ = context_.role.successor;
   if (successor_) {
@@ -82,8 +83,22 @@ void ControlSocket::send_datagrams(bool may_transmit) {
   });
 }
 
+void ControlSocket::update_sources() {
+  const std::uint32_t version = context_.shared.control_source_version;
+  if (std::exchange(source_version_, version) == version) return;
+  sources_ = *context_.shared.control_sources.load();
+  if (context_.config.uses_virtual_mac || !context_.is_first_worker()) return;
+  // The announcer sends its unicast announcements to the resolved neighbors, so a standby must resolve the proxies.
+  const std::vector<NeighborIndex> previous_next_hops = std::exchange(source_next_hops_, {});
+  for (const Ipv4Prefix& source : sources_) {
+    if (source.length == 32) source_next_hops_.push_back(neighbors_.acquire_next_hop(source.address));
+  }
+  for (const NeighborIndex next_hop : previous_next_hops) neighbors_.release_neighbor(next_hop);
+}
+
 bool ControlSocket::admit_source(Ipv4Address source) {
-  const bool is_allowed = contains_address(context_.config.control_sources, source);
+  update_sources();
+  const bool is_allowed = contains_address(sources_, source);
   if (!is_allowed) context_.count_drop(DropReason::control_source_denied);
   return is_allowed;
 }

@@ -29,6 +29,7 @@ class ControlSocket {
     TimePoint deadline;
   };
 
+  void update_sources();
   bool admit_source(Ipv4Address source);
   void send_ipv4(Fencing fencing, const MacAddress& next_hop, const packet::Ipv4Packet& packet);
   void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,
@@ -38,6 +39,9 @@ class ControlSocket {
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
   Reassembler reassembler_{context_};
+  std::vector<Ipv4Prefix> sources_;
+  std::uint32_t source_version_ = 0;
+  std::vector<NeighborIndex> source_next_hops_;
   std::deque<QueuedDatagram> queued_datagrams_;
   // Kept until this relay is active again: a reply that waits for the drain interval can outlast the next switchover.
   std::optional<MacAddress> successor_;

@@ -83,6 +83,7 @@ Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<Tim
     : state_(new State{{std::move(config), port, std::move(read_clock), std::move(wake_control_thread)}}) {
   SharedState& shared = state_->shared;
   set_peer_media_addresses(shared.config.peer_media_addresses);
+  set_control_sources(shared.config.control_sources);
   for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
     prefault_queue(shared.channels[index].commands);
     prefault_queue(shared.channels[index].events);
@@ -144,6 +145,11 @@ void Dataplane::set_peer_media_addresses(const std::vector<Ipv4Address>& address
   for (std::size_t index = 0; index < kMaxPeerCount; ++index) {
     state_->shared.peer_media_addresses[index] = index < addresses.size() ? addresses[index] : Ipv4Address{};
   }
+}
+
+void Dataplane::set_control_sources(const std::vector<Ipv4Prefix>& sources) {
+  state_->shared.control_sources = std::make_shared<const std::vector<Ipv4Prefix>>(sources);
+  ++state_->shared.control_source_version;
 }
 
 void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop_token) {

@@ -23,7 +23,7 @@ class Dataplane {
             std::function<void()> wake_control_thread);
   ~Dataplane();
 
-  // The next four are for the control thread. They never block.
+  // The next five are for the control thread. They never block.
 
   // Queues `command`. A sleeping worker sees it only after flush_commands().
   void submit_command(const Command& command);
@@ -34,6 +34,8 @@ class Dataplane {
 
   // Replaces DataplaneConfig::peer_media_addresses.
   void set_peer_media_addresses(const std::vector<Ipv4Address>& addresses);
+  // Replaces DataplaneConfig::control_sources.
+  void set_control_sources(const std::vector<Ipv4Prefix>& sources);
 
   // The next two are for the thread of worker `worker_index`.
 

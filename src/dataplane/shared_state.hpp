@@ -3,6 +3,7 @@
 
 #include <boost/lockfree/spsc_queue.hpp>
 #include <functional>
+#include <memory>
 
 #include "common/prefetch.hpp"
 #include "control/dataplane_messages.hpp"
@@ -66,6 +67,9 @@ struct SharedState {
   std::array<std::atomic<RecentArpRequest>, 1021> recent_arp_requests{};
   // Unused elements are 0. Workers poll it.
   std::array<std::atomic<Ipv4Address>, kMaxPeerCount> peer_media_addresses{};
+  // Replaces DataplaneConfig::control_sources. Workers poll the version, which advances after each change.
+  std::atomic<std::shared_ptr<const std::vector<Ipv4Prefix>>> control_sources;
+  std::atomic<std::uint32_t> control_source_version = 0;
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
   std::atomic<std::uint64_t> probe_sequence_number = 0;
   std::atomic<bool> is_probe_requested = false;

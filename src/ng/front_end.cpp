@@ -15,14 +15,12 @@ Result<boost::json::object> decode_request(const Message& message, boost::json::
 
 }  // namespace
 
-FrontEnd::FrontEnd(const ServiceConfig& config, api::CallBackend& backend, DatagramSender send_datagram)
-    : allowed_sources_(config.allowed_sources), backend_(backend), send_datagram_(std::move(send_datagram)) {}
-
-bool FrontEnd::is_allowed_source(Ipv4Address source) const { return contains_address(allowed_sources_, source); }
+FrontEnd::FrontEnd(api::CallBackend& backend, DatagramSender send_datagram)
+    : backend_(backend), send_datagram_(std::move(send_datagram)) {}
 
 void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime now) {
   const std::optional<Message> message = split_message(datagram.payload);
-  if (!message || !is_allowed_source(datagram.remote.address)) return count_dropped_datagram();
+  if (!message) return count_dropped_datagram();
   std::array<unsigned char, 4096> buffer;
   boost::json::monotonic_resource memory(buffer.data(), buffer.size());
   const Result<boost::json::object> dictionary = decode_request(*message, memory);

@@ -23,12 +23,11 @@ inline constexpr std::size_t kMaxPendingCountPerCall = 64;
 class FrontEnd {
  public:
   // `backend` must call its handlers on the thread that calls receive_datagram, and not after this object's lifetime.
-  FrontEnd(const ServiceConfig& config, api::CallBackend& backend, DatagramSender send_datagram);
+  FrontEnd(api::CallBackend& backend, DatagramSender send_datagram);
 
   void receive_datagram(dataplane::ControlDatagram datagram, WallTime now);
 
   // These may be called from any thread.
-  bool is_allowed_source(Ipv4Address source) const;
   Counters get_counters() const { return {request_count_, error_count_, dropped_count_, ignored_option_count_}; }
   void count_dropped_datagram() { ++dropped_count_; }
 
@@ -53,7 +52,6 @@ class FrontEnd {
   void send_reply(dataplane::ControlDatagram request, const Reply& reply);
   void complete_request(dataplane::ControlDatagram request, std::string encoded_reply);
 
-  std::vector<Ipv4Prefix> allowed_sources_;
   // Independent of the cluster secret, so that a retransmission is recognized after a rotation.
   KeyedHash fingerprint_hash_{"", "ng fingerprint"};
   api::CallBackend& backend_;

@@ -32,14 +32,13 @@ std::string_view find_shard_key(std::string_view payload) {
 // One front end and its thread. As that front end's backend, it moves the relay's responses to the thread.
 class Service::Shard : private api::CallBackend {
  public:
-  Shard(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram)
-      : backend_(backend), front_end_(config, *this, send_datagram) {}
+  Shard(api::CallBackend& backend, const DatagramSender& send_datagram)
+      : backend_(backend), front_end_(*this, send_datagram) {}
 
   ~Shard() override { inbox_->queue.close(); }
 
-  // Checks the source first, so that other hosts cannot fill the queue.
   void receive_datagram(dataplane::ControlDatagram datagram) {
-    if (!front_end_.is_allowed_source(datagram.remote.address) || queued_datagram_count_ >= kMaxPendingCount) {
+    if (queued_datagram_count_ >= kMaxPendingCount) {
       return front_end_.count_dropped_datagram();
     }
     ++queued_datagram_count_;
@@ -104,8 +103,8 @@ class Service::Shard : private api::CallBackend {
   const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(this);
 };
 
-Service::Service(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram) {
-  while (shards_.size() < kShardCount) shards_.push_back(std::make_unique<Shard>(config, backend, send_datagram));
+Service::Service(api::CallBackend& backend, const DatagramSender& send_datagram) {
+  while (shards_.size() < kShardCount) shards_.push_back(std::make_unique<Shard>(backend, send_datagram));
 }
 
 Service::~Service() = default;

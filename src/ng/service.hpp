@@ -10,15 +10,10 @@
 
 namespace pomona::ng {
 
-struct ServiceConfig {
-  // Datagrams from other sources get no reply.
-  std::vector<Ipv4Prefix> allowed_sources;
-};
-
 struct Counters {
   std::uint64_t request_count = 0;
   std::uint64_t error_count = 0;
-  // Datagrams without a reply: a source that is not allowed, no cookie, a full queue, or this relay is not active.
+  // Datagrams without a reply: no cookie, a full queue, or this relay is not active.
   std::uint64_t dropped_count = 0;
   // Requests with an option that is not honored.
   std::uint64_t ignored_option_count = 0;
@@ -29,11 +24,11 @@ using DatagramSender = std::function<void(dataplane::ControlDatagram)>;
 class Service {
  public:
   // `send_datagram` is called on the service's threads and on its callers', concurrently.
-  Service(const ServiceConfig& config, api::CallBackend& backend, const DatagramSender& send_datagram);
+  Service(api::CallBackend& backend, const DatagramSender& send_datagram);
   // Stops the threads. `backend` may still call or destroy the handlers that it holds.
   ~Service();
 
-  // Thread-safe, and never waits.
+  // Thread-safe, and never waits. The data plane has checked the source address.
   void receive_datagram(dataplane::ControlDatagram datagram);
   Counters get_counters() const;
 

@@ -29,6 +29,7 @@ void ControlLoop::post_config(const RelayConfig& config) {
     iteration_.get_controller().set_peers(config.control.peers);
     iteration_.get_controller().set_group_prefixes(config.control.group_prefixes);
     dataplane_.set_peer_media_addresses(config.dataplane.peer_media_addresses);
+    dataplane_.set_control_sources(config.dataplane.control_sources);
   });
 }
 

@@ -45,8 +45,7 @@ Relay::Relay(RelayConfig config)
       heartbeat_(config_, port_->get_mac_address(), dataplane_,
                  {.post_assignment = std::bind_front(&ControlLoop::post_assignment, &control_),
                   .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
-      ng_service_({.allowed_sources = config_.dataplane.control_sources}, *this,
-                  std::bind_front(&ControlLoop::post_datagram, &control_)),
+      ng_service_(*this, std::bind_front(&ControlLoop::post_datagram, &control_)),
       api_server_(config_.api, *this) {
   start_threads();
   spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,

@@ -17,6 +17,7 @@ using config::Table;
 constexpr std::size_t kMinTokenSize = 16;
 constexpr std::uint16_t kPortAlignment = 2 * kSteeringBucketCount;
 constexpr std::uint32_t kPortEnd = 65536;
+constexpr Ipv4Prefix kLoopbackNetwork{Ipv4Address{0x7F000000}, 8};
 
 Result<net::Url> parse_origin(std::string_view text) {
   Result<net::Url> url = net::parse_url(text);
@@ -168,6 +169,13 @@ void read_api(const Table& table, RelayConfig& config) {
   const net::TlsClientConfig tls = read_tls_files(table, {});
   api.tls_certificate_file = tls.certificate_file;
   api.tls_key_file = tls.key_file;
+  if (!table.get_boolean("allow_plain_http", false) && !table.contains("certificate_file") &&
+      !kLoopbackNetwork.contains(api.listen.address)) {
+    table.report_error("listen",
+                       fmt::format("{} is not a loopback address, so the token would cross the network "
+                                   "unencrypted; set certificate_file and key_file, or allow_plain_http = true",
+                                   to_string(api.listen.address)));
+  }
   api.thread_count = table.get_integer<std::uint32_t>("threads", api.thread_count, {1, 64});
   api.max_connection_count = table.get_integer<std::uint32_t>("max_connections", api.max_connection_count, {1, 65536});
 
@@ -233,13 +241,15 @@ void read_groups(const Table& root, RelayConfig& config) {
   }
 }
 
-void read_ng(const Table& table, dataplane::DataplaneConfig& media) {
+void read_ng(const Table& table, RelayConfig& config) {
+  dataplane::DataplaneConfig& media = config.dataplane;
   const auto port = table.get_integer<std::uint16_t>("port", 2223, {1, 65535});
   if (is_tunnel_port(port) || media.endpoint_space.find_slot({media.endpoint_space.first_address, port})) {
     table.report_error("port", fmt::format("{} is a tunnel port or a virtual endpoint's port", port));
   }
   media.control_sources = table.get_parsed_list("allowed_sources", parse_ipv4_prefix);
-  if (!media.control_sources.empty()) media.control_ports = {port};
+  media.control_ports = {port};
+  config.fixed_values["ng.port"] = std::to_string(port);
 }
 
 // Leaves `value` at its default if `key` is absent.
@@ -294,7 +304,7 @@ RelayConfig read_relay_config(const Table& root) {
   read_witnesses(root, config.failover.voters);
   config.runtime_directory = witness::read_runtime_directory(root);
   read_groups(root, config);
-  read_ng(root.get_table("ng"), config.dataplane);
+  read_ng(root.get_table("ng"), config);
   // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
   const bool has_spare_core = count_cores() >= config.port.queue_count + 3;
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
@@ -305,7 +315,7 @@ RelayConfig read_relay_config(const Table& root) {
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
   for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "etcd", "port",
-                          "virtual_endpoints", "media", "ng", "timers", "calls"}) {
+                          "virtual_endpoints", "media", "timers", "calls"}) {
     config.fixed_values[key] = root.format_value(key);
   }
   return config;

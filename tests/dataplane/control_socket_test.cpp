@@ -53,6 +53,15 @@ TEST_F(ControlSocketTest, AcceptsOnlyAllowedSources) {
   EXPECT_EQ(get_drop_count(DropReason::control_source_denied), 1U);
 }
 
+TEST_F(ControlSocketTest, ReplacedSourcesApplyToTheNextDatagram) {
+  dataplane.set_control_sources({{make_host(11).address, 32}});
+  receive_frame(make_udp_frame(kBorder, kRemote.port, kLocal, to_bytes("denied")));
+  receive_frame(make_udp_frame(make_host(11), kRemote.port, kLocal, to_bytes("ping")));
+  const auto datagrams = get_events<ControlDatagram>();
+  ASSERT_EQ(datagrams.size(), 1U);
+  EXPECT_EQ(datagrams[0].payload, "ping");
+}
+
 TEST_F(ControlSocketTest, ReassemblesReorderedAndDuplicatedFragments) {
   const std::string text = make_text(65'507);
   auto fragments = make_fragments(text, 1);

@@ -270,7 +270,7 @@ TEST(RefusedOffer, DelayedCopyCreatesNoCallAfterTheOverloadHasEnded) {
     int request_count = 0;
   } backend;
   Proxy proxy;
-  proxy.front_end.emplace(make_ng_config(), backend,
+  proxy.front_end.emplace(backend,
                           [&](dataplane::ControlDatagram reply) { proxy.replies.push_back(std::move(reply)); });
   const std::string offer = proxy.encode_command("offer", {"a"}, make_sdp(4000));
   proxy.send_datagram(offer);
@@ -294,11 +294,10 @@ TEST_F(FrontEnd, QueryReportsDialogAndTotals) {
   EXPECT_EQ(reply.at_pointer("/totals/RTCP/errors"), 0);
 }
 
-TEST_F(FrontEnd, ServiceRepliesOnlyToAllowedSources) {
+TEST_F(FrontEnd, ServiceRepliesOnlyToRequestsWithACookie) {
   std::promise<std::string> reply;
-  ng::Service service(make_ng_config(), backend,
-                      [&](const dataplane::ControlDatagram& datagram) { reply.set_value(datagram.payload); });
-  service.receive_datagram({{}, *parse_endpoint("198.18.9.9:5000"), "1 d7:command4:pinge"});
+  ng::Service service(backend, [&](const dataplane::ControlDatagram& datagram) { reply.set_value(datagram.payload); });
+  service.receive_datagram({{}, source, "d7:command4:pinge"});
   service.receive_datagram({{}, source, encode_command("offer", {"a"}, make_sdp(4000))});
   EXPECT_THAT(reply.get_future().get(), HasSubstr("m=audio"));
   EXPECT_EQ(service.get_counters().dropped_count, 1);

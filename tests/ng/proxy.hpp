@@ -8,8 +8,6 @@
 
 namespace pomona::test {
 
-inline ng::ServiceConfig make_ng_config() { return {{*parse_ipv4_prefix("198.18.0.0/24")}}; }
-
 // `formats` is the end of the m= line, and may be followed by further lines.
 inline std::string make_sdp(std::uint32_t port, std::string_view formats = "0",
                             std::string_view address = "198.18.0.10") {
@@ -32,7 +30,7 @@ struct Proxy {
 
   // Discards all state outside the table, as a takeover does.
   void restart_front_end() {
-    front_end.emplace(make_ng_config(), backend, [this](dataplane::ControlDatagram reply) {
+    front_end.emplace(backend, [this](dataplane::ControlDatagram reply) {
       (reply.payload.empty() ? unanswered_requests : replies).push_back(std::move(reply));
     });
   }

@@ -46,7 +46,7 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_EQ(config.api.token, "token-0123456789abcdef");
   EXPECT_EQ(config.api.relays.front().api_url, "https://192.0.2.10:8400");
   EXPECT_TRUE(config.dataplane.emits_udp_checksums);
-  EXPECT_TRUE(config.dataplane.control_ports.empty());
+  EXPECT_TRUE(config.dataplane.control_sources.empty());
   EXPECT_TRUE(config.dataplane.uses_virtual_mac);
 }
 
@@ -86,10 +86,27 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
   }
 }
 
+TEST_F(RelayConfigTest, TokenLeavesTheHostUnencryptedOnlyOnRequest) {
+  const auto parse_api_table = [&](std::string_view keys) {
+    const std::string text = config::load_file("packaging/examples/relay.toml").value();
+    const std::size_t start = text.find("[api]");
+    return parse_example(text.substr(start, text.find("[ng]") - start),
+                         fmt::format("[api]\ntoken_file = 'api.token'\n{}\n", keys));
+  };
+  for (const std::string keys : {"listen = '192.0.2.10:8400'", "listen = '0.0.0.0:8400'\nurl = 'https://relay'"}) {
+    EXPECT_THAT(parse_api_table(keys).error(), testing::ContainsRegex("api.listen: .* or allow_plain_http = true$"));
+    EXPECT_TRUE(parse_api_table(keys + "\nallow_plain_http = true"));
+  }
+  EXPECT_TRUE(parse_api_table(""));
+  EXPECT_TRUE(parse_api_table("listen = '127.1.2.3:8400'"));
+}
+
 TEST_F(RelayConfigTest, ReloadRefusesOnlyKeysThatNeedRestart) {
   const RelayConfig current = parse_example().value();
   EXPECT_TRUE(check_reloadable(current, parse_example("192.0.2.12", "192.0.2.13").value()));
   EXPECT_TRUE(check_reloadable(current, parse_example("\"eth1\"", "'eth1' # comment").value()));
+  EXPECT_TRUE(check_reloadable(current, parse_example("allowed_sources = []", "allowed_sources = '10.0.0.1'").value()));
+  EXPECT_FALSE(check_reloadable(current, parse_example("# port = 2223", "port = 2224").value()));
   const Result<> result = check_reloadable(current, parse_example("# workers = 1", "workers = 2").value());
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error(), "a change of media needs a restart");

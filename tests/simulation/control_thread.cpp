@@ -17,9 +17,8 @@ ControlThread::ControlThread(Process& process, Network& network, const control::
       outputs_(std::move(outputs)),
       relay_id_(config.replication.self.relay),
       iteration_(config, dataplane, *this, add_front_end(outputs_.iteration), process.read_clock()),
-      front_end_(
-          std::make_unique<ng::FrontEnd>(ng::ServiceConfig{.allowed_sources = {Ipv4Prefix{}}}, iteration_,
-                                         std::bind_front(&relay::ControlIteration::post_datagram, &iteration_))) {}
+      front_end_(std::make_unique<ng::FrontEnd>(
+          iteration_, std::bind_front(&relay::ControlIteration::post_datagram, &iteration_))) {}
 
 ControlThread::~ControlThread() = default;
 

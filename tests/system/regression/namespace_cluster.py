@@ -206,7 +206,8 @@ class Deployment(NamespaceCluster):
             f'id = {index}\nsecret_file = "cluster.secret"\n[listen]\nheartbeat = "192.0.2.1{index}:7400"\nreplication'
             f' = "192.0.2.1{index}:7401"\nengines = "192.0.2.1{index}:7402"\n[etcd]\nendpoints ='
             f' {json.dumps([f"http://192.0.2.1{peer}:2379" for peer in range(3)])}\n[api]\nlisten ='
-            f' "192.0.2.1{index}:8400"\ntoken_file = "api.token"\n[port]\ntype = "xdp"\ninterface ='
+            f' "192.0.2.1{index}:8400"\ntoken_file = "api.token"\nallow_plain_http = true'
+            '\n[port]\ntype = "xdp"\ninterface ='
             f' "eth1"\n[media]\naddress = "198.51.100.1{index}/24"\n[virtual_endpoints]\nfirst_address ='
             f' "198.51.100.64"\n[[groups]]\nid = 0\nsbc_prefixes = ["198.51.100.128/26"]\n{peers}'
         )

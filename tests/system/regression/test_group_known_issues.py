@@ -8,13 +8,6 @@ from namespace_cluster import poll_until
 from namespace_groups import Scenario
 
 
-@known_issue("api.listen beyond loopback does not require api.certificate_file")
-def test_token_is_not_accepted_without_tls_from_another_host():
-    with Scenario() as cluster:
-        status, _ = cluster.send_request(0, "GET", "/v1/status", timeout_s=10)
-        check_promise(status != 200, f"{cluster.api_addresses[0]} accepted the bearer token over plain HTTP")
-
-
 @known_issue("without runtime_directory, a restarted relay cannot know that its secret was replaced")
 def test_calls_survive_a_rolling_restart_with_a_replaced_secret():
     with Scenario() as cluster:
