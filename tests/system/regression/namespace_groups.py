@@ -176,8 +176,8 @@ class Groups(Deployment):
         (self.directory / f"relay-{index}.toml").write_text(
             f'group = {group}\nid = {index}\nsecret_file = "cluster.secret"\n[listen]\nheartbeat ='
             f' "{address}:7400"\nreplication = "{address}:7401"\nengines = "{address}:7402"\n[etcd]\nendpoints ='
-            f' ["http://192.0.2.4:2379"]\n[api]\nlisten = "{address}:8400"\ntoken_file = "api.token"\nallow_plain_http = true'
-            '\n[port]\ntype ='
+            f' ["http://192.0.2.4:2379"]\n[api]\nlisten = "{address}:8400"\ntoken_file = "api.token"'
+            '\nallow_plain_http = true\n[port]\ntype ='
             f' "xdp"\ninterface = "eth1"\n[media]\naddress = "198.51.100.{10 + index}/24"\nworkers ='
             f" {self.worker_count}\n[virtual_endpoints]\nfirst_address ="
             f' "198.51.100.{64 + 32 * group}"\n{extra["virtual_endpoints"]}\n'
