@@ -23,7 +23,7 @@ void ControlSocket::receive_datagram(const packet::UdpDatagram& datagram) {
       std::ranges::count(config.control_ports, datagram.destination.port) == 0) {
     return context_.count_drop(DropReason::other_destination);
   }
-  if (!contains_address(config.control_sources, datagram.source.address)) {
+  if (!is_allowed_source(datagram.source.address)) {
     return context_.count_drop(DropReason::control_source_denied);
   }
   if (!context_.has_bulk_event_space() || context_.shared.queued_datagram_size > kMaxReceiveQueueSize) {
@@ -38,7 +38,7 @@ void ControlSocket::receive_datagram(const packet::UdpDatagram& datagram) {
 Reassembler* ControlSocket::find_reassembler(const packet::Ipv4Header& header) {
   const DataplaneConfig& config = context_.config;
   const bool may_be_request = header.destination == config.endpoint_space.first_address &&
-                              !config.control_ports.empty() && contains_address(config.control_sources, header.source);
+                              !config.control_ports.empty() && is_allowed_source(header.source);
   return may_be_request ? &reassembler_ : nullptr;
 }
 
@@ -55,6 +55,7 @@ void ControlSocket::queue_datagram(ControlDatagram datagram) {
 }
 
 void ControlSocket::send_datagrams(bool may_transmit) {
+  update_sources();
   reassembler_.expire_datagrams();
   if (context_.role.is_active || context_.role.successor) successor_ = context_.role.successor;
   if (successor_) {
@@ -76,6 +77,24 @@ void ControlSocket::send_datagrams(bool may_transmit) {
     neighbors_.release_neighbor(queued.next_hop);
     return true;
   });
+}
+
+void ControlSocket::update_sources() {
+  const std::uint32_t version = context_.shared.control_source_version;
+  if (std::exchange(source_version_, version) == version) return;
+  sources_ = *context_.shared.control_sources.load();
+  if (context_.config.uses_virtual_mac || !context_.is_first_worker()) return;
+  // The announcer sends its unicast announcements to the resolved neighbors, so a standby must resolve the proxies.
+  const std::vector<NeighborIndex> previous_next_hops = std::exchange(source_next_hops_, {});
+  for (const Ipv4Prefix& source : sources_) {
+    if (source.length == 32) source_next_hops_.push_back(neighbors_.acquire_next_hop(source.address));
+  }
+  for (const NeighborIndex next_hop : previous_next_hops) neighbors_.release_neighbor(next_hop);
+}
+
+bool ControlSocket::is_allowed_source(Ipv4Address source) {
+  update_sources();
+  return contains_address(sources_, source);
 }
 
 void ControlSocket::send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,
