@@ -17,7 +17,8 @@ showed a loss of 0, because the relay measured only what it received.
 | A message of its own, in the same sweep | Chosen. It needs no feature level: an older standby drops it, and counts it as `not_authenticated` |
 
 Totals only grow, so a standby keeps the higher ones, and the message needs no epoch. It names the leg's SSRC, because a late one could otherwise reach the slot's next call.
-Unchanged totals are repeated once per second, so silent legs cost little, and a lost message is repaired.
+At first unchanged totals were repeated only once per second, to spare silent legs. An independent test then restarted both standbys and crashed the active at once, and a held call's
+totals were 0. They are now sent in every round.
 
 A relay that has inherited counts has no sequence number to compare with, so the packets lost in the outage are not counted as the SBC's loss.
 
@@ -25,6 +26,7 @@ A relay that has inherited counts has no sequence number to compare with, so the
 
 Only the SBC knows it. Its report block has the cumulative loss, and the highest sequence number, whose cycles count from the SBC's own first packet. The relay uses the low 16 bits
 and its own extended number to get the packets expected. Dividing by the packets sent would be wrong for loss before the relay, which the SBC counts and the relay never sent.
+The same test showed that a new active ignored reports until it had sent a packet; the initial sequence number is committed, so it need not.
 The report is not replicated, because the next one replaces it whole.
 
 **Tests.** `PositionExchangeTest` (the four on totals), `ForwardingTest.KeepsWhatTheSbcReportsOfTheRtpToIt`, `test_statistics_survive_a_switchover_and_a_takeover`.

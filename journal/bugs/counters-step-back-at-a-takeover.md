@@ -9,7 +9,7 @@ set its clock back during a takeover by -180 ms.
 
 **Tests.** `PositionTest.SequenceRestartAfterAHoldWithATakeoverIsNotForwarded` and `TimestampStepBackDuringATakeoverIsNotForwarded`.
 
-## A limit: a step of 3,000 after 40 s without an active
+## Still open: a step of 3,000 after 40 s without an active
 
 If the stream's engine is gone too, the successor must assume that its predecessor sent until the election. The first test of this, with etcd paused for 60 s,
 now steps by 1,277. Two ways to close the rest were considered, and neither was built.
@@ -19,4 +19,4 @@ now steps by 1,277. Two ways to close the rest were considered, and neither was 
 | A window that ends 2,400 packets after its commit | 5,000 commits per second at 240,000 legs, and all audio would stop when nothing can commit for 48 s |
 | Each voter reports when its last grant ended | It needs a proof across changes of the voter set, and a mistake would step back instead of forward |
 
-`StreamLimit.SequenceStepAfterASlowElectionIsAtMost950AndThePacketsOfTheOutage` asserts the bound.
+`StreamLimit.SequenceStepAfterASlowElectionIsAtMost950AndThePacketsOfTheOutage` asserts the bound, and `KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive` shows the fault.

@@ -25,7 +25,14 @@ Two such packets confirmed each other and got a new anchor. Toward the engine th
 
 **Cost.** The count is released per poll, so a packet in order can be dropped if it shares a poll with an overtaken one.
 
+That left 0 or 1 old packets per run. A trace of every packet that was behind its stream showed two further paths:
+
+- A leg that stayed with the worker through a lapse of the lease was lent back while frames that it had held were in the backlog, where no count covers them. It now waits for the backlog, like any leg that holds frames.
+- At a handover, the overloaded predecessor passed its overtaken frames on. It now drops them. Its other frames can still be overtaken by those that reach the successor directly, so the successor
+  never takes a packet from a peer's MAC for a restart if both of its counters are behind.
+
 RESULTS
 
-**Tests.** `KernelForwardingTest.DropsAudioThatItHasOvertakenHoweverOldThatIs`, `StillSendsADigitThatItHasOvertaken`,
+**Tests.** `KernelForwardingTest.DropsAudioThatItHasOvertakenHoweverOldThatIs`, `StillSendsADigitThatItHasOvertaken`, `PassesNoAudioThatItHasOvertakenToTheSuccessor`,
+`KeepsALegWithTheWorkerWhileItsReleasedFramesWait`, `FencingTest.OldAudioFromTheQueueOfThePreviousActiveIsNoRestart`,
 `FencingTest.DropsMediaThatHasQueuedTooLongForAWorkerThatNeverStalls`, `XdpPortTest.DatesABatchByTheArrivalOfItsFirstFrame`.

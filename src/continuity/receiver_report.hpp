@@ -14,8 +14,8 @@ struct ReceiverReport {
   float jitter_ms = 0;
 };
 
-// Replaces `report` if `compound` has a block about `ssrc`, the leg's, that names a packet which `source` has sent.
+// Replaces `report` if `compound` has a block about `ssrc`, the leg's, that names a packet of `output`.
 void update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
-                            const SourceView& source);
+                            const OutputView& output);
 
 }  // namespace pomona::continuity

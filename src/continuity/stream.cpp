@@ -80,6 +80,14 @@ bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, const Context
          is_behind(local_.proposal->anchor.sequence_offset);
 }
 
+bool Stream::precedes_sent_packet(const packet::RtpHeader& header, const Context& context) {
+  enter_epoch(context);
+  if (!is_current_source(header.ssrc)) return false;
+  const RtpCounters sent =
+      local_.is_position_inherited ? passed_ : RtpCounters{hot_.highest_sequence, hot_.highest_timestamp};
+  return map_counters(header).is_within({sent.sequence - 1, sent.timestamp - 1});
+}
+
 Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payload, StreamTime arrival_time,
                                            const Context& context) {
   enter_epoch(context);

@@ -62,6 +62,12 @@ struct SourceView {
   // Totals over all sources. Both are 0 until this relay has forwarded a packet.
   std::uint32_t packet_count = 0;
   std::uint32_t octet_count = 0;
+};
+
+// The output under all actives. After a takeover, highest_sequence may be an upper bound.
+struct OutputView {
+  std::uint32_t initial_sequence = 0;
+  std::uint32_t highest_sequence = 0;
   std::uint32_t clock_rate = 0;
 };
 
@@ -138,7 +144,11 @@ class Stream {
   // know that.
   bool is_late_or_duplicate(const packet::RtpHeader& header, const Context& context) const;
 
+  // Returns whether both counters of `header` are behind those of a packet that some relay has sent.
+  bool precedes_sent_packet(const packet::RtpHeader& header, const Context& context);
+
   std::optional<SourceView> find_source(const Context& context);
+  std::optional<OutputView> find_output(const Context& context);
 
  private:
   struct InputPacket {

@@ -11,14 +11,19 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
                     .timestamp_offset = hot_.timestamp_offset,
                     .first_sequence = mapping_->anchor.first_sequence,
                     .highest_sequence = hot_.highest_sequence,
-                    .is_first_source = !local_.has_replaced_source,
-                    .clock_rate = get_clock_rate()};
+                    .is_first_source = !local_.has_replaced_source};
   if (local_.lacks_octet_count) return source;
   source.packet_count = hot_.highest_sequence + 1 - mapping_->initial_sequence;
   // A standby may already hold the pending mapping, so both limits apply.
   const std::int32_t pending_surplus = local_.proposal ? get_octet_surplus(*local_.proposal) : 0;
   source.octet_count = hot_.octet_count - std::max(get_octet_surplus(*mapping_), pending_surplus);
   return source;
+}
+
+std::optional<OutputView> Stream::find_output(const Context& context) {
+  enter_epoch(context);
+  if (!mapping_) return std::nullopt;
+  return OutputView{mapping_->initial_sequence, hot_.highest_sequence, get_clock_rate()};
 }
 
 // Starts counting after the packet with `sequence`, unless this relay already counts.

@@ -63,8 +63,6 @@ struct alignas(kCacheLineSize) Leg {
   bool needs_source_report : 1 = false;
   // The slot is in the queue of proposals to send.
   bool is_proposal_queued : 1 = false;
-  // The low bits of the packet counts in both directions, when they were last sent to the standbys.
-  std::uint8_t reported_packet_count = 0;
   std::uint32_t swept_sent_packet_count = 0;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;

@@ -16,8 +16,16 @@ constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 // The first packet of each engine stream in an epoch reads most of its leg. This covers the usual ptimes.
 constexpr Duration kWarmUpDuration = 80ms;
 
+// Tells a late packet from a sender that steps only its sequence numbers back.
+constexpr Duration kMaxJitter = 100ms;
+
 // A worker that receives this many frames without emptying its queue is overloaded. It is about 20 ms of peak load.
 constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
+
+bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t payload_type) {
+  return direction == port::Direction::to_remote ? leg.stream.is_event_type(payload_type)
+                                                 : leg.remote_payload_types.get_class(payload_type).is_event;
+}
 
 }  // namespace
 
@@ -61,6 +69,21 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
   transmitter_.finish_udp();
 }
 
+// Returns whether the previous active has passed on an SBC's packet so late that, back from the engine, it might count
+// as a restart.
+[[gnu::always_inline]] inline bool MediaForwarder::is_late_from_peer(const MediaFrame& frame, const InboundFlow& flow,
+                                                                     const packet::RtpHeader& header) const {
+  const continuity::ReceptionStatistics& received = flow.statistics;
+  if (static_cast<std::int16_t>(received.highest_sequence - header.sequence_number) < continuity::kMaxNeighborDistance)
+      [[likely]] {
+    return false;
+  }
+  const std::uint32_t transit = continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate) - header.timestamp;
+  return received.has_source && header.ssrc == Ssrc{received.ssrc} && is_from_peer(frame) &&
+         continuity::to_stream_time(continuity::subtract_serial(transit, received.transit), flow.clock_rate) >
+             kMaxJitter;
+}
+
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, Leg& leg) {
   InboundFlow& flow = leg.inbound;
   const bool is_rtcp_port = frame.kind == MediaKind::remote_rtcp_port;
@@ -83,8 +106,9 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
   if (!rtp) [[unlikely]] {
     return context_.count_drop(DropReason::malformed_media);
   }
-  if (table_.has_overtaken_frames(leg, port::Direction::to_engine)) [[unlikely]] {
-    if (!leg.remote_payload_types.get_class(rtp->header.payload_type).is_event)
+  if (table_.has_overtaken_frames(leg, port::Direction::to_engine) || is_late_from_peer(frame, flow, rtp->header))
+      [[unlikely]] {
+    if (!is_event_type(leg, port::Direction::to_engine, rtp->header.payload_type))
       return context_.count_drop(DropReason::late_or_duplicate);
   }
   const MacAddress* const next_hop = resolve_engine(frame, flow);
@@ -130,10 +154,12 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
                                                              const MacAddress& next_hop) {
   auto [header, payload] = *packet::parse_rtp(frame.media);
   // Its counters could be too far behind to tell from restarted ones. A late digit is still worth sending.
-  if (table_.has_overtaken_frames(leg, port::Direction::to_remote) && !leg.stream.is_event_type(header.payload_type)) {
+  const continuity::Context& stream_context = context_.stream_context;
+  if (!leg.stream.is_event_type(header.payload_type) &&
+      (table_.has_overtaken_frames(leg, port::Direction::to_remote) ||
+       (leg.stream.precedes_sent_packet(header, stream_context) && is_from_peer(frame)))) {
     return context_.count_drop(DropReason::late_or_duplicate);
   }
-  const continuity::Context& stream_context = context_.stream_context;
   const Verdict verdict = leg.stream.translate_irregular_packet(
       header, payload, context_.to_stream_time(pool_.get_arrival_time(frame.frame)), stream_context);
   if (leg.stream.has_unsent_proposal()) legs_.queue_proposal(leg);
@@ -175,15 +201,29 @@ bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {
   return leg != nullptr && rtp && leg->stream.is_late_or_duplicate(rtp->header, context_.stream_context);
 }
 
+bool MediaForwarder::is_overtaken_audio(LegSlot slot, port::Direction direction, Bytes media) const {
+  const Leg* const leg = table_.find_leg(slot);
+  if (leg == nullptr || !table_.has_overtaken_frames(*leg, direction) || packet::is_rtcp(media)) return false;
+  const auto rtp = packet::parse_rtp(media);
+  return rtp && !is_event_type(*leg, direction, rtp->header.payload_type);
+}
+
+// The previous active passes on the frames in its queue, while later ones already arrive directly.
+bool MediaForwarder::is_from_peer(const MediaFrame& frame) const {
+  return link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source);
+}
+
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);
-  const auto source = leg.stream.find_source(context_.stream_context);
-  if (source) update_receiver_report(leg.receiver_report, *compound, leg.outbound.ssrc, *source);
+  if (const auto output = leg.stream.find_output(context_.stream_context)) {
+    update_receiver_report(leg.receiver_report, *compound, leg.outbound.ssrc, *output);
+  }
   const MacAddress* const next_hop = resolve_engine(frame, leg.inbound);
   if (next_hop == nullptr) return;
   std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
-  const std::size_t size = leg.rtcp_translator.translate_to_engine(*compound, leg.outbound.ssrc, source, buffer.data());
+  const std::size_t size = leg.rtcp_translator.translate_to_engine(
+      *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
   send_to_engine(frame, leg.inbound, *next_hop, packet::TunnelType::rtcp, {buffer.data(), size});
 }

@@ -47,8 +47,12 @@ class MediaForwarder {
 
   // Returns whether `media`, from an engine, is behind what this relay sent when it last forwarded.
   bool is_late_or_duplicate(LegSlot slot, Bytes media) const;
+  // Returns whether `media` is audio that the kernel may have overtaken.
+  bool is_overtaken_audio(LegSlot slot, port::Direction direction, Bytes media) const;
 
  private:
+  bool is_from_peer(const MediaFrame& frame) const;
+  bool is_late_from_peer(const MediaFrame& frame, const InboundFlow& flow, const packet::RtpHeader& header) const;
   void forward_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_from_engine(const MediaFrame& frame, Leg& leg);
   void forward_irregular_rtp(const MediaFrame& frame, Leg& leg, const MacAddress& next_hop);

@@ -13,8 +13,6 @@ using continuity::StreamTime;
 constexpr Duration kRequestInterval = 20ms;
 // A network outage thus ends the reports before streams resume beyond their limits, which would cost a commit each.
 constexpr Duration kSubscriptionTimeout = 5 * kRequestInterval;
-// Totals that have not changed are still repeated, for a standby that is new or has missed them.
-constexpr std::uint64_t kRoundsPerRepetition = 10;
 
 }  // namespace
 
@@ -144,7 +142,10 @@ void PositionExchange::report_final_positions() {
 
 void PositionExchange::report_leg(Leg& leg, bool is_final) {
   const auto report = leg.stream.report_position(context_.stream_context, is_final);
-  const auto totals = take_due_totals(leg, is_final);
+  const continuity::ReceptionStatistics& received = leg.inbound.statistics;
+  const continuity::LegTotals totals{
+      *leg.slot,           leg.outbound.ssrc,   received.packet_count,
+      received.lost_count, received.byte_count, leg.swept_sent_packet_count + leg.outbound.sent_packet_count};
   const std::uint8_t bucket = get_steering_bucket(*leg.slot);
   for (Subscription& subscription : subscriptions_) {
     if (bucket % subscription.worker_count != subscription.worker_index) continue;
@@ -157,19 +158,10 @@ void PositionExchange::report_leg(Leg& leg, bool is_final) {
       append_entry(subscription.batch, subscription.batch.positions,
                    continuity::LegPosition{*leg.slot, *report, is_final && leg.has_confirmed_source()});
     }
-    if (totals) append_entry(subscription.totals_batch, subscription.totals_batch.totals, *totals);
+    if (totals.received_packet_count != 0 || totals.sent_packet_count != 0) {
+      append_entry(subscription.totals_batch, subscription.totals_batch.totals, totals);
+    }
   }
-}
-
-std::optional<continuity::LegTotals> PositionExchange::take_due_totals(Leg& leg, bool is_final) const {
-  const continuity::ReceptionStatistics& received = leg.inbound.statistics;
-  const std::uint32_t sent_count = leg.swept_sent_packet_count + leg.outbound.sent_packet_count;
-  const auto packet_count = static_cast<std::uint8_t>(received.packet_count + sent_count);
-  const bool has_changed = std::exchange(leg.reported_packet_count, packet_count) != packet_count;
-  const std::uint64_t round = context_.stream_context.now / continuity::kPositionInterval + to_underlying(*leg.slot);
-  if (!has_changed && !is_final && round % kRoundsPerRepetition != 0) return std::nullopt;
-  return continuity::LegTotals{*leg.slot,           leg.outbound.ssrc,   received.packet_count,
-                               received.lost_count, received.byte_count, sent_count};
 }
 
 void PositionExchange::send_batches(Subscription& subscription) {

@@ -56,7 +56,6 @@ class PositionExchange {
   void handle_message(Ipv4Address source, const continuity::TotalsBatch& batch);
   void send_requests();
   void report_leg(Leg& leg, bool is_final);
-  std::optional<continuity::LegTotals> take_due_totals(Leg& leg, bool is_final) const;
   void send_batches(Subscription& subscription);
   // Sends `batch` unless `entries`, which are its own, are empty, and clears them.
   void send_batch(const Subscription& subscription, const auto& batch, auto& entries);

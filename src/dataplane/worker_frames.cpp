@@ -78,8 +78,13 @@ std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
     dispatch_own_datagram(frame, datagram);
     return false;
   }
-  if (!admit_frame(frame, destination.address)) return false;
   const auto slot = context_.config.endpoint_space.find_slot(destination);
+  if (disposition_ == Disposition::forward_to_successor && kernel_flows_ && slot &&
+      forwarder_.is_overtaken_audio(*slot, port::Direction::to_engine, datagram.payload)) [[unlikely]] {
+    context_.count_drop(DropReason::late_or_duplicate);
+    return false;
+  }
+  if (!admit_frame(frame, destination.address)) return false;
   if (!slot) [[unlikely]] {
     control_socket_.receive_datagram({media_frame.source, destination, media_frame.media});
     return false;
@@ -292,7 +297,9 @@ bool Worker::is_overtaken(const MediaFrame& frame) const {
                              link_monitor_.is_peer_mac(packet::parse_ethernet(frame.frame)->header.source));
     if (!is_current || to_underlying(header.epoch) + 1 < to_underlying(active_epoch_)) return true;
   }
-  return disposition_ == Disposition::forward_to_successor && forwarder_.is_late_or_duplicate(header.slot, media);
+  return disposition_ == Disposition::forward_to_successor &&
+         (forwarder_.is_late_or_duplicate(header.slot, media) ||
+          forwarder_.is_overtaken_audio(header.slot, port::Direction::to_remote, media));
 }
 
 void Worker::divert_frame(Bytes frame) {

@@ -9,10 +9,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto compound = packet::parse_rtcp({data, size});
   if (!compound) return 0;
   RtcpTranslator translator;
-  const continuity::SourceView source{.sequence_offset = 7, .highest_sequence = 100, .packet_count = 50, .clock_rate = 8000};
+  const continuity::SourceView source{.sequence_offset = 7, .highest_sequence = 100, .packet_count = 1};
   continuity::ReceiverReport report;
-  update_receiver_report(report, *compound, Ssrc{}, source);
-  check_invariant(report.lost_packet_count <= report.expected_packet_count && report.expected_packet_count <= source.packet_count,
+  update_receiver_report(report, *compound, Ssrc{}, {51, 100, 8000});
+  check_invariant(report.lost_packet_count <= report.expected_packet_count && report.expected_packet_count <= 50,
                   "a receiver report describes only packets that were sent");
   for (const auto translate : {&RtcpTranslator::translate_to_remote, &RtcpTranslator::translate_to_engine}) {
     std::vector<std::uint8_t> output(size + continuity::kMaxRtcpGrowth);

@@ -1,4 +1,5 @@
 // The bounds of the limits that docs/guarantees.md states for streams.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/continuity/stream_harness.hpp"
@@ -25,9 +26,9 @@ class LimitHarness : public StreamHarness {
   }
 
   // Sends the next two packets in reverse order, and then ten in order. Returns how many are lost.
-  std::size_t count_lost_packets_of_reordering() {
-    const TestPacket late_packet = source.make_audio(context.now + 5ms);
-    send_audio(source, 1, 25ms);
+  std::size_t count_lost_packets_of_reordering(StreamTime outage) {
+    const TestPacket late_packet = source.make_audio(context.now + 20ms - outage);
+    send_audio(source, 1, 40ms - outage);
     send_packet(late_packet);
     send_audio(source, 10);
     return kInitialPacketCount + 12 - output.size();
@@ -66,6 +67,12 @@ TEST(StreamLimit, SequenceStepAfterASlowElectionIsAtMost950AndThePacketsOfTheOut
   }
 }
 
+// The voters could tell the successor when its predecessor's last lease ended.
+TEST_F(StreamLimitTest, KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive) {
+  const std::uint16_t step = fail_relay_and_engine(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(step, 3000), "step");
+}
+
 TEST(StreamLimit, SequenceStepOfASilentStreamIsAtMost29WhileItsPositionIsValid) {
   for (StreamTime silence = 300ms; silence < 400ms; silence += 10ms) {
     LimitHarness harness;
@@ -79,15 +86,14 @@ TEST(StreamLimit, SequenceStepOfASilentStreamIsAtMost29WhileItsPositionIsValid) 
 TEST_F(StreamLimitTest, TakeoverLosesAtMostTheOvertakenOneOfItsFirstPackets) {
   context.now += 15ms;
   take_over();
-  EXPECT_LE(count_lost_packets_of_reordering(), 1U);
+  EXPECT_LE(count_lost_packets_of_reordering(15ms), 1U);
   EXPECT_EQ(find_violation(), "");
 }
 
 TEST_F(StreamLimitTest, SwitchoverWithoutAFinalReportLosesAtMostTheOvertakenOneOfItsFirstPackets) {
-  context.now += 15ms;
   take_over();
   context.follows_switchover = true;
-  EXPECT_LE(count_lost_packets_of_reordering(), 1U);
+  EXPECT_LE(count_lost_packets_of_reordering(0ms), 1U);
   EXPECT_EQ(find_violation(), "");
 }
 

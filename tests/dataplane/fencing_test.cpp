@@ -258,6 +258,18 @@ TEST_F(FencingTest, DoesNotPassOnLateOrDuplicateEnginePackets) {
   EXPECT_EQ(sent.to_peer[0].back(), 6);
 }
 
+TEST_F(FencingTest, OldAudioFromTheQueueOfThePreviousActiveIsNoRestart) {
+  activate_relay();
+  for (std::uint16_t index = 100; index < 105; ++index, advance_time(20ms)) receive_media(index);
+  for (const std::uint16_t index : {60, 61}) {
+    receive_from_peer(make_remote_frame(leg, make_rtp(index)));
+    receive_from_peer(make_engine_frame(leg, make_rtp(index)));
+  }
+  advance_time(200ms);
+  EXPECT_EQ(count_sent_media(), 10U);
+  EXPECT_EQ(get_drop_count(DropReason::late_or_duplicate), 4U);
+}
+
 TEST_F(FencingTest, DropsMediaThatQueuedDuringALongStall) {
   activate_relay();
   receive_media(0);

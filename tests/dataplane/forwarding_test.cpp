@@ -162,6 +162,9 @@ TEST_F(ForwardingTest, KeepsWhatTheSbcReportsOfTheRtpToIt) {
   EXPECT_EQ(send_report(leg.ssrc, 20, 70), std::tuple(100, 10, 4.5));
   EXPECT_EQ(send_report(leg.ssrc, 0xff'ffff, 0x1'0045), std::tuple(120, 0, 4.5));
   EXPECT_EQ(send_report(leg.ssrc, 5000, 69), std::tuple(120, 120, 4.5));
+  // A new active has yet to send a packet.
+  activate_relay(Epoch{to_underlying(kEpoch) + 1});
+  EXPECT_EQ(send_report(leg.ssrc, 12, 69), std::tuple(120, 12, 4.5));
 }
 
 TEST_F(ForwardingTest, MeasuresLossAndJitter) {

@@ -536,6 +536,46 @@ TEST_P(KernelForwardingTest, DropsAudioThatItHasOvertakenHoweverOldThatIs) {
   EXPECT_EQ(kernel->harness.get_drop_count(DropReason::late_or_duplicate), 6U);
 }
 
+TEST_P(KernelForwardingTest, PassesNoAudioThatItHasOvertakenToTheSuccessor) {
+  exchange_audio(5);
+  const auto leg_sources = std::span(sources).first(2);
+  kernel->set_lease(epoch, TimePoint::min());
+  for (Source& source : leg_sources) kernel->queue_frame(make_frame(source, make_audio(source)), legs[0].slot);
+  submit_command(SetRole{false, epoch, kPeer.mac});
+  kernel->overload_worker(0);
+  advance_time(20ms);
+  for (Source& source : leg_sources) kernel->inject_frame(make_frame(source, make_audio(source)));
+  kernel->resume_workers();
+  advance_time(20ms);
+  EXPECT_EQ(kernel->harness.sent.to_peer.size(), 2U);
+  EXPECT_EQ(kernel->harness.get_drop_count(DropReason::late_or_duplicate), 2U);
+}
+
+TEST_P(KernelForwardingTest, KeepsALegWithTheWorkerWhileItsReleasedFramesWait) {
+  exchange_audio(5);
+  RelayHarness& relay = kernel->harness;
+  // More packets than two polls handle wait behind a gap. The lease lapses with another packet unsent.
+  std::vector<Frame> frames{make_frame(sources[0], make_audio(sources[0]))};
+  for (const std::size_t source_index : {1, 5}) {
+    Source& source = sources[source_index];
+    make_audio(source);
+    for (int count = 0; count < 100; ++count, source.header.timestamp += 8) {
+      frames.push_back(make_frame(source, make_audio(source)));
+    }
+  }
+  for (const Frame& frame : frames) relay.inject_frame(frame);
+  relay.port.run_before_next_receive([&] { relay.dataplane.set_lease(epoch, TimePoint::min()); });
+  relay.dataplane.poll_worker(0);
+  relay.dataplane.poll_worker(0);
+  relay.dataplane.set_lease(epoch, TimePoint::max());
+  relay.now += 100ms;
+  relay.dataplane.poll_worker(0);
+  for (const SetLeg& leg : {legs[0], legs[2]}) {
+    const port::KernelLeg& entry = relay.port.get_kernel_forwarder()->get_legs()[to_underlying(leg.slot)];
+    EXPECT_EQ(entry.ownership & port::kKernelOwned, 0U) << "slot=" << to_underlying(leg.slot);
+  }
+}
+
 TEST_P(KernelForwardingTest, StillSendsADigitThatItHasOvertaken) {
   exchange_audio(5);
   const auto leg_sources = std::span(sources).first(2);

@@ -197,12 +197,12 @@ TEST_F(PositionExchangeTest, TakeoverKeepsTheTotalsOfAllButTheLast120Ms) {
   expect_totals(15, 6);
 }
 
-TEST_F(PositionExchangeTest, StandbyThatMissedTheTotalsOfSilentLegsGetsThemWithinASecond) {
+TEST_F(PositionExchangeTest, StandbyThatMissedTheTotalsOfSilentLegsGetsThemInTheNextRound) {
   link_delay = 1h;
   exchange_audio(active, 0, 12);
   advance_time(200ms);
   link_delay = {};
-  advance_time(1200ms);
+  advance_time(140ms);
   expect_totals(12, 0);
 }
 
