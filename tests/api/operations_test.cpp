@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "tests/api/server_fixture.hpp"
@@ -57,13 +55,17 @@ TEST_F(Operations, PatchWithoutAChangeKeepsTheVersionAndThePayloadType) {
   EXPECT_EQ(backend.get_call("a").legs(0).codec().payload_type(), 96);
 }
 
-TEST_F(Operations, KnownIssueLateUnconditionalPatchUndoesALaterOne) {
+// The copy is identical to a client's third change, which must take effect.
+TEST_F(Operations, LatePatchUndoesALaterOneOnlyIfItIsUnconditional) {
   send_request("PUT /v1/calls/a", make_echo_call_body());
   send_request("PATCH /v1/calls/a", R"({"cost": 2})", make_if_match("*"));
   send_request("PATCH /v1/calls/a", R"({"cost": 3})", make_if_match("*"));
   ASSERT_EQ(backend.get_call("a").cost(), 3U);
+  send_request("PATCH /v1/calls/a", R"({"cost": 2})", make_if_match(R"("1")"));
+  EXPECT_EQ(backend.get_call("a").cost(), 3U);
   send_request("PATCH /v1/calls/a", R"({"cost": 2})", make_if_match("*"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backend.get_call("a").cost(), 3U), "cost");
+  EXPECT_EQ(backend.get_call("a").cost(), 2U);
+  EXPECT_EQ(backend.find_record("a").value().version, 4U) << "it shows as a change";
 }
 
 TEST_F(Operations, OverlappingCopiesOfAPatchBothSucceed) {

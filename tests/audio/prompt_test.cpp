@@ -1,6 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
 #include <boost/endian/conversion.hpp>
 #include <future>
 
@@ -181,7 +179,7 @@ TEST_F(PromptTest, PreloadsTheLargestFilesUpToTheSizeLimit) {
 }
 
 // A re-pinned call waits while its file is read and resampled, which can exceed the deadline of P3.
-TEST_F(PromptTest, KnownIssueFileBeyondThePreloadLimitWaitsForTheDiskThread) {
+TEST_F(PromptTest, OnlyAFileBeyondThePreloadLimitWaitsForTheDiskThread) {
   library.reset();
   // Each is a sparse file of 50 minutes, and takes 46 MiB once it is decoded.
   for (const char* name : {"first.wav", "second.wav", "third.wav"}) {
@@ -193,9 +191,13 @@ TEST_F(PromptTest, KnownIssueFileBeyondThePreloadLimitWaitsForTheDiskThread) {
   library.emplace(directory.get_path(), disk_thread);
   std::promise<void> release;
   ASSERT_TRUE(disk_thread.post_task([future = release.get_future().share()] { future.wait(); }));
-  const bool is_ready = library->get_prompt("music.wav", now)->is_ready;
+  for (const char* name : {"first.wav", "second.wav", "third.wav"})
+    EXPECT_TRUE(library->get_prompt(name, now)->is_ready);
+  const auto prompt = library->get_prompt("music.wav", now);
+  EXPECT_FALSE(prompt->is_ready);
   release.set_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
+  wait_for_disk();
+  EXPECT_TRUE(prompt->is_ready && prompt->file);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "dataplane/receive_queue_monitor.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -73,10 +72,14 @@ TEST_F(ReceiveQueueMonitorTest, AnswersOnlyAPeerAndFromThePortOfTheFlow) {
   EXPECT_TRUE(std::ranges::equal(payload, Frame{2, 200}));
 }
 
-TEST_F(ReceiveQueueMonitorTest, KnownIssueBlockedQueueIsNotDetectedWithOnePeer) {
+// With one peer, a flow that this relay's NIC drops is identical to one that the peer's NIC drops.
+TEST_F(ReceiveQueueMonitorTest, BlockedQueueIsDetectedOnlyOnceASecondPeerRuns) {
+  const auto is_blocked = [](const Host&, std::uint8_t flow_index) { return flow_index % 8 == 5; };
   dataplane.set_peer_media_addresses({kPeer.address});
-  const bool is_up = run_peers(2s, [](const Host&, std::uint8_t flow_index) { return flow_index % 8 == 5; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_up), "is_up");
+  EXPECT_TRUE(run_peers(2s, is_blocked));
+  dataplane.set_peer_media_addresses({kPeer.address, kSecondPeer.address});
+  run_peers(450ms, is_blocked);
+  EXPECT_FALSE(dataplane.is_media_link_up());
 }
 
 }  // namespace
