@@ -368,6 +368,9 @@ components:
             received_byte_count: {type: integer}
             lost_packet_count: {type: integer}
             jitter_ms: {type: number}
+            wrong_source:
+              type: string
+              description: An endpoint other than `remote` that has sent RTP for 2 s, while `remote` has sent nothing
             sent_packet_count: {type: integer}
     Role: {enum: [active, standby, joining, table_lost]}
     Status:
@@ -439,8 +442,8 @@ components:
       additionalProperties: false
       required: [type, time, epoch, subject, cause, call_count, duration_ms]
       properties:
-        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_unpinned,
-                      call_failed, merge]}
+        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_reattached,
+                      call_wrong_source, call_unpinned, call_failed, merge]}
         time: {type: string, format: date-time}
         epoch: {type: integer}
         subject: {type: string, description: The call identifier or engine name.}

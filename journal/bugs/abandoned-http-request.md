@@ -17,4 +17,4 @@ on purpose. Keeping every tombstone for 120 s would break clients that reuse an 
 each has the same bytes as a new request. No server can fix that: one client that sends A, B and A, and another whose copy of A arrives after its B, deliver the same
 requests and need different results.
 
-**Tests.** `LateRequestTest`, and `Operations.KnownIssueLateUnconditionalPatchUndoesALaterOne`.
+**Tests.** `LateRequestTest`, and `Operations.LatePatchUndoesALaterOneOnlyIfItIsUnconditional`. The call that such a `PUT` detaches [regains its port](../endpoint-candidates.md).

@@ -17,5 +17,4 @@ has one source in the workers, the kernel program and the replicated rule, and t
 change would be needed to accept media from a re-INVITE's new port before its answer. Release 0.1.0 behaves alike in both cases.
 A second attempt looked for the SIP status in the command, but the module of Kamailio 5.6 has no key for it.
 
-**Tests.** `LateMessage.KnownIssueCopyOfAnEarlierForksResponseTakesTheEarlyMedia` shows the bug, and
-`test_fork_repeats_its_response_after_another_fork_has_failed` fails with the attempt.
+**Fixed later.** [Media now decides](../endpoint-candidates.md) in both cases. The tests are in `tests/ng/candidate_test.cpp`.

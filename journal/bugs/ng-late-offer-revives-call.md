@@ -13,8 +13,10 @@ offer that would take another call's endpoint: an overtaken offer and a retry af
 **Cost.** Two more tombstones per ng call for 32 s. An overtaken offer whose port is free holds capacity until it is reaped.
 [ng-retried-invite-refused.md](ng-retried-invite-refused.md) narrows both tombstones.
 
-**Tests.** `LateMessage.ReinviteThatCrossesTheByeCreatesNoCall`, `LateMessage.OfferThatItsDeleteHasOvertakenTakesNoEndpoint`, `RandomFlows`.
+**Tests.** `LateMessage.ReinviteThatCrossesTheByeCreatesNoCall`, `Candidate.OfferWaitsAfterAnyDeleteOfItsCallId`, `RandomFlows`.
 
-**Open.** A copy of an offer that arrives after the tombstones have expired creates its call again
-(`FrontEnd.KnownIssueOfferThatIsRepeatedAfterTheTombstoneLifetimeRevivesItsCall`). An ng command has no timestamp, and its cookie has no
+**Replaced.** The second tombstone no longer refuses the offer. [Media now decides](../endpoint-candidates.md) who gets the endpoint.
+
+**Limit.** A copy of an offer that arrives after the tombstones have expired creates its call again
+(`Candidate.OfferThatIsRepeatedAfterTheTombstoneLifetimeLosesItsPortAndIsReaped`). An ng command has no timestamp, and its cookie has no
 defined order, so only a tombstone distinguishes the copy from a new call. A longer lifetime would cost memory and only move the limit.

@@ -8,7 +8,6 @@
 
 **Fix.** With the flag `final`, the tombstone applies to every via-branch.
 
-**Still open.** Without that flag, the commands equal those of a failed INVITE and its retry, which must succeed.
+**Replaced.** Without that flag, the commands equal those of a failed INVITE and its retry, which must succeed. [Media now decides](../endpoint-candidates.md), and these tombstones are gone.
 
-**Tests.** `LateMessage.OfferThatAByeWithAViaBranchHasOvertakenTakesNoEndpoint`,
-`LateMessage.KnownIssueOfferThatAByeHasOvertakenTakesAnEndpointWithoutFlags`.
+**Test.** `Candidate.OfferThatAByeHasOvertakenTakesNoEndpointWithoutFlags`.

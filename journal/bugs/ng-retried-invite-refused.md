@@ -15,3 +15,5 @@
 
 **Tests.** `LateMessage.*Retry*`, `LateMessage.DeleteOfAnUnknownCall*`, `LateMessage.ProvisionalResponseWithUnchangedSdpConnectsItsForkUnconfirmed`,
 `LateMessage.AnswerWithoutFlagsMayReturnToTheFirstSdpOfItsInvite`, `Dialog.FinalQueryAcceptsALateOfferThatTheAckAnswers`.
+
+**Replaced.** One tombstone per Call-ID makes the offer wait, and [media decides](../endpoint-candidates.md).

@@ -16,8 +16,7 @@
 | Re-offer without `to-tag` | Became a fork that was never answered | Moves to the dialog that its answer names |
 | Both sides have one tag | The legs were swapped | Told apart by via-branch, endpoint and `o=` |
 
-**Still open.** Media from a re-offer's new port is dropped until the answer, because a leg has one source in the workers and in the kernel.
-`Reoffer.KnownIssueMediaFromItsNewPortIsDroppedUntilTheAnswer` shows it.
+**Fixed later.** Media from a re-offer's new port was dropped until the answer, because a leg had one source. It is now [a candidate](../endpoint-candidates.md).
 
 **Cost.** None.
 

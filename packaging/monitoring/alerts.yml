@@ -107,6 +107,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.instance }} loses more than 0.1% of its packets"}
+      - alert: PomonaWrongSource
+        expr: sum by (group) (increase(pomona_wrong_source_legs_total[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Calls of group {{ $labels.group }} get audio only from a source that no SDP named"}
       - alert: PomonaSlowSetups
         expr: histogram_quantile(0.99, sum by (group, le) (rate(pomona_setup_duration_seconds_bucket[5m]))) > 0.25
         for: 5m

@@ -197,6 +197,8 @@ void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, jso
                             {"lost_packet_count", statistics->lost_packet_count},
                             {"jitter_ms", statistics->jitter_ms},
                             {"sent_packet_count", statistics->sent_packet_count}};
+    if (statistics->wrong_source)
+      object["statistics"].as_object()["wrong_source"] = to_string(*statistics->wrong_source);
   }
 }
 

@@ -74,6 +74,10 @@ std::string_view get_event_type_name(control::Event::Type type) {
       return "call_reaped";
     case call_detached:
       return "call_detached";
+    case call_reattached:
+      return "call_reattached";
+    case call_wrong_source:
+      return "call_wrong_source";
     case call_failed:
       return "call_failed";
     case merge:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/candidate_arbiter.hpp"
 #include "control/endpoint_claims.hpp"
 #include "control/missing_copies.hpp"
 #include "control/unconfirmed_legs.hpp"
@@ -47,20 +48,9 @@ Response make_stale_call_refusal(std::string_view id) {
 
 std::uint64_t get_refusal_key(Fingerprint fingerprint) { return ~to_underlying(fingerprint); }
 
-// Records that the call `id`, whose first leg had `remote`, was deleted by a protocol that reuses identifiers.
-std::uint64_t compute_released_endpoint_key(std::string_view id, Endpoint remote) {
-  return rules::compute_tombstone_key(fmt::format("{}\n{}", id, to_string(remote)));
-}
-
 // Records that the ng call `id` was deleted through HTTP, which does not know the tags of its dialogs.
 std::uint64_t compute_all_dialogs_key(std::string_view id) {
   return rules::compute_tombstone_key(fmt::format("{}\ndialogs", id));
-}
-
-proto::Call parse_call(const rules::SerializedCall& serialized) {
-  proto::Call call;
-  call.ParseFromArray(serialized.get_bytes().data(), static_cast<int>(serialized.get_bytes().size()));
-  return call;
 }
 
 bool restarts_service(const proto::Service& previous, const proto::Service& service) {
@@ -131,8 +121,8 @@ void CallService::roll_back(const rules::Rule& rule, const Rollback& rollback) {
     ++counters_.refused_call_count;
     state_.erase_rule(rule);
   } else {
-    const UpdateCall update{.call = rules::parse_call_description(rollback.previous_call),
-                            .claims = {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free}};
+    UpdateCall update{.call = rules::parse_call_description(rollback.previous_call)};
+    update.claims = list_restoring_claims(rule, update.call);
     update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}), &rollback);
   }
   for (const DetachedLeg& leg : rollback.detached_legs) reattach_leg(leg);
@@ -149,7 +139,7 @@ void CallService::reattach_leg(const DetachedLeg& detached) {
   const rules::Leg& leg = rule->legs[index];
   proto::PutRule state;
   rules::encode_rule(*rule, state);
-  apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::if_free, *state.mutable_legs(index));
+  apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::wait, *state.mutable_legs(index));
   state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
   state.mutable_legs(index)->set_confirmation_token(leg.confirmation_token);
   state.set_version(rule->version + kRollbackVersionStep);
@@ -191,11 +181,19 @@ PendingResponse CallService::execute(const CreateCall& request) {
     leg.set_slot(to_underlying(table_.get_slots().find_free_slot(index, state_.get_time()).value()));
     leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
   }
+  const bool may_be_copy = request.call_key != 0 && has_tombstone(request.call_key);
+  if (may_be_copy && !apply_waiting_setup(table_, call, state)) {
+    return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
+  }
   state.set_version(1);
   state.set_creation_time_us(state_.get_time().count());
   state.set_service_start_time_us(state_.get_time().count());
   ++counters_.created_call_count;
-  return put_rule(std::move(state), call, *pin, request.fingerprint);
+  PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
+  if (may_be_copy) {
+    challenge_holders(state_, *table_.find_rule(call.get_id()), {EndpointClaim::wait, EndpointClaim::wait});
+  }
+  return result;
 }
 
 PendingResponse CallService::execute(const UpdateCall& request) {
@@ -228,7 +226,11 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   }
   const std::optional<rules::Pin> pin = admit_call(call, rule);
   if (!pin) return {.response = make_no_capacity(call)};
-  return update_rule(*rule, request, *pin);
+  const std::optional<UpdateCall> swapped = prefer_held_endpoint(table_, *rule, request);
+  const UpdateCall& update = swapped ? *swapped : request;
+  PendingResponse result = update_rule(*rule, update, *pin);
+  challenge_holders(state_, *rule, update.claims);
+  return result;
 }
 
 PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
@@ -241,9 +243,6 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     const rules::Leg& leg = rule.legs[index];
     const rules::LegDescription& description = call.legs[index];
     apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
-    if (request.may_be_outdated && description.remote != leg.remote && state.legs(index).is_detached()) {
-      return describe_result(Outcome::duplicate, &rule);
-    }
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }
@@ -291,9 +290,7 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     }
     block_adoption(state_, request.id, rule);
     if (rule != nullptr) {
-      if (request.fingerprint != Fingerprint::none) {
-        state_.add_tombstone(compute_released_endpoint_key(request.id, rule->legs[0].remote), pin);
-      } else if (!parse_call(rule->call).signaling_state().empty()) {
+      if (request.fingerprint == Fingerprint::none && !parse_call(rule->call).signaling_state().empty()) {
         state_.add_tombstone(compute_all_dialogs_key(request.id), pin);
       }
       state_.erase_rule(*rule);
@@ -533,16 +530,8 @@ Response CallService::describe_new_call(const GetCall& request) const {
 
 bool CallService::is_late_setup(const CreateCall& request) const {
   const auto was_deleted = [this](std::uint64_t key) { return key != 0 && has_tombstone(key); };
-  const auto displaces_call = [this](const rules::LegDescription& leg) {
-    return leg.remote.is_specified() && find_displaced_call(table_, nullptr, leg, leg.remote) != nullptr;
-  };
-  const bool may_be_late =
-      std::ranges::any_of(request.predecessor_keys, was_deleted) ||
-      (request.fingerprint != Fingerprint::none &&
-       has_tombstone(compute_released_endpoint_key(request.call.get_id(), request.call.legs[0].remote)));
   if (request.dialog_key != 0 && has_tombstone(compute_all_dialogs_key(request.call.get_id()))) return true;
-  return was_deleted(request.dialog_key) || was_deleted(request.early_dialog_key) ||
-         (may_be_late && std::ranges::any_of(request.call.legs, displaces_call));
+  return was_deleted(request.dialog_key) || was_deleted(request.early_dialog_key);
 }
 
 bool CallService::was_refused(Fingerprint fingerprint) const {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/prefetch.hpp"
+#include "control/candidate_arbiter.hpp"
 #include "control/table_merge.hpp"
 
 namespace pomona::control {
@@ -111,6 +112,10 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   }
   if (const auto* report = std::get_if<dataplane::SourceConfirmed>(&event)) executor_->calls.confirm_leg(*report);
   if (const auto* report = std::get_if<dataplane::OrphanPacket>(&event)) executor_->calls.record_orphan_packet(*report);
+  if (const auto* report = std::get_if<dataplane::WrongSource>(&event)) report_wrong_source(*report, state_);
+  if (const auto* report = std::get_if<dataplane::CandidateHeard>(&event)) {
+    if (const auto check = select_candidate(*report, config_, state_)) effects_.send_to_dataplane(*check);
+  }
   // An SBC sends nothing before it has the response, so a delayed one restarts the idle timers.
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
       report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {

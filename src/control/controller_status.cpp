@@ -47,6 +47,7 @@ void Controller::report_event(Event event) {
   if (event.type == Event::Type::call_reaped) ++counters_.reaped_call_count;
   if (event.type == Event::Type::call_failed) ++counters_.failed_call_count;
   if (event.type == Event::Type::call_detached) ++counters_.detached_leg_count;
+  if (event.type == Event::Type::call_wrong_source) ++counters_.wrong_source_leg_count;
   effects_.report_event(std::move(event));
 }
 

@@ -1,6 +1,7 @@
 // Messages between the control state machine and the data plane. Commands take effect in the order sent.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <variant>
@@ -37,6 +38,11 @@ struct SetLeg {
   // Nothing is sent to the SBC until a packet from `remote` or `remote_rtcp` has arrived, which SourceConfirmed
   // reports.
   bool awaits_source = false;
+  // Signaled endpoints that may replace `remote`, or unspecified ones. Their RTP is dropped; see CandidateHeard.
+  static constexpr std::size_t kCandidateCount = 2;
+  std::array<Endpoint, kCandidateCount> candidates{};
+  // That of a pending re-offer. Its RTP is forwarded, but nothing is sent to it.
+  Endpoint offered_remote;
 };
 
 struct ClearLeg {
@@ -114,6 +120,29 @@ struct QueryLegStatistics {
   LegSlot slot{};
 };
 
+// Twice the drain interval, so that the last packets of an ended call do not count.
+inline constexpr Duration kCandidateDuration = 200ms;
+
+// An event: a candidate of the leg has sent RTP for another kCandidateDuration, and the leg's `remote` has sent
+// nothing.
+struct CandidateHeard {
+  LegSlot slot{};
+  Ssrc ssrc{};
+  Endpoint source;
+  // Set in the answer to CheckHolder.
+  std::optional<LegSlot> silent_holder;
+};
+
+// Exceeds the pauses of a sender with silence suppression.
+inline constexpr Duration kHolderTimeout = 2s;
+
+// Answered by `report` if the leg in `slot`, which holds report.source, is silent: it has received nothing since it got
+// that endpoint or awaits_source, or for kHolderTimeout.
+struct CheckHolder {
+  LegSlot slot{};
+  CandidateHeard report;
+};
+
 // The port of a relay's own media address that carries replication and engine control while TCP is stalled.
 inline constexpr std::uint16_t kLinkPort = 7298;
 
@@ -128,9 +157,9 @@ struct ControlDatagram {
   TimePoint request_deadline = TimePoint::max();
 };
 
-using Command =
-    std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
-                 SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram, SetDrainedEngines>;
+using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
+                             SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram, SetDrainedEngines,
+                             CheckHolder>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
 // is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.
@@ -189,6 +218,16 @@ struct SourceConfirmed {
   Ssrc ssrc{};
 };
 
+inline constexpr Duration kWrongSourceDuration = 2s;
+
+// `source`, which no SDP has named, has sent RTP for kWrongSourceDuration, and the leg's `remote` has sent nothing.
+// Reported once, until another source has been.
+struct WrongSource {
+  LegSlot slot{};
+  Ssrc ssrc{};
+  Endpoint source;
+};
+
 // A packet from `source` has reached a slot without a leg. The active reports it once per second and slot, and does not
 // wake the control thread.
 struct OrphanPacket {
@@ -211,6 +250,8 @@ struct LegStatistics {
   double jitter_ms = 0;
   // RTP to the SBC.
   std::uint64_t sent_packet_count = 0;
+  // That of the last WrongSource, unless the leg's `remote` has sent since.
+  std::optional<Endpoint> wrong_source;
 };
 
 struct LegStatisticsReply {
@@ -225,6 +266,6 @@ struct HigherEpochSeen {
 };
 
 using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, SourceConfirmed, LegStatisticsReply,
-                           HigherEpochSeen, OrphanPacket, NextHopDelay, ControlDatagram>;
+                           HigherEpochSeen, OrphanPacket, NextHopDelay, ControlDatagram, CandidateHeard, WrongSource>;
 
 }  // namespace pomona::dataplane

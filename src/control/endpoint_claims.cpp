@@ -31,41 +31,83 @@ void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules
   }
 }
 
+bool is_displaced(const rules::Leg& holder, const rules::LegDescription& leg, Endpoint endpoint) {
+  return !(leg.shares_endpoint && holder.shares_endpoint) && !rules::is_default_rtcp_endpoint(endpoint, holder.remote);
+}
+
+const rules::Leg& get_leg(const rules::RuleTable& table, LegSlot slot) { return table.find_rule(slot)->get_leg(slot); }
+
 }  // namespace
+
+std::vector<LegSlot> list_displaced_legs(const rules::RuleTable& table, std::optional<LegSlot> slot,
+                                         const rules::LegDescription& leg, Endpoint endpoint) {
+  std::vector<LegSlot> slots;
+  for (const LegSlot holder : table.find_endpoint_holders(endpoint)) {
+    if (holder != slot && is_displaced(get_leg(table, holder), leg, endpoint)) slots.push_back(holder);
+  }
+  return slots;
+}
 
 const rules::Rule* find_displaced_call(const rules::RuleTable& table, const rules::Rule* rule,
                                        const rules::LegDescription& leg, Endpoint endpoint) {
   for (const LegSlot slot : table.find_endpoint_holders(endpoint)) {
     const rules::Rule* holder = table.find_rule(slot);
-    const rules::Leg& other = holder->get_leg(slot);
-    if (holder != rule && !(leg.shares_endpoint && other.shares_endpoint) &&
-        !rules::is_default_rtcp_endpoint(endpoint, other.remote)) {
-      return holder;
-    }
+    if (holder != rule && is_displaced(holder->get_leg(slot), leg, endpoint)) return holder;
   }
   return nullptr;
 }
 
 void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule, const rules::Leg& leg,
-                          const rules::LegDescription& description, EndpointClaim claim, proto::LegState& state) {
-  using enum EndpointClaim;
-  const bool renews_leg = claim == if_changed_or_free || claim == always || claim == if_free;
-  const bool changes_remote = description.remote != leg.remote;
-  const bool changes_rtcp = changes_remote || description.remote_rtcp != leg.remote_rtcp;
-  const auto yields_endpoint = [&](Endpoint endpoint, bool is_changed) {
-    if (claim == always || (is_changed && (claim == if_changed || claim == if_changed_or_free))) return false;
-    const rules::Rule* holder = find_displaced_call(table, &rule, description, endpoint);
-    if (holder == nullptr) return false;
-    return claim == after_first_packet || std::ranges::none_of(holder->legs, [&](const rules::Leg& other) {
-             return other.is_unconfirmed && (other.remote == endpoint || other.remote_rtcp == endpoint);
-           });
+                          const rules::LegDescription& description, std::optional<EndpointClaim> claim,
+                          proto::LegState& state) {
+  const auto yields_endpoint = [&](Endpoint endpoint) {
+    return claim == EndpointClaim::wait && find_displaced_call(table, &rule, description, endpoint) != nullptr;
   };
-  if (changes_remote || renews_leg) {
-    state.set_is_detached(yields_endpoint(description.remote, changes_remote));
-    state.set_is_unconfirmed(claim == after_first_packet || (claim == if_changed_and_free && leg.is_unconfirmed));
+  const bool renews_remote = claim || description.remote != leg.remote;
+  if (renews_remote) {
+    state.set_is_detached(yields_endpoint(description.remote));
+    state.clear_is_unconfirmed();
     state.clear_confirmation_token();
   }
-  if (changes_rtcp || renews_leg) state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp, changes_rtcp));
+  if (renews_remote || description.remote_rtcp != leg.remote_rtcp) {
+    state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp));
+  }
+}
+
+EndpointClaims list_restoring_claims(const rules::Rule& rule, const rules::CallDescription& call) {
+  EndpointClaims claims;
+  for (std::size_t index = 0; index < rule.legs.size(); ++index) {
+    const rules::LegDescription& leg = call.legs[index];
+    if (leg.remote != rule.legs[index].remote || leg.remote_rtcp != rule.legs[index].remote_rtcp) {
+      claims[index] = EndpointClaim::wait;
+    }
+  }
+  return claims;
+}
+
+bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescription& call, proto::PutRule& state) {
+  for (int index = 0; const rules::LegDescription& leg : call.legs) {
+    const std::vector<LegSlot> holders = list_displaced_legs(table, std::nullopt, leg, leg.remote);
+    if (std::ranges::any_of(holders, [&](LegSlot slot) { return get_leg(table, slot).direction == proto::RECVONLY; })) {
+      return false;
+    }
+    proto::LegState& leg_state = *state.mutable_legs(index++);
+    leg_state.set_is_detached(!holders.empty());
+    leg_state.set_is_rtcp_detached(find_displaced_call(table, nullptr, leg, leg.remote_rtcp) != nullptr);
+  }
+  return true;
+}
+
+void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const EndpointClaims& claims) {
+  const rules::RuleTable& table = state.get_table();
+  for (std::size_t index = 0; const rules::Leg& leg : rule.legs) {
+    if (claims[index++] != EndpointClaim::wait || !leg.is_detached) continue;
+    for (const LegSlot slot : list_displaced_legs(table, leg.slot, leg, leg.remote)) {
+      const rules::Leg& holder = get_leg(table, slot);
+      if (holder.direction != proto::SENDRECV || holder.remote != leg.remote) continue;
+      state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(slot)); });
+    }
+  }
 }
 
 void report_detached_call(ReplicatedTable& state, const rules::Rule& rule) {

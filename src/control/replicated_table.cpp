@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/candidate_arbiter.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::control {
@@ -151,10 +152,10 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
   for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
-    transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
+    dataplane::Command& command = transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
         .slot = leg.slot,
         .first_slot = rule.get_first_slot(),
-        .leg_index = leg_index++,
+        .leg_index = leg_index,
         .remote = leg.holds_endpoint() ? leg.remote : Endpoint{},
         .remote_rtcp = leg.holds_rtcp_endpoint() ? leg.remote_rtcp : Endpoint{},
         .rtcp_mux = leg.rtcp_mux,
@@ -168,6 +169,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
     });
+    set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }
   const std::uint64_t key = to_underlying(rule.get_key());
   if (previous_pin.is_set() && previous_pin != rule.pin) {

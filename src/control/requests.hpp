@@ -30,32 +30,26 @@ constexpr std::uint32_t get_client_version(std::uint32_t version) { return versi
 struct CreateCall {
   rules::CallDescription call;
   Fingerprint fingerprint = Fingerprint::none;
-  // These are looked up among the DeleteCall::tombstone_keys of the tombstone time, unless they are 0. A match of
-  // dialog_key yields Outcome::deleted. So does one of predecessor_keys, if another call holds an endpoint of `call`.
+  // These are looked up among the DeleteCall::tombstone_keys of the tombstone time, unless they are 0.
+  // A match yields Outcome::deleted.
   std::uint64_t dialog_key = 0;
-  std::array<std::uint64_t, 2> predecessor_keys{};
-  // A match has the same effect as one of dialog_key.
   std::uint64_t early_dialog_key = 0;
+  // A match means that the request may be a late copy, so its legs claim with EndpointClaim::wait.
+  std::uint64_t call_key = 0;
 };
 
-// How a leg of an update competes with other calls for its endpoints.
+// How a leg competes with other calls for its endpoints. A leg that ends up detached gets them if only its own call
+// receives media from there (candidate_arbiter.hpp).
 enum class EndpointClaim : std::uint8_t {
-  // Takes a changed endpoint from its holder. With an unchanged one, a detached leg stays detached.
-  if_changed,
-  // Likewise, but a detached leg is also reattached if no other call holds its endpoint.
-  if_changed_or_free,
-  // Takes the endpoint from its holder, even if it is unchanged.
-  always,
-  // The remaining ones are for an endpoint from earlier signaling. The leg is detached if a confirmed leg of another
-  // call holds it by now, and is attached otherwise.
-  if_free,
-  // Likewise, but with an unchanged endpoint, a detached leg stays detached.
-  if_changed_and_free,
-  // Yields a changed endpoint to any holder. The leg is unconfirmed: it gets no media until its SBC has sent some.
-  after_first_packet,
+  // The signaling is known or assumed to be new. The holder is detached.
+  take,
+  // The signaling may be older than the holder's. The leg is detached if there is a holder, which then gets no media
+  // until its next packet.
+  wait,
 };
 
-using EndpointClaims = std::array<EndpointClaim, kMaxLegCount>;
+// A leg without a claim takes a changed endpoint, and is otherwise left as it is.
+using EndpointClaims = std::array<std::optional<EndpointClaim>, kMaxLegCount>;
 
 // Replaces the description of a call. Its leg count, virtual endpoints and SSRCs do not change.
 struct UpdateCall {
@@ -67,8 +61,6 @@ struct UpdateCall {
   bool waits_for_drain = true;
   // A description that a later update may apply. The request fails if the call could not have its endpoints.
   std::shared_ptr<const rules::CallDescription> offered_call;
-  // If a leg would yield a changed endpoint, the request is outdated: it has no effect, and Outcome::duplicate.
-  bool may_be_outdated = false;
 };
 
 // Without a fingerprint, leaves a tombstone for `id` even if the call is unknown (Outcome::not_found).

@@ -31,6 +31,7 @@ struct Counters {
   std::uint64_t reaped_call_count = 0;
   std::uint64_t failed_call_count = 0;
   std::uint64_t detached_leg_count = 0;
+  std::uint64_t wrong_source_leg_count = 0;
   std::uint64_t repinned_call_count = 0;
   std::uint64_t engine_failure_count = 0;
   std::uint64_t mapping_commit_count = 0;
@@ -58,6 +59,8 @@ struct Event {
     repin,
     call_reaped,
     call_detached,
+    call_reattached,
+    call_wrong_source,
     call_unpinned,
     call_failed,
     merge,

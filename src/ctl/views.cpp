@@ -187,7 +187,8 @@ std::string format_call(const json::value& call) {
                                        {"RECEIVED", "/statistics/received_packet_count"},
                                        {"LOST", "/statistics/lost_packet_count"},
                                        {"LOSS", compute_loss},
-                                       {"JITTER_MS", "/statistics/jitter_ms"}});
+                                       {"JITTER_MS", "/statistics/jitter_ms"},
+                                       {"WRONG_SOURCE", "/statistics/wrong_source"}});
 }
 
 std::string format_groups(const json::value& response) {

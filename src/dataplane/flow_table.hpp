@@ -23,7 +23,7 @@ struct InboundFlow {
   std::uint8_t payload_type = UINT8_MAX;
   // The latest epoch in which a packet came straight from the SBC, not through the previous active.
   Epoch confirmed_epoch{};
-  // Set by each packet and cleared by each sweep.
+  // Set by each packet and cleared by Leg::record_activity().
   bool has_received = false;
   // See SetLeg::awaits_source. The next packet clears it.
   bool awaits_source = false;
@@ -61,6 +61,8 @@ struct alignas(kCacheLineSize) Leg {
   bool needs_source_report : 1 = false;
   // The slot is in the queue of proposals to send.
   bool is_proposal_queued : 1 = false;
+  // A packet has arrived from the present `remote`, as of the last record_activity().
+  bool has_heard_remote : 1 = false;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;
   // Engine frames that the stream holds, and SBC frames that wait for a re-pin.
@@ -73,6 +75,11 @@ struct alignas(kCacheLineSize) Leg {
   // Returns false if `payload_type`, from the SBC, is that of an event.
   bool select_audio_type(std::uint8_t payload_type);
   bool has_confirmed_source() const { return needs_source_report && !inbound.awaits_source; }
+  void record_activity(TimePoint now) {
+    if (!std::exchange(inbound.has_received, false)) return;
+    activity_time = now;
+    has_heard_remote = true;
+  }
 };
 
 // An odd number of lines spreads the hot ones over all cache sets.

@@ -24,6 +24,7 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.sends_rtp_to_remote = command.sends_rtp_to_remote;
   leg.remote_payload_types = command.remote_payload_types;
   if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
+  leg.has_heard_remote &= has_same_remote;
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
                  .remote_address = remote.address,
@@ -32,7 +33,7 @@ void LegManager::set_leg(const SetLeg& command) {
                  .engine = engine,
                  .engine_port = get_tunnel_port(command.first_slot),
                  .leg_index = command.leg_index,
-                 .has_received = leg.inbound.has_received,
+                 .has_received = leg.inbound.has_received && has_same_remote,
                  .awaits_source = awaits_source,
                  .statistics = leg.inbound.statistics};
   leg.outbound = {.pin_token = command.pin_token,
@@ -47,6 +48,7 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.rtcp_next_hop = neighbors_.acquire_next_hop(leg.remote_rtcp.address);
   ++get_address_use(leg).leg_count;
   update_leg_counts(leg, 1);
+  sources_.set_candidates(command);
 
   leg.stream.set_parameters({command.pin_token, command.payload_types, command.ptime_ms,
                              static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote});
@@ -56,6 +58,10 @@ void LegManager::set_leg(const SetLeg& command) {
 void LegManager::confirm_source(Leg& leg) {
   leg.inbound.awaits_source = false;
   if (leg.sends_rtp_to_remote) leg.outbound.remote_port = leg.inbound.remote_port;
+}
+
+void LegManager::check_holder(const CheckHolder& command) {
+  if (Leg* const leg = find_leg(command.slot)) sources_.check_holder(*leg, command);
 }
 
 void LegManager::report_orphan_packet(LegSlot slot, Ipv4Address source) {
@@ -84,6 +90,7 @@ void LegManager::clear_leg(LegSlot slot) {
   if (leg == nullptr) return;
   release_next_hops(*leg);
   pool_.drop_frames(leg->held_frames, DropReason::unknown_leg);
+  sources_.remove_leg(slot);
   table_.remove_leg(*leg);
 }
 
@@ -133,7 +140,8 @@ LegStatistics LegManager::get_statistics(LegSlot slot) const {
           .received_byte_count = received.byte_count,
           .lost_packet_count = received.lost_count,
           .jitter_ms = 1000.0 * received.scaled_jitter / continuity::kJitterScale / leg->inbound.clock_rate,
-          .sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count};
+          .sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count,
+          .wrong_source = sources_.find_wrong_source(*leg)};
 }
 
 Neighbor::AddressUse& LegManager::get_address_use(const Leg& leg) {
@@ -217,7 +225,7 @@ void LegManager::sweep_leg(Leg& leg) {
     context_.queue_event(SourceConfirmed{*leg.slot, leg.outbound.ssrc});
   }
 
-  if (std::exchange(leg.inbound.has_received, false)) leg.activity_time = context_.now;
+  leg.record_activity(context_.now);
   TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
   if (is_behind_gateway(leg)) silence_start_time = std::max(silence_start_time, gateway_outage_time_);
   const TimePoint expiry_time = silence_start_time + std::chrono::seconds{leg.idle_timeout_s};

@@ -3,7 +3,7 @@
 
 #include <queue>
 
-#include "dataplane/flow_table.hpp"
+#include "dataplane/source_monitor.hpp"
 
 namespace pomona::dataplane {
 
@@ -20,6 +20,8 @@ class LegManager {
   void clear_leg(LegSlot slot);
   void clear_legs();
   static void confirm_source(Leg& leg);
+  void check_holder(const CheckHolder& command);
+  SourceMonitor& get_source_monitor() { return sources_; }
   void report_orphan_packet(LegSlot slot, Ipv4Address source);
   LegStatistics get_statistics(LegSlot slot) const;
 
@@ -61,6 +63,7 @@ class LegManager {
   NeighborTable& neighbors_;
   FramePool& pool_;
   FrameList& backlog_;
+  SourceMonitor sources_{context_};
   // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
   std::vector<LegSlot> proposal_slots_;
   // An entry is obsolete unless its time is the leg's release_time.

@@ -65,13 +65,14 @@ constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
   InboundFlow& flow = leg.inbound;
   const bool is_rtcp_port = frame.kind == MediaKind::remote_rtcp_port;
   const Endpoint remote = is_rtcp_port ? leg.remote_rtcp : Endpoint{flow.remote_address, flow.remote_port};
-  if (frame.source != remote || !remote.is_specified()) [[unlikely]] {
+  if (frame.source == remote && remote.is_specified()) [[likely]] {
+    // Keepalives that are not RTP (RFC 6263) count as activity too.
+    flow.has_received = true;
+    if (flow.awaits_source) [[unlikely]] {
+      LegManager::confirm_source(leg);
+    }
+  } else if (is_rtcp_port || !legs_.get_source_monitor().handle_packet(leg, frame.source, frame.media)) {
     return context_.count_drop(DropReason::wrong_source);
-  }
-  // Keepalives that are not RTP (RFC 6263) count as activity too.
-  flow.has_received = true;
-  if (flow.awaits_source) [[unlikely]] {
-    LegManager::confirm_source(leg);
   }
   if (flow.confirmed_epoch != context_.role.epoch && !has_confirmed_next_hop_) [[unlikely]] {
     confirm_next_hop(frame, leg);

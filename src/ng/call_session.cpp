@@ -24,6 +24,7 @@ CallSession::CallSession(const std::string& call_id, std::chrono::sys_seconds cr
 
 CallSession::CallSession(const control::CallRecord& record) : call_(api::parse_description(record)), age_(record.age) {
   check_invariant(state_.ParseFromString(call_.signaling_state()), "signaling_state holds a SignalingState");
+  adopt_swapped_legs(call_, state_);
 }
 
 const proto::Dialog* CallSession::get_connected_dialog() const {
@@ -81,15 +82,16 @@ ForwardedMedia CallSession::forward_media(proto::Media media, const sdp::Descrip
   return {std::move(media), 1 - sender_index, origin};
 }
 
-void CallSession::connect_dialog(proto::Dialog& dialog, control::EndpointClaims claims) {
+void CallSession::connect_dialog(proto::Dialog& dialog, LegOrigins origins) {
   if (!dialog.is_connected()) {
     for (proto::Dialog& other : *state_.mutable_dialogs()) {
       other.set_is_connected(&other == &dialog);
       other.set_is_superseded(&other != &dialog);
     }
   }
-  *call_.mutable_legs() = dialog.legs();
-  claims_ = claims;
+  for (int index = 0; index < dialog.legs_size(); ++index) {
+    claims_[index] = assign_leg(call_, index, dialog.legs(index), origins[index]);
+  }
   dialogs_.move_to_end(&dialog);
 }
 
@@ -122,7 +124,7 @@ void CallSession::record_response(const Command& command) {
   if (!match || is_accepted(*match->dialog)) return;
   record_acceptance(*match->dialog);
   if (command.type != Command::Type::answer && is_answered(*match->dialog)) {
-    connect_dialog(*match->dialog, {control::EndpointClaim::if_free, control::EndpointClaim::if_free});
+    connect_dialog(*match->dialog, {LegOrigin::earlier_sdp, LegOrigin::earlier_sdp});
   }
 }
 
@@ -141,6 +143,12 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);
   for (proto::Leg& leg : *call_.mutable_legs()) leg.set_shares_endpoint(state_.shares_endpoints());
+  for (int index = 0; index < call_.legs_size(); ++index) {
+    const proto::Dialog& dialog = *get_connected_dialog();
+    const proto::OfferTransaction& transaction = dialog.parties(index).transaction();
+    const bool is_pending = dialog.is_connected() && transaction.state() == proto::OfferTransaction::PENDING;
+    set_offered_endpoint(call_, index, is_pending ? &transaction.offer().media() : nullptr);
+  }
   call_.set_liveness(get_liveness(options.is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
   while (state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > kMaxStateSize) {

@@ -2,6 +2,7 @@
 
 #include "control/requests.hpp"
 #include "ng/dialog_set.hpp"
+#include "ng/leg_candidates.hpp"
 #include "ng/signaling_history.hpp"
 #include "sdp/rewriter.hpp"
 
@@ -32,8 +33,6 @@ class CallSession {
   // The call with the endpoint of the re-offer that has just been applied, if there is one.
   const std::optional<proto::Call>& get_offered_call() const { return offered_call_; }
   control::EndpointClaims get_endpoint_claims() const { return claims_; }
-  // Whether the command has an SDP that was seen before, and nothing shows that it is new all the same.
-  bool may_be_repeat() const { return may_be_repeat_; }
   // Since the Unix epoch.
   std::chrono::seconds get_creation_time() const { return std::chrono::seconds(state_.creation_time_s()); }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
@@ -60,6 +59,8 @@ class CallSession {
   Result<proto::Call> build_call(const Options& options) &&;
 
  private:
+  using LegOrigins = std::array<LegOrigin, kMaxLegCount>;
+
   // How an answer relates to the earlier commands of its dialog.
   struct AnswerFacts {
     // Its sender has not sent this SDP in the dialog before.
@@ -76,7 +77,7 @@ class CallSession {
   static void replace_leg(proto::Leg& leg, proto::Leg replacement, std::uint32_t signaled_port);
   static ForwardedMedia forward_media(proto::Media media, const sdp::Description& description, const Options& options,
                                       proto::Dialog& dialog, int sender_index);
-  void connect_dialog(proto::Dialog& dialog, control::EndpointClaims claims);
+  void connect_dialog(proto::Dialog& dialog, LegOrigins origins);
   bool has_accepted_dialog() const { return std::ranges::any_of(state_.dialogs(), is_accepted); }
   proto::Liveness get_liveness(bool is_tentative) const;
 
@@ -96,12 +97,12 @@ class CallSession {
                          const AnswerFacts& facts) const;
   ForwardedMedia apply_superseded_answer(DialogMatch match, const Command& command, const sdp::Description& description,
                                          AnswerFacts facts);
-  static control::EndpointClaims select_claims(DialogMatch match, const AnswerFacts& facts, bool has_via_branch);
+  static LegOrigins select_origins(DialogMatch match, const AnswerFacts& facts, bool has_via_branch);
   // Stores the legs that result from `answer` in the dialog, and returns the stream to forward.
   Result<proto::Media> update_legs(DialogMatch match, const proto::Media& answer, const Options& options);
   // Connects `dialog` unless the answer is a repeat or a losing fork's.
   void connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
-                               control::EndpointClaims claims);
+                               LegOrigins origins);
 
   // In call_session_delete.cpp.
   std::string infer_from_tag(const DialogKeys& keys) const;
@@ -123,7 +124,6 @@ class CallSession {
   SignalingHistory history_{state_};
   control::EndpointClaims claims_{};
   std::optional<proto::Call> offered_call_;
-  bool may_be_repeat_ = false;
   // The command is a delete that keeps the call, although it may have been meant to end it.
   bool may_have_ended_ = false;
   Duration age_{};

@@ -11,14 +11,12 @@ using control::EndpointClaim;
 using proto::OfferTransaction;
 
 // A side that holds with address 0.0.0.0 may use its port for another call, so its resume signals the port anew.
-void apply_zero_address(proto::Party& party, const proto::Media& media, EndpointClaim& claim) {
-  const bool has_zero_address = media.endpoint().address() == 0;
-  if (has_zero_address) {
-    claim = EndpointClaim::if_changed_and_free;
-  } else if (party.has_zero_address() && claim == EndpointClaim::if_changed_or_free) {
-    claim = EndpointClaim::always;
-  }
-  party.set_has_zero_address(has_zero_address);
+// Returns whether `media` is such a resume.
+bool apply_zero_address(proto::Party& party, const proto::Media& media, LegOrigin& origin) {
+  const bool is_resume = party.has_zero_address() && media.endpoint().address() != 0 && origin == LegOrigin::new_sdp;
+  party.set_has_zero_address(media.endpoint().address() == 0);
+  if (party.has_zero_address()) origin = LegOrigin::unchanged;
+  return is_resume;
 }
 
 }  // namespace
@@ -58,11 +56,26 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
     facts.is_in_dialog = true;
     *transaction.mutable_previous_legs() = dialog.legs();
   }
-  control::EndpointClaims claims = select_claims(match, facts, !via_branch.empty());
-  apply_zero_address(match.get_from_party(), transaction.offer().media(), claims[match.from_index]);
-  apply_zero_address(match.get_to_party(), description.audio, claims[1 - match.from_index]);
+  const int answerer_index = 1 - match.from_index;
+  const bool may_be_copy =
+      !facts.has_new_description && !facts.is_first_answer && !facts.is_acceptance && dialog.is_connected();
+  const auto previous_legs = dialog.legs();
+  LegOrigins origins = select_origins(match, facts, !via_branch.empty());
+  std::array<bool, kMaxLegCount> takes_endpoint{};
+  takes_endpoint[match.from_index] =
+      apply_zero_address(match.get_from_party(), transaction.offer().media(), origins[match.from_index]);
+  takes_endpoint[answerer_index] =
+      apply_zero_address(match.get_to_party(), description.audio, origins[answerer_index]) ||
+      (origins[answerer_index] == LegOrigin::new_sdp && !is_answered(dialog));
   Result<proto::Media> forwarded = update_legs(match, description.audio, command.options);
   if (!forwarded) return tl::make_unexpected(forwarded.error());
+  if (may_be_copy && dialog.legs(answerer_index).has_remote() &&
+      to_endpoint(dialog.legs(answerer_index).remote()) != to_endpoint(call_.legs(answerer_index).remote())) {
+    set_candidate_legs(call_, dialog.legs());
+    *dialog.mutable_legs() = previous_legs;
+    restore_later_transaction();
+    return forward_media(std::move(*forwarded), description, command.options, dialog, answerer_index);
+  }
 
   // An ACK or PRACK is a request of its own.
   const bool may_be_in_request = facts.is_in_dialog || match.from_index != dialogs_.get_caller_index();
@@ -76,7 +89,10 @@ Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const s
     transaction.set_has_final_answer(command.options.is_final || is_accepted(dialog));
   }
   restore_later_transaction();
-  connect_answered_dialog(dialog, facts, command.options.is_provisional, claims);
+  connect_answered_dialog(dialog, facts, command.options.is_provisional, origins);
+  for (int index = 0; index < std::ssize(claims_); ++index) {
+    if (claims_[index] && takes_endpoint[index]) claims_[index] = EndpointClaim::take;
+  }
   return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
 }
 
@@ -153,26 +169,24 @@ ForwardedMedia CallSession::apply_superseded_answer(DialogMatch match, const Com
     for (proto::Party& party : *dialog.mutable_parties()) close_completed_offer(*party.mutable_transaction());
   }
   connect_answered_dialog(dialog, facts, command.options.is_provisional,
-                          select_claims(match, facts, /*has_via_branch=*/false));
+                          select_origins(match, facts, /*has_via_branch=*/false));
   proto::Media& media = agreement.forwarded_answer;
   if (facts.has_new_description)
     return forward_media(std::move(media), description, command.options, dialog, answerer_index);
   return {media, match.from_index, repeat_session_version(version, description, media, command.options)};
 }
 
-control::EndpointClaims CallSession::select_claims(DialogMatch match, const AnswerFacts& facts, bool has_via_branch) {
+CallSession::LegOrigins CallSession::select_origins(DialogMatch match, const AnswerFacts& facts, bool has_via_branch) {
   const OfferTransaction& transaction = match.get_from_party().transaction();
   // An acceptance or a completed re-offer shows that the dialog is alive, but not that its endpoints are the newest.
   const bool completes_reoffer = facts.is_first_answer && facts.is_in_dialog;
-  control::EndpointClaims claims;
-  claims.fill(facts.is_acceptance || completes_reoffer ? EndpointClaim::if_free : EndpointClaim::if_changed_and_free);
-  if (facts.is_first_answer && transaction.offer().is_new())
-    claims[match.from_index] = EndpointClaim::if_changed_or_free;
+  LegOrigins origins;
+  origins.fill(facts.is_acceptance || completes_reoffer ? LegOrigin::earlier_sdp : LegOrigin::unchanged);
+  if (facts.is_first_answer && transaction.offer().is_new()) origins[match.from_index] = LegOrigin::new_sdp;
   if (facts.has_new_description || (completes_reoffer && has_via_branch && !transaction.via_branch().empty())) {
-    claims[1 - match.from_index] =
-        is_answered(*match.dialog) ? EndpointClaim::if_changed_or_free : EndpointClaim::always;
+    origins[1 - match.from_index] = LegOrigin::new_sdp;
   }
-  return claims;
+  return origins;
 }
 
 Result<proto::Media> CallSession::update_legs(DialogMatch match, const proto::Media& answer, const Options& options) {
@@ -193,18 +207,21 @@ Result<proto::Media> CallSession::update_legs(DialogMatch match, const proto::Me
 }
 
 void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
-                                          control::EndpointClaims claims) {
-  may_be_repeat_ = !facts.has_new_description && !facts.is_first_answer && !facts.is_acceptance;
-  if (dialog.is_connected() || facts.is_acceptance) return connect_dialog(dialog, claims);
+                                          LegOrigins origins) {
+  if (dialog.is_connected() || facts.is_acceptance) return connect_dialog(dialog, origins);
   if (!is_accepted(dialog) && has_accepted_dialog()) return;
   if (facts.is_in_dialog || is_accepted(dialog)) {
-    if (facts.is_first_answer && !(facts.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, claims);
-  } else if (facts.has_new_description || !is_provisional) {
-    // Without flags, a repeated SDP may be in the 2xx.
-    connect_dialog(dialog, claims);
+    if (facts.is_first_answer && !(facts.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, origins);
+  } else if (facts.has_new_description) {
+    connect_dialog(dialog, origins);
+  } else if (!is_provisional) {
+    // Without flags, a repeated SDP is probably in the 2xx.
+    const auto previous_legs = call_.legs();
+    connect_dialog(dialog, origins);
+    set_candidate_legs(call_, previous_legs);
   } else {
     // This is a new provisional response, or a retransmitted one of a fork that may have ended.
-    connect_dialog(dialog, {EndpointClaim::after_first_packet, EndpointClaim::after_first_packet});
+    set_candidate_legs(call_, dialog.legs());
   }
 }
 

@@ -5,8 +5,6 @@
 
 namespace pomona::ng {
 
-using control::EndpointClaim;
-
 // OpenSIPS sends no from-tag with a delete, even for a rejected re-INVITE or a single fork.
 std::string CallSession::infer_from_tag(const DialogKeys& keys) const {
   const auto sender = dialogs_.find_match([&](DialogMatch match) {
@@ -66,7 +64,7 @@ void CallSession::undo_provisional_answers(proto::Dialog& dialog, const proto::O
   if (transaction.previous_legs().empty()) return;
   *dialog.mutable_legs() = transaction.previous_legs();
   if (dialog.is_connected()) {
-    connect_dialog(dialog, {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free});
+    connect_dialog(dialog, {LegOrigin::unchanged, LegOrigin::unchanged});
   }
 }
 
@@ -141,13 +139,12 @@ CallSession::DeleteEffect CallSession::end_dialogs(const std::vector<const proto
   };
   const auto early = restores_early_dialog && !has_accepted_dialog() ? find_dialog(proto::Dialog::EARLY) : std::nullopt;
   if (const auto confirmed = find_dialog(proto::Dialog::CONFIRMED)) {
-    connect_dialog(*confirmed->dialog, {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free});
-  } else if (early) {
-    // It may have ended without a delete, and its endpoint may belong to another call's unconnected fork by now.
-    connect_dialog(*early->dialog, {EndpointClaim::after_first_packet, EndpointClaim::after_first_packet});
+    connect_dialog(*confirmed->dialog, {LegOrigin::unchanged, LegOrigin::unchanged});
   } else {
     disconnect_leg(*call_.mutable_legs(1));
     if (dialogs_.get_caller_index() == 1) disconnect_leg(*call_.mutable_legs(0));
+    // It may have ended without a delete, and its endpoint may belong to another call's unconnected fork by now.
+    if (early) set_candidate_legs(call_, early->dialog->legs());
   }
   return DeleteEffect::updates_call;
 }

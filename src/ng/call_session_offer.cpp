@@ -97,7 +97,7 @@ Result<DialogMatch> CallSession::record_initial_offer(const Command& command, pr
     std::ranges::fill(*call_.mutable_legs(), make_unanswered_leg(offer));
     disconnect_leg(*call_.mutable_legs(1 - match->from_index));
     const bool is_losing_fork = has_accepted_dialog() && !command.options.is_final;
-    if (!offer.is_new() || is_losing_fork) claims_[match->from_index] = control::EndpointClaim::after_first_packet;
+    if (!offer.is_new() || is_losing_fork) claims_[match->from_index] = control::EndpointClaim::wait;
   }
   match->dialog->clear_initial_offerer();
   match->dialog->set_may_be_reoffer(is_call_answered && match->get_to_party().tag().empty() &&

@@ -42,9 +42,7 @@ bool SignalingHistory::has_request(std::string_view via_branch) const {
   return has_any_request() && std::ranges::count(state_.request_hashes(), hash_fields({via_branch})) > 0;
 }
 
-std::uint64_t compute_call_key(std::string_view call_id, std::string_view via_branch) {
-  return hash_fields({call_id, via_branch});
-}
+std::uint64_t compute_call_key(std::string_view call_id) { return hash_fields({call_id, ""}); }
 
 std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view first_tag, std::string_view second_tag) {
   return hash_fields({call_id, std::min(first_tag, second_tag), std::max(first_tag, second_tag)});
@@ -53,10 +51,6 @@ std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view firs
 std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKeys& keys) {
   return hash_fields(
       {call_id, std::min(keys.from_tag, keys.to_tag), std::max(keys.from_tag, keys.to_tag), keys.via_branch});
-}
-
-std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch) {
-  return hash_fields({call_id, via_branch, ""});
 }
 
 }  // namespace pomona::ng

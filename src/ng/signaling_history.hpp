@@ -27,12 +27,10 @@ class SignalingHistory {
 };
 
 // For control::DeleteCall::tombstone_keys. The order of the tags does not matter.
-std::uint64_t compute_call_key(std::string_view call_id, std::string_view via_branch = "");
+std::uint64_t compute_call_key(std::string_view call_id);
 std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view first_tag, std::string_view second_tag);
 // Replaces compute_dialog_key() for a dialog whose INVITE has failed, because a retry of that INVITE may get the same
 // tags. `keys.via_branch` is the INVITE's for an offer in a response to it, and is empty for any other offer.
 std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKeys& keys);
-// Only a delete that finds no call leaves this one.
-std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch);
 
 }  // namespace pomona::ng

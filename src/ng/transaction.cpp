@@ -71,11 +71,8 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     // A merge may still bring back a call of which this command ends only one fork or offer.
     const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
     if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
-    // The via-branch of a BYE does not identify the INVITE that it has overtaken.
-    const std::string via_branch = command_.options.is_final ? "" : command_.keys.via_branch;
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
-    return delete_call(make_unknown_delete_reply(command_),
-                       {compute_call_key(command_.call_id), compute_unknown_call_key(command_.call_id, via_branch)});
+    return delete_call(make_unknown_delete_reply(command_), {});
   }
   if (record == nullptr && command_.type == Type::query && command_.options.is_probe) return make_reply("ok");
   if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
@@ -136,7 +133,6 @@ Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
   const control::EndpointClaims claims = session.get_endpoint_claims();
-  const bool may_be_repeat = session.may_be_repeat();
   std::shared_ptr<const rules::CallDescription> offered_call;
   if (const auto& offered = session.get_offered_call())
     offered_call = std::make_shared<rules::CallDescription>(*offered);
@@ -144,10 +140,11 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   if (!call) return handle_failed_write(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) {
-    return control::CreateCall{*call, fingerprint_, get_dialog_key(), list_predecessor_keys(), get_early_dialog_key()};
+    return control::CreateCall{*call, fingerprint_, get_dialog_key(), get_early_dialog_key(),
+                               compute_call_key(command_.call_id)};
   }
-  return control::UpdateCall{*call,          record->version,         claims,       write_fingerprint_,
-                             kWaitsForDrain, std::move(offered_call), may_be_repeat};
+  return control::UpdateCall{*call,          record->version,        claims, write_fingerprint_,
+                             kWaitsForDrain, std::move(offered_call)};
 }
 
 std::uint64_t Transaction::get_dialog_key() const {
@@ -164,21 +161,15 @@ std::uint64_t Transaction::get_early_dialog_key() const {
                                   {keys.from_tag, keys.to_tag, is_in_response ? keys.via_branch : ""});
 }
 
-std::array<std::uint64_t, 2> Transaction::list_predecessor_keys() const {
-  const std::string& via_branch = command_.keys.via_branch;
-  // The delete for a failed INVITE without SDP finds no call either, and the retry of that INVITE must succeed.
-  if (!command_.is_initial_offer()) return {via_branch.empty() ? 0 : compute_call_key(command_.call_id, via_branch)};
-  if (via_branch.empty()) return {compute_call_key(command_.call_id)};
-  return {compute_unknown_call_key(command_.call_id, via_branch), compute_unknown_call_key(command_.call_id, "")};
-}
-
 Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys) {
   reply_ = std::move(reply);
   phase_ = Phase::deleting;
   control::DeleteCall request{command_.call_id, fingerprint_, kWaitsForDrain, std::move(tombstone_keys)};
   std::vector<std::uint64_t>& keys = request.tombstone_keys;
   if (const std::uint64_t key = get_dialog_key(); key != 0 && std::ranges::count(keys, key) == 0) keys.push_back(key);
-  if (!command_.keys.via_branch.empty()) keys.push_back(compute_call_key(command_.call_id, command_.keys.via_branch));
+  keys.push_back(compute_call_key(command_.call_id));
+  // A successor of release 0.2.0 looks this key up instead, for a first offer with a via-branch.
+  keys.push_back(compute_dialog_key(command_.call_id, "", ""));
   return request;
 }
 

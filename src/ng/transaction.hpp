@@ -37,8 +37,6 @@ class Transaction {
   // These two return 0 unless the command has both tags.
   std::uint64_t get_dialog_key() const;
   std::uint64_t get_early_dialog_key() const;
-  // A delete that overtakes this offer leaves one of these keys. They are 0 if no delete can identify the offer.
-  std::array<std::uint64_t, 2> list_predecessor_keys() const;
   Step delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys);
   Step handle_write(const control::Response& response);
   Step handle_failed_write(const std::string& cause);

@@ -27,6 +27,8 @@ void log_event(const control::Event& event) {
     // Thousands of these can occur at once, and would push the lines above out of the log queue.
     case call_reaped:
     case call_detached:
+    case call_reattached:
+    case call_wrong_source:
     case call_unpinned:
     case call_failed:
       return spdlog::debug("{} call={:?}", fields, event.subject);

@@ -115,6 +115,8 @@ void add_call_metrics(MetricList& list, const control::Status& status) {
   list.add_counter("pomona_failed_calls_total", "Calls that their engine could not serve", counters.failed_call_count);
   list.add_counter("pomona_reaped_calls_total", "Calls removed after their idle timeout", counters.reaped_call_count);
   list.add_counter("pomona_detached_legs_total", "Legs whose endpoint a newer call took", counters.detached_leg_count);
+  list.add_counter("pomona_wrong_source_legs_total", "Legs that got RTP only from a source that no SDP named",
+                   counters.wrong_source_leg_count);
   list.add_counter("pomona_repinned_calls_total", "Calls moved to another engine", counters.repinned_call_count);
   list.add_counter("pomona_engine_failures_total", "Engines declared down", counters.engine_failure_count);
   list.add_counter("pomona_mapping_commits_total", "RTP anchors and checkpoints", counters.mapping_commit_count);

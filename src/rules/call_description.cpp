@@ -63,6 +63,17 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
+  if (call.candidate_legs_size() != call.legs_size()) return;
+  for (int index = 0; const proto::Leg& candidate : call.candidate_legs()) {
+    has_candidate[index] = candidate.has_remote() && to_endpoint(candidate.remote()) != legs[index].remote;
+    ++index;
+  }
+}
+
+proto::Call parse_call(const SerializedCall& serialized) {
+  proto::Call call;
+  call.ParseFromArray(serialized.get_bytes().data(), static_cast<int>(serialized.get_bytes().size()));
+  return call;
 }
 
 CallDescription parse_call_description(std::string_view bytes) {

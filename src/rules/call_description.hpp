@@ -2,6 +2,7 @@
 // and a typical call crosses threads without an allocation.
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <optional>
@@ -62,8 +63,17 @@ struct CallDescription {
   proto::Liveness liveness = proto::LIVENESS_KNOWN;
   std::optional<std::uint64_t> request_order;
   boost::container::static_vector<LegDescription, kMaxLegCount> legs;
+  // Whether Call.candidate_legs names another endpoint for the leg.
+  std::array<bool, kMaxLegCount> has_candidate{};
   SerializedCall serialized;
 };
+
+// The candidate of a pending re-offer has no formats, because only the answer settles them.
+inline bool is_offered_endpoint(const proto::Leg& candidate) {
+  return candidate.has_remote() && !candidate.has_codec();
+}
+
+proto::Call parse_call(const SerializedCall& serialized);
 
 // `bytes` must be a serialized proto::Call.
 CallDescription parse_call_description(std::string_view bytes);

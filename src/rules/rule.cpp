@@ -60,6 +60,7 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
   rule.legs.resize(command.legs_size());
   for (int index = 0; index < command.legs_size(); ++index) {
     decode_leg(command.legs(index), call.legs[index], rule.legs[index]);
+    rule.legs[index].has_candidate = call.has_candidate[index];
   }
 }
 

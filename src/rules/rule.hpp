@@ -50,8 +50,10 @@ struct Leg : LegDescription {
   // Another call has taken the RTP endpoint, which ends all media; or only the RTCP endpoint.
   bool is_detached = false;
   bool is_rtcp_detached = false;
-  // Its state was recovered and may be stale, so it sends nothing until a packet arrives from its endpoint.
+  // Its endpoint may belong to another call by now, so it sends nothing until a packet arrives from there.
   bool is_unconfirmed = false;
+  // See CallDescription::has_candidate. Few legs have one, so it is parsed from Rule::call when it is needed.
+  bool has_candidate = false;
   // See LegState.confirmation_token.
   std::uint32_t confirmation_token = 0;
   LegSlot slot{};

@@ -5,6 +5,7 @@
 #include "api/backend.hpp"
 #include "api/call_record.hpp"
 #include "control/call_service.hpp"
+#include "control/candidate_arbiter.hpp"
 #include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {
@@ -46,6 +47,26 @@ class TableBackend : public api::Backend, private control::Effects {
   void report_idle_leg(const dataplane::LegIdle& report) {
     const std::lock_guard lock(mutex_);
     calls_.handle_idle_leg(report, report.check_time);
+  }
+
+  // `port` sends to the leg for dataplane::kCandidateDuration. The holder of `port`, if there is one, receives from it
+  // too if `is_holder_heard`. Everything else is silent.
+  void send_media(const std::string& id, int leg_index, std::uint16_t port, bool is_holder_heard = false) {
+    const rules::Leg leg = get_rule_legs(id).at(leg_index);
+    const std::lock_guard lock(mutex_);
+    dataplane::CandidateHeard report{leg.slot, leg.ssrc, {*parse_ipv4_address("198.18.0.10"), port}};
+    if (const auto check = select_candidate(report, config_, state_); check && !is_holder_heard) {
+      report.silent_holder = check->slot;
+      select_candidate(report, config_, state_);
+    }
+  }
+
+  // Returns the source that the data plane accepts besides the leg's endpoint.
+  Endpoint get_offered_remote(const std::string& id, int leg_index) {
+    const std::lock_guard lock(mutex_);
+    dataplane::SetLeg command;
+    control::set_candidates(*state_.get_table().find_rule(id), leg_index, command);
+    return command.offered_remote;
   }
 
   api::RelayStatus get_status() override {

@@ -111,18 +111,6 @@ TEST_F(EndpointReuseTest, NewCallGetsNoSlotOfAMissingEnginesCall) {
   EXPECT_EQ(get_rule("new").get_first_slot(), LegSlot{3001});
 }
 
-TEST_F(EndpointReuseTest, KnownIssueDuplicateSetupIsAdmittedAfterAllNodesRestart) {
-  create_call(describe_call("old", 1000), 0);
-  execute_request(DeleteCall{"old"});
-  for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
-  restart_relays();
-  set_standbys({1, 2});
-  advance_time(500ms);
-  create_call(describe_call("new", 1000), 0);
-  execute_request(CreateCall{describe_call("old", 1000)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_rule("new").legs[0].is_detached), "is_detached");
-}
-
 TEST_F(EndpointReuseTest, DrainOutlastsTheMeasuredDelayOfItsSbc) {
   get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress + 1, false, 300ms});
   EXPECT_LT(measure_teardown("a"), 130ms);

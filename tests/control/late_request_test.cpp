@@ -1,6 +1,4 @@
 // HTTP requests that a client has abandoned, and that its kernel delivers later.
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
@@ -16,15 +14,6 @@ TEST_F(LateRequestTest, SetupThatItsTeardownOvertookIsRefusedWhileTcpRetransmits
   EXPECT_FALSE(get_rule("live").legs[0].is_detached);
   advance_time(12s);
   EXPECT_EQ(execute_request(CreateCall{describe_call("abandoned", 2000)}).outcome, Outcome::ok);
-}
-
-TEST_F(LateRequestTest, KnownIssueCopyOfASetupThatOutlastsTheTombstoneDetachesANewerCall) {
-  create_call(describe_call("ended", 1000), 0);
-  ASSERT_EQ(execute_request(DeleteCall{"ended"}).outcome, Outcome::ok);
-  create_call(describe_call("live", 1000), 0);
-  advance_time(34s);
-  execute_request(CreateCall{describe_call("ended", 1000)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_rule("live").legs[0].is_detached), "is_detached");
 }
 
 }  // namespace

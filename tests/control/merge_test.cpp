@@ -859,10 +859,11 @@ TEST_F(MergeTest, ClaimOfAnEndpointOutlastsATakeoverAndASecondMerge) {
   EXPECT_FALSE(get_leg("b").awaits_source);
 }
 
-TEST_F(MergeTest, LateReportDoesNotConfirmAnEndpointFromEarlierSignaling) {
+TEST_F(MergeTest, LateReportDoesNotConfirmAnEndpointThatAnotherCallWaitsFor) {
+  create_call(describe_call("rival", 3000), 1);
   engines[0]->is_running = false;
   restart_relays();
-  const UpdateCall update{describe_call("b", 3000), get_rule("b").version, {EndpointClaim::after_first_packet}};
+  const UpdateCall update{describe_call("rival", 1002), get_rule("rival").version, {EndpointClaim::wait}};
   ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
   resume_engine(0);
   EXPECT_TRUE(get_leg("b").awaits_source);

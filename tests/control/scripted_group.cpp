@@ -21,6 +21,11 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   if (const auto* body = std::get_if<dataplane::Barrier>(&command)) {
     events.emplace_back(dataplane::BarrierReached{body->sequence_number});
   }
+  if (auto* body = std::get_if<dataplane::CheckHolder>(&command);
+      body != nullptr && !heard_slots.contains(body->slot)) {
+    body->report.silent_holder = body->slot;
+    events.emplace_back(body->report);
+  }
   if (std::holds_alternative<dataplane::ClearAll>(command)) {
     legs.clear();
     mappings.clear();

@@ -42,6 +42,8 @@ struct ScriptedRelay final : DiscardedEffects {
   dataplane::SetRole role;
   GroupClock clock;
   std::map<LegSlot, dataplane::SetLeg> legs;
+  // The legs that receive from their endpoints.
+  std::set<LegSlot> heard_slots;
   std::map<LegSlot, EncodedMapping> mappings;
   std::map<RequestId, Response> responses;
   failover::Progress progress;

@@ -311,6 +311,22 @@ TEST_P(KernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) {
   EXPECT_EQ(get_counts(kernel->harness), get_counts(*reference));
 }
 
+TEST_P(KernelForwardingTest, PacketsThatTheKernelForwardsKeepACandidateFromBeingReported) {
+  SetLeg candidate = legs[0];
+  candidate.remote.port = 9000;
+  legs[0].candidates[1] = candidate.remote;
+  submit_command(legs[0]);
+  Source source{&candidate, false, {}};
+  for (int round = 0; round < 30; ++round, exchange_audio(1)) inject_frame(make_frame(source, make_audio(source)));
+  EXPECT_THAT(kernel->harness.get_events<CandidateHeard>(), testing::IsEmpty());
+  EXPECT_GT(get_kernel_packet_count(), 25 * sources.size());
+  submit_command(CheckHolder{legs[1].slot, {.source = legs[1].remote}});
+  EXPECT_THAT(kernel->harness.get_events<CandidateHeard>(), testing::IsEmpty());
+  for (int round = 0; round < 11; ++round, advance_time(20ms)) inject_frame(make_frame(source, make_audio(source)));
+  EXPECT_THAT(kernel->harness.get_events<CandidateHeard>(), testing::SizeIs(1));
+  expect_same_output();
+}
+
 // A relay that restarts can do nothing until the verifier is done, which takes about 5 us per instruction.
 TEST_P(KernelForwardingTest, LoadsWithoutALongVerification) {
   std::vector<int> instruction_counts;

@@ -39,6 +39,8 @@ class Dialog : public testing::Test, protected Proxy {
     call_id = older_call_id;
   }
 
+  void send_media(const std::string& id, int leg_index, std::uint16_t port) { backend.send_media(id, leg_index, port); }
+
   bool is_detached(const std::string& id, int leg_index) {
     return backend.find_record(id).value().legs[leg_index].is_detached;
   }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <gmock/gmock.h>
 
 #include <future>
@@ -105,20 +103,6 @@ TEST_F(FrontEnd, ProbeOfANewCallFailsWhileNoEngineIsUp) {
 TEST_F(FrontEnd, ProbeOfANewCallFailsWithoutAStandby) {
   backend.remove_standby();
   EXPECT_EQ(probe_new_call()["error-reason"], "the group has no confirmed standby");
-}
-
-// An offer has no timestamp, so without its tombstone it cannot be distinguished from that of a new call.
-TEST_F(FrontEnd, KnownIssueOfferThatIsRepeatedAfterTheTombstoneLifetimeRevivesItsCall) {
-  const std::string offer = encode_command("offer", {"a"}, make_sdp(4000));
-  ASSERT_THAT(send_datagram(offer), HasSubstr("m=audio"));
-  send_command("delete", {"a"});
-  send_datagram(offer);
-  ASSERT_FALSE(backend.find_record(call_id));
-  // A step of 1 s or more counts as a stall, during which no tombstone expires.
-  for (auto elapsed = 0ms; elapsed <= control::Config().tombstone_lifetime; elapsed += 500ms)
-    backend.advance_time(500ms);
-  send_datagram(offer);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(backend.find_record(call_id)), "find_record");
 }
 
 TEST_F(FrontEnd, UpdateSucceedsWithAWarningWhileNoEngineIsUp) {

@@ -1,6 +1,4 @@
 // SIP messages that are repeated, late, or from a fork that has lost.
-#include <gtest/gtest-spi.h>
-
 #include "tests/ng/dialog_fixture.hpp"
 
 namespace pomona::test {
@@ -104,84 +102,11 @@ TEST_F(LateMessage, ReinviteThatCrossesTheByeCreatesNoCall) {
   EXPECT_THAT(get_remote_ports(), IsEmpty());
 }
 
-TEST_F(LateMessage, OfferThatItsDeleteHasOvertakenTakesNoEndpoint) {
-  send_command("delete", {"a"});
-  start_newer_call(4000);
-  EXPECT_THAT(send_offer({"a"}, make_sdp(4000)), HasSubstr("has ended"));
-  EXPECT_FALSE(is_detached("newer", 0));
-  EXPECT_EQ(find_leg(send_offer({"a"}, make_sdp(4002))), 1) << "an INVITE may follow a 407";
-}
-
-TEST_F(LateMessage, OfferOfADeletedCallTakesNoEndpointButItsRetryDoes) {
-  for (const bool has_via_branch : {false, true}) {
-    call_id += 'x';
-    const DialogKeys keys{"a", "", has_via_branch ? "invite" : ""};
-    send_offer(keys, make_sdp(4000));
-    send_command("delete", keys);
-    start_newer_call(4000);
-    EXPECT_THAT(send_offer(keys, make_sdp(4000)), HasSubstr("has ended"));
-    start_newer_call(4002);
-    send_offer({"a", "", has_via_branch ? "retry" : ""}, make_sdp(4002));
-    EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 0));
-    EXPECT_TRUE(is_detached("newer", 0));
-  }
-}
-
-TEST_F(LateMessage, DeleteOfAnUnknownCallAppliesToEveryOfferButOneWithAnotherViaBranch) {
-  for (const auto& [delete_branch, offer_branch] : {std::pair{"", "invite"}, {"invite", ""}, {"invite", "invite"}}) {
-    call_id += 'x';
-    send_command("delete", {"a", "", delete_branch});
-    start_newer_call(4000);
-    EXPECT_THAT(send_offer({"a", "", offer_branch}, make_sdp(4000)), HasSubstr("has ended"));
-  }
-  send_offer({"a", "", "retry"}, make_sdp(4000));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
-}
-
-TEST_F(LateMessage, OfferThatAByeWithAViaBranchHasOvertakenTakesNoEndpoint) {
-  send_final_command("delete", {"a", "b", "bye"});
-  start_newer_call(4000);
-  EXPECT_THAT(send_offer({"a", "", "invite"}, make_sdp(4000)), HasSubstr("has ended"));
-  EXPECT_FALSE(is_detached("newer", 0));
-}
-
-// Without flags, a failed INVITE and its retry yield the same commands.
-TEST_F(LateMessage, KnownIssueOfferThatAByeHasOvertakenTakesAnEndpointWithoutFlags) {
-  send_command("delete", {"a", "b", "bye"});
-  start_newer_call(4000);
-  send_offer({"a", "", "invite"}, make_sdp(4000));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_detached("newer", 0)), "is_detached");
-}
-
-// These are the same commands as in OfferThatItsDeleteHasOvertakenTakesNoEndpoint.
-TEST_F(LateMessage, KnownIssueRetryWithoutAViaBranchIsRefusedOnThePortOfAStaleCall) {
-  send_command("delete", {"a"});
-  start_newer_call(4000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(send_offer({"a"}, make_sdp(4000)), HasSubstr("m=audio")), "has ended");
-}
-
-TEST_F(LateMessage, KnownIssueAnsweredCallStaysDetachedAfterTheHolderOfItsPortEnds) {
-  send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
-  start_newer_call(4000);
-  send_final_command("answer", {"a", "b", "invite"}, make_sdp(5000));
-  backend.submit_request(control::DeleteCall{"newer"}, [](const control::Response&) {});
-  ASSERT_FALSE(backend.find_record("newer"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_detached(call_id, 0)), "is_detached");
-}
-
 TEST_F(LateMessage, ReinviteDoesNotReviveACallThatTheOperatorHasDeleted) {
   establish_call("invite");
   backend.submit_request(control::DeleteCall{call_id}, [](const control::Response&) {});
   EXPECT_THAT(send_offer({"b", "a", "reinvite"}, make_sdp(5000)), HasSubstr("has ended"));
   EXPECT_THAT(get_remote_ports(), IsEmpty());
-}
-
-TEST_F(LateMessage, LateOfferOfAFailedInviteTakesNoEndpointButThatOfItsRetryDoes) {
-  send_command("delete", {"a", "", "invite"});
-  start_newer_call(5000);
-  EXPECT_THAT(send_offer({"b", "a", "invite"}, make_sdp(5000)), HasSubstr("has ended"));
-  send_offer({"b", "a", "retry"}, make_sdp(5000));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 0));
 }
 
 TEST_F(LateMessage, RetryMayReuseTheTagsOfAnUnansweredLateOffer) {
@@ -216,65 +141,6 @@ TEST_F(LateMessage, FinalOfferMayReturnToTheSdpOfAnEarlierProvisionalOne) {
   send_answer({"b", "a", "ack"}, make_sdp(4000));
   EXPECT_THAT(get_remote_ports(), ElementsAre(5000, 4000));
   EXPECT_FALSE(backend.is_leg_unconfirmed(call_id, 0));
-}
-
-TEST_F(LateMessage, ProvisionalResponseWithUnchangedSdpConnectsItsForkUnconfirmed) {
-  send_offer({"a"}, make_sdp(4000));
-  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
-  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
-  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-  EXPECT_TRUE(backend.is_leg_unconfirmed(call_id, 1));
-  start_newer_call(6000);
-  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-  EXPECT_FALSE(is_detached("newer", 0));
-}
-
-// These are the same commands as in the previous test.
-TEST_F(LateMessage, KnownIssueCopyOfAnEarlierForksResponseTakesTheEarlyMedia) {
-  send_offer({"a"}, make_sdp(4000));
-  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
-  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
-  ASSERT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
-  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000)), "5000");
-  send_final_command("query", {"a", "c"});
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
-}
-
-TEST_F(LateMessage, AnswerWithoutFlagsMayReturnToTheFirstSdpOfItsInvite) {
-  establish_call();
-  send_answer({"a", "b"}, make_versioned_sdp(5002, 2));
-  send_answer({"a", "b"}, make_sdp(5000));
-  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-}
-
-// Without flags, these are the same commands as in the previous test.
-TEST_F(LateMessage, KnownIssueCopyOfAProvisionalAnswerUndoesTheFinalOneWithoutFlags) {
-  establish_call();
-  send_answer({"a", "b"}, make_versioned_sdp(5002, 2));
-  ASSERT_THAT(get_remote_ports(), ElementsAre(4000, 5002));
-  send_answer({"a", "b"}, make_sdp(5000));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5002)), "5000");
-}
-
-TEST_F(LateMessage, AcceptedForkTakesItsEndpointFromARestoredOne) {
-  const auto ring_forks = [this](const std::string& id, std::uint32_t first_port) {
-    call_id = id;
-    for (const char* via_branch : {"via-1", "via-2"}) send_offer({"a", "", via_branch}, make_sdp(first_port));
-    send_answer({"a", "b", "via-1"}, make_sdp(5000), {"provisional"});
-    send_answer({"a", "c", "via-2"}, make_sdp(first_port + 2), {"provisional"});
-  };
-  ring_forks("older", 4000);
-  ring_forks("newer", 6000);
-  call_id = "older";
-  send_command("delete", {"a", "", "via-2"});
-  EXPECT_TRUE(backend.is_leg_unconfirmed("older", 1));
-  call_id = "newer";
-  send_final_command("query", {"a", "b"});
-  EXPECT_FALSE(is_detached("newer", 1));
-  EXPECT_TRUE(is_detached("older", 1));
 }
 
 }  // namespace

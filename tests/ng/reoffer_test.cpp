@@ -152,12 +152,5 @@ TEST_F(Reoffer, SidesWithEqualTagsKeepTheirLegs) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4004, 5002));
 }
 
-// A leg accepts media from one endpoint, which changes with the answer.
-TEST_F(Reoffer, KnownIssueMediaFromItsNewPortIsDroppedUntilTheAnswer) {
-  establish_call();
-  send_offer({"a", "b"}, make_sdp(4002));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), testing::Contains(4002)), "4000, 5000");
-}
-
 }  // namespace
 }  // namespace pomona::test

@@ -141,6 +141,12 @@ tests:
       - {expr: 'count(ALERTS{alertname="PomonaSlowSetups",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
   - interval: 1m
     input_series:
+      - {series: 'pomona_wrong_source_legs_total{group="0",instance="a"}', values: 3x114 4x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaWrongSource"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaWrongSource",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
       - {series: 'pomona_failed_calls_total{group="0",instance="a"}', values: 3x100 3+1x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PomonaCallsFailed"})', eval_time: 100m, exp_samples: []}

@@ -1,0 +1,88 @@
+#include "dataplane/source_monitor.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+// The most that one packet adds to a burst. So neither a few stray packets, nor those that a stalled worker reads late,
+// add up to kCandidateDuration.
+constexpr Duration kMaxPacketInterval = 40ms;
+
+}  // namespace
+
+void SourceMonitor::set_candidates(const SetLeg& command) {
+  const bool has_candidate =
+      command.offered_remote.is_specified() || std::ranges::any_of(command.candidates, &Endpoint::is_specified);
+  if (!has_candidate && (sources_.empty() || !sources_.contains(command.slot))) return;
+  Sources& sources = sources_[command.slot];
+  sources.offered_remote = command.offered_remote;
+  for (std::size_t index = 0; const Endpoint candidate : command.candidates) {
+    Burst& burst = sources.candidates[index++];
+    if (burst.source != candidate) burst = {candidate};
+  }
+}
+
+void SourceMonitor::remove_leg(LegSlot slot) {
+  if (!sources_.empty()) sources_.erase(slot);
+}
+
+bool SourceMonitor::handle_packet(Leg& leg, Endpoint source, Bytes media) {
+  if (!source.is_specified() || packet::is_rtcp(media) || !packet::parse_rtp(media)) return false;
+  Sources& sources = sources_[*leg.slot];
+  if (source == sources.offered_remote) {
+    leg.activity_time = context_.now;
+    return true;
+  }
+  if (const auto candidate = std::ranges::find(sources.candidates, source, &Burst::source);
+      candidate != sources.candidates.end()) {
+    extend_burst(*candidate, leg);
+    if (candidate->duration >= kCandidateDuration && context_.has_bulk_event_space()) {
+      candidate->duration = {};
+      context_.emit_event(CandidateHeard{*leg.slot, leg.outbound.ssrc, source});
+    }
+    return false;
+  }
+  // Early media may precede the answer that names its source.
+  if (leg.inbound.remote_port == 0) return false;
+  if (sources.unsignaled.source != source) sources.unsignaled = {source};
+  extend_burst(sources.unsignaled, leg);
+  if (sources.unsignaled.duration >= kWrongSourceDuration && sources.reported_source != source &&
+      context_.has_bulk_event_space()) {
+    sources.reported_source = source;
+    context_.emit_event(WrongSource{*leg.slot, leg.outbound.ssrc, source});
+  }
+  return false;
+}
+
+void SourceMonitor::extend_burst(Burst& burst, Leg& leg) const {
+  leg.record_activity(context_.now);
+  const TimePoint previous_time = std::exchange(burst.last_packet_time, context_.now);
+  burst.duration = leg.activity_time > previous_time
+                       ? Duration{}
+                       : burst.duration + std::min(context_.now - previous_time, kMaxPacketInterval);
+}
+
+void SourceMonitor::check_holder(Leg& holder, const CheckHolder& command) {
+  // The holder's SetLeg may not have been committed yet.
+  const Endpoint source = command.report.source;
+  if (source != Endpoint{holder.inbound.remote_address, holder.inbound.remote_port} && source != holder.remote_rtcp) {
+    return;
+  }
+  holder.record_activity(context_.now);
+  const bool is_in_use =
+      holder.has_heard_remote && !holder.inbound.awaits_source && context_.now < holder.activity_time + kHolderTimeout;
+  if (is_in_use || !context_.has_bulk_event_space()) return;
+  CandidateHeard report = command.report;
+  report.silent_holder = command.slot;
+  context_.emit_event(report);
+}
+
+std::optional<Endpoint> SourceMonitor::find_wrong_source(const Leg& leg) const {
+  const auto entry = sources_.find(*leg.slot);
+  if (entry == sources_.end()) return std::nullopt;
+  const Burst& burst = entry->second.unsignaled;
+  const bool is_current = burst.duration >= kWrongSourceDuration && !leg.inbound.has_received &&
+                          leg.activity_time <= burst.last_packet_time;
+  return is_current ? std::optional(burst.source) : std::nullopt;
+}
+
+}  // namespace pomona::dataplane
