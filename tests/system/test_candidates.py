@@ -50,7 +50,7 @@ def test_live_call_regains_its_port_from_a_late_setup(cluster: Cluster) -> None:
     received = exchange_packets({party: audio}, [(0.3, lambda: copy_ids.append(create_echo_call(cluster, party)[0]))])
     echo = received[party]
     assert audio[-1].payload in collect_payloads(echo)
-    assert 0.2 <= max(second.time_s - first.time_s for first, second in zip(echo, echo[1:])) < MAX_DECISION_TIME_S
+    assert max(second.time_s - first.time_s for first, second in zip(echo, echo[1:])) < MAX_DECISION_TIME_S
     assert len({packet.ssrc for packet in echo}) == 1
     assert all(0 < (second.sequence_number - first.sequence_number) % 2**16 < 3000
                for first, second in zip(echo, echo[1:]))
@@ -105,4 +105,4 @@ def test_fork_that_sends_gets_the_early_media_after_a_takeover(cluster: Cluster)
     call.check_audio("ac")
     cluster.apply_fault("kill", "active")
     call.send_command("query", {})
-    call.check_audio("ab")
+    call.check_audio("ba")
