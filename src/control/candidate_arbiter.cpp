@@ -23,6 +23,7 @@ rules::CallDescription swap_candidate(proto::Call call, int selected_index) {
   for (int index = 0; index < call.candidate_legs_size(); ++index) {
     proto::Leg& leg = *call.mutable_legs(index);
     proto::Leg& candidate = *call.mutable_candidate_legs(index);
+    if (rules::is_offered_endpoint(candidate)) continue;
     if (index != selected_index && !has_same_endpoints(leg, candidate)) continue;
     candidate.set_shares_endpoint(leg.shares_endpoint());
     leg.Swap(&candidate);
