@@ -50,6 +50,20 @@ These were decided by argument and by the tests that are named, not by measureme
 
 A call with `request_order` never regains an endpoint: its order is a fact, and the lab's senders run on for up to 500 ms after a lost teardown.
 
+## Measurements
+
+An ng retry waited for the port of a stale call whose other party kept sending. These are the times from the SBC's first packet to its first audio, one run each on three shared cores.
+The fault began within 150 ms of that packet. No run delivered a packet of the stale call.
+
+| Fault | Segment | XDP | XDP with rtpengine |
+|---|---|---|---|
+| None | 215 ms | 229 ms | 230 ms |
+| Switchover | 307 ms | 328 ms | 410 ms |
+| The active restarts | 410 ms | 448 ms | 388 ms |
+| The active pauses | 412 ms | 347 ms | 329 ms |
+
+60 displaced calls that began to send together were all heard again after 230 to 234 ms.
+
 ## A wrong guess
 
 Two claim values looked sufficient for every request. They are not for one that says nothing about a leg: a `PATCH` of a stale call's cost would
@@ -69,6 +83,7 @@ An old active no longer recognizes a late offer in a response to a failed INVITE
 
 - A copy that outlasts its tombstone is identical to a new call. It exists until it is reaped, and holds the endpoint until the SBC has sent for 200 ms.
 - A leg whose SBC sends no RTP gives no evidence, and stays as signaling left it.
+- A packet of a stale holder that arrives after a retry has begun to wait confirms that holder, which then keeps the port for 2 to 3 s.
 - An SBC that loses a teardown, names the port in a new call, and goes on sending the old call from it for over 200 ms before the new call's first packet,
   looks like a live call that a copy has displaced. The old call gets the port until it has been silent for 2 s.
 
