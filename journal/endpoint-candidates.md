@@ -36,7 +36,7 @@ These were decided by argument and by the tests that are named, not by measureme
 | | Try again when the holder ends | Needs an index of detached legs, and does nothing about a holder that never ends |
 | | **The candidate's own media** | No index: the detached leg's port still receives the packets |
 | How long a candidate must send | 200 ms between its first and last packet | Rejected: one late packet of an ended call, or a stalled worker, supplies that |
-| | **200 ms, of which a packet adds at most 40** | `LastPacketsOfAnEndedCallDoNotCountEvenIfOneIsLate` |
+| | **200 ms, of which a packet adds at most 40** | `LastPacketsOfAnEndedCallDoNotCountEvenIfSomeAreLate`. An independent test won with seven packets 600 ms apart, so a pause also restarts the count |
 | When the holder keeps the endpoint | If it received within the same 200 ms | Rejected: a stale call's sender that runs on for longer wins during any pause of the live one, which breaks P2 |
 | | If it ever received from it | Rejected: a stale holder did, so a retry would never win |
 | | **If it received since it got the endpoint or was challenged, and within 2 s** | A copy never receives, so it loses after 200 ms. A pause of a live call decides nothing |
@@ -64,7 +64,10 @@ The fault began within 150 ms of that packet. No run delivered a packet of the s
 
 60 displaced calls that began to send together were all heard again after 230 to 234 ms.
 
-## A wrong guess
+## Wrong guesses
+
+A new active first took a holder that it had not heard for one that never received. An independent test switched over during a pause of the live call, and 500 ms of late RTP
+gave the stale call the port. Now it counts as heard at the activation. A call that a copy displaced just before a takeover therefore waits up to 2.2 s.
 
 Two claim values looked sufficient for every request. They are not for one that says nothing about a leg: a `PATCH` of a stale call's cost would
 reattach it or interrupt the holder. So a leg's claim is optional.

@@ -137,7 +137,7 @@ struct CandidateHeard {
 inline constexpr Duration kHolderTimeout = 2s;
 
 // Answered by `report` if the leg in `slot`, which holds report.source, is silent: it has received nothing since it got
-// that endpoint or awaits_source, or for kHolderTimeout.
+// that endpoint or awaits_source, or for kHolderTimeout. A leg from before the activation counts as heard at that time.
 struct CheckHolder {
   LegSlot slot{};
   CandidateHeard report;

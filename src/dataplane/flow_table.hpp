@@ -61,7 +61,7 @@ struct alignas(kCacheLineSize) Leg {
   bool needs_source_report : 1 = false;
   // The slot is in the queue of proposals to send.
   bool is_proposal_queued : 1 = false;
-  // A packet has arrived from the present `remote`, as of the last record_activity().
+  // A packet has arrived from the present `remote`, as of the last record_activity(). A standby assumes so.
   bool has_heard_remote : 1 = false;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;

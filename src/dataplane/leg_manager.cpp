@@ -24,7 +24,7 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.sends_rtp_to_remote = command.sends_rtp_to_remote;
   leg.remote_payload_types = command.remote_payload_types;
   if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
-  leg.has_heard_remote &= has_same_remote;
+  if (!has_same_remote) leg.has_heard_remote = !context_.role.is_active;
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
                  .remote_address = remote.address,

@@ -34,6 +34,7 @@ bool SourceMonitor::handle_packet(Leg& leg, Endpoint source, Bytes media) {
   }
   if (const auto candidate = std::ranges::find(sources.candidates, source, &Burst::source);
       candidate != sources.candidates.end()) {
+    if (candidate->last_packet_time < context_.now - kCandidateDuration) *candidate = {source};
     extend_burst(*candidate, leg);
     if (candidate->duration >= kCandidateDuration && context_.has_bulk_event_space()) {
       candidate->duration = {};
@@ -68,8 +69,10 @@ void SourceMonitor::check_holder(Leg& holder, const CheckHolder& command) {
     return;
   }
   holder.record_activity(context_.now);
-  const bool is_in_use =
-      holder.has_heard_remote && !holder.inbound.awaits_source && context_.now < holder.activity_time + kHolderTimeout;
+  // The previous active may have received from the endpoint until the end.
+  const bool may_have_heard = holder.has_heard_remote || holder.activity_time < context_.activation_time;
+  const bool is_in_use = may_have_heard && !holder.inbound.awaits_source &&
+                         context_.now < std::max(holder.activity_time, context_.activation_time) + kHolderTimeout;
   if (is_in_use || !context_.has_bulk_event_space()) return;
   CandidateHeard report = command.report;
   report.silent_holder = command.slot;

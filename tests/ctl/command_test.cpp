@@ -71,7 +71,7 @@ TEST_F(Ctl, ShowsAndDeletesCall) {
   EXPECT_EQ(run_command("calls list"),
             "ID          SERVICE  ENGINE    AGE      CODECS  REMOTES\n"
             "a/b?c@host  echo     engine-0  0:00:00  PCMU    198.18.0.10:4000\n");
-  EXPECT_THAT(run_command("calls show a/b?c@host"), ContainsRegex("1000 +990 +10 +1.00% +1.25\n"));
+  EXPECT_THAT(run_command("calls show a/b?c@host"), ContainsRegex("1000 +990 +10 +1.00% +1.25 +-\n"));
   EXPECT_THAT(run_command("calls delete a/b?c@host"), HasSubstr("Deleted"));
   EXPECT_THAT(run_command("calls show a/b?c@host"), HasSubstr(R"(answered 404: call "a/b?c@host" does not exist)"));
 }

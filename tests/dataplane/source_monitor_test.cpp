@@ -14,8 +14,8 @@ class SourceMonitorTest : public testing::Test, protected RelayHarness {
   static constexpr Endpoint kOther{kBorder.address, 9000};
 
   SourceMonitorTest() {
-    submit_command(leg);
     activate_relay();
+    submit_command(leg);
   }
 
   void send_packet(Endpoint source) {
@@ -72,11 +72,15 @@ TEST_F(SourceMonitorTest, CandidateIsNotReportedWhileTheEndpointSends) {
   EXPECT_THAT(get_events<CandidateHeard>(), IsEmpty());
 }
 
-TEST_F(SourceMonitorTest, LastPacketsOfAnEndedCallDoNotCountEvenIfOneIsLate) {
+TEST_F(SourceMonitorTest, LastPacketsOfAnEndedCallDoNotCountEvenIfSomeAreLate) {
   set_candidate();
   send_audio({kOther}, 100ms);
-  advance_time(5s);
+  advance_time(180ms);
   send_packet(kOther);
+  for (int count = 0; count < 10; ++count) {
+    advance_time(600ms);
+    send_packet(kOther);
+  }
   EXPECT_THAT(get_events<CandidateHeard>(), IsEmpty());
 }
 
@@ -127,6 +131,16 @@ TEST_F(SourceMonitorTest, HolderIsSilentUntilItsFirstPacketAndAfterTheHolderTime
   EXPECT_TRUE(is_silent_holder());
   send_packet(leg.remote);
   EXPECT_FALSE(is_silent_holder());
+  advance_time(kHolderTimeout - 1ms);
+  EXPECT_FALSE(is_silent_holder());
+  advance_time(1ms);
+  EXPECT_TRUE(is_silent_holder());
+}
+
+TEST_F(SourceMonitorTest, HolderCountsAsHeardAtATakeover) {
+  submit_command(SetRole{false, kEpoch});
+  advance_time(10s);
+  activate_relay(Epoch{to_underlying(kEpoch) + 2});
   advance_time(kHolderTimeout - 1ms);
   EXPECT_FALSE(is_silent_holder());
   advance_time(1ms);
