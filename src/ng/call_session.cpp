@@ -2,6 +2,8 @@
 
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
+#include "ng/endpoint_claims.hpp"
+#include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
 
 namespace pomona::ng {
@@ -34,12 +36,16 @@ const proto::Dialog* CallSession::get_connected_dialog() const {
 }
 
 const proto::Offer& CallSession::get_answered_offer(const Command& command) const {
+  if (command.has_sip_keys()) {
+    const proto::Offer* offer = find_answered_offer(dialogs_, command);
+    return offer != nullptr ? *offer : proto::Offer::default_instance();
+  }
   const auto match = command.type == Command::Type::answer ? dialogs_.find_offer(command.keys) : std::nullopt;
   return match ? match->get_from_party().transaction().offer() : proto::Offer::default_instance();
 }
 
 std::vector<std::uint64_t> CallSession::list_dialog_keys() const {
-  std::vector<std::uint64_t> keys;
+  std::vector<std::uint64_t> keys = history_.list_accepted_invite_keys(call_.id());
   const auto add_key = [&](const std::string& first_tag, const std::string& second_tag) {
     if (!first_tag.empty() && !second_tag.empty())
       keys.push_back(compute_dialog_key(call_.id(), first_tag, second_tag));
@@ -47,16 +53,32 @@ std::vector<std::uint64_t> CallSession::list_dialog_keys() const {
   for (const proto::Dialog& dialog : state_.dialogs()) {
     const std::string& first_tag = dialog.parties(0).tag();
     const std::string& second_tag = dialog.parties(1).tag();
-    if (call_.is_ringing() && dialog.state() == proto::Dialog::EARLY && !dialog.via_branch().empty()) {
+    const proto::Request* invite = find_first_invite(dialog);
+    if (invite != nullptr) {
+      const std::string& caller_tag = dialog.parties(static_cast<int>(invite->sender_index())).tag();
+      keys.push_back(compute_invite_key(call_.id(), {caller_tag, "", dialog.via_branch()}, invite->cseq()));
+    }
+    if (call_.is_ringing() && dialog.state() == proto::Dialog::EARLY &&
+        (!dialog.via_branch().empty() || invite != nullptr)) {
       keys.push_back(compute_early_dialog_key(call_.id(), {first_tag, second_tag, dialog.via_branch()}));
       keys.push_back(compute_early_dialog_key(call_.id(), {first_tag, second_tag}));
-    } else if (dialog.state() != proto::Dialog::OFFERED) {
+    } else if (dialog.state() != proto::Dialog::OFFERED || !is_current(dialog)) {
       add_key(first_tag, second_tag);
     }
   }
   for (const proto::EndedDialog& ended : state_.ended_dialogs()) {
-    if (!ended.tags().empty()) add_key(ended.tags(0), ended.tags(1));
+    if (ended.tags().empty()) continue;
+    if (!ended.has_failed_cseq()) {
+      add_key(ended.tags(0), ended.tags(1));
+      continue;
+    }
+    keys.push_back(compute_early_dialog_key(call_.id(), {ended.tags(0), ended.tags(1)}));
+    const std::string& caller_tag = ended.tags(dialogs_.get_caller_index());
+    if (ended.has_fork_ended())
+      keys.push_back(compute_invite_key(call_.id(), {caller_tag, "", ended.via_branch()}, ended.failed_cseq()));
   }
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   return keys;
 }
 
@@ -65,20 +87,18 @@ void CallSession::disconnect_leg(proto::Leg& leg) {
   leg.clear_remote_rtcp();
 }
 
-// A side that holds with address 0.0.0.0 and its old port still owns its endpoint, and may send music or RTCP from it.
-void CallSession::replace_leg(proto::Leg& leg, proto::Leg replacement, std::uint32_t signaled_port) {
-  if (!replacement.has_remote() && leg.remote().port() == signaled_port) {
-    replacement.set_allocated_remote(leg.release_remote());
-    replacement.set_allocated_remote_rtcp(leg.release_remote_rtcp());
-  }
-  leg = std::move(replacement);
+ForwardedMedia CallSession::forward_media(const SdpEvent& sdp, proto::Media media) {
+  const DialogMatch sender = sdp.event.sender;
+  const sdp::OriginChanges origin =
+      update_session_version(*sender.get_from_party().mutable_forwarded_version(), sdp.description, media, sdp.options);
+  return {std::move(media), 1 - sender.from_index, origin};
 }
 
-ForwardedMedia CallSession::forward_media(proto::Media media, const sdp::Description& description,
-                                          const Options& options, proto::Dialog& dialog, int sender_index) {
-  const sdp::OriginChanges origin = update_session_version(
-      *dialog.mutable_parties(sender_index)->mutable_forwarded_version(), description, media, options);
-  return {std::move(media), 1 - sender_index, origin};
+ForwardedMedia CallSession::repeat_media(const SdpEvent& sdp, proto::Media media) {
+  const DialogMatch sender = sdp.event.sender;
+  const sdp::OriginChanges origin =
+      repeat_session_version(sender.get_from_party().forwarded_version(), sdp.description, media, sdp.options);
+  return {std::move(media), 1 - sender.from_index, origin};
 }
 
 void CallSession::connect_dialog(proto::Dialog& dialog, control::EndpointClaims claims) {
@@ -93,42 +113,83 @@ void CallSession::connect_dialog(proto::Dialog& dialog, control::EndpointClaims 
   dialogs_.move_to_end(&dialog);
 }
 
-Result<> CallSession::adopt_early_answer(const DialogKeys& keys) {
-  const int caller_index = dialogs_.get_caller_index();
-  auto match = dialogs_.find_dialog(keys);
-  if (!match && dialogs_.find_ended_dialog(keys) == nullptr) {
-    // Some gateways change their tag between the provisional and the final response.
-    match = dialogs_.find_match([&](DialogMatch other) {
-      const std::string& tag = other.get_from_party().tag();
-      return other.dialog->is_connected() && other.from_index == caller_index &&
-             (keys.from_tag.empty() || tag == keys.from_tag || tag == keys.to_tag);
-    });
-    if (match && !keys.from_tag.empty() && !has_accepted_dialog()) {
-      match->get_to_party().set_tag(match->get_from_party().tag() == keys.from_tag ? keys.to_tag : keys.from_tag);
-    }
+Result<CommandResult> CallSession::apply_command(const Command& command, const sdp::Description* description) {
+  Result<SipEvent> event = (command.has_sip_keys() ? read_sip_event : infer_sip_event)(
+      {state_, call_.is_ringing(), age_}, command, description);
+  if (!event) return tl::make_unexpected(event.error());
+  const proto::Request::Phase phase = event->request.phase();
+  const auto [action, next_phase] = get_transition(phase, event->message);
+  const bool is_complete = next_phase == proto::Request::COMPLETED || next_phase == proto::Request::LATE_COMPLETED;
+  proto::Dialog* dialog = event->sender.dialog;
+  CommandResult result{.warning = event->warning};
+  if (description != nullptr) {
+    Result<ForwardedMedia> forwarded = apply_description(action, {*event, *description, command.options, !is_complete});
+    if (!forwarded) return tl::make_unexpected(forwarded.error());
+    result.forwarded = std::move(*forwarded);
+  } else if (action == SipAction::restore_legs) {
+    restore_legs(*event);
+  } else if (action == SipAction::decline_offer && event->accepts_dialog) {
+    result.warning = fmt::format("the dialog with from-tag {:?} and to-tag {:?} has no answer", command.keys.from_tag,
+                                 command.keys.to_tag);
+    if (command.options.is_fatal) return tl::make_unexpected(result.warning);
+    decline_media(*dialog);
   }
-  // The ACK answers a late offer that was only in an unreliable provisional response.
-  if (match && (is_answered(*match->dialog) || caller_index == 1)) return {};
-  return make_error("the dialog with from-tag {:?} and to-tag {:?} has no answer", keys.from_tag, keys.to_tag);
+  if (event->stored_request != nullptr) {
+    event->request.set_phase(next_phase);
+    if (is_complete) event->request.clear_previous_legs();
+    *event->stored_request = std::move(event->request);
+  }
+
+  const bool completes_exchange = is_complete && next_phase != phase && phase != proto::Request::SUPERSEDED;
+  if (completes_exchange && is_joining(*dialog) && is_answered(*dialog)) {
+    replace_dialogs(*dialog, command.has_sip_keys() || event->is_final);
+  }
+  const bool is_changed = record_progress(*event, action) || description != nullptr || next_phase != phase ||
+                          event->needs_write || !event->ending.dialogs.empty();
+  if (is_changed) {
+    result.effect = description == nullptr && end_dialogs(event->ending) ? CommandResult::Effect::deletes_call
+                                                                         : CommandResult::Effect::updates_call;
+  }
+  return result;
 }
 
-void CallSession::record_response(const Command& command) {
-  if (command.options.is_provisional && !history_.has_request(command.keys.via_branch)) {
-    call_.set_is_ringing(!has_accepted_dialog());
+Result<ForwardedMedia> CallSession::apply_description(SipAction action, const SdpEvent& sdp) {
+  switch (action) {
+    case SipAction::record_offer:
+      return record_offer(sdp);
+    case SipAction::apply_answer:
+      return apply_answer(sdp);
+    case SipAction::revise_offer:
+      return sdp.event.is_new ? revise_answer(sdp) : repeat_offer(sdp);
+    case SipAction::revise_answer:
+      return revise_answer(sdp);
+    case SipAction::repeat_offer:
+      return repeat_offer(sdp);
+    default:
+      return repeat_answer(sdp);
   }
-  if (!command.options.is_final) return;
-  call_.clear_is_ringing();
-  const auto match = command.keys.to_tag.empty() ? std::nullopt : dialogs_.find_dialog(command.keys);
-  if (!match || is_accepted(*match->dialog)) return;
-  record_acceptance(*match->dialog);
-  if (command.type != Command::Type::answer && is_answered(*match->dialog)) {
-    connect_dialog(*match->dialog, {control::EndpointClaim::if_free, control::EndpointClaim::if_free});
+}
+
+bool CallSession::record_progress(const SipEvent& event, SipAction action) {
+  const bool was_ringing = call_.is_ringing();
+  if (event.is_ringing) call_.set_is_ringing(!has_accepted_dialog());
+  if (event.is_final) call_.clear_is_ringing();
+  if (event.accepts_dialog) {
+    proto::Dialog& dialog = *event.sender.dialog;
+    const bool is_losing_fork = action == SipAction::decline_offer && has_accepted_dialog();
+    // An answer in the 2xx has connected the dialog already.
+    const bool has_answer = action == SipAction::apply_answer || action == SipAction::revise_answer ||
+                            (action == SipAction::revise_offer && event.is_new);
+    record_acceptance(dialog);
+    if (is_answered(dialog) && !is_losing_fork && !has_answer) connect_dialog(dialog, kAcceptedClaims);
   }
+  const bool ends_tentative_offer = event.is_ringing && call_.liveness() == proto::LIVENESS_UNANSWERED;
+  return event.accepts_dialog || call_.is_ringing() != was_ringing || ends_tentative_offer;
 }
 
 proto::Liveness CallSession::get_liveness(bool is_tentative) const {
   if (may_have_ended_) return proto::LIVENESS_MAY_HAVE_ENDED;
-  if (std::ranges::none_of(state_.dialogs(), is_answered)) {
+  if (!dialogs_.has_dialog(is_answered)) {
     return is_tentative && call_.liveness() == proto::LIVENESS_UNANSWERED ? proto::LIVENESS_UNANSWERED
                                                                           : proto::LIVENESS_KNOWN;
   }

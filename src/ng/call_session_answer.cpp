@@ -1,210 +1,108 @@
 // The part of CallSession that applies answers.
 #include "ng/call_session.hpp"
+#include "ng/endpoint_claims.hpp"
 #include "ng/negotiation.hpp"
 #include "ng/offer_transaction.hpp"
+#include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
 
 namespace pomona::ng {
 namespace {
 
-using control::EndpointClaim;
-using proto::OfferTransaction;
-
-// A side that holds with address 0.0.0.0 may use its port for another call, so its resume signals the port anew.
-void apply_zero_address(proto::Party& party, const proto::Media& media, EndpointClaim& claim) {
-  const bool has_zero_address = media.endpoint().address() == 0;
-  if (has_zero_address) {
-    claim = EndpointClaim::if_changed_and_free;
-  } else if (party.has_zero_address() && claim == EndpointClaim::if_changed_or_free) {
-    claim = EndpointClaim::always;
+// A side that holds with address 0.0.0.0 and its old port still owns its endpoint, and may send music or RTCP from it.
+void replace_leg(proto::Leg& leg, proto::Leg replacement, const proto::Media& media) {
+  if (!replacement.has_remote() && leg.remote().port() == media.endpoint().port()) {
+    replacement.set_allocated_remote(leg.release_remote());
+    replacement.set_allocated_remote_rtcp(leg.release_remote_rtcp());
   }
-  party.set_has_zero_address(has_zero_address);
+  leg = std::move(replacement);
+}
+
+Result<Agreement> negotiate_with_legs(DialogMatch sender, const proto::Media& answer, const Options& options) {
+  if (!is_answered(*sender.dialog)) return make_error("sdp: the dialog has no offer that it could answer");
+  const auto& legs = sender.dialog->legs();
+  return negotiate_repeated_answer({legs[1 - sender.from_index], legs[sender.from_index]}, answer, options);
 }
 
 }  // namespace
 
-Result<ForwardedMedia> CallSession::apply_answer(const Command& command, const sdp::Description& description) {
-  const std::string& via_branch = command.keys.via_branch;
-  adopt_untagged_reoffer(command.keys);
-  adopt_preceding_reoffer(command.keys);
-  const Result<DialogMatch> selected = dialogs_.select_answer_dialog(command.keys);
-  if (!selected) return tl::make_unexpected(selected.error());
-  const DialogMatch match = resolve_equal_tags(*selected, command, description);
-  proto::Dialog& dialog = *match.dialog;
-  OfferTransaction& transaction = *match.get_from_party().mutable_transaction();
-  std::optional<OfferTransaction> later_transaction;
-  if (has_suspended_request(transaction, via_branch)) later_transaction = resume_suspended_offer(transaction);
-  const auto restore_later_transaction = [&] {
-    if (!later_transaction) return;
-    if (command.options.is_provisional) *later_transaction->mutable_suspended() = transaction;
-    transaction = std::move(*later_transaction);
-  };
-  AnswerFacts facts{.has_new_description = history_.add_description(command),
-                    .is_acceptance = command.options.is_final && !is_accepted(dialog),
-                    .is_in_dialog = history_.has_request(via_branch)};
-  if (!facts.is_acceptance && !facts.is_in_dialog &&
-      dialogs_.find_ended_dialog(command.keys, /*is_reusable=*/true) != nullptr) {
-    // It may be a delayed response of the earlier dialog with these tags.
-    facts.has_new_description = false;
-  }
-  if (!is_current_answer(match, command, description, facts)) {
-    if (!is_answered(dialog)) return make_error("via-branch: {:?} is not that of the dialog's offer", via_branch);
-    restore_later_transaction();
-    return apply_superseded_answer(match, command, description, facts);
-  }
+Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
+  SipEvent& event = sdp.event;
+  const auto [dialog, answerer_index] = event.sender;
+  const proto::Offer& offer = event.request.offer();
+  const proto::Media& answer = sdp.description.audio;
+  const bool is_first_answer = event.request.phase() != proto::Request::EARLY_ANSWERED;
+  if (is_first_answer && event.is_in_dialog) *event.request.mutable_previous_legs() = dialog->legs();
+  if (is_first_answer && event.stored_request != nullptr) supersede_requests(*dialog, *event.stored_request);
+  control::EndpointClaims claims = select_answer_claims(event, is_first_answer);
+  apply_zero_address(event.sender.get_to_party(), offer.media(), claims[1 - answerer_index]);
+  apply_zero_address(event.sender.get_from_party(), answer, claims[answerer_index]);
 
-  facts.is_first_answer = transaction.state() != OfferTransaction::ANSWERED;
-  if (facts.is_first_answer && transaction.state() != OfferTransaction::INITIAL && is_answered(dialog)) {
-    facts.is_in_dialog = true;
-    *transaction.mutable_previous_legs() = dialog.legs();
-  }
-  control::EndpointClaims claims = select_claims(match, facts, !via_branch.empty());
-  apply_zero_address(match.get_from_party(), transaction.offer().media(), claims[match.from_index]);
-  apply_zero_address(match.get_to_party(), description.audio, claims[1 - match.from_index]);
-  Result<proto::Media> forwarded = update_legs(match, description.audio, command.options);
-  if (!forwarded) return tl::make_unexpected(forwarded.error());
-
-  // An ACK or PRACK is a request of its own.
-  const bool may_be_in_request = facts.is_in_dialog || match.from_index != dialogs_.get_caller_index();
-  if (may_be_in_request && !dialogs_.has_fork(via_branch)) history_.add_request(via_branch);
-  record_answer(dialog);
-  dialog.clear_precedes_answer();
-  complete_offer(transaction, *match.get_to_party().mutable_transaction(), via_branch);
-  transaction.set_answer_hash(hash_description(description));
-  if (!command.options.is_provisional) {
-    transaction.clear_previous_legs();
-    transaction.set_has_final_answer(command.options.is_final || is_accepted(dialog));
-  }
-  restore_later_transaction();
-  connect_answered_dialog(dialog, facts, command.options.is_provisional, claims);
-  return forward_media(std::move(*forwarded), description, command.options, dialog, 1 - match.from_index);
-}
-
-bool CallSession::decline_unanswered_offer(DialogKeys keys) {
-  // For a query in a response, Kamailio sends the caller's tag as the to-tag.
-  if (keys.to_tag == state_.dialogs(0).parties(0).tag()) std::swap(keys.from_tag, keys.to_tag);
-  if (keys.to_tag.empty() || dialogs_.get_caller_index() != 0 || has_accepted_dialog()) return false;
-  adopt_preceding_reoffer(keys);
-  const Result<DialogMatch> match = dialogs_.select_answer_dialog(keys);
-  if (!match || !update_legs(*match, proto::Media(), {})) return false;
-  record_answer(*match->dialog);
-  complete_offer(*match->get_from_party().mutable_transaction(), *match->get_to_party().mutable_transaction(),
-                 keys.via_branch);
-  return true;
-}
-
-// A re-offer without a to-tag looks like a new fork, until its answer names an existing dialog.
-void CallSession::adopt_untagged_reoffer(const DialogKeys& keys) {
-  const auto fork = dialogs_.find_untagged_reoffer(keys);
-  const auto match = dialogs_.find_dialog(keys);
-  if (!fork || !match) return;
-  record_reoffer(*match, fork->get_from_party().transaction().offer(), keys.via_branch);
-  *match->get_from_party().mutable_forwarded_version() = fork->get_from_party().forwarded_version();
-  dialogs_.remove_dialog(fork->dialog);
-}
-
-// A re-offer that has overtaken its sender's first answer looks like a new fork too. That answer names the real one.
-void CallSession::adopt_preceding_reoffer(const DialogKeys& keys) {
-  const auto fork = dialogs_.find_dialog(keys);
-  if (!fork || !fork->dialog->precedes_answer() || fork->from_index != 0) return;
-  const proto::Offer offer = fork->get_to_party().transaction().offer();
-  const std::string via_branch = fork->dialog->via_branch();
-  dialogs_.remove_dialog(fork->dialog);
-  if (const Result<DialogMatch> match = dialogs_.select_answer_dialog(keys)) {
-    record_reoffer({match->dialog, 1}, offer, via_branch);
-  }
-}
-
-bool CallSession::is_current_answer(DialogMatch match, const Command& command, const sdp::Description& description,
-                                    const AnswerFacts& facts) const {
-  const OfferTransaction& transaction = match.get_from_party().transaction();
-  const std::string& via_branch = command.keys.via_branch;
-  const bool has_fork_branch = via_branch == match.dialog->via_branch();
-  const bool is_known_branch = facts.is_in_dialog || (has_fork_branch && !transaction.via_branch().empty());
-  if (!accepts_answer(transaction, via_branch, is_known_branch, age_)) return false;
-  if (transaction.state() == OfferTransaction::CANCELED) return !command.options.is_provisional;
-  if (transaction.state() != OfferTransaction::ANSWERED || facts.is_acceptance) return true;
-  // A further answer replaces the previous one, unless the flags or the SDP's version show that it was sent earlier.
-  const bool is_complete = transaction.has_final_answer() || (has_fork_branch && is_accepted(*match.dialog));
-  if (facts.has_new_description) return !is_complete || !command.options.is_provisional;
-  // Until the dialog's first re-offer, this may be a 2xx that returns to the SDP of an earlier provisional response.
-  const bool is_outdated =
-      match.dialog->has_initial_offerer() && is_earlier_version(match.get_to_party().forwarded_version(), description);
-  return transaction.answer_hash() == hash_description(description) ||
-         (!is_complete && !command.options.is_provisional && !is_outdated);
-}
-
-// A later exchange has replaced this one. For example, a 200 repeats the SDP of its 183 after an UPDATE.
-ForwardedMedia CallSession::apply_superseded_answer(DialogMatch match, const Command& command,
-                                                    const sdp::Description& description, AnswerFacts facts) {
-  proto::Dialog& dialog = *match.dialog;
-  const int answerer_index = 1 - match.from_index;
-  const proto::ForwardedVersion& version = match.get_to_party().forwarded_version();
-  proto::Leg& leg = *dialog.mutable_legs(answerer_index);
-  Agreement agreement =
-      negotiate_repeated_answer({dialog.legs(match.from_index), leg}, description.audio, command.options);
-  // Contrary to RFC 6337, many gateways send early media from one port, and name another in the 2xx.
-  facts.has_new_description = facts.has_new_description && !facts.is_in_dialog && !is_accepted(dialog) &&
-                              !sdp::is_disabled(description.audio) && !is_earlier_version(version, description) &&
-                              (to_endpoint(leg.remote()) != to_endpoint(agreement.answerer_leg.remote()) ||
-                               leg.direction() != agreement.answerer_leg.direction());
-  if (facts.has_new_description) {
-    replace_leg(leg, std::move(agreement.answerer_leg), description.audio.endpoint().port());
-    for (proto::Party& party : *dialog.mutable_parties()) close_completed_offer(*party.mutable_transaction());
-  }
-  connect_answered_dialog(dialog, facts, command.options.is_provisional,
-                          select_claims(match, facts, /*has_via_branch=*/false));
-  proto::Media& media = agreement.forwarded_answer;
-  if (facts.has_new_description)
-    return forward_media(std::move(media), description, command.options, dialog, answerer_index);
-  return {media, match.from_index, repeat_session_version(version, description, media, command.options)};
-}
-
-control::EndpointClaims CallSession::select_claims(DialogMatch match, const AnswerFacts& facts, bool has_via_branch) {
-  const OfferTransaction& transaction = match.get_from_party().transaction();
-  // An acceptance or a completed re-offer shows that the dialog is alive, but not that its endpoints are the newest.
-  const bool completes_reoffer = facts.is_first_answer && facts.is_in_dialog;
-  control::EndpointClaims claims;
-  claims.fill(facts.is_acceptance || completes_reoffer ? EndpointClaim::if_free : EndpointClaim::if_changed_and_free);
-  if (facts.is_first_answer && transaction.offer().is_new())
-    claims[match.from_index] = EndpointClaim::if_changed_or_free;
-  if (facts.has_new_description || (completes_reoffer && has_via_branch && !transaction.via_branch().empty())) {
-    claims[1 - match.from_index] =
-        is_answered(*match.dialog) ? EndpointClaim::if_changed_or_free : EndpointClaim::always;
-  }
-  return claims;
-}
-
-Result<proto::Media> CallSession::update_legs(DialogMatch match, const proto::Media& answer, const Options& options) {
-  auto& legs = *match.dialog->mutable_legs();
+  Agreement agreement;
   if (sdp::is_disabled(answer)) {
-    legs = call_.legs();
-    std::ranges::for_each(legs, disconnect_leg);
-    return proto::Media();
+    decline_media(*dialog);
+  } else if (sdp::is_disabled(offer.media())) {
+    return make_error("sdp: port {} answers an offer with port 0", answer.endpoint().port());
+  } else {
+    agreement = negotiate_answer(offer, answer, sdp.options);
+    while (dialog->legs_size() < call_.legs_size()) dialog->add_legs();
+    replace_leg(*dialog->mutable_legs(1 - answerer_index), std::move(agreement.offerer_leg), offer.media());
+    replace_leg(*dialog->mutable_legs(answerer_index), std::move(agreement.answerer_leg), answer);
+    record_answer(*dialog);
   }
-  const proto::Offer& offer = match.get_from_party().transaction().offer();
-  const std::uint32_t answer_port = answer.endpoint().port();
-  if (sdp::is_disabled(offer.media())) return make_error("sdp: port {} answers an offer with port 0", answer_port);
-  Agreement agreement = negotiate_answer(offer, answer, options);
-  while (legs.size() < call_.legs_size()) legs.Add();
-  replace_leg(legs[match.from_index], std::move(agreement.offerer_leg), offer.media().endpoint().port());
-  replace_leg(legs[1 - match.from_index], std::move(agreement.answerer_leg), answer_port);
-  return std::move(agreement.forwarded_answer);
+  connect_answered_dialog(sdp, is_first_answer, claims);
+  return forward_media(sdp, std::move(agreement.forwarded_answer));
 }
 
-void CallSession::connect_answered_dialog(proto::Dialog& dialog, const AnswerFacts& facts, bool is_provisional,
-                                          control::EndpointClaims claims) {
-  may_be_repeat_ = !facts.has_new_description && !facts.is_first_answer && !facts.is_acceptance;
-  if (dialog.is_connected() || facts.is_acceptance) return connect_dialog(dialog, claims);
-  if (!is_accepted(dialog) && has_accepted_dialog()) return;
-  if (facts.is_in_dialog || is_accepted(dialog)) {
-    if (facts.is_first_answer && !(facts.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, claims);
-  } else if (facts.has_new_description || !is_provisional) {
-    // Without flags, a repeated SDP may be in the 2xx.
-    connect_dialog(dialog, claims);
+// Contrary to RFC 6337, many gateways send early media from one port, and name another in the 2xx.
+Result<ForwardedMedia> CallSession::revise_answer(const SdpEvent& sdp) {
+  SipEvent& event = sdp.event;
+  const proto::Media& answer = sdp.description.audio;
+  Result<Agreement> agreement = negotiate_with_legs(event.sender, answer, sdp.options);
+  if (!agreement) return tl::make_unexpected(agreement.error());
+  proto::Leg& leg = *event.sender.dialog->mutable_legs(event.sender.from_index);
+  event.is_new = event.is_new && !sdp::is_disabled(answer) &&
+                 !is_earlier_version(event.sender.get_from_party().forwarded_version(), sdp.description) &&
+                 (to_endpoint(leg.remote()) != to_endpoint(agreement->answerer_leg.remote()) ||
+                  leg.direction() != agreement->answerer_leg.direction());
+  if (event.is_new) {
+    replace_leg(leg, std::move(agreement->answerer_leg), answer);
+    for (proto::Party& party : *event.sender.dialog->mutable_parties()) {
+      if (party.has_transaction()) close_completed_offer(*party.mutable_transaction());
+    }
+  }
+  connect_answered_dialog(sdp, /*is_first_answer=*/false, select_answer_claims(event, /*is_first_answer=*/false));
+  return (event.is_new ? forward_media : repeat_media)(sdp, std::move(agreement->forwarded_answer));
+}
+
+Result<ForwardedMedia> CallSession::repeat_answer(const SdpEvent& sdp) {
+  const proto::Request& request = sdp.event.request;
+  const proto::Media& answer = sdp.description.audio;
+  const bool answers_offer = has_late_offer(request) == (sdp.event.message == SipMessage::acknowledgment) &&
+                             !sdp::is_disabled(request.offer().media()) && !sdp::is_disabled(answer);
+  const Result<Agreement> agreement = answers_offer ? negotiate_answer(request.offer(), answer, sdp.options)
+                                                    : negotiate_with_legs(sdp.event.sender, answer, sdp.options);
+  return agreement.map([&](const Agreement& value) { return repeat_media(sdp, value.forwarded_answer); });
+}
+
+void CallSession::decline_media(proto::Dialog& dialog) const {
+  *dialog.mutable_legs() = call_.legs();
+  std::ranges::for_each(*dialog.mutable_legs(), disconnect_leg);
+  record_answer(dialog);
+}
+
+void CallSession::connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, control::EndpointClaims claims) {
+  const SipEvent& event = sdp.event;
+  proto::Dialog& dialog = *event.sender.dialog;
+  may_be_repeat_ = !event.is_new && !is_first_answer && !event.accepts_dialog && is_current(dialog);
+
+  if (dialog.is_connected() || event.accepts_dialog) return connect_dialog(dialog, claims);
+  if (!is_current(dialog) || (!is_accepted(dialog) && has_accepted_dialog())) return;
+  if (event.is_in_dialog || is_accepted(dialog)) {
+    if (is_first_answer && !(event.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, claims);
   } else {
-    // This is a new provisional response, or a retransmitted one of a fork that may have ended.
-    connect_dialog(dialog, {EndpointClaim::after_first_packet, EndpointClaim::after_first_packet});
+    // A repeated SDP is in a new provisional response, or in a retransmitted one of a fork that may have ended.
+    connect_dialog(dialog, event.is_new || !sdp.is_provisional ? claims : kUnconfirmedClaims);
   }
 }
 

@@ -16,15 +16,59 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
                                                 {"offer", Command::Type::offer},
                                                 {"answer", Command::Type::answer},
                                                 {"delete", Command::Type::delete_call},
+                                                {"rollback", Command::Type::rollback},
                                                 {"query", Command::Type::query},
                                                 {"list", Command::Type::list},
                                                 {"start-recording", Command::Type::start_recording},
                                                 {"stop-recording", Command::Type::stop_recording}};
 
 // Keys that are not options.
-constexpr auto kDescriptiveKeys =
-    std::to_array<std::string_view>({"command", "received-from", "sip-code", "sip-message-type", "metadata", "label",
-                                     "from-label", "to-label", "set-label", "xmlrpc-callback"});
+constexpr auto kDescriptiveKeys = std::to_array<std::string_view>(
+    {"command", "received-from", "metadata", "label", "from-label", "to-label", "set-label", "xmlrpc-callback"});
+
+const NameTable<SipKeys::Method> kMethods = {{"", SipKeys::Method::absent},       {"invite", SipKeys::Method::invite},
+                                             {"ack", SipKeys::Method::ack},       {"prack", SipKeys::Method::prack},
+                                             {"update", SipKeys::Method::update}, {"bye", SipKeys::Method::bye}};
+
+Result<> read_sip_method(std::string_view text, SipKeys& sip) {
+  sip.method = find_value(kMethods, normalize_name(text)).value_or(SipKeys::Method::other);
+  return {};
+}
+
+Result<> read_cseq(std::string_view text, SipKeys& sip) {
+  sip.cseq = parse_integer<std::uint32_t>(text);
+  if (!sip.cseq) return make_error("cseq: {:?} is not an integer from 0 to {}", text.substr(0, 40), UINT32_MAX);
+  return {};
+}
+
+Result<> read_sip_code(std::string_view text, SipKeys& sip) {
+  // These are the values of a script's variable in a request.
+  if (text.empty() || text == "0" || text == "<null>") return {};
+  sip.status_code = parse_integer<std::uint32_t>(text);
+  sip.is_response = true;
+  if (sip.status_code >= 100U && sip.status_code <= 699U) return {};
+  return make_error("sip-code: {:?} is not an integer from 100 to 699", text.substr(0, 40));
+}
+
+Result<> read_sip_message_type(std::string_view text, SipKeys& sip) {
+  if (normalize_name(text) == "sip-reply") sip.is_response = true;
+  return {};
+}
+
+const NameTable<Result<> (*)(std::string_view, SipKeys&)> kSipKeyReaders = {
+    {"sip-method", read_sip_method},
+    {"cseq", read_cseq},
+    {"sip-code", read_sip_code},
+    {"sip-message-type", read_sip_message_type}};
+
+// A SIP key may also be a flag of the form KEY=VALUE.
+Result<> read_flag(std::string_view flag, Command& command) {
+  std::string_view value = flag;
+  const auto read_value = flag.find('=') != std::string_view::npos
+                              ? find_value(kSipKeyReaders, normalize_name(take_field(value, '=')))
+                              : std::nullopt;
+  return read_value ? (*read_value)(value, command.sip) : command.options.add_flag(flag);
+}
 
 std::string* find_text_field(std::string_view key, Command& command) {
   const NameTable<std::string*> fields = {{"sdp", &command.sdp},
@@ -38,26 +82,26 @@ std::string* find_text_field(std::string_view key, Command& command) {
 std::string make_flag_prefix(std::string_view key) { return key == "flags" ? "" : std::string(key) + '-'; }
 
 // Commas separate the values, unless they can belong to a codec's format parameters.
-Result<> read_flag_values(const std::string& prefix, std::string_view values, Options& options) {
-  if (values.find('/') != std::string_view::npos) return options.add_flag(prefix + std::string(values));
+Result<> read_flag_values(const std::string& prefix, std::string_view values, Command& command) {
+  if (values.find('/') != std::string_view::npos) return read_flag(prefix + std::string(values), command);
   while (!values.empty()) {
-    if (auto result = options.add_flag(prefix + std::string(take_field(values, ','))); !result) return result;
+    if (auto result = read_flag(prefix + std::string(take_field(values, ',')), command); !result) return result;
   }
   return {};
 }
 
 // ng has a nested and a flat form of most options: {"codec": {"mask": ["all"]}} is the flag "codec-mask-all".
-Result<> read_flags(const std::string& prefix, const json::value& value, Options& options) {
-  if (const json::string* text = value.if_string()) return read_flag_values(prefix, *text, options);
-  if (value.is_primitive()) return options.add_flag(prefix + json::serialize(value));
+Result<> read_flags(const std::string& prefix, const json::value& value, Command& command) {
+  if (const json::string* text = value.if_string()) return read_flag_values(prefix, *text, command);
+  if (value.is_primitive()) return command.options.add_flag(prefix + json::serialize(value));
   if (const json::array* elements = value.if_array()) {
     for (const json::value& element : *elements) {
-      if (auto result = read_flags(prefix, element, options); !result) return result;
+      if (auto result = read_flags(prefix, element, command); !result) return result;
     }
     return {};
   }
   for (const auto& member : value.get_object()) {
-    if (auto result = read_flags(prefix + make_flag_prefix(member.key()), member.value(), options); !result)
+    if (auto result = read_flags(prefix + make_flag_prefix(member.key()), member.value(), command); !result)
       return result;
   }
   return {};
@@ -65,8 +109,13 @@ Result<> read_flags(const std::string& prefix, const json::value& value, Options
 
 Result<> read_member(std::string_view key, const json::value& value, Command& command) {
   if (std::ranges::count(kDescriptiveKeys, key) > 0) return {};
+  if (const auto read_value = find_value(kSipKeyReaders, key)) {
+    if (value.is_string()) return (*read_value)(value.get_string(), command.sip);
+    if (value.is_number()) return (*read_value)(json::serialize(value), command.sip);
+    return make_error("{}: {:?} is not a string or an integer", key, json::serialize(value).substr(0, 40));
+  }
   std::string* field = find_text_field(key, command);
-  if (field == nullptr) return read_flags(make_flag_prefix(key), value, command.options);
+  if (field == nullptr) return read_flags(make_flag_prefix(key), value, command);
   if (!value.is_string()) return make_error("{}: {:?} is not a string", key, json::serialize(value).substr(0, 40));
   *field = std::string_view(value.get_string());
   return field == &command.sdp || field->empty() ? Result<>() : api::validate_identifier(key, *field);
@@ -78,7 +127,7 @@ Result<> read_script_word(std::string_view word, Command& command) {
   if (key == "rtpp-flags") return make_error("rtpp-flags: the key rtpp-flags cannot be nested");
   // The value of via-branch only tells the proxy which header to read.
   const bool is_member = !value.empty() && key != "via-branch" && key.find('/') == std::string::npos;
-  return is_member ? read_member(key, json::value(value), command) : command.options.add_flag(word);
+  return is_member ? read_member(key, json::value(value), command) : read_flag(word, command);
 }
 
 // The key "rtpp-flags" holds the flags of a proxy's script, unparsed: words, KEY=VALUE and KEY=[MORE FLAGS].
@@ -102,15 +151,23 @@ Result<> read_script_flags(std::string_view text, Command& command) {
 
 std::optional<std::string_view> find_missing_key(const Command& command) {
   using enum Command::Type;
-  const bool has_sdp = command.type == offer || command.type == answer;
   if (command.type != ping && command.type != list && command.call_id.empty()) return "call-id";
-  if (has_sdp && command.keys.from_tag.empty()) return "from-tag";
+  if (command.has_sdp() && command.keys.from_tag.empty()) return "from-tag";
   if (command.type == answer && command.keys.to_tag.empty()) return "to-tag";
-  if (has_sdp && command.sdp.empty()) return "sdp";
+  if (command.has_sdp() && command.sdp.empty()) return "sdp";
+  if (command.has_sip_keys() && !command.sip.cseq) return "cseq";
+  if (command.options.expects_refusal && !command.has_sip_keys()) return "sip-method";
+  if (command.has_sdp() && command.has_sip_keys() && command.sip.is_response && !command.sip.status_code)
+    return "sip-code";
   return std::nullopt;
 }
 
 }  // namespace
+
+DialogKeys Command::get_header_keys() const {
+  const bool is_swapped = sip.is_response ? type == Type::offer || type == Type::query : type == Type::answer;
+  return is_swapped ? DialogKeys{keys.to_tag, keys.from_tag, keys.via_branch} : keys;
+}
 
 Result<Command> parse_command(const json::object& dictionary) {
   const json::value* name = dictionary.if_contains("command");

@@ -14,16 +14,43 @@ struct DialogKeys {
   std::string via_branch;
 };
 
+// What the proxy states about the SIP message of a command.
+struct SipKeys {
+  enum class Method : std::uint8_t { absent, invite, ack, prack, update, bye, other };
+
+  // Of a response's CSeq. Unless it is absent, `cseq` is present too.
+  Method method = Method::absent;
+  std::optional<std::uint32_t> cseq;
+  std::optional<std::uint32_t> status_code;
+  // From status_code or the key sip-message-type.
+  bool is_response = false;
+};
+
 struct Command {
-  enum class Type : std::uint8_t { ping, offer, answer, delete_call, query, list, start_recording, stop_recording };
+  enum class Type : std::uint8_t {
+    ping,
+    offer,
+    answer,
+    delete_call,
+    rollback,
+    query,
+    list,
+    start_recording,
+    stop_recording
+  };
 
   Type type = Type::ping;
   std::string call_id;
   DialogKeys keys;
+  SipKeys sip;
   std::string sdp;
   Options options;
 
   bool is_initial_offer() const { return type == Type::offer && keys.to_tag.empty(); }
+  bool has_sdp() const { return type == Type::offer || type == Type::answer; }
+  bool has_sip_keys() const { return sip.method != SipKeys::Method::absent; }
+  // Returns `keys` with the tags of the message's From and To headers, which a proxy's module swaps for some commands.
+  DialogKeys get_header_keys() const;
 };
 
 Result<Command> parse_command(const boost::json::object& dictionary);

@@ -1,6 +1,7 @@
 #include "ng/dialog_set.hpp"
 
 #include "ng/offer_transaction.hpp"
+#include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
 
 namespace pomona::ng {
@@ -8,16 +9,24 @@ namespace {
 
 using proto::Dialog;
 
+bool has_same_invite(const Dialog& left, const Dialog& right) {
+  const auto get_cseq = [](const Dialog& dialog) {
+    const proto::Request* invite = find_first_invite(dialog);
+    return invite != nullptr ? invite->cseq() : 0;
+  };
+  return left.via_branch() == right.via_branch() && get_cseq(left) == get_cseq(right);
+}
+
 const proto::Party& get_initial_offerer(DialogMatch match) {
   return match.from_index == 0 && match.dialog->has_initial_offerer() ? match.dialog->initial_offerer()
                                                                       : match.get_from_party();
 }
 
-auto make_ended_error(const DialogKeys& keys) {
+}  // namespace
+
+tl::unexpected<std::string> make_ended_error(const DialogKeys& keys) {
   return make_error("the dialog with from-tag {:?} and to-tag {:?} has ended", keys.from_tag, keys.to_tag);
 }
-
-}  // namespace
 
 bool is_answered(const Dialog& dialog) {
   return dialog.state() == Dialog::EARLY || dialog.state() == Dialog::CONFIRMED;
@@ -27,15 +36,18 @@ bool is_accepted(const Dialog& dialog) {
   return dialog.state() == Dialog::ACCEPTED || dialog.state() == Dialog::CONFIRMED;
 }
 
+const proto::Request* find_first_invite(const Dialog& dialog) {
+  return !dialog.requests().empty() && dialog.requests(0).is_first_invite() ? &dialog.requests(0) : nullptr;
+}
+
 void record_answer(Dialog& dialog) { dialog.set_state(is_accepted(dialog) ? Dialog::CONFIRMED : Dialog::EARLY); }
 
 void record_acceptance(Dialog& dialog) { dialog.set_state(is_answered(dialog) ? Dialog::CONFIRMED : Dialog::ACCEPTED); }
 
-DialogMatch resolve_equal_tags(DialogMatch match, const Command& command, const sdp::Description& description) {
+DialogMatch resolve_equal_tags(DialogMatch match, bool is_answer, const std::string& via_branch,
+                               const sdp::Description& description) {
   const Dialog& dialog = *match.dialog;
   if (dialog.parties(0).tag() != dialog.parties(1).tag() || !is_answered(dialog)) return match;
-  const bool is_answer = command.type == Command::Type::answer;
-  const std::string& via_branch = command.keys.via_branch;
   // In order of significance.
   const auto list_evidence = [&](int from_index) {
     const proto::OfferTransaction& transaction = dialog.parties(from_index).transaction();
@@ -61,7 +73,7 @@ std::optional<DialogMatch> DialogSet::find_offer(const DialogKeys& keys) const {
   };
   if (const auto match = find_dialog(keys)) {
     if (const auto reoffer = find_untagged_reoffer(keys)) return reoffer;
-    return is_answered(*match->dialog) || has_offer(*match) ? match : std::nullopt;
+    return is_answered(*match->dialog) || !is_current(*match->dialog) || has_offer(*match) ? match : std::nullopt;
   }
   const auto fork =
       find_match([&](DialogMatch match) { return has_offer(match) && match.dialog->via_branch() == keys.via_branch; });
@@ -88,12 +100,21 @@ Result<DialogMatch> DialogSet::select_offer_dialog(const DialogKeys& keys, bool 
   const bool names_new_fork =
       may_be_in_response && !keys.via_branch.empty() && !has_fork(keys.via_branch) && !has_fork_ended(keys.via_branch);
   if (find_ended_dialog(keys) != nullptr && !names_new_fork) return make_ended_error(keys);
+  return add_dialog(keys);
+}
 
-  // A fork shares one tag with an earlier dialog, and that side keeps its leg.
-  const auto sibling = find_match([&](DialogMatch match) {
+std::optional<DialogMatch> DialogSet::find_adjacent_dialog(const DialogKeys& keys) const {
+  const auto shares_tag = [&](DialogMatch match) {
     return match.get_from_party().tag() == keys.from_tag ||
            (!keys.to_tag.empty() && match.get_to_party().tag() == keys.to_tag);
-  });
+  };
+  const auto connected =
+      find_match([&](DialogMatch match) { return match.dialog->is_connected() && shares_tag(match); });
+  return connected ? connected : find_match(shares_tag);
+}
+
+Result<DialogMatch> DialogSet::add_dialog(const DialogKeys& keys) {
+  const auto sibling = find_adjacent_dialog(keys);
   if (!sibling && !state_.dialogs().empty()) {
     return make_error("from-tag: {:?} is not a party of the existing call with this call-id", keys.from_tag);
   }
@@ -130,18 +151,23 @@ DialogMatch DialogSet::add_sibling(DialogMatch sibling) {
   match.dialog->set_via_branch(sibling.dialog->via_branch());
   match.dialog->add_parties();
   match.dialog->add_parties();
+  match.dialog->set_role(sibling.dialog->role());
   match.get_from_party() = get_initial_offerer(sibling);
   if (proto::OfferTransaction& transaction = *match.get_from_party().mutable_transaction(); transaction.has_offer()) {
     start_initial_offer(transaction, transaction.offer());
     transaction.mutable_offer()->clear_is_new();
   }
+  if (const proto::Request* invite = find_first_invite(*sibling.dialog)) {
+    *match.dialog->add_requests() = copy_unanswered_request(*invite);
+    match.get_from_party().set_min_cseq(invite->cseq());
+  }
   return match;
 }
 
 void DialogSet::keep_offer(Dialog& dialog) {
-  if (std::ranges::count(state_.dialogs(), dialog.via_branch(), &Dialog::via_branch) == 1) {
-    add_sibling({&dialog, get_caller_index()});
-  }
+  if (has_dialog([&](const Dialog& other) { return &other != &dialog && has_same_invite(other, dialog); })) return;
+  const proto::Request* invite = find_first_invite(dialog);
+  add_sibling({&dialog, invite != nullptr ? static_cast<int>(invite->sender_index()) : get_caller_index()});
 }
 
 bool DialogSet::has_fork(const std::string& via_branch) const {
@@ -166,7 +192,7 @@ const proto::EndedDialog* DialogSet::find_ended_dialog(const DialogKeys& keys, b
   return nullptr;
 }
 
-void DialogSet::end_dialog(const Dialog* dialog, bool ends_fork) {
+proto::EndedDialog& DialogSet::end_dialog(const Dialog* dialog, bool ends_fork) {
   proto::EndedDialog& ended = *state_.add_ended_dialogs();
   // The rejection of a re-offer does not end the dialog whose first answer is still to come.
   if (!ends_fork || !dialog->precedes_answer()) {
@@ -175,13 +201,15 @@ void DialogSet::end_dialog(const Dialog* dialog, bool ends_fork) {
   ended.set_via_branch(dialog->via_branch());
   ended.set_has_fork_ended(ends_fork);
   remove_dialog(dialog);
+  return ended;
 }
 
-void DialogSet::record_ended_tags(const DialogKeys& keys) {
+proto::EndedDialog& DialogSet::record_ended_tags(const DialogKeys& keys) {
   proto::EndedDialog& ended = *state_.add_ended_dialogs();
   ended.add_tags(keys.from_tag);
   ended.add_tags(keys.to_tag);
   ended.set_via_branch(state_.dialogs(0).via_branch());
+  return ended;
 }
 
 bool DialogSet::evict_dialog(bool may_end_fork) {
@@ -191,7 +219,8 @@ bool DialogSet::evict_dialog(bool may_end_fork) {
            !dialog.parties(1 - get_caller_index()).tag().empty();
   };
   auto evicted = std::ranges::find_if(dialogs, [&](const Dialog& dialog) {
-    return is_evictable(dialog) && std::ranges::count(dialogs, dialog.via_branch(), &Dialog::via_branch) > 1;
+    return is_evictable(dialog) &&
+           std::ranges::count_if(dialogs, std::bind_front(has_same_invite, std::cref(dialog))) > 1;
   });
   if (evicted == dialogs.end() && !state_.ended_dialogs().empty()) {
     state_.mutable_ended_dialogs()->DeleteSubrange(0, 1);

@@ -23,6 +23,7 @@ const NameTable<bool Options::*> kFlags = {{"replace-origin", &Options::replaces
                                            {"final", &Options::is_final},
                                            {"probe", &Options::is_probe},
                                            {"new-call", &Options::is_new_call},
+                                           {"expect-refusal", &Options::expects_refusal},
                                            {"emergency", &Options::is_emergency},
                                            {"shares-endpoint", &Options::shares_endpoints}};
 

@@ -66,6 +66,8 @@ struct Options {
   bool is_probe = false;
   // The probe precedes the first offer of its call.
   bool is_new_call = false;
+  // The proxy repeats a command that has failed, to learn whether its SDP is refused permanently.
+  bool expects_refusal = false;
   // Set to the reason if the media that the command asks for cannot be carried.
   std::optional<std::string> refusal;
   std::vector<std::string> ignored_flags;

@@ -15,6 +15,14 @@ std::uint64_t hash_fields(std::initializer_list<std::string_view> fields) {
   return hash.compute_tag(to_bytes(fmt::format("{}", fmt::join(fields, "\n"))));
 }
 
+std::uint64_t hash_invite(std::string_view from_tag, std::uint32_t cseq) {
+  return hash_fields({from_tag, std::to_string(cseq)});
+}
+
+std::uint64_t hash_fork(const DialogKeys& keys, std::uint32_t cseq) {
+  return hash_fields({keys.from_tag, std::to_string(cseq), keys.via_branch});
+}
+
 // Makes `hash` the newest of `hashes`, and returns false if it was one of them.
 bool add_hash(google::protobuf::RepeatedField<std::uint64_t>& hashes, std::uint64_t hash) {
   const auto position = std::find(hashes.begin(), hashes.end(), hash);
@@ -27,11 +35,9 @@ bool add_hash(google::protobuf::RepeatedField<std::uint64_t>& hashes, std::uint6
 
 }  // namespace
 
-bool SignalingHistory::add_description(const Command& command) {
-  std::string_view sender_tag = command.keys.from_tag;
-  std::string_view receiver_tag = command.keys.to_tag;
-  if (command.type == Command::Type::answer) std::swap(sender_tag, receiver_tag);
-  return add_hash(*state_.mutable_description_hashes(), hash_fields({sender_tag, receiver_tag, command.sdp}));
+bool SignalingHistory::add_description(std::string_view sender_tag, std::string_view receiver_tag,
+                                       std::string_view sdp) {
+  return add_hash(*state_.mutable_description_hashes(), hash_fields({sender_tag, receiver_tag, sdp}));
 }
 
 void SignalingHistory::add_request(std::string_view via_branch) {
@@ -40,6 +46,21 @@ void SignalingHistory::add_request(std::string_view via_branch) {
 
 bool SignalingHistory::has_request(std::string_view via_branch) const {
   return has_any_request() && std::ranges::count(state_.request_hashes(), hash_fields({via_branch})) > 0;
+}
+
+void SignalingHistory::add_accepted_invite(const DialogKeys& keys, std::uint32_t cseq) {
+  add_hash(*state_.mutable_accepted_invite_hashes(), hash_invite(keys.from_tag, cseq));
+  add_hash(*state_.mutable_accepted_invite_hashes(), hash_fork(keys, cseq));
+}
+
+bool SignalingHistory::has_accepted_invite(std::string_view from_tag, std::uint32_t cseq) const {
+  return std::ranges::count(state_.accepted_invite_hashes(), hash_invite(from_tag, cseq)) > 0;
+}
+
+std::vector<std::uint64_t> SignalingHistory::list_accepted_invite_keys(std::string_view call_id) const {
+  std::vector<std::uint64_t> keys;
+  for (const std::uint64_t hash : state_.accepted_invite_hashes()) keys.push_back(hash_fields({call_id}) ^ hash);
+  return keys;
 }
 
 std::uint64_t compute_call_key(std::string_view call_id, std::string_view via_branch) {
@@ -53,6 +74,14 @@ std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view firs
 std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKeys& keys) {
   return hash_fields(
       {call_id, std::min(keys.from_tag, keys.to_tag), std::max(keys.from_tag, keys.to_tag), keys.via_branch});
+}
+
+std::uint64_t compute_invite_key(std::string_view call_id, const DialogKeys& keys, std::uint32_t cseq) {
+  return hash_fields({call_id}) ^ hash_fork(keys, cseq);
+}
+
+std::uint64_t compute_accepted_invite_key(std::string_view call_id, std::string_view from_tag, std::uint32_t cseq) {
+  return hash_fields({call_id}) ^ hash_invite(from_tag, cseq);
 }
 
 std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch) {

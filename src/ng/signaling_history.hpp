@@ -15,12 +15,18 @@ class SignalingHistory {
   explicit SignalingHistory(proto::SignalingState& state) : state_(state) {}
 
   // Records the SDP of an offer or answer. Returns false if its sender has sent it in that dialog before.
-  bool add_description(const Command& command);
+  bool add_description(std::string_view sender_tag, std::string_view receiver_tag, std::string_view sdp);
 
   // These are about requests within a dialog, not about the first INVITE. An empty `via_branch` is never recorded.
   void add_request(std::string_view via_branch);
   bool has_request(std::string_view via_branch) const;
   bool has_any_request() const { return !state_.request_hashes().empty(); }
+
+  // These are about first INVITEs with a 2xx, which outlive their dialogs.
+  void add_accepted_invite(const DialogKeys& keys, std::uint32_t cseq);
+  bool has_accepted_invite(std::string_view from_tag, std::uint32_t cseq) const;
+  // Returns their compute_invite_key() and compute_accepted_invite_key().
+  std::vector<std::uint64_t> list_accepted_invite_keys(std::string_view call_id) const;
 
  private:
   proto::SignalingState& state_;
@@ -32,6 +38,10 @@ std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view firs
 // Replaces compute_dialog_key() for a dialog whose INVITE has failed, because a retry of that INVITE may get the same
 // tags. `keys.via_branch` is the INVITE's for an offer in a response to it, and is empty for any other offer.
 std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKeys& keys);
+// Of a first INVITE that has failed or ended. The to-tag of `keys` does not count.
+std::uint64_t compute_invite_key(std::string_view call_id, const DialogKeys& keys, std::uint32_t cseq);
+// Of a first INVITE that had a 2xx, whichever via-branch its copy has.
+std::uint64_t compute_accepted_invite_key(std::string_view call_id, std::string_view from_tag, std::uint32_t cseq);
 // Only a delete that finds no call leaves this one.
 std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch);
 

@@ -1,6 +1,7 @@
 #include "ng/transaction.hpp"
 
 #include "api/call_validation.hpp"
+#include "ng/declined_sdp.hpp"
 #include "ng/negotiation.hpp"
 
 namespace pomona::ng {
@@ -34,7 +35,8 @@ Transaction::Step Transaction::get_first_step() const {
       .id = command_.call_id,
       .includes_statistics = command_.type == Type::query || command_.type == Type::delete_call,
       .is_speculative = is_speculating_,
-      .precedes_setup = command_.type == Type::query && command_.options.is_probe && command_.options.is_new_call,
+      .precedes_setup =
+          is_group_full_ || (command_.type == Type::query && command_.options.is_probe && command_.options.is_new_call),
       .is_emergency = command_.options.is_emergency};
 }
 
@@ -56,7 +58,12 @@ Transaction::Step Transaction::repeat_read() {
 
 Transaction::Step Transaction::compute_next_step(const control::Response& response) {
   if (response.outcome == Outcome::not_active) return NoReply{};
-  if (response.outcome == Outcome::engine_refused) return handle_failed_write(response.message);
+  if (response.outcome == Outcome::engine_refused) return refuse_description(response.message);
+  if (phase_ == Phase::creating && command_.options.expects_refusal &&
+      (response.outcome == Outcome::no_capacity || response.outcome == Outcome::no_ports)) {
+    is_group_full_ = true;
+    return refuse_description(response.message);
+  }
   const bool is_new_call = phase_ == Phase::creating || (phase_ == Phase::reading && command_.is_initial_offer());
   if (is_new_call && is_refusal(response.outcome)) return make_refusal_reply(command_, response);
   if (phase_ != Phase::reading) return handle_write(response);
@@ -67,71 +74,110 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
 }
 
 Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
-  if (record == nullptr && command_.type == Type::delete_call) {
+  const Options& options = command_.options;
+  if (record == nullptr) {
+    if (std::optional<Step> step = handle_unknown_call()) return std::move(*step);
+  }
+  CallSession session = record != nullptr
+                            ? CallSession(*record)
+                            : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
+  const bool reports_response =
+      command_.has_sip_keys() ? command_.sip.is_response : options.is_final || options.is_provisional;
+  if (command_.type == Type::query && !reports_response && !options.is_probe)
+    return make_statistics_reply(session, *record);
+  if (record != nullptr && session.get_connected_dialog() == nullptr) {
+    return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
+  }
+  if (command_.has_sdp() && !options.refusal) return execute_description(std::move(session), record);
+  if (command_.type == Type::start_recording || command_.type == Type::stop_recording) {
+    reply_ = make_reply("ok");
+    return write_call(std::move(session), record);
+  }
+  return execute_report(std::move(session), *record);
+}
+
+// Returns nothing if the command creates the call.
+std::optional<Transaction::Step> Transaction::handle_unknown_call() {
+  const Options& options = command_.options;
+  if (command_.type == Type::delete_call) {
     // A merge may still bring back a call of which this command ends only one fork or offer.
     const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
     if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
     // The via-branch of a BYE does not identify the INVITE that it has overtaken.
-    const std::string via_branch = command_.options.is_final ? "" : command_.keys.via_branch;
+    const std::string via_branch = options.is_final ? "" : command_.keys.via_branch;
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
     return delete_call(make_unknown_delete_reply(command_),
                        {compute_call_key(command_.call_id), compute_unknown_call_key(command_.call_id, via_branch)});
   }
-  if (record == nullptr && command_.type == Type::query && command_.options.is_probe) return make_reply("ok");
-  if (record == nullptr && command_.type != Type::offer) return make_error_reply(kUnknownCallReason);
+  if (command_.type == Type::query && options.is_probe) return make_reply("ok");
+  if (command_.type == Type::query && command_.has_sip_keys() && command_.sip.is_response && !options.is_fatal) {
+    return make_reply("ok", "warning", kUnknownCallReason);
+  }
+  if (command_.type != Type::offer)
+    return command_.has_sdp() ? make_refused_reply(kUnknownCallReason) : make_error_reply(kUnknownCallReason);
   // Only a committed read tells whether a merge may still bring the dialog back. An offer in a response to the first
   // INVITE starts its dialog, although it has a to-tag.
-  const bool starts_dialog =
-      command_.is_initial_offer() || command_.options.is_final || command_.options.is_provisional;
-  if (record == nullptr && !starts_dialog && std::exchange(is_speculating_, false)) return repeat_read();
-  CallSession session = record != nullptr
-                            ? CallSession(*record)
-                            : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
-  const bool needs_write = command_.options.is_final || command_.options.is_provisional || command_.options.is_probe;
-  if (command_.type == Type::query && !needs_write) return make_statistics_reply(session, *record);
-  if (record != nullptr && session.get_connected_dialog() == nullptr) {
-    return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
-  }
-  if (command_.type == Type::delete_call) return execute_delete(std::move(session), *record);
-  if (command_.type == Type::query) {
-    const Result<> result = command_.options.is_final ? session.adopt_early_answer(command_.keys) : Result<>();
-    if (!result && (command_.options.is_fatal || !session.decline_unanswered_offer(command_.keys))) {
-      return make_error_reply(result.error());
-    }
-    reply_ = make_statistics_reply(session, *record);
-    if (!result) reply_->get_object()["warning"] = result.error();
-  } else if (command_.type != Type::offer && command_.type != Type::answer) {
-    reply_ = make_reply("ok");
-  } else if (Result<ForwardedMedia> forwarded = apply_description(session)) {
-    forwarded_ = std::move(*forwarded);
-  } else {
-    reply_ = make_error_reply(forwarded.error());
-    if (command_.type != Type::offer || !session.record_refused_offer(command_.keys)) return std::move(*reply_);
-    return write_call(std::move(session), record);
-  }
-  session.record_response(command_);
+  const bool starts_dialog = command_.is_initial_offer() || options.is_final || options.is_provisional;
+  if (!starts_dialog && std::exchange(is_speculating_, false)) return repeat_read();
+  if (options.refusal) return make_refused_reply(*options.refusal);
+  return std::nullopt;
+}
+
+Transaction::Step Transaction::execute_description(CallSession&& session, const control::CallRecord* record) {
+  Result<sdp::Description> description =
+      sdp::parse_description(command_.sdp, get_forwarded_codecs(session.get_answered_offer(command_)));
+  if (!description) return refuse_description("Failed to parse SDP: " + description.error());
+  description_ = std::move(*description);
+  if (const auto result = validate_endpoints(description_.audio); !result)
+    return refuse_description("sdp: " + result.error());
+  Result<CommandResult> result = session.apply_command(command_, &description_);
+  if (!result) return refuse_description(result.error());
+  forwarded_ = std::move(result->forwarded);
   return write_call(std::move(session), record);
 }
 
-Transaction::Step Transaction::execute_delete(CallSession&& session, const control::CallRecord& record) {
-  Reply statistics = make_statistics_reply(session, record);
-  const CallSession::DeleteEffect effect = session.apply_delete(command_.keys, command_.options.is_final);
-  if (effect == CallSession::DeleteEffect::none) return make_unknown_delete_reply(command_);
-  if (effect == CallSession::DeleteEffect::deletes_call)
-    return delete_call(std::move(statistics), session.list_dialog_keys());
-  reply_ = std::move(statistics);
-  return write_call(std::move(session), &record);
+// Executes a command without SDP, or one whose SDP is refused.
+Transaction::Step Transaction::execute_report(CallSession&& session, const control::CallRecord& record) {
+  if (command_.has_sdp() && !records_refusal()) return make_error_reply(*command_.options.refusal);
+  const bool is_delete = command_.type == Type::delete_call;
+  // The reply to a delete describes the dialog that it ends.
+  std::optional<Reply> statistics = is_delete ? std::optional(make_statistics_reply(session, record)) : std::nullopt;
+  const Result<CommandResult> result = session.apply_command(command_, nullptr);
+  if (command_.has_sdp()) {
+    reply_ = make_refused_reply(*command_.options.refusal);
+  } else if (!result) {
+    return make_error_reply(result.error());
+  } else if (is_delete && result->effect == CommandResult::Effect::none) {
+    return make_unknown_delete_reply(command_);
+  } else {
+    reply_ = statistics ? std::move(*statistics) : make_statistics_reply(session, record);
+    if (!result->warning.empty()) reply_->get_object()["warning"] = result->warning;
+  }
+  if (!result || result->effect == CommandResult::Effect::none) return std::move(*reply_);
+  if (result->effect == CommandResult::Effect::updates_call) return write_call(std::move(session), &record);
+  return delete_call(std::move(*reply_), session.list_dialog_keys());
 }
 
-Result<ForwardedMedia> Transaction::apply_description(CallSession& session) {
-  if (command_.options.refusal) return tl::make_unexpected(*command_.options.refusal);
-  Result<sdp::Description> description =
-      sdp::parse_description(command_.sdp, get_forwarded_codecs(session.get_answered_offer(command_)));
-  if (!description) return make_error("Failed to parse SDP: {}", description.error());
-  description_ = std::move(*description);
-  if (const auto result = validate_endpoints(description_.audio); !result) return make_error("sdp: {}", result.error());
-  return command_.type == Type::offer ? session.apply_offer(command_, description_)
-                                      : session.apply_answer(command_, description_);
+// Without the SIP keys, a re-offer is recorded as refused, or the delete for its rejection would end the call.
+bool Transaction::records_refusal() const {
+  if (command_.has_sip_keys()) return command_.has_sdp() && command_.options.expects_refusal;
+  return command_.type == Type::offer && !command_.is_initial_offer();
+}
+
+// Executes the command again, as one whose SDP is refused.
+Transaction::Step Transaction::refuse_description(const std::string& cause) {
+  if (!records_refusal() || command_.options.refusal) return make_error_reply(cause);
+  command_.options.refusal = cause;
+  // A retransmission must be executed again, and not be taken for an applied offer.
+  write_fingerprint_ = control::Fingerprint::none;
+  return repeat_read();
+}
+
+Reply Transaction::make_refused_reply(std::string_view cause) const {
+  if (!command_.options.expects_refusal) return make_error_reply(cause);
+  Reply reply = make_reply("ok", "sdp", make_declined_sdp(command_.sdp));
+  reply.get_object()["warning"] = cause;
+  return reply;
 }
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
@@ -140,8 +186,10 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   std::shared_ptr<const rules::CallDescription> offered_call;
   if (const auto& offered = session.get_offered_call())
     offered_call = std::make_shared<rules::CallDescription>(*offered);
-  Result<proto::Call> call = std::move(session).build_call(command_.options);
-  if (!call) return handle_failed_write(call.error());
+  const bool is_refused = command_.has_sdp() && command_.options.refusal;
+  Result<proto::Call> call =
+      is_refused ? std::move(session).build_call({}) : std::move(session).build_call(command_.options);
+  if (!call) return refuse_description(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) {
     return control::CreateCall{*call, fingerprint_, get_dialog_key(), list_predecessor_keys(), get_early_dialog_key()};
@@ -152,6 +200,9 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
 
 std::uint64_t Transaction::get_dialog_key() const {
   const DialogKeys& keys = command_.keys;
+  if (command_.has_sip_keys() && command_.is_initial_offer()) {
+    return compute_accepted_invite_key(command_.call_id, keys.from_tag, *command_.sip.cseq);
+  }
   if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
   return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
 }
@@ -159,6 +210,9 @@ std::uint64_t Transaction::get_dialog_key() const {
 std::uint64_t Transaction::get_early_dialog_key() const {
   const DialogKeys& keys = command_.keys;
   if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
+  if (command_.sip.method == SipKeys::Method::invite && command_.sip.is_response) {
+    return compute_invite_key(command_.call_id, command_.get_header_keys(), *command_.sip.cseq);
+  }
   const bool is_in_response = command_.options.is_provisional || command_.options.is_final;
   return compute_early_dialog_key(command_.call_id,
                                   {keys.from_tag, keys.to_tag, is_in_response ? keys.via_branch : ""});
@@ -177,6 +231,13 @@ Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_
   phase_ = Phase::deleting;
   control::DeleteCall request{command_.call_id, fingerprint_, kWaitsForDrain, std::move(tombstone_keys)};
   std::vector<std::uint64_t>& keys = request.tombstone_keys;
+  // A retry of a failed INVITE may get the same To tag.
+  if (command_.has_sip_keys() && command_.sip.method != SipKeys::Method::bye) {
+    if (command_.sip.method == SipKeys::Method::ack || command_.keys.to_tag.empty()) {
+      keys.push_back(compute_invite_key(command_.call_id, command_.keys, *command_.sip.cseq));
+    }
+    return request;
+  }
   if (const std::uint64_t key = get_dialog_key(); key != 0 && std::ranges::count(keys, key) == 0) keys.push_back(key);
   if (!command_.keys.via_branch.empty()) keys.push_back(compute_call_key(command_.call_id, command_.keys.via_branch));
   return request;
@@ -194,7 +255,10 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
     reply.get_object()["warning"] = response.message;
     return reply;
   }
-  if (outcome != Outcome::ok && outcome != Outcome::duplicate) return handle_failed_write(response.message);
+  const bool is_transient =
+      is_refusal(outcome) || outcome == Outcome::version_mismatch || outcome == Outcome::not_found;
+  if (is_transient && command_.has_sip_keys()) return make_error_reply(response.message);
+  if (outcome != Outcome::ok && outcome != Outcome::duplicate) return refuse_description(response.message);
   if (reply_) return std::move(*reply_);
   if (response.calls.empty() || response.calls.front().legs.size() != kMaxLegCount) {
     return make_error_reply(kUnknownCallReason);
@@ -202,17 +266,8 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
   return make_description_reply(response.calls.front());
 }
 
-// A re-offer is recorded as refused, or the delete for its rejection would end the call.
-Transaction::Step Transaction::handle_failed_write(const std::string& cause) {
-  if (command_.type != Type::offer || command_.is_initial_offer() || command_.options.refusal)
-    return make_error_reply(cause);
-  command_.options = {.refusal = cause};
-  // A retransmission must be executed again, and not be taken for an applied offer.
-  write_fingerprint_ = control::Fingerprint::none;
-  return repeat_read();
-}
-
 Reply Transaction::make_description_reply(const control::CallRecord& record) {
+  if (command_.options.expects_refusal) return make_error_reply("expect-refusal: the SDP is not refused");
   set_endpoint(*forwarded_.media.mutable_endpoint(), record.legs[forwarded_.leg_index].local);
   return make_reply("ok", "sdp", sdp::rewrite_description(description_, forwarded_.media, forwarded_.origin));
 }

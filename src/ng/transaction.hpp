@@ -31,17 +31,20 @@ class Transaction {
   Step compute_next_step(const control::Response& response);
   Step repeat_read();
   Step handle_read(const control::CallRecord* record);
-  Step execute_delete(CallSession&& session, const control::CallRecord& record);
-  Result<ForwardedMedia> apply_description(CallSession& session);
+  std::optional<Step> handle_unknown_call();
+  Step execute_description(CallSession&& session, const control::CallRecord* record);
+  Step execute_report(CallSession&& session, const control::CallRecord& record);
+  bool records_refusal() const;
+  Step refuse_description(const std::string& cause);
+  Reply make_refused_reply(std::string_view cause) const;
   Step write_call(CallSession&& session, const control::CallRecord* record);
-  // These two return 0 unless the command has both tags.
+  // These two return the tombstone keys that rule out the creation of the call, or 0.
   std::uint64_t get_dialog_key() const;
   std::uint64_t get_early_dialog_key() const;
   // A delete that overtakes this offer leaves one of these keys. They are 0 if no delete can identify the offer.
   std::array<std::uint64_t, 2> list_predecessor_keys() const;
   Step delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys);
   Step handle_write(const control::Response& response);
-  Step handle_failed_write(const std::string& cause);
   Reply make_description_reply(const control::CallRecord& record);
 
   Command command_;
@@ -51,6 +54,8 @@ class Transaction {
   enum class Phase : std::uint8_t { reading, creating, updating, deleting } phase_ = Phase::reading;
   // The first read does not wait for a commit, because the write that follows does.
   bool is_speculating_ = command_.type != Command::Type::query && command_.type != Command::Type::list;
+  // The group had no room for the call. The next read fails if that is due to an outage.
+  bool is_group_full_ = false;
   int attempt_count_ = 0;
   // The reply to send once the write has committed. If absent, it is made from description_ and forwarded_.
   std::optional<Reply> reply_;

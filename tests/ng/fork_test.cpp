@@ -1,6 +1,4 @@
 // Calls with several dialogs.
-#include <gtest/gtest-spi.h>
-
 #include "tests/ng/dialog_fixture.hpp"
 
 namespace pomona::test {
@@ -280,14 +278,6 @@ TEST_F(Dialog, ReofferOvertakesAFinalResponseWithoutAnAnswer) {
   EXPECT_EQ(send_final_command("query", {"b", "a", "invite"}).at("result"), "ok");
   send_answer({"b", "a", "update"}, make_sdp(4000));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-}
-
-TEST_F(Dialog, KnownIssueFailedInviteKeepsADialogThatOnlyAnUpdateHasConnected) {
-  send_offer({"a", "", "invite"}, make_sdp(4000), {"provisional"});
-  send_offer({"b", "a", "update"}, make_sdp(5000));
-  send_answer({"b", "a", "update"}, make_sdp(4000));
-  send_command("delete", {"a", "", "invite"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), IsEmpty()), "is empty");
 }
 
 TEST_F(Dialog, ByeEndsADialogWhoseFinalResponseHasNoAnswer) {

@@ -70,25 +70,6 @@ TEST_F(Reoffer, FirstOfferIsAnsweredProvisionallyWhileTheSecondIsPending) {
   }
 }
 
-// The second ACK looks like a copy of the first. RFC 3261 requires a new branch for each.
-TEST_F(Reoffer, KnownIssueAnswerInAnAckWithAConstantBranchIsIgnored) {
-  establish_call("invite");
-  for (const std::uint32_t port : {4002, 4004}) {
-    send_offer({"b", "a", fmt::format("reinvite-{}", port)}, make_sdp(5000));
-    send_answer({"b", "a", "ack"}, make_sdp(port));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4004, 5000)), "4002, 5000");
-}
-
-// The answer in a PRACK counts as final.
-TEST_F(Reoffer, KnownIssueRejectionKeepsALateOfferThatAPrackHasAnswered) {
-  establish_call("invite");
-  send_offer({"b", "a", "reinvite"}, make_sdp(5002));
-  send_answer({"b", "a", "prack"}, make_sdp(4002));
-  send_command("delete", {"a", "", "reinvite"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000)), "4002, 5002");
-}
-
 TEST_F(Reoffer, RejectedFirstOfferDoesNotReturnWithTheRejectionOfTheSecond) {
   establish_call("invite");
   send_offer({"a", "b", "reinvite"}, make_sdp(4002));

@@ -1,0 +1,319 @@
+// Dialogs of a proxy that sends sip-method, cseq and sip-code.
+#include "tests/ng/dialog_fixture.hpp"
+#include "tests/ng/sip_proxy.hpp"
+
+namespace pomona::test {
+namespace {
+
+using testing::Not;
+
+class SipKeys : public Dialog {
+ protected:
+  Dictionary forward(const SipMessage& message, const boost::json::array& flags = {}) {
+    return forward_statelessly(*this, message, flags);
+  }
+
+  static SipMessage make_request(std::string method, std::uint32_t cseq, std::string sdp = "",
+                                 std::string from_tag = "a", std::string to_tag = "b") {
+    std::string via_branch = fmt::format("{}-{}", from_tag, cseq);
+    return {
+        std::move(method), cseq, {std::move(from_tag), std::move(to_tag), std::move(via_branch)}, 0, std::move(sdp)};
+  }
+
+  void accept_call() {
+    forward(invite_);
+    forward(invite_.make_response(200, make_sdp(5000), "b"));
+  }
+
+  std::uint32_t get_version() { return backend.find_record(call_id).value().version; }
+
+  const SipMessage invite_ = make_request("INVITE", 1, make_sdp(4000), "a", "");
+  const SipMessage invite_without_sdp_ = make_request("INVITE", 1, "", "a", "");
+};
+
+TEST_F(SipKeys, AreReadInEveryForm) {
+  for (const Dictionary& keys :
+       {Dictionary{{"sip-method", "INVITE"}, {"cseq", 1}, {"sip-code", 200}},
+        Dictionary{{"SIP method", "INVITE"}, {"CSeq", "1"}, {"SIP_code", "200"}},
+        Dictionary{{"flags", boost::json::array{"sip-method=INVITE", "cseq=1", "sip-code=200"}}},
+        Dictionary{{"rtpp-flags", "sip-method=INVITE cseq=1 sip-code=200"}}}) {
+    call_id += 'x';
+    forward(invite_);
+    EXPECT_FALSE(send_command("offer", {"b", "a", "a-1"}, make_sdp(5000), keys).contains("warning"));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  }
+}
+
+TEST_F(SipKeys, InvalidValuesAreErrors) {
+  for (const auto& [flags, reason] : std::vector<std::pair<std::string, std::string>>{
+           {"sip-method=INVITE", "cseq: required"},
+           {"sip-method=INVITE cseq=-1", "cseq: \"-1\" is not an integer from 0 to 4294967295"},
+           {"sip-method=INVITE cseq=1 sip-code=99", "sip-code: \"99\" is not an integer from 100 to 699"},
+           {"sip-method=INVITE cseq=1 sip-code=488", "488 response"},
+           {"sip-method=INVITE cseq=1 sip-message-type=sip_reply", "sip-code: required"},
+           {"sip-method=OPTIONS cseq=1", "sip-method: only INVITE"},
+           {"expect-refusal", "sip-method: required"}}) {
+    const Dictionary reply = send_command("offer", {"a"}, make_sdp(4000), {{"rtpp-flags", flags}});
+    EXPECT_THAT(std::string(reply.at("error-reason").as_string()), HasSubstr(reason));
+  }
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(SipKeys, OfferAndAnswerCommandsAreEquivalent) {
+  accept_call();
+  const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
+  EXPECT_EQ(find_leg(get_sdp(send_with_sip_keys(*this, "answer", reinvite))), 1);
+  EXPECT_EQ(find_leg(get_sdp(send_with_sip_keys(*this, "answer", reinvite.make_response(200, make_sdp(5002))))), 0);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
+TEST_F(SipKeys, AnswerInAnAckWithAConstantBranchTakesEffect) {
+  accept_call();
+  for (const std::uint32_t port : {4002, 4004}) {
+    forward(make_request("INVITE", port).make_response(200, make_sdp(5000)));
+    forward({"ACK", port, {"a", "b", "ack"}, 0, make_sdp(port)});
+  }
+  forward({"ACK", 4002, {"a", "b", "ack"}, 0, make_sdp(4002)});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4004, 5000));
+}
+
+TEST_F(SipKeys, RejectionUndoesALateOfferThatAPrackHasAnswered) {
+  accept_call();
+  const SipMessage reinvite = make_request("INVITE", 2);
+  forward(reinvite.make_response(183, make_sdp(5002)));
+  forward(make_request("PRACK", 3, make_sdp(4002)));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+  forward(reinvite.make_response(488));
+  forward(make_request("PRACK", 3, make_sdp(4002)));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(SipKeys, FailedInviteEndsADialogThatOnlyAnUpdateHasConnected) {
+  forward(invite_);
+  const SipMessage update = make_request("UPDATE", 7, make_sdp(5000), "b", "a");
+  forward(update);
+  forward(update.make_response(200, make_sdp(4000)));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  send_with_sip_keys(*this, "delete", {"INVITE", 1, invite_.keys});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(SipKeys, FailedRequestWithoutSdpKeepsTheCall) {
+  accept_call();
+  for (const char* method : {"INVITE", "UPDATE", "INFO", "CANCEL"}) {
+    send_with_sip_keys(*this, "delete", make_request(method, 2).make_response(491));
+  }
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(SipKeys, ByeDuringAReinviteEndsTheCall) {
+  accept_call();
+  forward(make_request("INVITE", 2, make_sdp(4000)));
+  forward({"BYE", 3, {"a"}});
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(SipKeys, CopiesAreRewrittenAsTheirOriginals) {
+  const boost::json::array flags = {"codec-mask-all", "codec-transcode-PCMA"};
+  const SipMessage response = invite_.make_response(200, make_sdp(5000, "8"), "b");
+  const std::string offer = get_sdp(forward(invite_, flags));
+  const std::string answer = get_sdp(forward(response, flags));
+  EXPECT_THAT(offer, HasSubstr("RTP/AVP 8\r"));
+  EXPECT_THAT(answer, HasSubstr("RTP/AVP 0\r"));
+  EXPECT_EQ(get_sdp(forward(invite_, flags)), offer);
+  EXPECT_EQ(get_sdp(forward(response, flags)), answer);
+}
+
+TEST_F(SipKeys, AckThatRepeatsTheOfferChangesNothing) {
+  accept_call();
+  EXPECT_EQ(find_leg(get_sdp(forward(invite_.make_response(200, "", "b").make_ack(make_sdp(4002))))), 1);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(SipKeys, AnswerKeepsThePayloadTypesOfItsOffer) {
+  forward(invite_without_sdp_.make_response(183, make_sdp(5000, "96\na=rtpmap:96 opus/48000/2"), "b"));
+  forward(make_request("PRACK", 2, make_sdp(4000, "96")));
+  EXPECT_EQ(get_leg(1).codec().name(), "opus");
+}
+
+TEST_F(SipKeys, NextTargetOfAnInviteGetsItsOwnOptions) {
+  forward(invite_);
+  forward(invite_.make_response(183, make_sdp(5000), "b"));
+  forward(invite_, {"codec-mask-all", "codec-transcode-PCMA"});
+  forward(invite_.make_response(486, "", "b"));
+  forward(invite_.make_response(200, make_sdp(6000, "8 0"), "c"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 6000));
+  EXPECT_EQ(get_leg(1).codec().name(), "PCMA");
+}
+
+TEST_F(SipKeys, RetryMayGetTheTagOfAFailedInvite) {
+  for (const std::string& offer : {make_sdp(4000), std::string()}) {
+    for (const bool is_ack_first : {true, false}) {
+      call_id += 'x';
+      const SipMessage first = make_request("INVITE", 1, offer, "a", "");
+      const SipMessage retry = make_request("INVITE", 2, offer, "a", "");
+      for (const SipMessage& message :
+           {first, first.make_response(183, make_sdp(6000), "b"), first.make_response(422, "", "b")})
+        forward(message);
+      if (is_ack_first) forward(first.make_response(422, "", "b").make_ack());
+      forward(retry);
+      forward(retry.make_response(183, make_sdp(5000), "b"));
+      forward(first.make_response(422, "", "b").make_ack());
+      forward(first.make_response(183, make_sdp(6000), "b"));
+      forward(retry.make_response(200, make_sdp(5000), "b"));
+      forward(retry.make_response(200, "", "b").make_ack(offer.empty() ? make_sdp(4000) : ""));
+      EXPECT_THAT(get_remote_ports(), testing::UnorderedElementsAre(4000, 5000)) << call_id;
+    }
+  }
+}
+
+TEST_F(SipKeys, SuccessWinsOverTheTimeoutOfTheProxy) {
+  for (const std::string& final_sdp : {make_sdp(5002), std::string()}) {
+    call_id += 'x';
+    accept_call();
+    const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
+    forward(reinvite);
+    forward(reinvite.make_response(183, make_sdp(5002)));
+    send_with_sip_keys(*this, "rollback", {"INVITE", 2, reinvite.keys});
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+    forward(reinvite.make_response(200, final_sdp));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+  }
+}
+
+TEST_F(SipKeys, OpenInviteOutlivesManyRejectedUpdates) {
+  accept_call();
+  const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
+  forward(reinvite);
+  for (std::uint32_t cseq = 3; cseq < 200; ++cseq) {
+    forward(make_request("UPDATE", cseq, make_sdp(4004)));
+    forward(make_request("UPDATE", cseq).make_response(500));
+  }
+  forward(reinvite.make_response(200, make_sdp(5000)));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5000));
+  EXPECT_LT(backend.get_call(call_id).signaling_state().size(), 1500U);
+}
+
+TEST_F(SipKeys, FinalResponseAfterAnUpdateMovesItsSenderOnlyWithANewSdp) {
+  for (const auto& [final_port, expected_port] : {std::pair{5000U, 5002U}, {5004U, 5004U}}) {
+    call_id += 'x';
+    forward(invite_);
+    forward(invite_.make_response(183, make_sdp(5000), "b"));
+    forward(make_request("UPDATE", 2, make_sdp(4002)));
+    forward(make_request("UPDATE", 2).make_response(200, make_sdp(5002)));
+    forward(invite_.make_response(200, make_sdp(final_port), "b"));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4002, expected_port));
+  }
+}
+
+TEST_F(SipKeys, FinalResponseWithANewTagContinuesTheEarlyDialog) {
+  forward(invite_);
+  forward(invite_.make_response(183, make_sdp(5000), "early"));
+  forward(invite_.make_response(200, "", "b"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  forward(make_request("BYE", 2));
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(SipKeys, SidesWithEqualTagsAreToldApart) {
+  forward(invite_);
+  forward(invite_.make_response(200, make_sdp(5000), "a"));
+  const SipMessage reinvite{"INVITE", 1, {"a", "a", "callee"}, 0, make_sdp(5000)};
+  EXPECT_EQ(find_leg(get_sdp(forward(reinvite))), 0);
+  forward(reinvite.make_response(200, make_sdp(4002)));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5000));
+}
+
+TEST_F(SipKeys, ResponseWithoutSdpIsWrittenOnlyIfItChangesTheCall) {
+  EXPECT_EQ(forward(invite_.make_response(180, "", "b")).at("result"), "ok");
+  forward(invite_, {"tentative"});
+  EXPECT_EQ(backend.get_last_idle_timeout(), 240s);
+  forward(invite_.make_response(180, "", "b"));
+  EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
+  const std::uint32_t version = get_version();
+  forward(invite_.make_response(180, "", "c"));
+  EXPECT_EQ(get_version(), version);
+}
+
+TEST_F(SipKeys, CopiesDoNotReviveAnEndedCall) {
+  accept_call();
+  forward(make_request("BYE", 2));
+  for (const SipMessage& message :
+       {invite_, invite_.make_response(200, make_sdp(5000), "b"), invite_.make_response(200, make_sdp(6000), "c")}) {
+    EXPECT_THAT(get_sdp(forward(message)), HasSubstr("has ended"));
+  }
+}
+
+TEST_F(SipKeys, CallThatBeganWithoutThemContinues) {
+  send_offer(invite_.keys, invite_.sdp, {"provisional"});
+  send_answer({"a", "c", "a-1"}, make_sdp(6000), {"provisional"});
+  forward(invite_.make_response(200, make_sdp(5000), "b"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  forward(make_request("BYE", 2));
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
+TEST_F(SipKeys, ExpectedRefusalDeclinesEveryStream) {
+  for (const std::string& sdp :
+       {std::string("m=audio 5000 RTP/SAVP 0\r\nc=IN IP4 198.18.0.10\rm=video 5002/2 RTP/SAVP 31"),
+        make_sdp(5000, "0\nm=video 5002 RTP/AVP 31", "203.0.113.1")}) {
+    call_id += 'x';
+    forward(invite_);
+    const SipMessage response = invite_.make_response(200, sdp, "b");
+    EXPECT_EQ(forward(response).at("result"), "error");
+    const Dictionary reply = forward(response, {"expect-refusal"});
+    EXPECT_THAT(get_sdp(reply),
+                testing::AllOf(HasSubstr("\nm=audio 0 RTP"), HasSubstr("\nm=video 0 RTP"), Not(HasSubstr("500"))));
+    EXPECT_TRUE(reply.contains("warning"));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+    forward(make_request("BYE", 2));
+    EXPECT_THAT(get_remote_ports(), IsEmpty());
+  }
+}
+
+TEST_F(SipKeys, RefusedResponseKeepsTheMediaOfTheCall) {
+  accept_call();
+  const std::string fax = "v=0\nc=IN IP4 198.18.0.10\nm=image 6000 udptl t38\n";
+  for (const SipMessage& response :
+       {invite_.make_response(200, fax, "c"), make_request("INVITE", 2).make_response(200, fax)}) {
+    EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("m=image 0 udptl t38"));
+    EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  }
+  forward(make_request("BYE", 2, "", "a", "c"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
+TEST_F(SipKeys, ExpectedRefusalFailsIfTheSdpIsAcceptableOrTheRelayUnavailable) {
+  forward(invite_);
+  const SipMessage response = invite_.make_response(200, make_sdp(5000), "b");
+  EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("is not refused"));
+  EXPECT_EQ(find_leg(get_sdp(forward(response))), 0);
+  call_id = "unknown";
+  backend.add_unmerged_engine();
+  EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("has not reported its calls"));
+}
+
+TEST_F(Dialog, RollbackWithoutSipKeysUndoesAReofferAndNeverEndsTheCall) {
+  establish_call();
+  send_offer({"a", "b"}, make_sdp(4002));
+  send_answer({"a", "b"}, make_sdp(5002), {"provisional"});
+  send_offer({"b", "a", "update"}, make_sdp(5004));
+  send_answer({"b", "a", "update"}, make_sdp(4004), {"provisional"});
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(send_command("rollback", {"b", "a", "update"}).at("result"), "ok");
+  send_command("rollback", {"a", "b"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+}
+
+TEST_F(Dialog, DeleteInAResponseIsNoBye) {
+  for (const Dictionary& keys : {Dictionary{{"sip-code", 491}}, Dictionary{{"sip-message-type", "sip_reply"}}}) {
+    for (const std::string via_branch : {"", "invite"}) {
+      call_id += 'x';
+      establish_call(via_branch);
+      send_command("delete", {"a", "b", via_branch.empty() ? "" : "no-sdp"}, "", keys);
+      EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pomona::test
