@@ -17,4 +17,7 @@ such as G.729.
 **Other codecs.** Every static codec that will bypass the transcoder is now declared under a dynamic type. The other formats get their unassigned types before
 the first offer, which declares them at session level: rtpengine ignores such an `a=rtpmap`, but copies it to the metadata at once. Its `metadata` key was rejected, since a crash loses it.
 
+**rtpengine 13.1 and later** build each SDP anew and drop those lines. The review proposed the `metadata` key again, but `daemon/recording.c` still writes it
+only when the recording ends. A party's `label` is written with each SDP, unbuffered, so the declarations moved there.
+
 **Tests.** `Negotiation.Records*`, `TranscoderTest.RecordingNeitherCompressesNorHidesACodecThatBypassesTheTranscoder`.

@@ -26,10 +26,12 @@ struct Party {
 
 // The engine bridges the parties, and transcodes what one sends and the other does not accept.
 struct CallRequest {
-  // Never reused, and short enough for a file name after percent-encoding.
+  // Never reused, and short enough for a file name after percent-encoding. It does not start with a dot.
   std::string name;
   std::array<Party, kPartyCount> parties;
   bool is_recorded = false;
+  // A client's text, to store with the recording.
+  std::string recording_metadata;
   // A party was asked to send another ptime than the other receives.
   bool has_unequal_ptimes = false;
 };

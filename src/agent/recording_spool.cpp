@@ -16,7 +16,8 @@ using port::check_system_call;
 using std::filesystem::path;
 
 constexpr Duration kScanInterval = 250ms;
-// rtpengine keeps tmp/PREFIX + NAME.tmp open while it writes pcaps/NAME.pcap, and then renames it to metadata/NAME.txt.
+// rtpengine keeps tmp/PREFIX + NAME.tmp open while it writes pcaps/NAME.pcap, and then renames it to
+// metadata/PREFIX + NAME.txt.
 constexpr std::string_view kMetadataPrefix = "rtpengine-meta-";
 
 struct PcapHeader {
@@ -73,7 +74,7 @@ bool finish_recording(const path& directory, const path& metadata_path) {
     check_system_call(access(changed_path.c_str(), R_OK | W_OK), "write to rtpengine's recording-dir");
   }
   repair_pcap(pcap_path);
-  rename(metadata_path, directory / "metadata" / (name + ".txt"));
+  rename(metadata_path, directory / "metadata" / metadata_path.filename().replace_extension(".txt"));
   spdlog::info("event=recording_finished path={:?}", pcap_path.string());
   return true;
 }

@@ -43,11 +43,8 @@ std::string format_attributes(const EngineFormat& format, std::string_view name_
 
 // rtpengine gets to know telephone-event only where it must convert the events. Otherwise, if a stream starts with one,
 // as after a re-pin, version 10.5 withholds each later digit until 10 more event packets have arrived.
-// It ignores the attributes of `session_formats`, but copies them to a recording's metadata.
 std::string format_description(Endpoint endpoint, const EngineFormats& formats, std::uint32_t ptime_ms,
-                               bool is_transcoded, const EngineFormats& session_formats) {
-  std::string session_attributes;
-  for (const EngineFormat& format : session_formats) session_attributes += format_attributes(format);
+                               bool is_transcoded) {
   std::string payload_types = formats.empty() ? " 0" : "";
   std::string attributes;
   for (const EngineFormat& format : formats) {
@@ -56,8 +53,8 @@ std::string format_description(Endpoint endpoint, const EngineFormats& formats, 
   }
   if (ptime_ms != 0) attributes += fmt::format("a=ptime:{}\r\n", ptime_ms);
   return fmt::format(
-      "v=0\r\no=- 1 1 IN IP4 {0}\r\ns=-\r\nc=IN IP4 {0}\r\nt=0 0\r\n{4}m=audio {1} RTP/AVP{2}\r\n{3}a=rtcp-mux\r\n",
-      to_string(endpoint.address), endpoint.port, payload_types, attributes, session_attributes);
+      "v=0\r\no=- 1 1 IN IP4 {0}\r\ns=-\r\nc=IN IP4 {0}\r\nt=0 0\r\nm=audio {1} RTP/AVP{2}\r\n{3}a=rtcp-mux\r\n",
+      to_string(endpoint.address), endpoint.port, payload_types, attributes);
 }
 
 Result<std::string> parse_recording_path(const object& reply) {
@@ -122,13 +119,12 @@ object Negotiation::make_command() const {
   if (step_ == Step::further_offer && needs_tones(request_.parties[sender_index], request_.parties[1 - sender_index])) {
     std::erase_if(formats, [](const EngineFormat& format) { return is_telephone_event(format.codec); });
   }
-  object command{
-      {"command", step_ == Step::answer ? "answer" : "offer"},
-      {"call-id", request_.name},
-      {"from-tag", kTags[offerer_index]},
-      {"sdp", format_description(request_.parties[sender_index].endpoint, formats, encoder_ptimes_ms_[sender_index],
-                                 is_transcoded_, list_undeclared_formats())},
-      {"ICE", "remove"}};
+  object command{{"command", step_ == Step::answer ? "answer" : "offer"},
+                 {"call-id", request_.name},
+                 {"from-tag", kTags[offerer_index]},
+                 {"sdp", format_description(request_.parties[sender_index].endpoint, formats,
+                                            encoder_ptimes_ms_[sender_index], is_transcoded_)},
+                 {"ICE", "remove"}};
   if (step_ != Step::offer) command["to-tag"] = kTags[1 - offerer_index];
   // With these, rtpengine accepts only the endpoint in the SDP. With `asymmetric`, versions from 11.3 would instead
   // accept whichever source sends first.
@@ -136,14 +132,25 @@ object Negotiation::make_command() const {
   // Version 12.5 otherwise renumbers the receiver's dynamic types in every offer. 10.5 only logs a warning for the
   // flag, and seldom needs a third further offer.
   if (further_offer_count_ > kPartyCount) command["flags"].as_array().emplace_back("static-codecs");
-  if (request_.is_recorded) command["record call"] = "yes";
+  if (request_.is_recorded) add_recording_options(command);
   if (is_transcoded_ && step_ != Step::answer) add_transcoding_options(command);
   return command;
 }
 
-EngineFormats Negotiation::list_undeclared_formats() const {
-  return is_transcoded_ && request_.is_recorded && step_ == Step::offer ? list_opaque_formats(request_)
-                                                                        : EngineFormats();
+// rtpengine writes "metadata" when the recording ends, so a crash loses it. It writes a party's label at once. The
+// label also declares the formats that a recording may have, but that rtpengine's SDP need not list.
+void Negotiation::add_recording_options(object& command) const {
+  command["record call"] = "yes";
+  if (step_ != Step::offer) return;
+  std::string label = request_.recording_metadata;
+  std::ranges::replace_if(label, absl::ascii_iscntrl, ' ');
+  if (!label.empty()) command["metadata"] = label;
+  if (const EngineFormats formats = is_transcoded_ ? list_opaque_formats(request_) : EngineFormats();
+      !formats.empty()) {
+    label += "\r\n";
+    for (const EngineFormat& format : formats) label += format_attributes(format);
+  }
+  if (!label.empty()) command["label"] = label;
 }
 
 Codecs Negotiation::list_exclusive_codecs(std::size_t party_index) const {

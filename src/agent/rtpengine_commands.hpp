@@ -36,8 +36,7 @@ class Negotiation {
   // Returns the voice codecs of a party that the other party lacks, and its events if the other has none or distinct
   // ones.
   Codecs list_exclusive_codecs(std::size_t party_index) const;
-  // Returns the formats that a recording may have, but that rtpengine's replies need not list.
-  EngineFormats list_undeclared_formats() const;
+  void add_recording_options(boost::json::object& command) const;
   void add_transcoding_options(boost::json::object& command) const;
   Result<> handle_codecs(Step step, const Codecs& codecs);
   Result<> start_further_offer();

@@ -32,10 +32,18 @@ Party make_party(const proto::Leg& leg) {
   return party;
 }
 
+// An engine names a recording after its call, and would encode a "%2E" again. A leading dot would hide the file, and a
+// leading hyphen would make it an option of a shell command.
+std::string make_call_name(const proto::Call& call) {
+  const bool needs_prefix = call.id().starts_with('.') || call.id().starts_with('-');
+  return (needs_prefix ? "_" : "") + engine::shorten_call_id(call.id());
+}
+
 CallRequest make_request(const proto::Call& call) {
-  CallRequest request{.name = engine::shorten_call_id(call.id()),
+  CallRequest request{.name = make_call_name(call),
                       .parties = {make_party(call.legs(0))},
-                      .is_recorded = call.service().record()};
+                      .is_recorded = call.service().record(),
+                      .recording_metadata = call.service().engine_parameters()};
   auto& [first, second] = request.parties;
   if (call.service().type() == proto::Service::TYPE_ECHO) {
     second = {.accepted_codecs = std::exchange(first.accepted_codecs, {}), .ptime_ms = first.ptime_ms};

@@ -67,6 +67,27 @@ TEST_F(RecordingTest, NamesEveryPartAndMakesThemReadableAfterTheEngineCrashes) {
   EXPECT_GT(std::filesystem::file_size(paths[1]), 3800U);
 }
 
+TEST_F(RecordingTest, MetadataSurvivesACrashAndStaysOneLine) {
+  proto::Call call = make_recorded_call();
+  call.mutable_service()->set_engine_parameters("customer:7\nSDP mode: x");
+  const auto wait_for_metadata = [&](const std::filesystem::path& recording_path) {
+    const auto path = directory.get_path() / "metadata" / ("rtpengine-meta-" + recording_path.stem().string() + ".txt");
+    EXPECT_TRUE(run_until(
+        loop, [&] { return exists(path); }, 5s));
+    return config::load_file(path).value_or("");
+  };
+  relay.send_message(make_session(1, call));
+  exchange_tone(1, "PCMU", 0, 0);
+  const std::string first_path = std::exchange(relay.recording_paths, {}).at(0);
+  relay.send_message(make_deletion(1));
+  EXPECT_THAT(wait_for_metadata(first_path), testing::EndsWith("\ncustomer:7 SDP mode: x\n"));
+
+  relay.send_message(make_session(2, call));
+  exchange_tone(2, "PCMU", 0, 0);
+  rtpengine.reset();
+  EXPECT_THAT(wait_for_metadata(relay.recording_paths.at(0)), HasSubstr("\nLabel: customer:7 SDP mode: x\n"));
+}
+
 TEST_F(RecordingTest, RefusesACallIfTheEngineCannotCreateItsFile) {
   remove(directory.get_path() / "pcaps");
   relay.send_message(make_session(1, make_recorded_call()));
@@ -100,6 +121,9 @@ TEST_F(RecordingTest, NameStartsWithTheCallIdEncodedOnce) {
   // The digits are the start of the identifier's SHA-256 digest.
   const std::map<std::string, std::string> prefixes{
       {"a84b@example.com", "a84b%40example.com."},
+      {".hidden", "_.hidden."},
+      {"-rf", "_-rf."},
+      {"." + std::string(197, 'a'), "_." + std::string(197, 'a') + "."},
       {std::string(200, 'a'), std::string(200, 'a') + "."},
       {std::string(256, 'a'), std::string(183, 'a') + "-02d7160d77e18c64."}};
   for (std::uint64_t pin_token = 0; const auto& [call_id, prefix] : prefixes) {
