@@ -21,7 +21,6 @@ namespace json = boost::json;
 
 constexpr std::size_t kMaxJsonDepth = 8;
 constexpr std::size_t kMaxPromptLength = 255;
-constexpr std::size_t kMaxEngineParametersLength = 1024;
 constexpr std::size_t kMaxFormatCount = 32;
 constexpr std::size_t kMaxCodecNameLength = 32;
 constexpr std::size_t kMaxFormatParametersLength = 256;

@@ -8,6 +8,7 @@ namespace pomona::api {
 
 inline constexpr std::size_t kMaxIdentifierLength = 256;
 inline constexpr std::uint32_t kMaxCost = 1'000'000;
+inline constexpr std::size_t kMaxEngineParametersLength = 1024;
 
 // Accepts 1 to kMaxIdentifierLength printable ASCII characters. `field_name` starts the error message.
 Result<> validate_identifier(std::string_view field_name, std::string_view identifier);

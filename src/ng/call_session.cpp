@@ -137,6 +137,10 @@ proto::Liveness CallSession::get_liveness(bool is_tentative) const {
 
 Result<proto::Call> CallSession::build_call(const Options& options) && {
   if (options.records) call_.mutable_service()->set_record(*options.records);
+  if (!options.recording_metadata.empty()) state_.set_recording_metadata(options.recording_metadata);
+  if (!state_.recording_metadata().empty()) {
+    call_.mutable_service()->set_engine_parameters(call_.service().record() ? state_.recording_metadata() : "");
+  }
   if (options.cost) call_.set_cost(*options.cost);
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);

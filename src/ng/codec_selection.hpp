@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ng/options.hpp"
+#include "proto/signaling.pb.h"
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::ng {
@@ -12,14 +13,18 @@ struct CurrentLegs {
   const proto::Leg& answerer;
 };
 
-// Removes the formats that `removals` name and `options` do not exempt.
-void remove_codecs(sdp::Codecs& codecs, const std::vector<CodecOption>& removals, const CodecOptions& options);
+// Removes the formats that options.stripped names and no other option keeps.
+void strip_codecs(sdp::Codecs& codecs, const CodecOptions& options);
 
 // Moves the formats that options.offered names to the front.
 void reorder_codecs(sdp::Codecs& codecs, const CodecOptions& options);
 
-// Returns the first voice codec that options.accepted names.
-std::optional<std::uint32_t> find_accepted_payload_type(const sdp::Codecs& codecs, const CodecOptions& options);
+// Records the formats of `offer` that its sender gets even if the answer lacks them: the first voice codec that
+// options.accepted or options.consumed names, and each telephone-event or CN format that they name explicitly.
+void select_accepted_formats(proto::Offer& offer, const CodecOptions& options);
+
+// Returns the quoted names in options.transcoded that cannot be added to an offer of `received`.
+std::vector<std::string> list_unavailable_codecs(const sdp::Codecs& received, const CodecOptions& options);
 
 // Returns the formats to offer to the other side, given the `received` ones.
 Result<sdp::Codecs> select_forwarded_codecs(const sdp::Codecs& received, const CodecOptions& options,

@@ -23,8 +23,8 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
 
 // Keys that are not options.
 constexpr auto kDescriptiveKeys =
-    std::to_array<std::string_view>({"command", "received-from", "sip-code", "sip-message-type", "metadata", "label",
-                                     "from-label", "to-label", "set-label", "xmlrpc-callback"});
+    std::to_array<std::string_view>({"command", "received-from", "sip-code", "sip-message-type", "label", "from-label",
+                                     "to-label", "set-label", "xmlrpc-callback"});
 
 std::string* find_text_field(std::string_view key, Command& command) {
   const NameTable<std::string*> fields = {{"sdp", &command.sdp},
@@ -65,6 +65,10 @@ Result<> read_flags(const std::string& prefix, const json::value& value, Options
 
 Result<> read_member(std::string_view key, const json::value& value, Command& command) {
   if (std::ranges::count(kDescriptiveKeys, key) > 0) return {};
+  if (key == "metadata" && value.is_string()) {
+    command.options.set_recording_metadata(value.get_string());
+    return {};
+  }
   std::string* field = find_text_field(key, command);
   if (field == nullptr) return read_flags(make_flag_prefix(key), value, command.options);
   if (!value.is_string()) return make_error("{}: {:?} is not a string", key, json::serialize(value).substr(0, 40));

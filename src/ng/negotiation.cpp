@@ -66,7 +66,7 @@ struct LegFormats {
 
 Codecs select_answered_codecs(const PayloadFormats& forwarded, const Codecs& answered, const CodecOptions& options) {
   Codecs codecs = answered;
-  remove_codecs(codecs, options.stripped, options);
+  strip_codecs(codecs, options);
   if (std::ranges::none_of(codecs, is_voice_codec)) codecs = answered;
   reorder_codecs(codecs, options);
   // An answer may list codecs that were not offered (RFC 3264, section 6.1). They are used only if no other is left.
@@ -133,9 +133,29 @@ LegFormats select_offerer_formats(const proto::Offer& offer, const PayloadFormat
       formats.accept_offered(*offered_events, *answered_events);
   }
   for (const PayloadFormat& format : answered) {
-    if (transcoded == nullptr) accept_common_format(format);
+    // A transcoder forwards comfort noise, but does not change its clock rate.
+    if (transcoded == nullptr || (has_name(format, {"CN"}) && format.clock_rate == transcoded->clock_rate)) {
+      accept_common_format(format);
+    }
+  }
+  for (const PayloadFormat& format : offered) {
+    const auto has_clock_rate = [&](const PayloadFormat& other) { return other.clock_rate == format.clock_rate; };
+    if (std::ranges::count(offer.accepted_auxiliary_types(), format.payload_type) != 0 &&
+        formats.received.find_format(has_clock_rate) != nullptr) {
+      formats.accept_offered(format, format);
+    }
   }
   return formats;
+}
+
+// An offerer that gets its accepted codec in any case needs a transcoder for each other codec that the answerer uses.
+void remove_unconvertible_codecs(const proto::Offer& offer, Codecs& forwarded) {
+  if (!offer.has_accepted_payload_type() || std::ranges::none_of(forwarded, has_encoder)) return;
+  const Codecs& offered = offer.media().codecs();
+  const auto accepted = std::ranges::find(offered, offer.accepted_payload_type(), &proto::Codec::payload_type);
+  if (!has_encoder(*accepted)) return;
+  sdp::erase_elements(forwarded,
+                      [](const proto::Codec& codec) { return is_audio_codec(codec) && !has_encoder(codec); });
 }
 
 bool is_symmetric(const LegFormats& formats) {
@@ -182,7 +202,7 @@ Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options
   proto::Media& received = *offer.mutable_media() = media;
   if (sdp::is_disabled(received)) return result;
 
-  remove_codecs(*received.mutable_codecs(), options.codecs.stripped, options.codecs);
+  strip_codecs(*received.mutable_codecs(), options.codecs);
   // A side that multiplexes would take this type for RTCP.
   if (auto& offered = *received.mutable_codecs(); options.rtcp_mux.offers) {
     const auto events = std::ranges::find(offered, 95U, &proto::Codec::payload_type);
@@ -190,13 +210,12 @@ Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options
   }
   Result<Codecs> codecs = select_forwarded_codecs(received.codecs(), options.codecs, legs);
   if (!codecs) return tl::make_unexpected(codecs.error());
+  select_accepted_formats(offer, options.codecs);
+  remove_unconvertible_codecs(offer, *codecs);
   if (!std::ranges::equal(PayloadFormats(*codecs), PayloadFormats(received.codecs()))) {
     *offer.mutable_forwarded_codecs() = *codecs;
   }
   *forwarded.mutable_codecs() = std::move(*codecs);
-  if (const auto payload_type = find_accepted_payload_type(received.codecs(), options.codecs)) {
-    offer.set_accepted_payload_type(*payload_type);
-  }
 
   forwarded.set_ptime_ms(options.ptime_ms.value_or(0));
   offer.set_answerer_ptime_ms(forwarded.ptime_ms());

@@ -51,10 +51,10 @@ const NameTable<std::string_view> kRefusedFlags = {
     {"t38-decode", "T.38"}, {"t38-force", "T.38"}};
 
 const NameTable<std::vector<CodecOption> CodecOptions::*> kCodecFlagPrefixes = {
-    {"codec-strip-", &CodecOptions::stripped}, {"codec-mask-", &CodecOptions::masked},
-    {"codec-consume-", &CodecOptions::masked}, {"codec-except-", &CodecOptions::excepted},
-    {"codec-offer-", &CodecOptions::offered},  {"codec-transcode-", &CodecOptions::transcoded},
-    {"transcode-", &CodecOptions::transcoded}, {"codec-accept-", &CodecOptions::accepted}};
+    {"codec-strip-", &CodecOptions::stripped},   {"codec-mask-", &CodecOptions::masked},
+    {"codec-consume-", &CodecOptions::consumed}, {"codec-except-", &CodecOptions::excepted},
+    {"codec-offer-", &CodecOptions::offered},    {"codec-transcode-", &CodecOptions::transcoded},
+    {"transcode-", &CodecOptions::transcoded},   {"codec-accept-", &CodecOptions::accepted}};
 
 struct IntegerOption {
   std::optional<std::uint32_t> Options::*member;
@@ -181,6 +181,18 @@ Result<> Options::add_flag(std::string_view text) {
     if (!*is_honored) ignored_flags.emplace_back(text.substr(0, kMaxQuotedLength));
   }
   return {};
+}
+
+void Options::set_recording_metadata(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    encoded += absl::ascii_isprint(byte) ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  if (encoded.size() <= api::kMaxEngineParametersLength) {
+    recording_metadata = std::move(encoded);
+  } else {
+    ignored_flags.push_back(fmt::format("metadata above {} bytes", api::kMaxEngineParametersLength));
+  }
 }
 
 std::string Options::format_warning() const {

@@ -21,6 +21,8 @@ struct CodecOption {
 struct CodecOptions {
   std::vector<CodecOption> stripped;
   std::vector<CodecOption> masked;
+  // Both masked and accepted.
+  std::vector<CodecOption> consumed;
   std::vector<CodecOption> excepted;
   std::vector<CodecOption> offered;
   std::vector<CodecOption> transcoded;
@@ -37,12 +39,16 @@ struct RtcpMuxOptions {
 struct Options {
   // Takes the flat form of an option, such as "codec-mask-all" or "ptime=20".
   Result<> add_flag(std::string_view text);
+  // Takes the value of the key "metadata".
+  void set_recording_metadata(std::string_view text);
   // Returns an empty string if every option is honored.
   std::string format_warning() const;
 
   CodecOptions codecs;
   RtcpMuxOptions rtcp_mux;
   std::optional<bool> records;
+  // Printable ASCII.
+  std::string recording_metadata;
   std::optional<bool> is_avpf;
   std::optional<std::uint32_t> cost;
   std::optional<std::uint32_t> list_limit;

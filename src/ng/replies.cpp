@@ -1,7 +1,9 @@
 #include "ng/replies.hpp"
 
 #include <boost/json/monotonic_resource.hpp>
+#include <span>
 
+#include "ng/codec_selection.hpp"
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::ng {
@@ -10,6 +12,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kMaxListSize = 60000;
+constexpr std::size_t kMaxWarningEntryCount = 16;
 // One block of this size replaces the many small allocations of a statistics reply.
 constexpr std::size_t kStatisticsReplySize = 4096;
 
@@ -29,6 +32,19 @@ void set_media(json::value& target, const proto::Leg& leg, const control::LegRec
             {"endpoint", {{"family", "IPv4"}, {"address", to_string(remote.address)}, {"port", remote.port}}},
             {"stats", nullptr}};
   set_totals(stream.at("stats"), record.statistics.value_or(dataplane::LegStatistics{}));
+}
+
+// Returns an empty string if there are no `entries`.
+std::string format_list(std::string_view title, const std::vector<std::string>& entries) {
+  if (entries.empty()) return "";
+  const auto listed = std::span(entries).first(std::min(entries.size(), kMaxWarningEntryCount));
+  return fmt::format("{}: {}{}", title, fmt::join(listed, ", "), listed.size() < entries.size() ? " and others" : "");
+}
+
+void append_warning(std::string_view text, Reply& reply) {
+  if (text.empty()) return;
+  json::value& warning = reply.get_object()["warning"];
+  warning.is_string() ? warning.get_string().append("; ").append(text) : warning.emplace_string().append(text);
 }
 
 }  // namespace
@@ -54,9 +70,14 @@ Reply make_unknown_delete_reply(const Command& command) {
                                   : make_reply("ok", "warning", "Call-ID not found or tags didn't match");
 }
 
-void add_option_warning(const Options& options, Reply& reply) {
-  if (options.ignored_flags.empty() || reply.at("result") != "ok") return;
-  reply.get_object().emplace("warning", options.format_warning());
+void add_warnings(const Options& options, const sdp::Description& description, Reply& reply) {
+  if (reply.at("result") != "ok") return;
+  append_warning(options.format_warning(), reply);
+  if (!reply.get_object().contains("sdp")) return;
+  append_warning(format_list("declined in the SDP", sdp::list_declined_parts(description)), reply);
+  append_warning(format_list("codecs that no engine can encode",
+                             list_unavailable_codecs(description.audio.codecs(), options.codecs)),
+                 reply);
 }
 
 Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record) {

@@ -23,8 +23,9 @@ Reply make_refusal_reply(const Command& command, const control::Response& respon
 // Answers a delete that matched nothing.
 Reply make_unknown_delete_reply(const Command& command);
 
-// Names the options that are not honored, unless `reply` reports a failure.
-void add_option_warning(const Options& options, Reply& reply);
+// Extends the reply's warning by the options that are not honored and, if the reply has an SDP, by the parts of
+// `description` that it declines. Does nothing if `reply` reports a failure.
+void add_warnings(const Options& options, const sdp::Description& description, Reply& reply);
 
 Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record);
 

@@ -44,7 +44,7 @@ Transaction::Step Transaction::handle_response(const control::Response& response
   if (std::exchange(is_speculating_, false) && std::holds_alternative<Reply>(step) && !is_refusal(response.outcome)) {
     return repeat_read();
   }
-  if (auto* reply = std::get_if<Reply>(&step)) add_option_warning(command_.options, *reply);
+  if (auto* reply = std::get_if<Reply>(&step)) add_warnings(command_.options, description_, *reply);
   return step;
 }
 

@@ -31,22 +31,29 @@ tl::unexpected<std::string> reject_line(const Line& line, std::string_view expec
                     line.value.substr(0, 100), expectation);
 }
 
+// Only these start a description. The line v= is lost if the description before it lacks its last line ending.
+bool starts_further_description(const std::vector<Line>& lines, char type) {
+  return (type == 'v' || type == 'o') && !lines.empty() && lines.back().section_index != 0 &&
+         std::ranges::count(lines, type, &Line::type) != 0;
+}
+
 // Skips lines that are not TYPE=VALUE, such as blank ones.
-std::vector<Line> split_lines(std::string_view text) {
-  text = skip_byte_order_mark(text.substr(0, text.find('\0')));
+void split_lines(Description& description) {
+  std::string_view text = skip_byte_order_mark(description.text.substr(0, description.text.find('\0')));
   const char terminator = text.find('\n') == std::string_view::npos ? '\r' : '\n';
-  std::vector<Line> lines;
+  std::vector<Line>& lines = description.lines;
   lines.reserve(32);
   std::uint32_t section_index = 0;
   while (!text.empty()) {
     std::string_view value = take_field(text, terminator);
     const std::string_view type = take_field(value, '=');
     if (type.size() != 1 || !absl::ascii_islower(type[0])) continue;
+    description.has_further_description = starts_further_description(lines, type[0]);
+    if (description.has_further_description) return;
     if (type == "m") ++section_index;
     const std::string_view attribute = type == "a" ? take_field(value, ':') : "";
     lines.push_back({type[0], attribute, trim_whitespace(value), section_index});
   }
-  return lines;
 }
 
 Lines get_section(const std::vector<Line>& lines, std::uint32_t section_index) {
@@ -217,13 +224,44 @@ Result<> read_media(Lines session, Lines section, const Codecs& offer, proto::Me
   return {};
 }
 
+// Returns the optional feature that `line` offers and the rewriter removes, or an empty string.
+std::string_view find_declined_feature(const Line& line) {
+  constexpr auto kFeatures = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"crypto", "SRTP (a=crypto)"},
+      {"fingerprint", "DTLS-SRTP (a=fingerprint)"},
+      {"zrtp-hash", "ZRTP (a=zrtp-hash)"},
+      {"key-mgmt", "MIKEY (a=key-mgmt)"},
+      {"pcfg", "capability negotiation (a=pcfg)"},
+      {"ice-ufrag", "ICE (a=ice-ufrag)"},
+      {"candidate", "ICE (a=candidate)"},
+      {"altc", "alternative addresses (a=altc)"},
+  });
+  if (line.type == 'k') return "encryption (k=)";
+  const auto entry = std::ranges::find_if(
+      kFeatures, [&](const auto& feature) { return equals_ignoring_case(line.attribute, feature.first); });
+  return entry != kFeatures.end() ? entry->second : "";
+}
+
+std::vector<std::uint8_t> list_removed_payload_types(const Line& media_line, const proto::Media& media) {
+  std::vector<std::uint8_t> payload_types;
+  for (std::string_view formats = MediaLine(media_line.value).formats; !formats.empty();) {
+    const std::uint8_t payload_type = parse_integer<std::uint8_t>(take_word(formats)).value_or(0);
+    if (std::ranges::count(media.codecs(), payload_type, &proto::Codec::payload_type) == 0 &&
+        std::ranges::count(payload_types, payload_type) == 0) {
+      payload_types.push_back(payload_type);
+    }
+  }
+  return payload_types;
+}
+
 }  // namespace
 
 Result<Description> parse_description(std::string_view text, const Codecs& offered) {
   if (text.size() > kMaxDescriptionSize) {
     return make_error("its size of {} bytes is above the limit of {}", text.size(), kMaxDescriptionSize);
   }
-  Description description{.text = text, .lines = split_lines(text)};
+  Description description{.text = text};
+  split_lines(description);
   const std::uint32_t section_count = description.lines.empty() ? 0 : description.lines.back().section_index;
   if (section_count == 0) return make_error("{:?} has no m= line", text.substr(0, 40));
   std::optional<std::string> first_error;
@@ -240,6 +278,25 @@ Result<Description> parse_description(std::string_view text, const Codecs& offer
   }
   if (first_error) return tl::make_unexpected(*first_error);
   return description;
+}
+
+std::vector<std::string> list_declined_parts(const Description& description) {
+  std::vector<std::string> parts;
+  const auto add_part = [&](std::string_view part) {
+    if (!part.empty() && std::ranges::count(parts, part) == 0) parts.emplace_back(part);
+  };
+  for (const Line& line : description.lines) {
+    const bool is_carried = line.section_index == 0 || line.section_index == description.audio_section_index;
+    if (line.type != 'm') {
+      if (is_carried) add_part(find_declined_feature(line));
+    } else if (!is_carried) {
+      if (MediaLine(line.value).port != 0) add_part(fmt::format("the stream {:?}", line.value.substr(0, 40)));
+    } else if (const auto types = list_removed_payload_types(line, description.audio); !types.empty()) {
+      add_part(fmt::format("the payload types {} (from 64 to 95, or without a=rtpmap)", fmt::join(types, " ")));
+    }
+  }
+  if (description.has_further_description) add_part("a further description in the same body");
+  return parts;
 }
 
 std::optional<proto::Direction> parse_direction(std::string_view attribute) {

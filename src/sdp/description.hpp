@@ -31,11 +31,16 @@ struct Description {
   std::uint32_t audio_section_index = 0;
   // Has at least one voice codec, unless it is disabled.
   proto::Media audio;
+  // `text` continues with another description, which `lines` omits.
+  bool has_further_description = false;
 };
 
 // Fails if `text` is malformed, or if it has enabled streams and Pomona can carry none of them. In an answer,
 // a dynamic payload type without a=rtpmap keeps its definition in `offered`.
 Result<Description> parse_description(std::string_view text, const Codecs& offered = {});
+
+// Names what `description` asks for and its rewritten form declines, each once.
+std::vector<std::string> list_declined_parts(const Description& description);
 
 // Returns the direction that `attribute` names, if any.
 std::optional<proto::Direction> parse_direction(std::string_view attribute);

@@ -85,11 +85,91 @@ TEST_F(Negotiation, CodecFlagsShapeTheOffer) {
            {{"codec-transcode-G722", "codec-transcode-PCMU"}, "AVP 111 0 8 101 9\r"},
            {{"codec-transcode-AMR-WB"}, "AMR-WB/16000\r\na=rtpmap:97 telephone-event/16000\r"},
            {{"codec-mask-all"}, "leave no voice codec"},
-           {{"codec-transcode-speex"}, "is not a known codec"}}) {
+           {{"codec-mask-all", "codec-transcode-EVS"}, "leave no voice codec"}}) {
     EXPECT_THAT(send_offer({"a"}, kOffer, flags), HasSubstr(expected_text));
   }
   EXPECT_THAT(send_offer({"a"}, make_sdp(4000, "0 96\na=rtpmap:96 iLBC/8000"), {"codec-transcode-AMR-WB"}),
               HasSubstr("a=rtpmap:97 AMR-WB/16000"));
+}
+
+// The expected formats are those of rtpengine 10.5, except that it lists telephone-event and CN last.
+TEST_F(Negotiation, CodecOptionsSelectTheFormatsThatRtpengineSelects) {
+  struct Case {
+    std::string offer, options, forwarded_offer, answer, forwarded_answer;
+  };
+  for (const Case& entry : std::vector<Case>{
+           {"8 101 13", "mask-PCMA transcode-PCMU", "0 101 13", "0 101 13", "8 101 13"},
+           {"8 101 13", "mask-PCMA transcode-PCMU", "0 101 13", "0 101", "8 101"},
+           {"111 13", "mask-opus transcode-PCMU", "0 13", "0 13", "111"},
+           {"8", "transcode-CN", "8 13", "8 13", "8"},
+           {"8", "transcode-opus transcode-CN", "8 111 13 96", "8 13", "8"},
+           {"8", "transcode-GSM transcode-AMR transcode-EVS transcode-G723 transcode-speex", "8 3 96 4 97", "3", "8"},
+           {"111 8", "mask-all transcode-G722 transcode-opus transcode-PCMA", "9 111 8", "9", "111"},
+           {"111 8", "strip-all transcode-G722 transcode-PCMA transcode-opus", "9 8 111", "8", "8"},
+           {"111 8 0", "mask-all except-PCMU transcode-G722 transcode-PCMA", "0 9 8", "8", "8"},
+           {"111 8 0", "mask-PCMA transcode-G722 transcode-PCMA", "111 0 9 8", "8", "8"},
+           {"111 8 0", "transcode-G722 transcode-PCMA", "111 8 0 9", "8", "8"},
+           {"111 8 0", "mask-opus", "8 0", "8", "8"},
+           {"8 111 0", "consume-opus", "8 0", "8 0", "111"},
+           {"111 8 0 101", "consume-all transcode-PCMU", "0", "0", "111"},
+           {"8 101", "consume-telephone-event", "8", "8", "8 101"},
+           {"8 101", "accept-telephone-event", "8 101", "8", "8 101"},
+           {"8 13", "consume-CN", "8", "8", "8 13"}}) {
+    SCOPED_TRACE(entry.options);
+    json::array flags;
+    for (std::string_view text = entry.options; !text.empty();)
+      flags.emplace_back(fmt::format("codec-{}", take_word(text)));
+    const std::string attributes = "\na=rtpmap:111 opus/48000/2\na=rtpmap:101 telephone-event/8000";
+    EXPECT_THAT(send_offer({"a"}, make_sdp(4000, entry.offer + attributes), flags),
+                HasSubstr("RTP/AVP " + entry.forwarded_offer + "\r"));
+    EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000, entry.answer + attributes)),
+                HasSubstr("RTP/AVP " + entry.forwarded_answer + "\r"));
+    call_id += "+";
+  }
+}
+
+TEST_F(Negotiation, AcceptedCodecHidesThoseThatCannotBeTranscodedToIt) {
+  const std::string offer = make_sdp(4000, "0 97 8\na=rtpmap:97 EVS/16000");
+  EXPECT_THAT(send_offer({"a"}, offer, {"codec-accept-PCMU"}), HasSubstr("RTP/AVP 0 8\r"));
+  EXPECT_THAT(send_offer({"a"}, offer, {"codec-accept-EVS"}), HasSubstr("RTP/AVP 0 97 8\r"));
+}
+
+TEST_F(Negotiation, WarningNamesEachDeclinedPart) {
+  const auto get_warning = [](const Dictionary& reply) {
+    return reply.contains("warning") ? std::string(reply.at("warning").as_string()) : "";
+  };
+  for (const auto& [formats, expected_text] : std::vector<std::pair<std::string, std::string>>{
+           {"0\nm=video 6000 RTP/AVP 96\na=crypto:1 x", R"(the stream "video 6000 RTP/AVP 96")"},
+           {"0\na=crypto:1 x\na=crypto:2 y", "SRTP (a=crypto)"},
+           {"0\na=fingerprint:sha-256 00\na=ice-ufrag:x", "DTLS-SRTP (a=fingerprint), ICE (a=ice-ufrag)"},
+           {"0 72 120", "the payload types 72 120 (from 64 to 95, or without a=rtpmap)"},
+           {"0\n" + make_sdp(4002), "a further description in the same body"}}) {
+    const std::string expected_warning = "declined in the SDP: " + expected_text;
+    EXPECT_EQ(get_warning(send_command("offer", {"a"}, make_sdp(4000, formats))), expected_warning);
+    EXPECT_EQ(get_warning(send_command("answer", {"a", "b"}, make_sdp(5000, formats))), expected_warning);
+    call_id += "+";
+  }
+  EXPECT_EQ(get_warning(send_command("offer", {"a"}, make_sdp(4000, "0\nm=video 0 RTP/AVP 96"))), "");
+  EXPECT_EQ(get_warning(send_command("offer", {"a"}, make_sdp(4000, "0\na=crypto:1 x"),
+                                     {{"direction", json::array{"a", "b"}}, {"transcode", "EVS"}})),
+            R"(options that are not honored: "direction-a", "direction-b"; declined in the SDP: SRTP (a=crypto); )"
+            R"(codecs that no engine can encode: "evs")");
+}
+
+TEST_F(Negotiation, MetadataReachesTheEngineWhileTheCallIsRecorded) {
+  const auto get_parameters = [&] { return backend.get_call(call_id).service().engine_parameters(); };
+  send_command("offer", {"a"}, make_sdp(4000), {{"metadata", "from:A,B|name:\xFF\n"}});
+  send_answer({"a", "b"}, make_sdp(5000));
+  EXPECT_EQ(get_parameters(), "");
+  restart_front_end();
+  send_command("start recording");
+  EXPECT_EQ(get_parameters(), "from:A,B|name:%FF%0A");
+  send_command("start recording", {}, "", {{"rtpp-flags", "metadata=part=2"}});
+  EXPECT_EQ(get_parameters(), "part=2");
+  EXPECT_THAT(json::serialize(send_command("start recording", {}, "", {{"metadata", std::string(1025, 'x')}})),
+              HasSubstr("metadata above 1024 bytes"));
+  send_command("stop recording");
+  EXPECT_EQ(get_parameters(), "");
 }
 
 TEST_F(Negotiation, TranscodesBetweenMaskedAndAddedCodec) {

@@ -145,6 +145,14 @@ a=mid:1
 )");
 }
 
+TEST(Rewriter, IgnoresAFurtherDescriptionInTheSameBody) {
+  for (const std::string& further_text :
+       {kOffer, edit_offer("192.0.2.1", "192.0.2.9") + "a=inactive\n", kOffer.substr(4)}) {
+    EXPECT_EQ(describe_audio(kOffer + further_text), describe_audio(kOffer));
+    EXPECT_EQ(rewrite_text(kOffer + further_text), rewrite_text(kOffer));
+  }
+}
+
 TEST(Rewriter, KeepsOriginByDefaultAndDisabledAudioDisabled) {
   EXPECT_EQ(rewrite_text(kSession + "m=audio 0 RTP/AVP 0"),
             "v=0\no=- 1 2 IN IP4 192.0.2.1\ns=-\nc=IN IP4 198.18.1.1\nt=0 0\nm=audio 0 RTP/AVP 0\n");

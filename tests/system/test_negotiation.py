@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from call_generator import OPUS_PAYLOAD, PCMA, PCMU
+from call_generator import COMFORT_NOISE, OPUS_PAYLOAD, PCMA, PCMU
 from lab import Cluster
 from ng_client import NgCall, describe_formats, parse_formats
 from rtp import Format, Packet, RtpSource, decode_digits, exchange_packets
@@ -68,6 +68,19 @@ def test_renumbered_codec_is_transcoded(shared_cluster: Cluster) -> None:
     for packets, (audio, events), sample in zip(received, ([PCMU, EVENTS], answer), (b"\x80", b"\xaa")):
         assert decode_digits(packets, events.payload_type) == "12"
         assert list_audio(packets, events) == [(audio.payload_type, sample * 160)] * 15
+
+
+@pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
+def test_comfort_noise_passes_a_transcoder(shared_cluster: Cluster) -> None:
+    call = connect_call(shared_cluster, [PCMA, EVENTS, COMFORT_NOISE], [PCMU, EVENTS, COMFORT_NOISE],
+                        "codec-mask-PCMA codec-transcode-PCMU")
+    sources = [RtpSource(), RtpSource()]
+    for source, audio in zip(sources, (PCMA, PCMU)):
+        source.add_audio(audio, 100)
+        source.add_audio(COMFORT_NOISE, 20, b"\x46")
+        source.add_audio(audio, 100)
+    for packets in exchange_streams(call, *sources):
+        assert (COMFORT_NOISE.payload_type, b"\x46") in list_audio(packets)
 
 
 def test_answerer_chooses_the_amr_payload_layout(shared_cluster: Cluster) -> None:
