@@ -24,7 +24,7 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
 
 // Keys that are not options.
 constexpr auto kDescriptiveKeys = std::to_array<std::string_view>(
-    {"command", "received-from", "metadata", "label", "from-label", "to-label", "set-label", "xmlrpc-callback"});
+    {"command", "received-from", "label", "from-label", "to-label", "set-label", "xmlrpc-callback"});
 
 const NameTable<SipKeys::Method> kMethods = {{"", SipKeys::Method::absent},       {"invite", SipKeys::Method::invite},
                                              {"ack", SipKeys::Method::ack},       {"prack", SipKeys::Method::prack},
@@ -113,6 +113,10 @@ Result<> read_member(std::string_view key, const json::value& value, Command& co
     if (value.is_string()) return (*read_value)(value.get_string(), command.sip);
     if (value.is_number()) return (*read_value)(json::serialize(value), command.sip);
     return make_error("{}: {:?} is not a string or an integer", key, json::serialize(value).substr(0, 40));
+  }
+  if (key == "metadata" && value.is_string()) {
+    command.options.set_recording_metadata(value.get_string());
+    return {};
   }
   std::string* field = find_text_field(key, command);
   if (field == nullptr) return read_flags(make_flag_prefix(key), value, command);
