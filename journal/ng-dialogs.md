@@ -2,6 +2,8 @@
 
 ## Dialog states
 
+These states now serve only a proxy that sends no CSeq; [sip-keys.md](sip-keys.md) has what replaced them.
+
 **Problem.** A dialog's state was inferred from eight fields, and five functions deleted things. A review found that a BYE
 for one of two early dialogs deleted the call: no field said that the first INVITE was still open.
 

@@ -14,7 +14,7 @@ via-branch or another fork is open. One with only a `to-tag` keeps the shared of
 timeout applies even on hold. Without flags, a call has four idle timeouts for its first packet. The oldest early dialogs are evicted.
 
 **Still open.** Without flags, the `delete` for a failed request that had no SDP has exactly the fields of a BYE's: the tags and an unseen
-via-branch. Keeping the one call means forwarding media after every BYE. `Delete.KnownIssueFailedRequestWithoutSdpEndsACallWithoutFlags` shows it.
+via-branch. Keeping the one call means forwarding media after every BYE. `Delete.FailedRequestWithoutSdpEndsACallWithoutFlags` shows it.
 
 **Cost.** A call that did end can stay for one idle timeout. Without flags and via-branch, a held call whose BYE follows an
 unanswered re-INVITE stays for the hold timeout ([why](ng-live-call-reaped.md)).

@@ -11,7 +11,7 @@ was a call that rang without SDP for four idle timeouts.
 Only a tentative offer without that report is reaped early.
 
 **Still open.** Without flags and via-branch, a BYE during the same side's re-INVITE has the fields of the rejection. The call stays until its idle or
-hold timeout: `Delete.KnownIssueByeDuringAReinviteKeepsACallWithoutFlags`.
+hold timeout: `Delete.ByeDuringAReinviteKeepsACallWithoutFlags`.
 
 **Cost.** Without `tentative`, an offer whose replies were all lost holds capacity for the hold timeout.
 

@@ -12,7 +12,7 @@ added a fork that had only the callee's offer. The `answer` then matched that fo
 **Rejected.** Binding the UPDATE to a fork when it arrives is simpler, but only the answer's `via-branch` tells which fork. A wrong guess would let
 another fork's failure end the call.
 
-**Still open.** If the callee sends its UPDATE before any answer, against RFC 3311, and the caller accepts it, the dialog has the UPDATE's `via-branch`. The INVITE's
-failure then misses it, and the call stays until its timeout (`Dialog.KnownIssueFailedInviteKeepsADialogThatOnlyAnUpdateHasConnected`). Release 0.1.0 deleted it.
+**Without [the SIP keys](../sip-keys.md).** If the callee sends its UPDATE before any answer, against RFC 3311, and the caller accepts it, the dialog has the UPDATE's `via-branch`. The INVITE's
+failure then misses it, and the call stays until its timeout. Release 0.1.0 deleted it, and so do the keys (`SipKeys.FailedInviteEndsADialogThatOnlyAnUpdateHasConnected`).
 
 **Tests.** `Dialog.ReofferOvertakesTheAnswerOfItsSender` and `Dialog.RejectedReofferOvertakesTheAnswerOfItsSender`.

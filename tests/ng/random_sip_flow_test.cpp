@@ -104,7 +104,7 @@ class RandomSipFlow {
     if (sip.method == "BYE") return send_command("delete", {sip.keys.from_tag, sip.keys.to_tag}, "final");
     if (sip.status_code >= 300 && !message.is_first_invite)
       return send_command("delete", {sip.keys.from_tag, "", sip.keys.via_branch}, "");
-    if (sip.status_code >= 300) return send_command("delete", {sip.keys.from_tag, sip.keys.to_tag}, "");
+
     const bool is_provisional =
         sip.status_code < 200 && (message.is_first_invite || (sip.status_code != 0 && !message.is_offer));
     const char* flag = is_provisional ? "provisional" : message.is_first_invite ? "final" : "";
@@ -124,13 +124,14 @@ class RandomSipFlow {
     return reply;
   }
 
-  // A stateful proxy absorbs the copies of a request with a final response, and of that request's other responses.
+  // A stateful proxy absorbs the copies of a first INVITE that has a response, and those of its 1xx after the 2xx.
   bool is_absorbed(const Message& message) const {
     const Call& call = calls_[message.call_index];
     if (script_ == Script::sip_keys) {
       // A call that the flags have ended leaves no CSeq in its tombstones.
       return message.call_index < upgrade_call_count_ && message.is_first_invite && message.sip.status_code != 200;
     }
+    if (message.is_first_invite && message.sip.status_code == 0) return !call.answered_tags.empty();
     return message.is_first_invite && message.sip.status_code != 200 && call.state != Call::State::ringing;
   }
 

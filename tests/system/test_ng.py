@@ -67,6 +67,24 @@ def test_forked_call_with_retransmissions_across_takeovers(cluster: Cluster) -> 
     assert call.send_command("list", {})["calls"] == []
 
 
+@pytest.mark.parametrize("cluster", ["segment"], indirect=True)
+def test_b2bua_replaces_either_party_across_a_takeover(cluster: Cluster) -> None:
+    call = NgCall(cluster, "abcd")
+    call.send_sdp("offer", "ab", flags="provisional")
+    call.send_sdp("answer", "ab", flags="final")
+    call.send_sdp("offer", "cb")
+    call.send_sdp("answer", "cb")
+    call.check_audio("cb")
+    call.parties["d"].relay_endpoint = call.parties["b"].relay_endpoint
+    call.send_sdp("offer", "cd", flags="sip-method=INVITE cseq=2")
+    cluster.apply_fault("kill", "active")
+    call.send_sdp("answer", "cd", flags="sip-method=INVITE cseq=2 sip-code=200")
+    call.parties["b"].receive_packets()
+    call.send_command("delete", {"from-tag": "b", "to-tag": "c", "sip-method": "BYE", "cseq": 1})
+    call.check_audio("cd")
+    assert call.parties["a"].receive_packets() == call.parties["b"].receive_packets() == []
+
+
 @pytest.mark.parametrize("cluster", ["segment", "xdp"], indirect=True)
 def test_switchovers_lose_no_request_or_reply(cluster: Cluster) -> None:
     def switch_over_repeatedly() -> None:
