@@ -19,7 +19,7 @@ Both proxies' modules pass an unknown `KEY=VALUE` flag on as a key, so a script 
 | **Two readers that return the same `SipEvent`, one table, and actions that guess nothing** | Chosen. The 175 earlier ng tests passed unchanged on the first run |
 
 `read_sip_event()` looks a request up by its sender and CSeq. `infer_sip_event()` builds the request's phase from the old
-records. The table has 11 phases and 34 entries; every other pair is a copy. `call_session_answer.cpp` went from 211 lines to
+records. The table has 11 phases and 35 entries; every other pair is a copy. `call_session_answer.cpp` went from 211 lines to
 about 110. The guesses did not shrink: they are 470 lines in one file, which a proxy with the keys never enters.
 
 The first plan was one number per party: the highest CSeq and status, with everything below it a copy. That fails in ordinary flows.
@@ -36,6 +36,7 @@ Other decisions:
   "No capacity" is both a full group and an outage of all engines; a second read tells them apart. Doing that read first would have
   been wrong: it also hides that a missing engine may have the call, and a 200's answer would then have started a new one.
 - **An ACK with an unexpected SDP is rewritten, not refused.** Phones repeat their offer there, and a script ends a call whose ACK is refused.
+- **A 1xx with a new SDP reopens a late offer that a PRACK has answered.** My first table took it for a copy, and a flow test through Kamailio went silent.
 
 ## Transfers
 
@@ -60,6 +61,7 @@ A replaced dialog is stored as an early one, so a relay of the last release take
 | A copy of the replaced party's BYE ended the call | Without flags, it matched the new dialog by its other tag |
 | The new party stayed detached | Its 2xx repeated its 183, so it claimed its port as a possible copy |
 | A script that gained the keys while a call rang never saw that call accepted | An UPDATE came before the first response with keys, and only dialogs without records were adopted |
+| A copy of a failed fork's 183 took another call's port, and a copy of its UPDATE looked like a transfer | A copy of the INVITE had made the fork's tag reusable. The first 40 seeds missed these |
 
 One more failure was the test's. I first blamed a fork's failure that the script with flags does not report, and reporting it changed
 nothing. The cause was a copy of the first INVITE after a 183, which without keys looks like the same INVITE sent to the next target.

@@ -32,7 +32,9 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
   const proto::Offer& offer = event.request.offer();
   const proto::Media& answer = sdp.description.audio;
   const bool is_first_answer = event.request.phase() != proto::Request::EARLY_ANSWERED;
-  if (is_first_answer && event.is_in_dialog) *event.request.mutable_previous_legs() = dialog->legs();
+  if (event.is_in_dialog && is_first_answer && event.request.previous_legs().empty()) {
+    *event.request.mutable_previous_legs() = dialog->legs();
+  }
   if (is_first_answer && event.stored_request != nullptr) supersede_requests(*dialog, *event.stored_request);
   control::EndpointClaims claims = select_answer_claims(event, is_first_answer);
   apply_zero_address(event.sender.get_to_party(), offer.media(), claims[1 - answerer_index]);

@@ -45,7 +45,7 @@ Request* find_request(DialogMatch match, std::uint32_t cseq) {
 
 Request* find_acknowledged_invite(DialogMatch match, std::uint32_t cseq) {
   return find_newest_request(match, [cseq](const Request& request) {
-    return request.cseq() < cseq && (request.phase() == Request::LATE_OFFERED || request.prack_cseq() == cseq);
+    return request.cseq() < cseq && (request.phase() == Request::LATE_OFFERED || cseq <= request.prack_cseq());
   });
 }
 

@@ -64,6 +64,7 @@ constexpr auto kTransitions = std::to_array<Row>({
     {kLateAccepted,  acknowledgment,      {apply_answer,  kLateCompleted}},
     {kLateAccepted,  later_answer,        {none,          kLateCompleted}},
 
+    {kLateAnswered,  provisional,         {record_offer,  kLateOffered}},
     {kLateAnswered,  success,             {revise_offer,  kLateCompleted}},
     {kLateAnswered,  success_without_sdp, {none,          kLateCompleted}},
     {kLateAnswered,  failure,             {restore_legs,  kLateFailed}},

@@ -56,7 +56,7 @@ class SipEventReader {
  private:
   // These two continue the exchanges that began before the proxy sent CSeq.
   void adopt_first_invite() {
-    if (method_ != Method::invite && message_ != SipMessage::failure) return;
+    if (method_ != Method::invite && (method_ != Method::ack || message_ != SipMessage::failure)) return;
     if (message_ == SipMessage::request || is_established(call_)) return;
     for (Dialog& dialog : *call_.signaling.mutable_dialogs()) {
       const DialogMatch match{&dialog, dialogs_.get_caller_index()};
@@ -86,7 +86,8 @@ class SipEventReader {
     OfferTransaction& transaction = *(is_late ? match->get_to_party() : match->get_from_party()).mutable_transaction();
     const bool is_open = transaction.state() == OfferTransaction::PENDING ||
                          (is_late && transaction.state() == OfferTransaction::INITIAL) ||
-                         !transaction.previous_legs().empty();
+                         !transaction.previous_legs().empty() ||
+                         (is_joining(*match->dialog) && transaction.state() == OfferTransaction::ANSWERED && !is_late);
     const bool has_branch = transaction.via_branch().empty() || transaction.via_branch() == keys_.via_branch;
     if (!is_open || (is_late ? history_.has_request(keys_.via_branch) : !has_branch)) return;
     if (is_late && find_acknowledged_invite(*match, cseq_) != nullptr) return;
@@ -97,7 +98,8 @@ class SipEventReader {
     if (is_late) request.set_phase(Request::LATE_ACCEPTED);
     if (is_late && method_ == Method::prack) {
       request.set_prack_cseq(cseq_);
-      request.set_cseq(cseq_ - 1);
+      // That of its INVITE is unknown.
+      request.set_cseq(0);
     }
   }
 
@@ -153,8 +155,10 @@ class SipEventReader {
   // The failure of one fork does not rule out its tag for a retry, nor a 2xx that follows the proxy's own timeout.
   bool has_dialog_ended() const {
     const proto::EndedDialog* ended = dialogs_.find_ended_dialog(keys_);
-    if (ended == nullptr) return false;
-    if (!ended->has_failed_cseq() || method_ != Method::invite || !command_.sip.is_response) return true;
+    if (method_ != Method::invite || !command_.sip.is_response) {
+      return ended != nullptr || dialogs_.find_ended_dialog(keys_, /*is_reusable=*/true) != nullptr;
+    }
+    if (ended == nullptr || !ended->has_failed_cseq()) return ended != nullptr;
     return cseq_ < ended->failed_cseq() || (cseq_ == ended->failed_cseq() && message_ == SipMessage::provisional &&
                                             ended->via_branch() == keys_.via_branch);
   }
@@ -230,9 +234,9 @@ class SipEventReader {
   // Whether a callee responds to another first INVITE with the tag of its early dialog `existing`.
   bool starts_dialog_again(DialogMatch existing, DialogMatch source) const {
     const Request* invite = find_first_invite(*existing.dialog);
-    return invite != nullptr && !is_accepted(*existing.dialog) && is_current(*existing.dialog) &&
-           invite->cseq() <= cseq_ && find_request(source, cseq_)->is_first_invite() && has_own_branch(source) &&
-           !has_own_branch(existing);
+    return invite != nullptr && source.dialog != existing.dialog && !is_accepted(*existing.dialog) &&
+           is_current(*existing.dialog) && invite->cseq() <= cseq_ && find_request(source, cseq_)->is_first_invite() &&
+           has_own_branch(source) && !has_own_branch(existing);
   }
 
   // Selects the dialog for the first response with the message's To tag to the request in `source`.
@@ -285,7 +289,9 @@ class SipEventReader {
     if (method_ == Method::prack && message == SipMessage::request) {
       if (Request* invite = find_acknowledged_invite(match, cseq_)) {
         message = SipMessage::acknowledgment;
-        invite->set_prack_cseq(cseq_);
+        // An earlier PRACK has answered an earlier offer.
+        if (cseq_ <= invite->prack_cseq() && invite->phase() == Request::LATE_OFFERED) return nullptr;
+        invite->set_prack_cseq(std::max(cseq_, invite->prack_cseq()));
         return invite;
       }
     }
@@ -328,7 +334,10 @@ class SipEventReader {
       request.set_response_hash(hash_description(*description_));
     }
     const bool is_repeated_offer = transition.action == SipAction::record_offer && request.has_offer();
-    event.is_new = is_unseen || (is_repeated_offer ? request.offer().is_new() : takes_effect && is_changed);
+    // A fork that has failed may seem to be the next target of its INVITE, with the same tag.
+    const bool may_be_failed_fork = event.is_ringing && message_ == SipMessage::provisional;
+    event.is_new =
+        is_unseen || (is_repeated_offer ? request.offer().is_new() : takes_effect && is_changed && !may_be_failed_fork);
     return event;
   }
 

@@ -15,6 +15,8 @@ class AnswerModel {
   // Whether an answer with a new SDP may result in `ports`, which lack the port of that SDP.
   bool allows_ignored_answer(const test::DialogKeys& keys, std::string_view flag, const Ports& previous_ports,
                              const Ports& ports, int sender_index) const {
+    // A dialog that is joining the call, or was replaced, is not connected. transfer_test.cpp checks when that ends.
+    if (may_have_transfer_ && ports == previous_ports) return true;
     const TagPair dialog = sort_tags(keys);
     const auto offer = current_offers_.find({keys.from_tag, keys.to_tag});
     const bool may_be_accepted = accepted_dialogs_.contains(dialog);
@@ -28,9 +30,15 @@ class AnswerModel {
     return ports == previous_ports && (may_have_lost || offer->second.is_superseded);
   }
 
+  // Call it for an answer before allows_ignored_answer().
+  void record_answerer(const test::DialogKeys& keys) {
+    may_have_transfer_ = may_have_transfer_ || (has_later_offer_ && may_start_transfer(keys));
+  }
+
   void record_command(std::string_view command, const test::DialogKeys& keys, const std::string& sdp,
                       std::uint32_t port, std::string_view flag, bool is_ok, const Ports& previous_ports,
                       const Ports& ports) {
+    if (command == "offer" && may_start_transfer(keys)) may_have_transfer_ = true;
     if (command == "delete") {
       current_offers_.clear();
       winning_dialogs_.clear();
@@ -46,6 +54,7 @@ class AnswerModel {
     }
     if (is_ok && command == "answer" && keys.via_branch.empty() && ports != previous_ports)
       unanswered_offers_.erase({keys.from_tag, keys.to_tag});
+    if (command == "offer" && is_established()) has_later_offer_ = true;
     if (command == "offer") record_offer(keys, sdp, is_ok);
     if (command == "answer" && is_ok)
       record_answer(keys, ports != previous_ports ? std::optional(ports) : std::nullopt);
@@ -71,6 +80,12 @@ class AnswerModel {
   };
 
   static TagPair sort_tags(const test::DialogKeys& keys) { return std::minmax(keys.from_tag, keys.to_tag); }
+
+  bool is_established() const { return !answered_ports_.empty() || !accepted_dialogs_.empty(); }
+  bool may_start_transfer(const test::DialogKeys& keys) const {
+    return is_established() && !keys.to_tag.empty() &&
+           (may_have_ended_dialog_ || !answered_ports_.contains(sort_tags(keys)));
+  }
 
   static bool matches_offer(const test::DialogKeys& keys, const Offer& offer) {
     return keys.via_branch.empty() || keys.via_branch == offer.via_branch;
@@ -152,6 +167,9 @@ class AnswerModel {
   std::set<std::string> request_branches_;
   std::set<std::string> descriptions_;
   bool may_have_ended_dialog_ = false;
+  // An offer has followed an answer or a 2xx.
+  bool has_later_offer_ = false;
+  bool may_have_transfer_ = false;
 };
 
 }  // namespace
@@ -184,6 +202,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const std::uint32_t remote_port : ports) {
       check_invariant(signaled_ports.contains(remote_port), "a leg has the port of an accepted SDP");
     }
+    if (command == "answer") model.record_answerer(keys);
     if (command == "answer" && reply.contains("sdp") && variant >= 2) {
       const Endpoint local = to_endpoint(sdp::parse_description(reply.at("sdp").as_string()).value().audio.endpoint());
       const int offerer_index = proxy.backend.find_record(proxy.call_id)->legs[0].local == local ? 0 : 1;

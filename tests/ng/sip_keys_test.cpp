@@ -88,6 +88,21 @@ TEST_F(SipKeys, RejectionUndoesALateOfferThatAPrackHasAnswered) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }
 
+TEST_F(SipKeys, ProvisionalResponseWithANewSdpMakesAnotherLateOffer) {
+  accept_call();
+  const SipMessage reinvite = make_request("INVITE", 2);
+  const SipMessage first_prack = make_request("PRACK", 3, make_sdp(4002));
+  for (const SipMessage& message : {reinvite.make_response(183, make_sdp(5002)), first_prack,
+                                    reinvite.make_response(180, make_sdp(5004)), first_prack})
+    forward(message);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5002));
+  forward(make_request("PRACK", 4, make_sdp(4004)));
+  forward(first_prack);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4004, 5004));
+  forward(reinvite.make_response(488));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(SipKeys, FailedInviteEndsADialogThatOnlyAnUpdateHasConnected) {
   forward(invite_);
   const SipMessage update = make_request("UPDATE", 7, make_sdp(5000), "b", "a");
