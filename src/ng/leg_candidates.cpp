@@ -27,8 +27,9 @@ std::optional<control::EndpointClaim> assign_leg(proto::Call& call, int index, p
   const bool is_moved = !has_same_remote(leg, call.legs(index));
   *call.mutable_legs(index) = std::move(leg);
   if (origin == LegOrigin::unchanged && !is_moved) return std::nullopt;
-  if (origin != LegOrigin::unchanged) replace_candidate(call, index, {});
-  return origin == LegOrigin::new_sdp && is_moved ? control::EndpointClaim::take : control::EndpointClaim::wait;
+  replace_candidate(call, index, {});
+  const bool is_new = origin == LegOrigin::new_endpoint || (origin == LegOrigin::new_sdp && is_moved);
+  return is_new ? control::EndpointClaim::take : control::EndpointClaim::wait;
 }
 
 void set_candidate_legs(proto::Call& call, const google::protobuf::RepeatedPtrField<proto::Leg>& legs) {

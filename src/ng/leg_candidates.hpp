@@ -7,15 +7,19 @@
 namespace pomona::ng {
 
 enum class LegOrigin : std::uint8_t {
+  // A new SDP names the endpoint anew, even if the leg has it already.
+  new_endpoint,
   // The exchange has a new SDP of the leg's party.
   new_sdp,
   // A leg that was stored earlier becomes current. Another call may have named its endpoint since.
   earlier_sdp,
-  // The same exchange again.
+  // The same exchange again, or one that is restored.
   unchanged,
 };
 
-// Replaces leg `index` of `call`, and returns its claim. Unless `origin` is `unchanged`, it loses its candidate.
+using LegOrigins = std::array<LegOrigin, kMaxLegCount>;
+
+// Replaces leg `index` of `call`, and returns its claim. It loses its candidate, unless it has no claim.
 std::optional<control::EndpointClaim> assign_leg(proto::Call& call, int index, proto::Leg leg, LegOrigin origin);
 
 // `legs` would result from an SDP that may be either new or a copy. Each replaces its leg if only its endpoint sends.
