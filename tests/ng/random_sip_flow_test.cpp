@@ -116,7 +116,7 @@ class RandomSipFlow {
   Proxy::Dictionary deliver_message(const Message& message) {
     const SipMessage& sip = message.sip;
     proxy_.call_id = std::to_string(message.call_index);
-    const auto reply = script_ == Script::sip_keys ? forward_statelessly(proxy_, sip) : send_without_sip_keys(message);
+    auto reply = script_ == Script::sip_keys ? forward_statelessly(proxy_, sip) : send_without_sip_keys(message);
     trace_ += fmt::format("call {}: {} {} {} {} {} {} {:?}: {}\n", message.call_index, sip.method, sip.cseq,
                           sip.status_code, sip.keys.from_tag, sip.keys.to_tag, sip.keys.via_branch,
                           sip.sdp.substr(std::min(sip.sdp.find("m="), sip.sdp.size())),
