@@ -11,7 +11,7 @@ FUZZ_SECONDS ?= 600
 
 .NOTPARALLEL:
 .PHONY: build dependencies configure build-all test-dependencies test unit-test system-test mutation-test \
-  debian-kernel-test sanitize-address sanitize-thread fuzz demo package install lint format
+  previous-release debian-kernel-test sanitize-address sanitize-thread fuzz demo package install lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
@@ -37,9 +37,12 @@ unit-test: test-dependencies build-all
 
 # Each test starts a whole cluster and checks real deadlines, so they run one at a time. On a virtual machine,
 # concurrent clusters stall each other even on separate CPUs.
-system-test: test-dependencies build
+system-test: test-dependencies build previous-release
 	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
 	  -p host_contention tests/system tests/audit
+
+previous-release: dependencies
+	tools/build-previous-release $(BUILD_DIRECTORY)/previous-release
 
 mutation-test: dependencies
 	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations

@@ -389,7 +389,11 @@ components:
         standbys: {type: array, items: {type: string}}
         unhealthy_standbys: {type: array, items: {type: string}, description: Standbys that could not forward media now.}
         joining: {type: array, items: {type: string}}
-        arbiter_reachable: {type: boolean}
+        disk_error: {type: [string, "null"], description: Why this relay cannot store its vote.}
+        relays:
+          type: array
+          description: The configured relays of the group, this one first.
+          items: {type: object, additionalProperties: false, properties: {name: {type: string}, api_url: {type: string}}}
         voters: {type: array, items: {$ref: "#/components/schemas/Voter"}}
         quorum: {$ref: "#/components/schemas/Quorum"}
         engines: {type: array, items: {$ref: "#/components/schemas/Engine"}}
@@ -400,7 +404,7 @@ components:
       additionalProperties: false
       properties:
         name: {type: string}
-        state: {enum: [voting, joining, unreachable], description: A joining voter answers but has no vote yet.}
+        state: {enum: [voting, joining, disk_failed, unreachable], description: A joining voter answers but has no vote yet.}
         control_reachable: {type: boolean}
         media_reachable: {type: boolean}
         round_trip_ms: {type: number}
@@ -416,7 +420,6 @@ components:
           additionalProperties: false
           properties:
             active: {type: boolean}
-            active_and_etcd: {type: boolean}
             any_host: {type: boolean}
             control_network: {type: boolean}
     Engine:

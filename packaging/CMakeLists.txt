@@ -39,5 +39,5 @@ set(CPACK_DEBIAN_POMONA_PACKAGE_CONTROL_EXTRA
 
 set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_NAME pomona-lab)
 set(CPACK_DEBIAN_POMONA-LAB_DESCRIPTION "The lab: runs a cluster, injects faults and checks every packet.")
-set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_DEPENDS "pomona (= ${PROJECT_VERSION}), etcd-server, ethtool, iproute2, nftables")
+set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_DEPENDS "pomona (= ${PROJECT_VERSION}), ethtool, iproute2, nftables")
 include(CPack)

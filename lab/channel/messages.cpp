@@ -20,13 +20,13 @@ static Ipv4Address tag_invoke(json::value_to_tag<Ipv4Address> /*tag*/, const jso
 namespace pomona::lab {
 
 BOOST_DESCRIBE_ENUM(NetworkType, segment, xdp)
-BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, reboot, stop_media, resume_media)
+BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, reboot, replace_disk, stop_media, resume_media)
 BOOST_DESCRIBE_ENUM(LinkDirection, both, to_peer)
 BOOST_DESCRIBE_ENUM(FaultNetwork, both, control, media)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, restart, pause, isolate, cut_link, drop_announcements, stall_media, impair,
                     drain, switchover)
-BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, relay, engine, busiest_engine, random_engine, arbiter,
-                    arbiter_leader, all_arbiters, segment, border_controller, control_network, witness)
+BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, relay, engine, busiest_engine, random_engine, segment,
+                    border_controller, control_network, witness)
 
 BOOST_DESCRIBE_STRUCT(LabSettings, (),
                       (seed, network, transport, hosts, core_count, is_interactive, has_direct_links, scale,
@@ -41,7 +41,8 @@ BOOST_DESCRIBE_STRUCT(ProcessRequest, (), (node_name, action))
 BOOST_DESCRIBE_STRUCT(ProcessStatus, (), (node_name, pid, cpu_time_s, peak_rss_mib, exit_report))
 BOOST_DESCRIBE_STRUCT(RecordRequest, (), (file_name, offset))
 BOOST_DESCRIBE_STRUCT(FaultTarget, (), (type, index))
-BOOST_DESCRIBE_STRUCT(Fault, (), (action, target, group, duration_s, peer, direction, network, impairment, reboot))
+BOOST_DESCRIBE_STRUCT(Fault, (),
+                      (action, target, group, duration_s, peer, direction, network, impairment, reboot, replace_disk))
 
 template <typename Value>
 std::string encode_json(const Value& value) {

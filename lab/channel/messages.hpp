@@ -13,7 +13,7 @@ struct ProxyRule {
   double reorder_delay_ms = 40;
 };
 
-enum class ProcessAction : std::uint8_t { stop, resume, restart, reboot, stop_media, resume_media };
+enum class ProcessAction : std::uint8_t { stop, resume, restart, reboot, replace_disk, stop_media, resume_media };
 
 struct ProcessRequest {
   std::string node_name;

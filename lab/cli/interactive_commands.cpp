@@ -35,6 +35,7 @@ std::string format_cluster_description(const ClusterPlan& plan, const Monitor& m
         description.insert(
             {{"media_address", to_string(node->media_address)}, {"mac_address", to_string(node->mac_address)}});
       }
+      if (node->is_voter()) description["state_directory"] = plan.get_voter_state_directory(*node).string();
       const json::object details = describe_details ? describe_details(*node) : json::object{};
       description.insert(details.begin(), details.end());
       descriptions.push_back(std::move(description));
@@ -43,9 +44,6 @@ std::string format_cluster_description(const ClusterPlan& plan, const Monitor& m
   };
   const auto describe_relay = [](const NodePlan& node) -> json::object {
     return {{"api_url", make_url(static_cast<const RelayPlan&>(node).api_endpoint)}, {"group", node.groups.front()}};
-  };
-  const auto describe_arbiter = [&](const NodePlan& node) -> json::object {
-    return {{"client_url", make_url(plan.arbiters[node.index].client_endpoint)}};
   };
   return json::serialize(json::object{{"client_address", to_string(kClientAddress)},
                                       {"ng_address", to_string(plan.groups.front().ng_endpoint)},
@@ -56,7 +54,6 @@ std::string format_cluster_description(const ClusterPlan& plan, const Monitor& m
                                       {"relays", describe_nodes(NodeType::relay, describe_relay)},
                                       {"witnesses", describe_nodes(NodeType::witness)},
                                       {"engines", describe_nodes(NodeType::engine)},
-                                      {"arbiters", describe_nodes(NodeType::arbiter, describe_arbiter)},
                                       {"segments", describe_nodes(NodeType::segment)},
                                       {"borders", describe_nodes(NodeType::border)}}) +
          "\n";

@@ -191,6 +191,7 @@ void add_fault_command(CLI::App& program, Arguments& arguments) {
   command.add_option("--duration-s", fault.duration_s, "Default: a restart is immediate, any other fault permanent")
       ->check(make_range_validator(0, 86'400));
   command.add_flag("--reboot", fault.reboot, "restart: a relay or witness also loses its runtime directory");
+  command.add_flag("--replace-disk", fault.replace_disk, "restart: it loses its state directory too");
   command.add_option("--group", fault.group, "Group of a relay or segment");
   add_parsed_option(command, "--peer", fault.peer, parse_fault_target, "cut_link: the other end. Default: standby");
   command.add_option("--direction", arguments.direction, "cut_link: what is dropped")

@@ -28,12 +28,11 @@ void write_report(const std::string& report_path, const std::string& text) {
 
 std::string describe_run(const ClusterPlan& plan) {
   const Scenario& scenario = plan.scenario;
-  return fmt::format(
-      "{} calls and {} setups/s for {} s, seed {}. Relays: {}, witnesses: {}, etcd members: {}, engines: {}, SBCs: {}.",
-      format_count(scenario.traffic.calls), format_count(scenario.traffic.setups_per_s), scenario.duration_s,
-      scenario.seed, scenario.cluster.groups * scenario.cluster.relays,
-      scenario.cluster.groups * scenario.cluster.witnesses, plan.arbiters.size(), plan.engines.size(),
-      scenario.cluster.border_controllers);
+  return fmt::format("{} calls and {} setups/s for {} s, seed {}. Relays: {}, witnesses: {}, engines: {}, SBCs: {}.",
+                     format_count(scenario.traffic.calls), format_count(scenario.traffic.setups_per_s),
+                     scenario.duration_s, scenario.seed, scenario.cluster.groups * scenario.cluster.relays,
+                     scenario.cluster.groups * scenario.cluster.witnesses, plan.engines.size(),
+                     scenario.cluster.border_controllers);
 }
 
 ExitCode judge_result(const LabOptions& options, const ClusterPlan& plan, const RunResult& result,

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
-#include "lab/cluster/planner.hpp"
-
 namespace pomona::lab {
 namespace {
 
 NodeType get_node_type(const FaultTarget& target) {
   if (target.is_relay()) return NodeType::relay;
   if (target.is_engine()) return NodeType::engine;
-  if (target.is_arbiter()) return NodeType::arbiter;
   if (target.type == TargetType::witness) return NodeType::witness;
   return target.type == TargetType::segment ? NodeType::segment : NodeType::border;
 }
@@ -49,27 +46,10 @@ std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan) {
       }
     }
     if (node->type != NodeType::relay) continue;
-    for (const ArbiterPlan& arbiter : plan.arbiters) add_link(*node, arbiter, arbiter.client_endpoint);
     for (const WitnessPlan& witness : plan.groups[node->groups.front()].witnesses)
       add_link(*node, witness, witness.endpoint, true);
   }
-
-  if (!needs_proxy(plan, NodeType::arbiter, NodeType::arbiter)) return links;
-  // Every Raft request names its sender's peer URL in the X-PeerURLs header.
-  std::map<std::string, std::string> signatures;
-  for (const ArbiterPlan& arbiter : plan.arbiters)
-    signatures[make_url(get_advertised_peer_endpoint(plan, arbiter)) + "\r\n"] = arbiter.name;
-  for (const ArbiterPlan& arbiter : plan.arbiters) {
-    links.push_back({arbiter.host_index,
-                     {.destination = arbiter.name,
-                      .destination_endpoint = arbiter.peer_endpoint,
-                      .source_signatures = signatures}});
-  }
   return links;
-}
-
-Endpoint get_advertised_peer_endpoint(const ClusterPlan& plan, const ArbiterPlan& arbiter) {
-  return plan.get_route(NodePlan{}, arbiter.peer_endpoint);
 }
 
 }  // namespace pomona::lab

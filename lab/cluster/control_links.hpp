@@ -15,7 +15,4 @@ struct ControlLink {
 // so that the proxy does not add to measured latency.
 std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan);
 
-// etcd has one peer URL per member for the whole cluster, so all sources share this endpoint.
-Endpoint get_advertised_peer_endpoint(const ClusterPlan& plan, const ArbiterPlan& arbiter);
-
 }  // namespace pomona::lab

@@ -51,7 +51,7 @@ double select_scale(const LabOptions& options, const Scenario& scenario) {
 }
 
 // Writeback to a disk can stall the threads that record packets, so tmpfs is preferred. A container's /dev/shm has only
-// 64 MiB by default, which is less than one etcd member preallocates.
+// 64 MiB by default, which the records of one run can exceed.
 std::filesystem::path select_scratch_parent() {
   constexpr std::uintmax_t kMinAvailableSize = 768 << 20;
   std::error_code error;
@@ -141,11 +141,12 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
     remove_scratch_directory(settings.scratch_directory);
     if (!options.client_namespace.empty()) delete_namespace(options.client_namespace);
   });
-  // A machine that returns during the run keeps what an external fault left of its records and etcd data.
+  // A machine that returns during the run keeps what an external fault left of its records and vote files.
   if (!options.start_time || Clock::now() < *options.start_time) {
     remove_scratch_directory(settings.scratch_directory);
-    for (const ArbiterPlan& arbiter : plan_.arbiters)
-      std::filesystem::remove_all(plan_.get_arbiter_directory() / arbiter.name);
+    for (const NodePlan* node : plan_.list_nodes()) {
+      if (node->host_index == options.host_index) std::filesystem::remove_all(plan_.get_voter_state_directory(*node));
+    }
   }
   std::filesystem::create_directories(plan_.get_record_directory());
   write_state_directory(plan_, options.scenario_text);
@@ -176,7 +177,6 @@ void LocalCluster::expose_endpoints() {
   for (const GroupPlan& group : plan_.groups) {
     for (const RelayPlan& relay : group.relays) endpoints.push_back(relay.api_endpoint);
   }
-  for (const ArbiterPlan& arbiter : plan_.arbiters) endpoints.push_back(arbiter.client_endpoint);
   for (const Endpoint endpoint : endpoints) proxy_->add_link({"user", "user", endpoint, endpoint});
 }
 

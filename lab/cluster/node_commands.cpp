@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "common/cpus.hpp"
-#include "lab/cluster/control_links.hpp"
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/cluster/state_directory.hpp"
@@ -69,8 +68,8 @@ std::string format_peer_tables(const ClusterPlan& plan, const GroupPlan& group, 
 }
 
 std::string format_voter_keys(const ClusterPlan& plan, const NodePlan& node) {
-  return fmt::format("secret_file = \"cluster.secret\"\nruntime_directory = {:?}\n",
-                     plan.get_runtime_directory(node).string());
+  return fmt::format("secret_file = \"cluster.secret\"\nruntime_directory = {:?}\nstate_directory = {:?}\n",
+                     plan.get_runtime_directory(node).string(), plan.get_voter_state_directory(node).string());
 }
 
 std::string format_witness_config(const ClusterPlan& plan, const WitnessPlan& witness) {
@@ -89,31 +88,6 @@ std::string format_group_tables(const ClusterPlan& plan) {
                         format_prefixes(group.border_prefixes), urls);
   }
   return text;
-}
-
-CommandLine make_etcd_command(const ClusterPlan& plan, const ArbiterPlan& arbiter) {
-  std::vector<std::string> members;
-  members.reserve(plan.arbiters.size());
-  for (const ArbiterPlan& member : plan.arbiters)
-    members.push_back(member.name + "=" + make_url(get_advertised_peer_endpoint(plan, member)));
-  const char* path = std::getenv("PATH");
-  // etcd takes options and proxies from its environment, so it gets an empty one.
-  return {"env",
-          "--ignore-environment",
-          fmt::format("PATH={}", path != nullptr ? path : "/usr/bin"),
-          "GOMAXPROCS=2",
-          "ETCD_UNSUPPORTED_ARCH=arm64",
-          "etcd",
-          "--name=" + arbiter.name,
-          "--data-dir=" + (plan.get_arbiter_directory() / arbiter.name).string(),
-          "--listen-client-urls=" + make_url(arbiter.client_endpoint),
-          "--advertise-client-urls=" + make_url(arbiter.client_endpoint),
-          "--listen-peer-urls=" + make_url(arbiter.peer_endpoint),
-          "--initial-advertise-peer-urls=" + make_url(get_advertised_peer_endpoint(plan, arbiter)),
-          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-          "--heartbeat-interval=10",
-          "--election-timeout=100",
-          "--pre-vote"};
 }
 
 std::string format_guard_config(const GroupPlan& group) {
@@ -183,11 +157,6 @@ bool serves_lab_commands(const ClusterPlan& plan, const NodePlan& node) {
 
 std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay) {
   const GroupPlan& group = plan.groups[relay.groups.front()];
-  std::vector<std::string> etcd_urls;
-  etcd_urls.reserve(plan.arbiters.size());
-  for (const ArbiterPlan& arbiter : plan.arbiters)
-    etcd_urls.push_back(make_url(plan.get_route(relay, arbiter.client_endpoint)));
-
   std::string text = fmt::format("group = {}\nid = {}\n{}", to_underlying(group.id), to_underlying(relay.id),
                                  format_voter_keys(plan, relay));
   // The default polls if the host has a spare core, which a relay cannot tell when it shares one with other groups.
@@ -197,7 +166,6 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
                       to_string(relay.heartbeat_endpoint), to_string(relay.replication_endpoint),
                       to_string(relay.engine_endpoint));
   text += format_peer_tables(plan, group, relay);
-  text += fmt::format("\n[etcd]\nendpoints = {}\n", etcd_urls);
   text += fmt::format("\n[port]\n{}\n", format_port_keys(plan, relay, group));
   text += fmt::format("\n[media]\naddress = \"{}/{}\"\nworkers = {}\n", to_string(relay.media_address),
                       kMediaNetwork.length, relay.thread_count);
@@ -214,7 +182,6 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
 }
 
 std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& node) {
-  if (node.type == NodeType::arbiter) return {make_etcd_command(plan, plan.arbiters[node.index])};
   if (node.type == NodeType::relay)
     return {
         prepare_product_command(plan, node, "relay", format_relay_config(plan, static_cast<const RelayPlan&>(node)))};

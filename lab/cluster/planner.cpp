@@ -62,17 +62,15 @@ class Planner {
   // there are more machines than nodes.
   Result<> add_nodes() {
     const std::uint32_t relay_count = size_.groups * size_.relays;
-    const std::uint32_t colocated_count =
-        size_.colocate ? std::min(relay_count, size_.arbiters) + std::min(relay_count, size_.engines) : 0;
+    const std::uint32_t colocated_count = size_.colocate ? std::min(relay_count, size_.engines) : 0;
     const std::uint32_t total_count = std::max(size_.border_controllers, size_.groups) +
-                                      size_.groups * (1 + size_.witnesses) + relay_count + size_.arbiters +
-                                      size_.engines - colocated_count;
+                                      size_.groups * (1 + size_.witnesses) + relay_count + size_.engines -
+                                      colocated_count;
     if (plan_.settings.hosts.size() > total_count) node_count_ = 1;
     add_borders();
     for (std::uint32_t index = 0; index < size_.groups; ++index) {
       if (Result<> result = add_group(index); !result) return result;
     }
-    for (std::uint32_t index = 0; index < size_.arbiters; ++index) add_arbiter(index);
     for (std::uint32_t index = 0; index < relay_count; ++index) add_relay(index);
     for (std::uint32_t index = 0; index < size_.groups * size_.witnesses; ++index) add_witness(index);
     if (node_count_ < plan_.settings.hosts.size()) first_shared_host_ = node_count_;
@@ -102,9 +100,7 @@ class Planner {
   }
 
   const NodePlan* find_colocated_node(const NodePlan& node) const {
-    if (!size_.colocate) return nullptr;
-    if (node.type == NodeType::relay && node.index < size_.arbiters) return &plan_.arbiters[node.index];
-    if (node.type != NodeType::engine || node.index >= size_.groups * size_.relays) return nullptr;
+    if (!size_.colocate || node.type != NodeType::engine || node.index >= size_.groups * size_.relays) return nullptr;
     return &plan_.groups[node.index / size_.relays].relays[node.index % size_.relays];
   }
 
@@ -205,13 +201,6 @@ class Planner {
       segment.thread_count = std::max(segment.thread_count, round_up(engine_count / kEnginesPerSegmentThread));
     }
     return {};
-  }
-
-  void add_arbiter(std::uint32_t index) {
-    ArbiterPlan& arbiter = plan_.arbiters.emplace_back();
-    initialize_node(arbiter, NodeType::arbiter, "arbiter", index);
-    arbiter.client_endpoint = allocate_endpoint(arbiter.host_index);
-    arbiter.peer_endpoint = allocate_endpoint(arbiter.host_index);
   }
 
   void add_relay(std::uint32_t index) {

@@ -9,22 +9,12 @@
 #include "lab/cluster/node_commands.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/cluster/state_directory.hpp"
-#include "net/http_client.hpp"
 
 namespace pomona::lab {
 namespace {
 
 constexpr Duration kOrchestratorTimeout = 120s;
 constexpr std::size_t kRecordPartSize = 1 << 20;
-
-// A new etcd member listens, queries each peer with a timeout of 1 s, and only then serves. Members that start
-// together therefore wait out each other's timeouts; one at a time, they get an answer or a refusal at once.
-void wait_for_arbiter(const ArbiterPlan& arbiter) {
-  net::BlockingHttpClient client(net::parse_url(make_url(arbiter.peer_endpoint)).value());
-  const TimePoint deadline = Clock::now() + 1s;
-  while (Clock::now() < deadline && !client.send_request({.target = "/version", .timeout = 1s}))
-    std::this_thread::sleep_for(5ms);
-}
 
 std::vector<std::string> list_file_names(const std::filesystem::path& directory) {
   std::vector<std::string> names;
@@ -51,7 +41,14 @@ void Supervisor::SupervisedNode::reboot_node() {
   processes.clear();
   std::filesystem::remove_all(runtime_directory);
   std::filesystem::create_directories(runtime_directory);
+  if (!state_directory.empty()) std::filesystem::create_directories(state_directory);
   restart_processes();
+}
+
+void Supervisor::SupervisedNode::replace_disk() {
+  processes.clear();
+  std::filesystem::remove_all(state_directory);
+  reboot_node();
 }
 
 void Supervisor::SupervisedNode::send_signal(int signal) const {
@@ -75,8 +72,8 @@ Supervisor::Supervisor(const ClusterPlan& plan, std::uint32_t host_index, FaultP
     supervised.log_path = get_log_path(plan.state_directory, node->name);
     std::filesystem::remove(supervised.log_path);
     supervised.runtime_directory = plan.get_runtime_directory(*node);
+    if (node->is_voter()) supervised.state_directory = plan.get_voter_state_directory(*node);
     supervised.reboot_node();
-    if (node->type == NodeType::arbiter) wait_for_arbiter(plan.arbiters[node->index]);
   }
 }
 
@@ -156,6 +153,8 @@ void Supervisor::control_process(const ProcessRequest& request) {
       return node.restart_processes();
     case ProcessAction::reboot:
       return node.reboot_node();
+    case ProcessAction::replace_disk:
+      return node.replace_disk();
     case ProcessAction::stop_media:
       return node.processes.back().send_signal(SIGSTOP);
     case ProcessAction::resume_media:

@@ -28,11 +28,14 @@ class Supervisor {
     std::vector<CommandLine> command_lines;
     std::filesystem::path log_path;
     std::filesystem::path runtime_directory;
+    // Empty unless the node is a voter.
+    std::filesystem::path state_directory;
     std::list<ChildProcess> processes;
 
     void restart_processes();
     // Restarts the processes with an empty runtime directory.
     void reboot_node();
+    void replace_disk();
     void send_signal(int signal) const;
   };
 

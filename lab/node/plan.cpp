@@ -14,7 +14,6 @@ std::vector<const NodePlan*> ClusterPlan::list_nodes() const {
   const auto append_nodes = [&](const auto& plans) {
     for (const NodePlan& node : plans) nodes.push_back(&node);
   };
-  append_nodes(arbiters);
   for (const GroupPlan& group : groups) nodes.push_back(&group.segment);
   for (const GroupPlan& group : groups) append_nodes(group.witnesses);
   for (const GroupPlan& group : groups) append_nodes(group.relays);

@@ -19,7 +19,7 @@ inline constexpr Ipv4Prefix kMediaNetwork{Ipv4Address{0xC6120000}, 15};  // 198.
 inline constexpr Ipv4Address kClientAddress = kMediaNetwork.address + 10;
 
 enum class NetworkType : std::uint8_t { segment, xdp };
-enum class NodeType : std::uint8_t { arbiter, segment, witness, relay, engine, border };
+enum class NodeType : std::uint8_t { segment, witness, relay, engine, border };
 
 // What the command line and the machine contribute to the plan.
 struct LabSettings {
@@ -39,7 +39,7 @@ struct LabSettings {
   double scale = 1;
   // If not empty, the TAP or veth interface that the orchestrator moves into the client namespace.
   std::string client_interface_name;
-  // On tmpfs, and deleted when the lab stops: etcd's data, the runtime directories and the nodes' records.
+  // On tmpfs, and deleted when the lab stops: the voters' directories and the nodes' records.
   std::string scratch_directory;
   std::string cluster_secret;
   std::string api_token;
@@ -56,18 +56,15 @@ struct NodePlan {
   Endpoint control_endpoint;
   // Threads that move media, and so the number of port queues.
   std::uint32_t thread_count = 1;
-  // The groups on whose segments the node is: several for an engine, none for an arbiter, otherwise one.
+  // The groups on whose segments the node is: several for an engine, otherwise one.
   std::vector<std::uint32_t> groups;
   // Of a witness, relay, engine or border; the same on every segment.
   MacAddress mac_address{};
   Ipv4Address media_address{};
   // With NetworkType::xdp: the veth, with `mac_address` and `thread_count` queues, on the bridge that all groups share.
   std::string interface_name;
-};
 
-struct ArbiterPlan : NodePlan {
-  Endpoint client_endpoint;
-  Endpoint peer_endpoint;
+  bool is_voter() const { return type == NodeType::relay || type == NodeType::witness; }
 };
 
 struct SegmentPlan : NodePlan {
@@ -124,7 +121,6 @@ struct ClusterPlan {
   // With NetworkType::xdp: the load is too high for the bridge. Only the relays have interfaces, which VethFeeder
   // objects connect to the segment.
   bool uses_feeders = false;
-  std::vector<ArbiterPlan> arbiters;
   std::vector<GroupPlan> groups;
   std::vector<EnginePlan> engines;
   std::vector<BorderPlan> borders;
@@ -132,7 +128,7 @@ struct ClusterPlan {
   std::map<std::pair<std::string, Endpoint>, Endpoint> proxy_routes;
 
   // Returns the endpoint that `source` must connect to in order to reach `destination`, which is a relay's or
-  // arbiter's endpoint in this plan. The Location of an HTTP redirect needs this translation too.
+  // witness's endpoint in this plan. The Location of an HTTP redirect needs this translation too.
   Endpoint get_route(const NodePlan& source, Endpoint destination) const {
     const auto route = proxy_routes.find({source.name, destination});
     return route == proxy_routes.end() ? destination : route->second;
@@ -140,9 +136,9 @@ struct ClusterPlan {
 
   std::filesystem::path get_prompt_directory() const { return state_directory / "prompts"; }
   std::filesystem::path get_recording_directory() const { return state_directory / "recordings"; }
-  // With several machines, etcd's data must survive the reboot of one.
-  std::filesystem::path get_arbiter_directory() const {
-    return (settings.hosts.size() > 1 ? state_directory.string() : settings.scratch_directory) + "/etcd";
+  // With several machines, it must survive the reboot of one.
+  std::filesystem::path get_voter_state_directory(const NodePlan& node) const {
+    return (settings.hosts.size() > 1 ? state_directory.string() : settings.scratch_directory) + "/state/" + node.name;
   }
   std::filesystem::path get_record_directory() const { return settings.scratch_directory + "/records"; }
 

@@ -26,6 +26,11 @@ std::string describe_target(const FaultTarget& target, const std::vector<const N
   return fmt::format("{} ({})", to_string(target), fmt::join(names, ", "));
 }
 
+ProcessAction select_restart_action(const Fault& fault) {
+  if (fault.replace_disk) return ProcessAction::replace_disk;
+  return fault.reboot ? ProcessAction::reboot : ProcessAction::restart;
+}
+
 }  // namespace
 
 std::string describe_fault(const AppliedFault& applied) {
@@ -77,8 +82,7 @@ void FaultInjector::end_fault(std::size_t fault_index) {
   if (applied.end_time != TimePoint::max()) return;
   applied.end_time = Clock::now();
   if (applied.fault.action == FaultAction::restart) {
-    for (const NodePlan* node : applied.targets)
-      restart_node(*node, applied.fault.reboot ? ProcessAction::reboot : ProcessAction::restart);
+    for (const NodePlan* node : applied.targets) restart_node(*node, select_restart_action(applied.fault));
   } else {
     update_fault(applied);
   }

@@ -1,4 +1,4 @@
-// The orchestrator's connections to the supervisors, nodes, relays and arbiters, on one event loop.
+// The orchestrator's connections to the supervisors, nodes and relays, on one event loop.
 #pragma once
 
 #include "lab/channel/channel.hpp"

@@ -1,7 +1,5 @@
 #include "lab/orchestrator/monitor.hpp"
 
-#include <boost/json.hpp>
-
 namespace pomona::lab {
 namespace {
 
@@ -21,11 +19,6 @@ Monitor::Monitor(const ClusterPlan& plan, LabClient& client)
       process_timer_(client.get_loop(), [this] { poll_processes(); }) {
   relay_timer_.schedule_every(kRelayPollInterval);
   process_timer_.schedule_every(kProcessPollInterval);
-}
-
-void Monitor::poll_roles() {
-  poll_relays();
-  for (const ArbiterPlan& arbiter : plan_.arbiters) poll_arbiter(arbiter);
 }
 
 void Monitor::poll_relays() {
@@ -82,26 +75,7 @@ void Monitor::handle_relay_status(const RelayPlan& relay, RelayStatus status) {
   group.active_name = plan_.groups[group_index].relays[view.active].name;
 }
 
-void Monitor::poll_arbiter(const ArbiterPlan& arbiter) {
-  if (!pending_polls_.insert(&arbiter).second) return;
-  const net::HttpRequest request{
-      .method = "POST", .target = "/v3/maintenance/status", .body = "{}", .timeout = kPollTimeout};
-  client_.get_http_client(arbiter.client_endpoint)
-      .send_request(request, [this, &arbiter](const Result<net::HttpResponse>& response) {
-        pending_polls_.erase(&arbiter);
-        if (!response || response->status != 200) return;
-        // The gateway omits `leader` while there is none, and writes 64-bit integers as strings.
-        const boost::json::object body = boost::json::parse(response->body).as_object();
-        if (!body.contains("leader") || body.at("leader") != body.at("header").at("member_id")) return;
-        const std::uint64_t term = std::stoull(std::string(body.at("raftTerm").as_string()));
-        if (term < leader_term_) return;
-        leader_term_ = term;
-        leader_index_ = arbiter.index;
-      });
-}
-
 void Monitor::poll_processes() {
-  for (const ArbiterPlan& arbiter : plan_.arbiters) poll_arbiter(arbiter);
   for (const BorderPlan& border : plan_.borders) {
     client_.poll_server(border.control_endpoint, Command::get_progress, [this, &border](const std::string& result) {
       border_progress_[border.index] = decode_json<Progress>(result);
@@ -152,7 +126,6 @@ std::uint64_t Monitor::get_engine_load(const EnginePlan& engine) const {
 }
 
 Result<> Monitor::check_readiness() const {
-  if (leader_term_ == 0) return make_error("etcd has no leader");
   std::set<std::string_view> usable_engines;
   for (std::uint32_t group = 0; group < groups_.size(); ++group) {
     const RelayStatus& status = get_group_status(group);

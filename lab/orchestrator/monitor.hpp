@@ -1,4 +1,4 @@
-// Polls the relays, arbiters, borders and supervisors, and keeps their last answers.
+// Polls the relays, borders and supervisors, and keeps their last answers.
 #pragma once
 
 #include <algorithm>
@@ -15,8 +15,8 @@ class Monitor {
  public:
   Monitor(const ClusterPlan& plan, LabClient& client);
 
-  // Asks the relays and arbiters for their roles now, ahead of the periodic poll.
-  void poll_roles();
+  // Asks the relays for their roles now, ahead of the periodic poll.
+  void poll_relays();
 
   GroupView get_view(std::uint32_t group) const { return resolve_view(groups_[group].statuses, Clock::now()); }
   const RelayStatus& get_relay_status(std::uint32_t group, std::size_t relay_index) const {
@@ -25,7 +25,6 @@ class Monitor {
   const RelayStatus& get_group_status(std::uint32_t group) const {
     return get_relay_status(group, get_view(group).source);
   }
-  const ArbiterPlan& get_arbiter_leader() const { return plan_.arbiters[leader_index_]; }
   const std::vector<Progress>& get_border_progress() const { return border_progress_; }
   // Returns the age of the oldest entry of get_border_progress().
   Duration get_border_progress_age() const { return Clock::now() - std::ranges::min(border_progress_times_); }
@@ -51,10 +50,8 @@ class Monitor {
     double poll_time_s = 0;
   };
 
-  void poll_relays();
   void update_unlisted_periods(const RelayPlan& relay);
   void poll_processes();
-  void poll_arbiter(const ArbiterPlan& arbiter);
   void handle_relay_status(const RelayPlan& relay, RelayStatus status);
   void handle_process_status(const ProcessStatus& status);
 
@@ -65,8 +62,6 @@ class Monitor {
   std::vector<TimePoint> border_progress_times_;
   std::map<std::string, ProcessStatus> processes_;
   std::set<const NodePlan*> pending_polls_;
-  std::uint32_t leader_index_ = 0;
-  std::uint64_t leader_term_ = 0;
 
   TimePoint measurement_start_;
   std::map<std::string, double> cpu_times_s_;

@@ -158,7 +158,7 @@ void Orchestrator::establish_calls() {
 
 void Orchestrator::refresh_roles(TimePoint deadline) {
   client_.sleep_until(deadline - kRolePollLead);
-  monitor_.poll_roles();
+  monitor_.poll_relays();
   client_.sleep_until(deadline);
 }
 

@@ -36,20 +36,13 @@ std::vector<const NodePlan*> TargetResolver::resolve_target(const FaultTarget& t
       return {&relays[target.index]};
     case TargetType::witness:
       return {&plan_.groups[group].witnesses[target.index]};
-    case TargetType::arbiter:
-      return {&plan_.arbiters[target.index]};
     case TargetType::engine:
       return {&plan_.engines[target.index]};
     case TargetType::busiest_engine:
     case TargetType::random_engine:
       return {select_engine(target.type, excluded_nodes)};
-    case TargetType::arbiter_leader:
-      return {&monitor_.get_arbiter_leader()};
     case TargetType::segment:
       return {&plan_.groups[group].segment};
-    case TargetType::all_arbiters:
-      for (const ArbiterPlan& arbiter : plan_.arbiters) nodes.push_back(&arbiter);
-      break;
     case TargetType::control_network:
       std::ranges::copy_if(plan_.list_nodes(), std::back_inserter(nodes),
                            [](const NodePlan* node) { return node->type == NodeType::relay; });

@@ -71,18 +71,11 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
       const std::size_t size = stream.input.read_some(asio::buffer(context_.buffer), error);
       if (error == asio::error::would_block) return read_segment(stream);
       std::string data(context_.buffer.data(), size);
-      if (link_.source.empty()) identify_source(data);
       stream.queue.push_segment(std::move(data), context_.model.draw_outcome(stream.sender, stream.receiver),
                                 Clock::now());
       write_segment(stream);
       if (!error) read_segment(stream);
     });
-  }
-
-  void identify_source(std::string_view data) {
-    for (const auto& [signature, source] : link_.source_signatures) {
-      if (data.find(signature) != std::string_view::npos) link_.source = source;
-    }
   }
 
   void write_segment(Stream& stream) {

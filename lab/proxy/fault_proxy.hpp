@@ -14,8 +14,6 @@ struct ProxyLink {
   Endpoint listen_endpoint;
   Endpoint destination_endpoint;
   bool is_udp = false;
-  // For a TCP link that several sources share: text in a connection's first bytes, to the source that it identifies.
-  std::map<std::string, std::string> source_signatures;
 };
 
 class FaultProxy {

@@ -36,26 +36,13 @@ class ScenarioGenerator : RandomWriter {
     add_cluster();
     add_traffic();
     while (start_s_ < options_.duration_s) {
-      const auto add_incident = draw_item({&Self::add_relay_failure,
-                                           &Self::add_engine_failures,
-                                           &Self::add_relay_and_engine_failure,
-                                           &Self::add_two_relay_failures,
-                                           &Self::add_failure_during_snapshot,
-                                           &Self::add_zombie_with_stale_cache,
-                                           &Self::add_link_cut,
-                                           &Self::add_impairment,
-                                           &Self::add_arbiter_failure,
-                                           &Self::add_relay_and_arbiter_failure,
-                                           &Self::add_capacity_shortage,
-                                           &Self::add_overload,
-                                           &Self::add_switchover,
-                                           &Self::add_drain,
-                                           &Self::add_heavy_loss,
-                                           &Self::add_degradation_and_failure,
-                                           &Self::add_control_outage,
-                                           &Self::add_witness_failure,
-                                           &Self::add_relay_restarts,
-                                           &Self::add_failure_during_eviction});
+      const auto add_incident = draw_item(
+          {&Self::add_relay_failure, &Self::add_engine_failures, &Self::add_relay_and_engine_failure,
+           &Self::add_two_relay_failures, &Self::add_failure_during_snapshot, &Self::add_zombie_with_stale_cache,
+           &Self::add_link_cut, &Self::add_impairment, &Self::add_witness_degradation, &Self::add_capacity_shortage,
+           &Self::add_overload, &Self::add_switchover, &Self::add_drain, &Self::add_heavy_loss,
+           &Self::add_degradation_and_failure, &Self::add_control_outage, &Self::add_witness_failure,
+           &Self::add_relay_restarts, &Self::add_failure_during_eviction});
       (this->*add_incident)();
       start_s_ = std::max(end_s_ + kIncidentSpacingSeconds, healthy_s_);
     }
@@ -148,7 +135,7 @@ class ScenarioGenerator : RandomWriter {
     add_key("target", target);
     if (duration_s > 0) add_key("duration_s", duration_s);
     end_s_ = std::max(end_s_, at_s + duration_s);
-    if (!target.starts_with("arbiter")) healthy_s_ = end_s_ + kRejoinSeconds;
+    healthy_s_ = end_s_ + kRejoinSeconds;
   }
 
   // Returns the time at which the node is available again.
@@ -158,7 +145,7 @@ class ScenarioGenerator : RandomWriter {
                                         : draw_item({"restart", "pause", "isolate"});
     const double duration_s = draw_outage_duration();
     add_fault(at_s, action, target, duration_s);
-    if (action == "restart") add_key("reboot", draw_item({true, false}));
+    if (action == "restart") add_key(draw_item({"reboot", "replace_disk"}), draw_item({true, false}));
     return at_s + duration_s;
   }
 
@@ -223,7 +210,7 @@ class ScenarioGenerator : RandomWriter {
                                                                                 {"standby", "segment"},
                                                                                 {"engine:random", "segment"},
                                                                                 {"engine:random", "active"},
-                                                                                {"arbiter:all", "active"}});
+                                                                                {"witness:1", "active"}});
     add_fault(start_s_, "cut_link", target, draw_outage_duration());
     add_key("peer", peer);
     add_key("direction", draw_item({"both", "to_peer"}));
@@ -239,9 +226,9 @@ class ScenarioGenerator : RandomWriter {
     add_key("delay_ms", draw_optional(3));
   }
 
-  void add_arbiter_failure() {
-    add_comment("etcd is slow, without a leader or down; calls and re-pins go on.");
-    const std::string_view target = draw_item({"arbiter:leader", "arbiter:all"});
+  void add_witness_degradation() {
+    add_comment("A witness is slow or down; calls and re-pins go on.");
+    const std::string_view target = draw_item({"witness:0", "witness:1"});
     if (draw_item({true, false, false})) {
       add_fault(start_s_, "impair", target, draw_uniform(1, 3));
       add_key("delay_ms", draw_log_uniform(10, 500));
@@ -249,20 +236,6 @@ class ScenarioGenerator : RandomWriter {
       add_node_failure(start_s_, target);
     }
     if (draw_item({true, false})) add_node_failure(draw_overlap_time(), "engine:random");
-    end_s_ += kIncidentSpacingSeconds;
-  }
-
-  void add_relay_and_arbiter_failure() {
-    if (draw_item({true, false})) {
-      add_comment("The active fails during an etcd election.");
-      add_node_failure(start_s_, "arbiter:leader");
-      add_node_failure(draw_overlap_time(), "active");
-      return;
-    }
-    add_comment("A relay fails while etcd is down.");
-    add_fault(start_s_, "pause", "arbiter:all", draw_uniform(0.4, 1.5));
-    const double failure_s = draw_overlap_time();
-    add_node_failure(failure_s, draw_item({"active", "standby"}));
   }
 
   void add_lossy_links(std::string_view target) {

@@ -11,8 +11,8 @@ inline constexpr auto kActionNames =
                                      "stall_media", "impair", "drain", "switchover"});
 
 inline constexpr auto kTargetNames = std::to_array<std::string_view>(
-    {"active", "standby", "spare", "relay:N", "engine:N", "engine:busiest", "engine:random", "arbiter:N",
-     "arbiter:leader", "arbiter:all", "segment", "border_controller:N", "control_network", "witness:N"});
+    {"active", "standby", "spare", "relay:N", "engine:N", "engine:busiest", "engine:random", "segment",
+     "border_controller:N", "control_network", "witness:N"});
 inline constexpr auto kNetworkNames = std::to_array<std::string_view>({"both", "control", "media"});
 
 }  // namespace pomona::lab

@@ -37,7 +37,6 @@ ClusterSize read_cluster(const Table& table) {
   read_key(table, "groups", cluster.groups, {1, kMaxGroupCount});
   read_key(table, "relays", cluster.relays, {2, 3});
   read_key(table, "witnesses", cluster.witnesses, {0, 4});
-  read_key(table, "arbiters", cluster.arbiters, {1, 7});
   read_key(table, "engines", cluster.engines, {1, kMaxEngineCount / 2});
   read_key(table, "engines_per_failure_domain", cluster.engines_per_failure_domain, {1, cluster.engines});
   read_key(table, "engine_batch_ms", cluster.engine_batch_ms, {0, 30});
@@ -163,6 +162,7 @@ Fault read_fault(const Table& table, const Scenario& scenario) {
   fault.max_recovery_ms =
       table.get_float("max_recovery_ms", get_default_max_recovery_ms(fault.target), {0, 1000 * kSecondsRange.maximum});
   fault.reboot = table.get_boolean("reboot", fault.reboot);
+  fault.replace_disk = table.get_boolean("replace_disk", fault.replace_disk);
   fault.external = table.get_boolean("external", fault.external);
   if (const auto error = find_fault_error(fault, scenario.cluster)) table.report_error(error->key, error->message);
   return fault;
@@ -198,8 +198,6 @@ Result<> check_target_exists(const FaultTarget& target, const ClusterSize& clust
       return check_index(target.index, "relays", cluster.relays);
     case TargetType::witness:
       return check_index(target.index, "witnesses", cluster.witnesses);
-    case TargetType::arbiter:
-      return check_index(target.index, "arbiters", cluster.arbiters);
     case TargetType::engine:
       return check_index(target.index, "engines", cluster.engines);
     case TargetType::border_controller:
@@ -226,8 +224,6 @@ bool is_applicable(FaultAction action, const FaultTarget& target) {
       return target.is_engine();
     case FaultAction::switchover:
       return target.is_relay();
-    case FaultAction::drop_announcements:
-      return !target.is_arbiter();
     default:
       return true;
   }
@@ -239,8 +235,7 @@ Result<> check_network(const Fault& fault) {
   if (!fault.is_link_fault())
     return make_error("applies to isolate, cut_link and impair, not to {}", to_string(fault.action));
   for (const FaultTarget& end : {fault.target, fault.action == FaultAction::cut_link ? fault.peer : fault.target}) {
-    const bool is_control_only = end.is_arbiter() || end.type == TargetType::control_network;
-    if (fault.network == FaultNetwork::media ? is_control_only : end.type == TargetType::segment) {
+    if (end.type == (fault.network == FaultNetwork::media ? TargetType::control_network : TargetType::segment)) {
       return make_error("{:?} is not on the {:?} network", to_string(end),
                         kNetworkNames.at(to_underlying(fault.network)));
     }
@@ -289,15 +284,16 @@ std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize
   }
   if (fault.external && fault.target.type == TargetType::control_network)
     return FaultError{"external", "applies to a machine, not to \"control_network\""};
-  if (fault.reboot && fault.action != FaultAction::restart)
-    return FaultError{"reboot", fmt::format("applies to restart, not to {}", to_string(fault.action))};
+  if ((fault.reboot || fault.replace_disk) && fault.action != FaultAction::restart)
+    return FaultError{fault.reboot ? "reboot" : "replace_disk",
+                      fmt::format("applies to restart, not to {}", to_string(fault.action))};
   if (const Result<> result = check_network(fault); !result) return FaultError{"network", result.error()};
   if (fault.action != FaultAction::cut_link) return std::nullopt;
   if (fault.peer.type == TargetType::control_network)
     return FaultError{"peer", R"("control_network" is not a node; use isolate with network = "control")"};
   if (const Result<> result = check_target_exists(fault.peer, cluster); !result)
     return FaultError{"peer", result.error()};
-  if (fault.peer == fault.target && fault.peer.type != TargetType::all_arbiters) {
+  if (fault.peer == fault.target) {
     return FaultError{"peer", fmt::format("{:?} is also the target", to_string(fault.peer))};
   }
   return std::nullopt;

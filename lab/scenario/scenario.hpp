@@ -20,7 +20,6 @@ struct ClusterSize {
   std::uint32_t groups = 1;
   std::uint32_t relays = 3;
   std::uint32_t witnesses = 2;
-  std::uint32_t arbiters = 3;
   std::uint32_t engines = 20;
   // One entry per engine.
   std::vector<std::uint32_t> engine_capacity = std::vector<std::uint32_t>(20, 7000);
@@ -31,7 +30,7 @@ struct ClusterSize {
   std::uint32_t engine_batch_ms = 0;
   std::uint32_t border_controllers = 4;
   EngineType engine_type = EngineType::reference;
-  // With several machines: relay N, arbiter N and engine N share one.
+  // With several machines: relay N and engine N share one.
   bool colocate = false;
   // The switch drops every frame of an older epoch. With --network xdp, that is `pomona guard` on the bridge.
   bool guard = false;
@@ -127,9 +126,6 @@ enum class TargetType : std::uint8_t {
   engine,
   busiest_engine,
   random_engine,
-  arbiter,
-  arbiter_leader,
-  all_arbiters,
   segment,
   border_controller,
   control_network,
@@ -138,12 +134,11 @@ enum class TargetType : std::uint8_t {
 
 struct FaultTarget {
   TargetType type = TargetType::active;
-  // The N of relay:N, engine:N, arbiter:N, witness:N and border_controller:N.
+  // The N of relay:N, engine:N, witness:N and border_controller:N.
   std::uint32_t index = 0;
 
   bool is_relay() const { return type <= TargetType::relay; }
   bool is_engine() const { return type >= TargetType::engine && type <= TargetType::random_engine; }
-  bool is_arbiter() const { return type >= TargetType::arbiter && type <= TargetType::all_arbiters; }
   bool operator==(const FaultTarget&) const = default;
 };
 
@@ -176,8 +171,10 @@ struct Fault {
   double max_recovery_ms = 500;
   // Something outside the lab applies the fault; the lab only resolves its target and judges its effect.
   bool external = false;
-  // A restart also empties the runtime directory, in which a relay or witness keeps its votes.
+  // A restart also empties the runtime directory of a relay or witness.
   bool reboot = false;
+  // It empties the state directory too, and so the voter loses its vote.
+  bool replace_disk = false;
 
   bool is_link_fault() const {
     return action == FaultAction::isolate || action == FaultAction::cut_link || action == FaultAction::impair;

@@ -73,11 +73,11 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.instance }} reports {{ $labels.health }}"}
-      - alert: PomonaEtcdUnreachable
-        expr: pomona_etcd_up == 0
+      - alert: PomonaDiskFailed
+        expr: pomona_disk_failed == 1
         for: 30s
         labels: {severity: warning}
-        annotations: {summary: "Relay {{ $labels.instance }} cannot use etcd, so it cannot change the voters"}
+        annotations: {summary: "Relay {{ $labels.instance }} cannot store its vote"}
       - alert: PomonaFrequentFailovers
         expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
         labels: {severity: warning}

@@ -49,7 +49,8 @@ struct RelayStatus {
   std::string active;
   std::vector<std::string> standbys;
   std::vector<std::string> joining;
-  bool is_arbiter_reachable = false;
+  // Why this relay cannot store its vote; otherwise empty.
+  std::string disk_error;
   control::Status control;
   failover::QuorumStatus quorum;
   // Those of `standbys` that could not forward media now.

@@ -78,8 +78,8 @@ void list_groups(Exchange& exchange) {
 
 void get_status(Exchange& exchange) {
   const HandlerContext& context = exchange.context;
-  exchange.send_response(
-      make_json_response(format_status(context.backend.get_status(), context.failovers.get_events())));
+  exchange.send_response(make_json_response(
+      format_status(context.backend.get_status(), context.config.relays, context.failovers.get_events())));
 }
 
 void stream_events(Exchange& exchange) {

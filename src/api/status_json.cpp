@@ -25,6 +25,8 @@ json::object format_counters(const control::Counters& counters) {
           {"takeover_count", counters.takeover_count}};
 }
 
+json::object format_relay(const RelayDescription& relay) { return {{"name", relay.name}, {"api_url", relay.api_url}}; }
+
 json::object format_voter(const failover::VoterStatus& voter) {
   return {{"name", voter.name},
           {"state", to_string(voter.stage)},
@@ -114,7 +116,8 @@ json::object format_group(const GroupDescription& group) {
           {"api_urls", format_array(group.api_urls, std::identity())}};
 }
 
-json::object format_status(const RelayStatus& status, const std::vector<TimedEvent>& failovers) {
+json::object format_status(const RelayStatus& status, const std::vector<RelayDescription>& relays,
+                           const std::vector<TimedEvent>& failovers) {
   return {{"name", status.name},
           {"group", to_underlying(status.group)},
           {"role", get_role_name(status.role)},
@@ -129,7 +132,8 @@ json::object format_status(const RelayStatus& status, const std::vector<TimedEve
           {"standbys", format_array(status.standbys, std::identity())},
           {"unhealthy_standbys", format_array(status.unhealthy_standbys, std::identity())},
           {"joining", format_array(status.joining, std::identity())},
-          {"arbiter_reachable", status.is_arbiter_reachable},
+          {"disk_error", status.disk_error.empty() ? json::value() : json::value(status.disk_error)},
+          {"relays", format_array(relays, format_relay)},
           {"voters", format_array(status.quorum.voters, format_voter)},
           {"quorum", format_quorum(status.quorum)},
           {"engines", format_array(status.control.engines, format_engine)},

@@ -6,6 +6,7 @@
 #include "guard/command.hpp"
 #include "guard/guard_config.hpp"
 #include "relay/command.hpp"
+#include "relay/import_command.hpp"
 #include "relay/relay_config.hpp"
 #include "witness/command.hpp"
 #include "witness/config.hpp"
@@ -30,7 +31,9 @@ void check_config(const std::string& path, std::string type) {
     if (type == "guard") return config::visit_text(text, path, guard::read_guard_config);
     if (type == "witness") return config::visit_text(text, path, witness::read_config);
     if (type == "agent") return config::visit_text(text, path, agent::read_config);
-    return relay::parse_relay_config(text, path).map([](const relay::RelayConfig&) {});
+    return relay::parse_relay_config(text, path).map([&](const relay::RelayConfig& config) {
+      for (const std::string& warning : config.warnings) fmt::print(stderr, "{}: warning: {}\n", path, warning);
+    });
   });
   get_value_or_throw(result);
   fmt::print("{}: valid {} configuration\n", path, type);
@@ -75,6 +78,7 @@ int main(int argc, char** argv) {
   pomona::witness::add_witness_command(app);
   pomona::ctl::add_ctl_command(app);
   pomona::add_check_config_command(app);
+  pomona::relay::add_import_view_command(app);
   app.require_subcommand(1);
   app.failure_message(pomona::format_usage_error);
   try {

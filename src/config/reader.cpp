@@ -17,6 +17,7 @@ namespace pomona::config {
 struct Table::Document {
   std::filesystem::path source_path;
   absl::flat_hash_set<const toml::node*> read_nodes;
+  absl::flat_hash_set<const toml::node*> ignored_nodes;
   absl::flat_hash_set<std::string> reported_paths;
   std::multimap<std::uint32_t, std::string> errors_by_line;
 
@@ -87,6 +88,7 @@ Result<std::string_view> convert_string(const toml::node* node) {
 
 void report_unknown_keys(Table::Document& document, const toml::table& table, const std::string& path) {
   for (const auto& [key, node] : table) {
+    if (document.ignored_nodes.contains(&node)) continue;
     const std::string key_path = join_path(path, key.str());
     if (!document.read_nodes.contains(&node)) document.add_error(key.source().begin.line, key_path, "unknown key");
     if (document.reported_paths.contains(key_path)) continue;
@@ -132,6 +134,11 @@ bool Table::is_array(std::string_view key) const { return contains(key) && find_
 
 std::string Table::format_value(std::string_view key) const {
   return fmt::to_string(fmt::streamed(toml::node_view(find_node(table_, key))));
+}
+
+bool Table::ignore_key(std::string_view key) const {
+  document_->ignored_nodes.insert(find_node(table_, key));
+  return contains(key);
 }
 
 Table Table::get_table(std::string_view key) const {

@@ -47,6 +47,9 @@ class Table {
   // Returns the value of `key` as normalized TOML, or an empty string if absent. This does not count as reading it.
   std::string format_value(std::string_view key) const;
 
+  // Accepts any value of `key`, and returns whether it is present.
+  bool ignore_key(std::string_view key) const;
+
   // An absent table reads as an empty one.
   Table get_table(std::string_view key) const;
   // Returns the entries of [[key]].

@@ -107,6 +107,12 @@ json::value ApiClient::send_request(std::string method, const std::string& targe
   throw std::runtime_error(fmt::format("no active relay was found in {} redirects", kMaxRedirectCount));
 }
 
+bool ApiClient::is_relay_healthy(std::string_view url) const {
+  const auto response = net::BlockingHttpClient(get_value_or_throw(net::parse_url(url), "api_url"), http_options_)
+                            .send_request({.target = "/healthz", .timeout = kProbeTimeout});
+  return response && response->status == 200;
+}
+
 std::string encode_url_component(std::string_view text) {
   return boost::urls::encode(text, boost::urls::unreserved_chars);
 }

@@ -26,6 +26,8 @@ class ApiClient {
   // Returns the JSON of a 2xx response (null if it has no body). Follows redirects to the active relay, which then
   // gets the later requests too.
   boost::json::value send_request(std::string method, const std::string& target);
+  // Returns whether the relay at `url` answers, and is a serving active or a healthy standby. It gets no token.
+  bool is_relay_healthy(std::string_view url) const;
 
  private:
   net::HttpClientOptions http_options_;

@@ -151,8 +151,16 @@ Output recover_group(const Options& options) {
     throw std::runtime_error(
         "recovery can make two relays active if the silent voters still run; pass --yes once their hosts are off");
   }
-  return {ApiClient(options.client).send_request("POST", "/v1/recover"),
-          "The group continues without its silent voters.\n"};
+  ApiClient client(options.client);
+  // A relay that is cut off, or has another secret, cannot tell that the rest of its group still runs.
+  if (const json::value status = client.send_request("GET", "/v1/status"); status.at("role") == "table_lost") {
+    for (const json::value& relay : get_optional_array(status, "relays")) {
+      if (relay.at("name") == status.at("name") || !client.is_relay_healthy(relay.at("api_url").as_string())) continue;
+      throw std::runtime_error(fmt::format("{} is healthy, so the group still has an active; repair {} instead",
+                                           json::serialize(relay.at("name")), json::serialize(status.at("name"))));
+    }
+  }
+  return {client.send_request("POST", "/v1/recover"), "The group continues without its silent voters.\n"};
 }
 
 void add_common_options(CLI::App& ctl, Options& options) {
@@ -185,8 +193,8 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   CLI::App* ctl = app.add_subcommand("ctl", "Inspect and operate a relay group")->require_subcommand(1)->fallthrough();
   add_common_options(*ctl, *options);
   add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status);
-  CLI::App* wait = add_action(ctl, "wait", "Wait until the group has an active, standbys, voters, engines and etcd",
-                              wait_for_readiness);
+  CLI::App* wait =
+      add_action(ctl, "wait", "Wait until the group has an active, standbys, voters and engines", wait_for_readiness);
   wait->add_option("--standbys", options->readiness.min_standby_count, "Minimum number of confirmed standbys")
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
@@ -195,6 +203,9 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
       ->capture_default_str();
   wait->add_option("--engines", options->readiness.min_engine_count, "Minimum number of engines that are up")
       ->check(CLI::Range(0, 65535))
+      ->capture_default_str();
+  wait->add_option("--feature-level", options->readiness.min_feature_level, "Minimum feature level of the group")
+      ->check(CLI::Range(0, 255))
       ->capture_default_str();
 
   CLI::App* calls = ctl->add_subcommand("calls", "List, show and delete calls")->require_subcommand(1);

@@ -27,10 +27,17 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
                                  [&](const json::value& voter) { return voter.at("state").as_string() == state; });
   };
   if (count_voters("joining") > 0) return make_error("{} voters have yet to get a vote", count_voters("joining"));
+  if (count_voters("disk_failed") > 0) {
+    return make_error("{} voters cannot store their votes", count_voters("disk_failed"));
+  }
   if (count_voters("voting") < options.min_voter_count) {
     return make_error("{} voters are voting, expected {}", count_voters("voting"), options.min_voter_count);
   }
-  if (!status.at("arbiter_reachable").as_bool()) return make_error("the active cannot reach etcd");
+  // Release 0.2.0 reports no level.
+  const json::value* level = status.as_object().if_contains("feature_level");
+  if (const auto value = level != nullptr ? level->to_number<std::size_t>() : 0; value < options.min_feature_level) {
+    return make_error("the feature level is {}, expected {}", value, options.min_feature_level);
+  }
   if (options.min_standby_count > 0 && status.as_object().contains("quorum") &&
       !status.at_pointer("/quorum/survives/active").as_bool()) {
     return make_error("too few voters would remain to replace the active");

@@ -9,6 +9,7 @@ namespace pomona::ctl {
 struct ReadinessOptions {
   std::size_t min_standby_count = 1;
   std::size_t min_engine_count = 1;
+  std::size_t min_feature_level = 0;
   std::size_t min_voter_count = 0;
 };
 

@@ -32,6 +32,7 @@ void run_relay(const std::string& config_path) {
   port::reserve_descriptor_table();
   const SignalWaiter signals({SIGTERM, SIGINT, SIGHUP});
   const net::LoggingScope logging(config.log_level);
+  for (const std::string& warning : config.warnings) spdlog::warn("event=config_warning reason={:?}", warning);
   Relay relay(config);
   sd_notify(0, "READY=1");
 

@@ -67,7 +67,8 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
                  to_seconds(status.lease_duration));
   list.add_gauge("pomona_table_lost", "1 if the group waits for voters or for an operator",
                  status.is_waiting_for_voters);
-  list.add_gauge("pomona_etcd_up", "1 if etcd answers with a valid view", status.is_store_usable());
+  list.add_gauge("pomona_disk_failed", "1 if this relay cannot store its vote", !status.disk_error.empty());
+  list.add_gauge("pomona_feature_level", "Feature level of the view", to_underlying(view.feature_level));
   for (const failover::PeerStatus& peer : status.peers) {
     const Labels labels{{"peer", std::to_string(to_underlying(peer.member.relay))}};
     list.add_gauge("pomona_peer_up", "1 if heartbeats pass in both directions", peer.is_reachable, labels);
@@ -75,16 +76,16 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
   }
   const failover::Counters& counters = status.counters;
   list.add_counter("pomona_evictions_total", "Standbys evicted by this relay", counters.eviction_count);
-  list.add_counter("pomona_etcd_failures_total", "Failed etcd requests", counters.store_failure_count);
-  list.add_counter("pomona_etcd_regressions_total", "Times that etcd held an older view",
-                   counters.store_regression_count);
+  list.add_counter("pomona_vote_write_failures_total", "Failed writes of the vote file",
+                   counters.vote_write_failure_count);
   list.add_counter("pomona_invalid_heartbeats_total", "Heartbeats refused", counters.invalid_heartbeat_count);
 }
 
 void add_quorum_metrics(MetricList& list, const failover::QuorumStatus& status) {
   using failover::VoterStage;
   for (const failover::VoterStatus& voter : status.voters) {
-    for (const VoterStage stage : {VoterStage::unreachable, VoterStage::joining, VoterStage::voting}) {
+    for (const VoterStage stage :
+         {VoterStage::unreachable, VoterStage::disk_failed, VoterStage::joining, VoterStage::voting}) {
       list.add_gauge("pomona_voter_state", "1 for the state of the voter", voter.stage == stage,
                      {{"voter", voter.name}, {"state", std::string(to_string(stage))}});
     }

@@ -5,8 +5,9 @@
 #include "common/cpus.hpp"
 #include "common/random.hpp"
 #include "net/host_addresses.hpp"
+#include "net/http_client.hpp"
 #include "relay/voter_config.hpp"
-#include "witness/state_file.hpp"
+#include "witness/config.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -41,13 +42,11 @@ Result<Ipv4Prefix> parse_interface_address(std::string_view text) {
   return make_error("expected ADDRESS/LENGTH, got {:?}", text);
 }
 
-// Reads certificate_file and key_file, and checks that they and `ca_file` can be loaded.
-net::TlsClientConfig read_tls_files(const Table& table, const std::filesystem::path& ca_file) {
-  net::TlsClientConfig files{ca_file, table.get_path("certificate_file"), table.get_path("key_file")};
+// Reads certificate_file and key_file, and checks that they can be loaded.
+net::TlsClientConfig read_tls_files(const Table& table) {
+  net::TlsClientConfig files{{}, table.get_path("certificate_file"), table.get_path("key_file")};
   const Result<> result = files == net::TlsClientConfig{} ? Result<>() : net::check_tls_config(files);
-  if (!result)
-    table.report_error(files.certificate_file.empty() && !ca_file.empty() ? "ca_file" : "certificate_file",
-                       result.error());
+  if (!result) table.report_error("certificate_file", result.error());
   return files;
 }
 
@@ -67,20 +66,6 @@ void read_listeners(const Table& table, RelayConfig& config) {
   config.failover.control_address = config.heartbeat_listen.address;
   config.replication_listen = table.get_parsed("replication", kRequired, parse_endpoint);
   config.engine_listen = table.get_parsed("engines", kRequired, parse_endpoint);
-}
-
-void read_etcd(const Table& table, RelayConfig& config) {
-  config.etcd.endpoints = table.get_parsed_list("endpoints", parse_origin);
-  if (config.etcd.endpoints.empty()) table.report_error("endpoints", "expected at least one URL");
-  for (const net::Url& url : config.etcd.endpoints) {
-    if (const auto address = parse_ipv4_address(url.host)) config.failover.store_addresses.push_back(*address);
-  }
-  config.etcd.key =
-      fmt::format("{}/groups/{}/view", table.get_string("key_prefix", "/pomona"), to_underlying(config.failover.group));
-  config.etcd.tls = read_tls_files(table, table.get_path("ca_file"));
-  if (config.etcd.tls != net::TlsClientConfig{} && !std::ranges::all_of(config.etcd.endpoints, &net::Url::uses_tls)) {
-    table.report_error("endpoints", "expected https URLs, because TLS files are set");
-  }
 }
 
 VirtualEndpointSpace read_virtual_endpoints(const Table& table) {
@@ -166,7 +151,7 @@ void read_api(const Table& table, RelayConfig& config) {
     if (api.read_only_token == api.token)
       table.report_error("read_only_token_file", "holds the same token as token_file");
   }
-  const net::TlsClientConfig tls = read_tls_files(table, {});
+  const net::TlsClientConfig tls = read_tls_files(table);
   api.tls_certificate_file = tls.certificate_file;
   api.tls_key_file = tls.key_file;
   if (!table.get_boolean("allow_plain_http", false) && !table.contains("certificate_file") &&
@@ -290,7 +275,7 @@ RelayConfig read_relay_config(const Table& root) {
   config.log_level = root.get_parsed("log_level", config.log_level, net::parse_log_level);
   read_identity(root, config);
   read_listeners(root.get_table("listen"), config);
-  read_etcd(root.get_table("etcd"), config);
+  if (root.ignore_key("etcd")) config.warnings.emplace_back("etcd: ignored, because relays no longer use etcd");
   const Table port = root.get_table("port");
   if (!port.contains("type")) port.report_error("type", "missing; expected xdp or segment");
   config.port = port::read_port_config(port);
@@ -303,6 +288,10 @@ RelayConfig read_relay_config(const Table& root) {
   read_peers(root, config);
   read_witnesses(root, config.failover.voters);
   config.runtime_directory = witness::read_runtime_directory(root);
+  config.state_directory = witness::read_state_directory(root);
+  if (config.failover.voters.size() == 1) {
+    config.warnings.emplace_back("witnesses: a group of two voters stops if either fails; add a witness");
+  }
   read_groups(root, config);
   read_ng(root.get_table("ng"), config);
   // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
@@ -314,8 +303,8 @@ RelayConfig read_relay_config(const Table& root) {
   config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
-  for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "etcd", "port",
-                          "virtual_endpoints", "media", "timers", "calls"}) {
+  for (const char* key : {"group", "id", "runtime_directory", "state_directory", "control_busy_poll_us", "listen",
+                          "port", "virtual_endpoints", "media", "timers", "calls"}) {
     config.fixed_values[key] = root.format_value(key);
   }
   return config;

@@ -6,7 +6,6 @@
 #include "api/server_config.hpp"
 #include "control/config.hpp"
 #include "dataplane/config.hpp"
-#include "etcd/client.hpp"
 #include "failover/config.hpp"
 #include "net/logging.hpp"
 #include "port/port_config.hpp"
@@ -24,8 +23,9 @@ struct PeerConfig {
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
-  // Holds this relay's vote across restarts. May be empty.
+  // Each may be empty. The first lasts until the host reboots; the second holds this relay's vote.
   std::filesystem::path runtime_directory;
+  std::filesystem::path state_directory;
   Endpoint heartbeat_listen;
   Endpoint replication_listen;
   Endpoint engine_listen;
@@ -38,7 +38,6 @@ struct RelayConfig {
   // See BusyPollPolicy.
   Duration control_busy_poll_duration{};
 
-  etcd::ClientConfig etcd;
   port::PortConfig port;
   dataplane::DataplaneConfig dataplane;
   failover::Config failover;
@@ -47,6 +46,8 @@ struct RelayConfig {
 
   // The value of each key that a reload cannot change.
   std::map<std::string, std::string> fixed_values;
+  // What is accepted, but probably not intended.
+  std::vector<std::string> warnings;
 };
 
 Result<RelayConfig> parse_relay_config(std::string_view text, const std::filesystem::path& source_path);

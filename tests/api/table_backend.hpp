@@ -226,8 +226,8 @@ class TableBackend : public api::Backend, private control::Effects {
   control::EngineOutbox outbox_{*this};
   control::EngineLinks links_{config_, state_, outbox_, *this};
   control::CallService calls_{config_, state_, responses_, links_, tokens_, counters_};
-  api::RelayStatus status_{
-      "relay-0", GroupId{0}, api::Role::active, Epoch{3}, kFeatureLevel, "relay-0", {"relay-2", "relay-1"}, {}, true};
+  api::RelayStatus status_{"relay-0",     GroupId{0}, api::Role::active,      Epoch{3},
+                           kFeatureLevel, "relay-0",  {"relay-2", "relay-1"}, {}};
   std::optional<control::Response> forced_response_;
   std::chrono::seconds last_idle_timeout_{};
   bool did_wait_for_drain_ = false;

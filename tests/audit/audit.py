@@ -66,7 +66,7 @@ def capture_frames(cluster: Cluster, path: Path) -> Iterator[None]:
 
 
 async def run_incidents(runner: IncidentRunner, arguments: argparse.Namespace) -> None:
-    await runner.back_up_etcd()
+    runner.back_up_witnesses()
     names, end_time = arguments.incidents, time.time() + arguments.duration_s
     while True:
         incidents = runner.draw_pauses() if arguments.pauses else runner.draw_incidents()

@@ -18,12 +18,10 @@ from record import Recorder, SchedulingDelay, Timers
 
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
-ETCDCTL = ("env", "--ignore-environment", "ETCDCTL_API=3", "etcdctl")
 MIN_RECORDED_DELAY_S = 0.04
 RESTART_TIMEOUT_S = 15
 # The list in cluster.json for each type of fault target.
-NODE_LIST_KEYS = {"relay": "relays", "witness": "witnesses", "engine": "engines", "arbiter": "arbiters",
-                  "segment": "segments"}
+NODE_LIST_KEYS = {"relay": "relays", "witness": "witnesses", "engine": "engines", "segment": "segments"}
 VOTER_TYPES = ("relay", "witness")
 
 
@@ -66,17 +64,23 @@ class Cluster:
         for pid in list(map(self.get_pid, targets)):
             os.kill(pid, signal_number)
 
-    async def crash_nodes(self, targets: list[str], downtime_s: float, reboots: bool) -> None:
-        """Starts new processes after `downtime_s`. With `reboots`, voters lose their runtime directories."""
+    async def crash_nodes(self, targets: list[str], downtime_s: float, reboots: bool,
+                          replaces_disks: bool = False) -> None:
+        """Starts new processes after `downtime_s`.
+
+        With `reboots`, voters lose their runtime directories; with `replaces_disks`, their state directories too.
+        """
+        option = " --replace-disk" if replaces_disks else " --reboot" if reboots else ""
         # The lab applies one fault at a time, which would leave time for a takeover between two of them.
         self.signal_nodes(targets, signal.SIGSTOP)
         await asyncio.gather(*(self.apply_fault(
             f"restart {target} --duration-s {downtime_s:.3f}"
-            + (" --reboot" if reboots and target.startswith(VOTER_TYPES) else "")) for target in targets))
+            + (option if target.startswith(VOTER_TYPES) else "")) for target in targets))
 
-    async def restart_nodes(self, targets: list[str], downtime_s: float = 0, reboots: bool = False) -> None:
+    async def restart_nodes(self, targets: list[str], downtime_s: float = 0, reboots: bool = False,
+                            replaces_disks: bool = False) -> None:
         async with self.wait_for_restart(targets):
-            await self.crash_nodes(targets, downtime_s, reboots)
+            await self.crash_nodes(targets, downtime_s, reboots, replaces_disks)
 
     @asynccontextmanager
     async def wait_for_restart(self, targets: list[str]) -> AsyncIterator[None]:

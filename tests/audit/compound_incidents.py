@@ -18,7 +18,6 @@ RELAYS = ["active", "standby", "spare"]
 RELAY_NODES = ["relay:0", "relay:1", "relay:2"]
 WITNESSES = ["witness:0", "witness:1"]
 VOTERS = RELAY_NODES + WITNESSES
-ARBITERS = ["arbiter:0", "arbiter:1", "arbiter:2"]
 LOSS_FRACTIONS = (0.05, 0.2, 0.35, 0.5, 0.7)
 
 
@@ -35,7 +34,7 @@ class CompoundIncidentGenerator:
 
     def _draw_voter_incidents(self) -> list[Incident]:
         random, draw_crash = self._random, self._draw_crash
-        witness, arbiter = random.choice(WITNESSES), random.choice(ARBITERS)
+        witness = random.choice(WITNESSES)
         index = random.randrange(self._cluster.engine_count)
         return [
             (Fault("witness_restart"), [draw_crash([witness], reboot_probability=0)], 1),
@@ -45,11 +44,12 @@ class CompoundIncidentGenerator:
             (Fault("standby_and_witness"), [draw_crash(["standby", witness])], 1),
             (Fault("two_standbys", allowed_refusals="all"), [draw_crash(RELAYS[1:])], 1),
             (make_relay_fault("active_and_witness"), [draw_crash(["active", witness])], 1),
-            (make_relay_fault("active_and_etcd"), [draw_crash(["active", *ARBITERS])], 1),
+            (make_relay_fault("active_and_witness_disks"),
+             [partial(self._crash_nodes, ["active", witness], 1, True, True)], 1),
             (make_relay_fault("active_host"),
-             ["restart arbiter:leader --duration-s 1", draw_crash(["active", f"engine:{index}"], 1, 1)], 1),
+             ["restart witness:0 --duration-s 1", draw_crash(["active", f"engine:{index}"], 1, 1)], 1),
             (Fault("standby_host", ENGINE_TIMEOUT_S, [f"engine-{index}"]),
-             [draw_crash(["standby", f"engine:{index}", arbiter], reboot_probability=1)], 1),
+             [draw_crash(["standby", f"engine:{index}", witness], reboot_probability=1)], 1),
             (Fault("witness_host", ENGINE_TIMEOUT_S, [f"engine-{index}"]),
              [draw_crash([witness, f"engine:{index}"], reboot_probability=1)], 1),
         ]
@@ -110,8 +110,8 @@ class CompoundIncidentGenerator:
             (make_outage("voter_majority", RECOVERY_TIMEOUT_S),
              [partial(self._cluster.restart_nodes, random.sample(VOTERS, 3), 2 * downtime_s, random.random() < 0.5)],
              0),
-            (make_outage("reboots_without_etcd", RECOVERY_TIMEOUT_S),
-             [partial(self._reboot_without_etcd, random.sample(VOTERS, 3))], 0),
+            (make_outage("disk_losses_in_turn", RECOVERY_TIMEOUT_S),
+             [partial(self._replace_disks, random.sample(VOTERS, 3))], 0),
             draw_restarts(),
             draw_restarts(),
         ]
@@ -124,8 +124,9 @@ class CompoundIncidentGenerator:
             return target
         return f"relay:{(self._http.servers.index(self._http.active_server) + RELAYS.index(target)) % len(RELAYS)}"
 
-    async def _crash_nodes(self, targets: list[str], downtime_s: float, reboots: bool) -> None:
-        await self._cluster.crash_nodes(list(map(self._resolve_target, targets)), downtime_s, reboots)
+    async def _crash_nodes(self, targets: list[str], downtime_s: float, reboots: bool,
+                           replaces_disks: bool = False) -> None:
+        await self._cluster.crash_nodes(list(map(self._resolve_target, targets)), downtime_s, reboots, replaces_disks)
 
     async def _degrade_active(self, impairment: str, delay_s: float) -> None:
         """Crashes the impaired relay, even if it has handed over by then."""
@@ -140,11 +141,10 @@ class CompoundIncidentGenerator:
             await asyncio.sleep(downtime_s)
             await asyncio.gather(*(self._cluster.apply_fault(f"restart {relay}") for relay in RELAY_NODES))
 
-    async def _reboot_without_etcd(self, voters: list[str]) -> None:
-        with self._stop_nodes(ARBITERS):
-            for voter in voters:
-                await self._cluster.restart_nodes([voter], reboots=True)
-                await asyncio.sleep(0.6)
+    async def _replace_disks(self, voters: list[str]) -> None:
+        for voter in voters:
+            await self._cluster.restart_nodes([voter], replaces_disks=True)
+            await asyncio.sleep(0.6)
 
     @contextmanager
     def _stop_nodes(self, targets: list[str]) -> Iterator[None]:

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import shutil
 import signal
 import time
 from collections import Counter
@@ -15,8 +16,8 @@ from typing import Any
 
 import bad_input
 from calls import Client
-from cluster import ETCDCTL, Cluster, run_command
-from compound_incidents import CompoundIncidentGenerator
+from cluster import Cluster
+from compound_incidents import WITNESSES, CompoundIncidentGenerator
 from incident_steps import ENGINE_TIMEOUT_S, REJOIN_TIMEOUT_S, RELAY_TIMEOUT_S, Incident, Step, make_relay_fault
 from pauses import PauseRunner
 from record import Assertion, Fault, Status, Takeover
@@ -32,7 +33,7 @@ def describe_step(step: Step) -> str:
 class IncidentRunner:
     def __init__(self, cluster: Cluster, client: Client, random: Random) -> None:
         self._cluster, self._client, self._random = cluster, client, random
-        self._backup_path = cluster.state_directory / "etcd-backup.db"
+        self._backup_path = cluster.state_directory / "backup"
 
     def draw_incidents(self) -> list[Incident]:
         """Returns one incident of each type, in random order."""
@@ -83,9 +84,9 @@ class IncidentRunner:
              [f"drain {engine}", partial(self._wait_until_drained, names[0]), f"restart {engine}"], 0),
             (Fault("switchover", max_lost_packet_count=0), ["switchover active"], 0),
             (Fault("rolling_restart", max_lost_packet_count=0), [self._restart_relays], 0),
-            (Fault("etcd_leader_kill"), ["restart arbiter:leader --duration-s 1"], 1.5),
-            (Fault("etcd_outage"), ["pause arbiter:all --duration-s 1.5"], 2),
-            (Fault("etcd_restore"), ["switchover active", 0.3, self._restore_etcd], 0),
+            (Fault("witness_disk_loss"), ["restart witness:0 --duration-s 1 --replace-disk"], 1.5),
+            (Fault("witness_pause"), ["pause witness:1 --duration-s 1.5"], 2),
+            (Fault("witness_restore"), ["switchover active", 0.3, self._restore_witnesses], 0),
             (make_relay_fault("segment_pause", 0.3), ["pause segment --duration-s 0.3"], 0.3),
             (make_relay_fault("segment_restart", 0.3), ["restart segment --duration-s 0.3"], 0.3),
             (Fault("overload", allowed_refusals="normal"),
@@ -129,13 +130,13 @@ class IncidentRunner:
         self._client.recorder.add_event(fault)
         await self._client.query_ended_calls(fault.start_time)
 
-    async def back_up_etcd(self) -> None:
-        url = self._cluster.read_description()["arbiters"][0]["client_url"]
-        await run_command(*ETCDCTL, "--endpoints", url, "snapshot", "save", self._backup_path)
+    def back_up_witnesses(self) -> None:
+        for witness in map(self._cluster.get_node, WITNESSES):
+            shutil.copytree(witness["state_directory"], self._backup_path / witness["name"])
 
     def check_logged_takeovers(self) -> None:
         """Frames cannot show that two relays served one epoch, because both would send from the virtual MAC."""
-        takeovers = [Takeover(int(epoch), cause) for log in self._read_relay_logs()
+        takeovers = [Takeover(int(epoch), cause) for log in self._read_logs("relay")
                      for epoch, cause in re.findall(r'event=takeover epoch=(\d+) cause="(\w*)"', log)]
         for takeover in takeovers:
             self._client.recorder.add_event(takeover)
@@ -143,8 +144,8 @@ class IncidentRunner:
         self._client.recorder.add_event(Assertion(
             time.time(), f"each epoch has one takeover: {dict(relay_counts)}", set(relay_counts.values()) == {1}))
 
-    def _read_relay_logs(self) -> list[str]:
-        return [path.read_text() for path in (self._cluster.state_directory / "logs").glob("relay-*")]
+    def _read_logs(self, node_type: str) -> list[str]:
+        return [path.read_text() for path in (self._cluster.state_directory / "logs").glob(f"{node_type}-*")]
 
     def _bind_arguments(self, function: Callable[[Cluster, Client, Random], Awaitable[None]]) -> Step:
         return partial(function, self._cluster, self._client, self._random)
@@ -170,10 +171,9 @@ class IncidentRunner:
         def is_recovered(status: Any) -> bool:
             live_count = sum(engine["up"] and not engine["draining"] for engine in status["engines"])
             return (live_count == self._cluster.engine_count and len(status["standbys"]) == 2
-                    and bool(status["arbiter_reachable"])
                     and all(voter["state"] == "voting" for voter in status["voters"]))
 
-        await self._wait_for_status(is_recovered, "the group has two standbys, etcd, all voters and all engines")
+        await self._wait_for_status(is_recovered, "the group has two standbys, all voters and all engines")
 
     async def _wait_until_drained(self, name: str) -> None:
         await self._wait_for_status(
@@ -200,26 +200,18 @@ class IncidentRunner:
             await self._cluster.apply_fault("restart spare")
             await self._wait_until_recovered()
 
-    async def _restore_etcd(self) -> None:
-        """Replaces the data of every member with the backup, whose view has an older epoch."""
-        def count_regressions() -> int:
-            return sum(log.count("event=view_store_regression") for log in self._read_relay_logs())
+    async def _restore_witnesses(self) -> None:
+        """Replaces the files of both witnesses with the backup, whose votes are for an older epoch."""
+        def count_discarded_votes() -> int:
+            return sum(log.count("event=vote_discarded") for log in self._read_logs("witness"))
 
-        data_directories = []
-        suffix, previous_count = time.time_ns(), count_regressions()
-        for arbiter in self._cluster.read_description()["arbiters"]:
-            arguments = Path(f"/proc/{arbiter['pid']}/cmdline").read_text().split("\0")
-            options = dict(argument.split("=", 1) for argument in arguments if "=" in argument)
-            data_directories.append(options["--data-dir"])
-            await run_command(
-                *ETCDCTL, "snapshot", "restore", self._backup_path, f"--data-dir={options['--data-dir']}.restored",
-                *(f"{key}={options[key]}" for key in ("--name", "--initial-cluster", "--initial-advertise-peer-urls")))
-        await self._cluster.apply_fault("restart arbiter:all --duration-s 1")
-        for directory in data_directories:
-            os.rename(directory, f"{directory}.{suffix}")
-            os.rename(f"{directory}.restored", directory)
-        await asyncio.sleep(1)
-        await self._wait_for_status(lambda _: count_regressions() > previous_count, "a relay reads the restored view")
+        expected_count = count_discarded_votes() + len(WITNESSES)
+        await asyncio.gather(*(self._cluster.apply_fault(f"kill {target}") for target in WITNESSES))
+        for witness in map(self._cluster.get_node, WITNESSES):
+            shutil.copytree(self._backup_path / witness["name"], witness["state_directory"], dirs_exist_ok=True)
+        await self._cluster.restart_nodes(WITNESSES, 1, reboots=True)
+        await self._wait_for_status(lambda _: count_discarded_votes() == expected_count,
+                                    "both witnesses discard their restored votes")
 
     async def _overload_engines(self, engine_failure: Incident) -> None:
         """Requests more than the whole capacity, then makes emergency calls, then lets an engine fail."""

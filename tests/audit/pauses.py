@@ -20,7 +20,7 @@ PAUSE_RANGES_S = [(0.01, 0.1), (0.03, 0.6), (0.1, 3), (0.01, 15), (1, 15)]
 # No pause starts later than this.
 SCHEDULE_DURATION_S = 12
 # The probability that a node of each type takes part in a schedule.
-NODE_PROBABILITIES = {"relay": 0.7, "engine": 0.4, "arbiter": 0.35, "segment": 0.3}
+NODE_PROBABILITIES = {"relay": 0.7, "engine": 0.4, "segment": 0.3}
 WITNESS_PROBABILITY = 0.5
 REBOOT_PROBABILITY = 0.5
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207

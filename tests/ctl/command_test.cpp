@@ -56,12 +56,18 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
                    .survives_active = true,
                    .survives_any_host = true};
   backend.set_status(status);
-  EXPECT_THAT(run_command("status"), AllOf(ContainsRegex("Survives loss of +active, any_host\n"),
-                                           ContainsRegex("Stops on loss of +active_and_etcd, control_network\n"),
-                                           ContainsRegex("witness-1 +joining")));
+  EXPECT_THAT(run_command("status"),
+              AllOf(ContainsRegex("Survives loss of +active, any_host\n"),
+                    ContainsRegex("Stops on loss of +control_network\n"), ContainsRegex("witness-1 +joining")));
   EXPECT_THAT(run_command("wait --timeout-s 1"), HasSubstr("1 voters have yet to get a vote"));
+  status.quorum.voters.back().stage = failover::VoterStage::disk_failed;
+  status.disk_error = "No space left on device";
+  backend.set_status(status);
+  EXPECT_THAT(run_command("status"), ContainsRegex("Disk error +No space left on device\n"));
+  EXPECT_THAT(run_command("wait --timeout-s 1"), HasSubstr("1 voters cannot store their votes"));
   status.quorum.voters.back().stage = failover::VoterStage::voting;
   backend.set_status(status);
+  EXPECT_THAT(run_command("wait --feature-level 1 --timeout-s 1"), HasSubstr("the feature level is 0, expected 1"));
   EXPECT_EQ(run_command("wait --voters 2"), "The group is ready.\n");
   EXPECT_THAT(run_command("wait --voters 3 --timeout-s 1"), HasSubstr("2 voters are voting, expected 3"));
 }
@@ -98,9 +104,18 @@ TEST_F(Ctl, SwitchesOverAndFindsGroup) {
   EXPECT_THAT(run_command("groups 198.19.0.1"), HasSubstr("\n1      198.19.0.0/16  http://group-1.invalid:8400\n"));
 }
 
-TEST_F(Ctl, RecoveryRequiresConfirmationAndLostTable) {
+TEST_F(Ctl, RecoveryRequiresConfirmationAndALostTableOnEveryRelay) {
   EXPECT_THAT(run_command("recover --yes"), HasSubstr("answered 409"));
-  backend.set_status({.role = api::Role::table_lost});
+  backend.set_status({.name = "relay-0", .role = api::Role::table_lost});
+  TableBackend peer_backend;
+  peer_backend.set_status({.role = api::Role::standby});
+  const api::Server peer(config, peer_backend);
+  config.relays = {{RelayId{0}, "relay-0", url},
+                   {RelayId{1}, "relay-1", "http://" + to_string(allocate_loopback_endpoint())},
+                   {RelayId{2}, "relay-2", fmt::format("http://127.0.0.1:{}", peer.get_port())}};
+  server->update_config(config);
+  EXPECT_THAT(run_command("recover --yes"), HasSubstr("error: \"relay-2\" is healthy"));
+  peer_backend.set_status({.role = api::Role::table_lost});
   EXPECT_THAT(run_command("recover"), HasSubstr("error: recovery can make two relays active"));
   EXPECT_THAT(run_command("recover --yes"), HasSubstr("without its silent voters"));
 }
@@ -192,8 +207,8 @@ TEST_F(Ctl, ServerRefusesAKeyOfAnotherTypeThanItsCertificate) {
 }
 
 TEST(CtlStatus, AcceptsARelayThatHasNoVoters) {
-  const boost::json::value status = boost::json::parse(
-      R"({"name": "relay-0", "standbys": ["relay-1"], "arbiter_reachable": true, "engines": [], "failovers": []})");
+  const boost::json::value status =
+      boost::json::parse(R"({"name": "relay-0", "standbys": ["relay-1"], "engines": [], "failovers": []})");
   EXPECT_THAT(ctl::format_status(status), HasSubstr("relay-1"));
   EXPECT_TRUE(ctl::check_readiness({.min_engine_count = 0}, status));
 }

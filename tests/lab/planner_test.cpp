@@ -37,7 +37,7 @@ TEST(Planner, FleetAddressesAreDistinctAndInsideTheMediaNetwork) {
 }
 
 TEST(Planner, FleetHasOneNodePerMachineGivenEnoughMachines) {
-  const ClusterPlan plan = make_fleet_plan(227);
+  const ClusterPlan plan = make_fleet_plan(224);
   std::set<std::uint32_t> hosts;
   for (const NodePlan* node : plan.list_nodes()) EXPECT_TRUE(hosts.insert(node->host_index).second) << node->name;
 }
@@ -48,12 +48,12 @@ TEST(Planner, OnlyEnginesShareMachinesWhenAFewAreMissing) {
     EXPECT_GT(engine.host_index, plan.groups.back().relays.back().host_index);
 }
 
-TEST(Planner, ColocatesARelayAnArbiterAndAnEngine) {
+TEST(Planner, ColocatesARelayAndAnEngine) {
   const ClusterPlan plan = make_test_plan("[cluster]\ncolocate = true\nengines = 4\nborder_controllers = 1", 9);
   std::map<std::uint32_t, std::string> names;
   for (const NodePlan* node : plan.list_nodes()) names[node->host_index] += node->name + " ";
   EXPECT_EQ(names.size(), 8U);
-  EXPECT_EQ(names[4], "arbiter-1 relay-1 engine-1 ");
+  EXPECT_EQ(names[4], "relay-1 engine-1 ");
   EXPECT_EQ(names[6], "witness-0 ");
 }
 
@@ -69,8 +69,8 @@ TEST(Planner, ProxiesOnlyTheLinksThatAFaultCanTouch) {
   EXPECT_THAT(make_test_plan("[[faults]]\naction = 'cut_link'\npeer = 'segment'").proxy_routes, testing::IsEmpty());
   // Heartbeats and replication, from each of three relays to the two others.
   EXPECT_EQ(make_test_plan("[[faults]]\naction = 'cut_link'").proxy_routes.size(), 12U);
-  const ClusterPlan plan = make_test_plan("[[faults]]\naction = 'isolate'\ntarget = 'arbiter:leader'");
-  EXPECT_NE(get_advertised_peer_endpoint(plan, plan.arbiters[0]), plan.arbiters[0].peer_endpoint);
+  // Votes, from each of three relays to the two witnesses.
+  EXPECT_EQ(make_test_plan("[[faults]]\naction = 'isolate'\ntarget = 'witness:0'").proxy_routes.size(), 6U);
 }
 
 TEST(Planner, RefusesAClusterThatNeedsTooManyPorts) {

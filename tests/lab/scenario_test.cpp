@@ -31,9 +31,9 @@ TEST(ScenarioReader, AcceptsByteOrderMarkCarriageReturnsAndIntegersForFloats) {
 
 TEST(ScenarioReader, DefaultDeadlineDependsOnTheTarget) {
   const std::map<std::string, double> expected_deadlines = {
-      {"active", 500}, {"segment", 500}, {"border_controller:3", 500}, {"engine:19", 300}, {"engine:random", 300},
-      {"standby", 0},  {"spare", 0},     {"arbiter:leader", 0},        {"arbiter:2", 0},   {"relay:2", 500},
-      {"witness:1", 0}};
+      {"active", 500},    {"segment", 500},       {"border_controller:3", 500},
+      {"engine:19", 300}, {"engine:random", 300}, {"standby", 0},
+      {"spare", 0},       {"relay:2", 500},       {"witness:1", 0}};
   for (const auto& [target, deadline] : expected_deadlines) {
     const Fault fault = parse_scenario(fmt::format("[[faults]]\ntarget = '{}'", target), "").value().faults.at(0);
     EXPECT_EQ(fault.max_recovery_ms, deadline) << target;
@@ -56,7 +56,7 @@ TEST(ScenarioReader, ErrorsNameTheKeyAndTheValue) {
       {"[[faults]]\ntarget = 'engine:N'", "target", "got \"engine:N\""},
       {"[[faults]]\naction = 'drain'", "target", "active"},
       {"[[faults]]\ntarget = 'relay:3'", "target", "cluster.relays is 3"},
-      {"[[faults]]\ntarget = 'arbiter:3'", "target", "cluster.arbiters is 3"},
+      {"[[faults]]\nreplace_disk = true", "replace_disk", "kill"},
       {"[[faults]]\ngroup = 1", "group", "1"},
       {"[[faults]]\ntarget = 'witness:2'", "target", "cluster.witnesses is 2"},
       {"[[faults]]\nreboot = true", "reboot", "kill"},
@@ -103,8 +103,6 @@ TEST(ScenarioGenerator, ScenariosAreValidRepeatableAndCoverEveryTarget) {
     ASSERT_EQ(text, generate_scenario({.seed = seed}));
     for (const Fault& fault : make_test_plan(text).scenario.faults) targets.insert(fault.target.type);
   }
-  // The generator names arbiters only by role.
-  EXPECT_TRUE(targets.insert(TargetType::arbiter).second);
   EXPECT_EQ(targets.size(), kTargetNames.size());
 }
 

@@ -135,7 +135,7 @@ TEST_F(HttpClientTest, StartsNoFurtherHandshakeWithASilentServer) {
 }
 
 TEST(ParseUrl, AcceptsOnlyHttpAndHttps) {
-  EXPECT_EQ(parse_url("https://etcd.example/v3?a=b").value(), (Url{true, "etcd.example", 443, "/v3?a=b"}));
+  EXPECT_EQ(parse_url("https://relay.example/v3?a=b").value(), (Url{true, "relay.example", 443, "/v3?a=b"}));
   EXPECT_EQ(parse_url("HTTP://192.0.2.1:2379").value(), (Url{false, "192.0.2.1", 2379, ""}));
   for (const char* text : {"", "192.0.2.1:2379", "ftp://host", "http://", "http://host:70000", "http://user@host"}) {
     EXPECT_FALSE(parse_url(text)) << text;

@@ -84,10 +84,10 @@ tests:
       - {expr: 'count(ALERTS{alertname="PomonaRelayUnhealthy",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
   - interval: 1m
     input_series:
-      - {series: 'pomona_etcd_up{group="0",instance="a"}', values: 1x100 0x20}
+      - {series: 'pomona_disk_failed{group="0",instance="a"}', values: 0x100 1x20}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertname="PomonaEtcdUnreachable"})', eval_time: 100m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertname="PomonaEtcdUnreachable",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+      - {expr: 'count(ALERTS{alertname="PomonaDiskFailed"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaDiskFailed",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
   - interval: 1m
     input_series:
       - {series: 'pomona_takeovers_total{group="0",instance="a"}', values: 0x95 2x4 2+1x20}

@@ -41,13 +41,20 @@ TEST_F(RelayConfigTest, ReadsPackagedExample) {
   EXPECT_EQ(config.dataplane.media_address, parse_ipv4_address("198.51.100.10"));
   EXPECT_EQ(config.dataplane.on_link_prefix, parse_ipv4_prefix("198.51.100.0/24"));
   EXPECT_EQ(config.control.virtual_endpoints, VirtualEndpointSpace{*parse_ipv4_address("198.51.100.64")});
-  EXPECT_EQ(config.etcd.key, "/pomona/groups/0/view");
-  EXPECT_EQ(config.failover.store_addresses.at(2), parse_ipv4_address("192.0.2.22"));
   EXPECT_EQ(config.api.token, "token-0123456789abcdef");
   EXPECT_EQ(config.api.relays.front().api_url, "https://192.0.2.10:8400");
   EXPECT_TRUE(config.dataplane.emits_udp_checksums);
   EXPECT_TRUE(config.dataplane.control_sources.empty());
   EXPECT_TRUE(config.dataplane.uses_virtual_mac);
+  EXPECT_THAT(config.warnings, testing::IsEmpty());
+}
+
+TEST_F(RelayConfigTest, EtcdTableIsIgnoredWithAWarningAndCanGoInAReload) {
+  const RelayConfig config =
+      parse_example("[port]", "[etcd]\nendpoints = ['https://192.0.2.10:2379']\nca_file = 'absent.pem'\n[port]")
+          .value();
+  EXPECT_THAT(config.warnings, testing::ElementsAre(HasSubstr("etcd: ignored")));
+  EXPECT_TRUE(check_reloadable(config, parse_example().value()));
 }
 
 TEST_F(RelayConfigTest, MisspelledPortTypeIsTheOnlyError) {
@@ -71,13 +78,13 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
       {"192.0.2.31:7300", "192.0.2.30:7300", "witnesses[1].address: 192.0.2.30:7300 belongs to another voter"},
       {"100.31:7300", "100.30:7300", "witnesses[1].media_address: 198.51.100.30:7300 belongs to another voter"},
       {"# log_level", "runtime_directory = '/absent' #", "runtime_directory: \"/absent\" is not a directory"},
+      {"# log_level", "state_directory = '/absent' #", "state_directory: \"/absent\" is not a directory"},
+      {"\"host.crt\"", "'absent.pem'", "api.certificate_file: cannot load"},
       {"# lease_ms = 14", "lease_ms = 5", "timers.lease_ms: expected a number from 12 to"},
       {"group = 0", "group = 1", "groups: expected an entry with id = 1"},
       {"\"api.token\"", "'two.tokens'", "api.token_file: expected one token"},
       {"token_file = \"api.token\"", "", "api.token_file: missing"},
       {"192.0.2.10:8400", "0.0.0.0:8400", "api.url: missing"},
-      {"# key_prefix", "ca_file = 'absent.pem' #", "etcd.ca_file: cannot load"},
-      {"# key_prefix", "ca_file = 'absent.pem' #", "etcd.endpoints: expected https URLs"},
   };
   for (const auto& [original, replacement, expected] : cases) {
     const Result<RelayConfig> config = parse_example(original, replacement);

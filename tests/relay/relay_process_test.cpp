@@ -1,4 +1,4 @@
-// Runs `pomona relay` as an operator would, on real etcd and a segment or veth, without engines.
+// Runs `pomona relay` as an operator would, on a segment or veth, without engines.
 #include <gmock/gmock.h>
 #include <sys/ptrace.h>
 
@@ -10,6 +10,7 @@
 
 #include "common/keyed_hash.hpp"
 #include "config/reader.hpp"
+#include "lab/process/child_process.hpp"
 #include "lab/segment/segment.hpp"
 #include "net/asio_address.hpp"
 #include "net/http_client.hpp"
@@ -19,7 +20,8 @@
 #include "proto/heartbeat.pb.h"
 #include "proto/replication.pb.h"
 #include "tests/support/bridge_namespace.hpp"
-#include "tests/support/etcd_cluster.hpp"
+#include "tests/support/loopback.hpp"
+#include "tests/support/temporary_directory.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -59,11 +61,11 @@ class RelayProcessTest : public testing::Test {
     const RelayProcess& relay = relays.at(id);
     std::string text = fmt::format(
         "id = {0}\nsecret_file = 'secret'\nlisten = {{heartbeat = '{1}', replication = '{2}', engines = '{3}'}}\n"
-        "api = {{listen = '{4}', token_file = 'token'}}\netcd.endpoints = ['{5}']\n"
+        "api = {{listen = '{4}', token_file = 'token'}}\nstate_directory = '{5}'\n"
         "port = {{{6}}}\nmedia = {{address = '198.18.0.1{0}/15', workers = {7}, adopt_mac = {8}}}\n"
         "virtual_endpoints = {{first_address = '198.18.1.1', address_count = 1}}\n"
         "[[groups]]\nid = 0\nsbc_prefixes = ['198.19.0.0/16']\n",
-        id, relay.heartbeat, relay.replication, relay.engines, relay.api, etcd.get_client_urls()[0],
+        id, relay.heartbeat, relay.replication, relay.engines, relay.api, state_directory.get_path().string(),
         format_port_keys(id), worker_count, adopts_mac);
     for (int peer = 0; peer < relay_count; ++peer) {
       if (peer == id) continue;
@@ -159,11 +161,12 @@ class RelayProcessTest : public testing::Test {
   }
 
   const test::TemporaryDirectory directory;
+  // On tmpfs, so that other tests' writes do not delay votes.
+  const test::TemporaryDirectory state_directory{"/dev/shm"};
   const std::string notify_path = directory.get_path() / "notify";
   std::string token = "token-0123456789abcdef";
   bool adopts_mac = false;
   net::EventLoop loop;
-  test::EtcdCluster etcd{1};
   lab::Segment segment{{.endpoint = test::allocate_loopback_endpoint()}};
   std::array<RelayProcess, 3> relays;
 };
@@ -303,7 +306,7 @@ TEST_F(RelayProcessTest, NotifiesServiceManager) {
   }
 }
 
-// A base class, so that the namespace exists before RelayProcessTest starts etcd.
+// A base class, so that the namespace exists before RelayProcessTest starts its segment.
 struct RelayNetwork {
   RelayNetwork() {
     if (bridge.is_available()) bridge.run_command("ip link set lo up");

@@ -9,11 +9,12 @@ namespace pomona::test {
 
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "pomona-test-XXXXXX";
+  explicit TemporaryDirectory(const std::filesystem::path& parent) {
+    std::string pattern = parent / "pomona-test-XXXXXX";
     check_invariant(mkdtemp(pattern.data()) != nullptr, "mkdtemp succeeds");
     path_ = pattern;
   }
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
   ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;

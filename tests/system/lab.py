@@ -78,7 +78,7 @@ class Cluster:
 
     def list_pids(self) -> list[int]:
         description = self.description
-        node_types = ("relays", "witnesses", "engines", "arbiters", "segments", "borders")
+        node_types = ("relays", "witnesses", "engines", "segments", "borders")
         return [node["pid"] for node_type in node_types for node in description[node_type]]
 
     def apply_fault(self, action: str, target: str, *options: str) -> None:

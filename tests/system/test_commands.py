@@ -103,17 +103,11 @@ def test_restart_updates_the_pid(start_cluster: Callable[..., Cluster]) -> None:
     assert get_process_state(cluster.description["engines"][0]["pid"]) != "Z"
 
 
-def test_isolated_etcd_leader_is_replaced(start_cluster: Callable[..., Cluster]) -> None:
+def test_isolated_witness_is_unreachable_on_both_networks(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
-    urls = ",".join(arbiter["client_url"] for arbiter in cluster.description["arbiters"])
-
-    def list_leaders() -> list[int]:
-        output = subprocess.check_output(["etcdctl", "--endpoints", urls, "--write-out", "json", "endpoint", "status"])
-        return sorted(member["Status"].get("leader", 0) for member in json.loads(output))
-
-    cluster.apply_fault("isolate", "arbiter:leader")
-    wait_until(lambda: (leaders := list_leaders())[0] == 0 and leaders[1] == leaders[2] != 0,
-               "the isolated member has no leader and the others agree on one")
+    cluster.apply_fault("isolate", "witness:0")
+    wait_until(lambda: [voter["name"] for voter in cluster.get_status()["voters"] if voter["state"] != "voting"]
+               == ["witness-0"], "only the isolated witness does not vote")
 
 
 def test_orchestrator_crash_deletes_the_namespace(start_cluster: Callable[..., Cluster], network: str) -> None:

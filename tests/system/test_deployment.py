@@ -101,19 +101,13 @@ def check_open_ports(machines: Machines) -> None:
 
     assert list_open_ports("switch") == set()
     assert list_open_ports("host-1") == {
-        "udp 192.0.2.11:7400", *(f"tcp 192.0.2.11:{port}" for port in (2379, 2380, 7401, 7402, 8400)),
+        "udp 192.0.2.11:7400", *(f"tcp 192.0.2.11:{port}" for port in (7401, 7402, 8400)),
         *(f"udp 198.51.100.31:{port}" for port in range(4096, 4224, 2))}
-    for target, expected_status in {"2379/health": "000", "2380/members": "000", "7401": "000", "7402": "000",
-                                    "8400/v1/status": "401", "8400/metrics": "401", "8400/healthz": "200"}.items():
+    for target, expected_status in {"7401": "000", "7402": "000", "8400/v1/status": "401", "8400/metrics": "401",
+                                    "8400/healthz": "200"}.items():
         assert expected_status == machines["admin"].run_script(
             "curl --silent --output /dev/null --write-out '%{http_code}' --max-time 5 --cacert credentials/ca.crt "
             f"https://192.0.2.11:{target} || true"), target
-    for name, expected_status in {"etcd": "200", "host": "000"}.items():
-        for target in "2379/health", "2380/members":
-            assert expected_status == machines["host-0"].run_script(
-                "cd /etc/pomona; curl --silent --output /dev/null --write-out '%{http_code}' --max-time 5 --http1.1 "
-                f"--cacert etcd-ca.crt --cert {name}.crt --key {name}.key https://192.0.2.11:{target} || true"
-            ), (name, target)
 
 
 def start_prometheus(admin: Machine) -> None:
@@ -201,6 +195,7 @@ def check_host_failures(machines: Machines) -> None:
     check_audio("all relays", kill_relays, 2)
     for name in HOST_NAMES:
         machines[name].run_script("sed -i '/witnesses/,+3d' /etc/pomona/relay.toml; systemctl reload pomona-relay")
+    run_ctl(machines, "wait --voters 3")
     for name in WITNESS_NAMES:
         machines[name].run_script("systemctl stop pomona-witness")
     check_audio("the active's host, without witnesses", lambda: disconnect_hosts(0), 0.5, voter_count=3)
@@ -218,7 +213,8 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     crash_line = machines["host-0"].run_script("journalctl --quiet -o short-unix -u pomona-relay --grep status=9/KILL")
     check_capture(machines["admin"], crash_time=float(crash_line.split()[0]))
     check_open_ports(machines)
-    assert "election = 100ms" in machines["host-1"].run_script("journalctl --quiet -u etcd")
+    machines["host-1"].run_script("test -s /var/lib/pomona-relay/group-0-relay-1.voter")
+    machines["witness-1"].run_script("test -s /var/lib/pomona-witness/group-0-witness-1.voter")
 
     start_prometheus(machines["admin"])
     check_host_failures(machines)

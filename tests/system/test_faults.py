@@ -38,8 +38,8 @@ INAUDIBLE_FAULTS = [
     make_fault(1, "kill", "standby"),
     make_fault(1, "restart", "spare", duration_s=0.5),
     make_fault(1, "isolate", "standby", duration_s=1),
-    make_fault(1, "isolate", "arbiter:leader", duration_s=1),
-    make_fault(1, "restart", "arbiter:all", duration_s=1),
+    make_fault(1, "isolate", "witness:0", duration_s=1),
+    make_fault(1, "restart", "witness:1", duration_s=1, replace_disk=True),
     make_fault(1, "switchover", "active", max_recovery_ms=0),
     make_fault(1, "drain", "engine:0", max_recovery_ms=20),
 ]
@@ -157,8 +157,8 @@ def test_every_traffic_key(tmp_path: Path) -> None:
                       "duplicate_request_delay_ms": 500, "late_media_ms": 200}
     burst = {"at_s": 0.5, "duration_s": 2, "setups_per_s": 400, "mean_hold_time_s": 1, "teardown_fraction": 0.1}
     faults = [make_fault(1.5, "kill", "active"), make_fault(3, "kill", "engine:busiest")]
-    report = run_scenario(write_scenario(tmp_path, duration_s=4, seed=7, cluster={"arbiters": 1}, traffic=traffic,
-                                         bursts=[burst], faults=faults))
+    report = run_scenario(write_scenario(tmp_path, duration_s=4, seed=7, traffic=traffic, bursts=[burst],
+                                         faults=faults))
     assert report["peak_calls"] > 450
 
 

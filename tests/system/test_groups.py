@@ -5,7 +5,7 @@ from pathlib import Path
 from scenario import Table, make_fault, run_scenario, write_scenario
 
 # More groups than one engine serves.
-POOL: Table = {"groups": 4, "relays": 2, "arbiters": 1, "engines": 6, "border_controllers": 4}
+POOL: Table = {"groups": 4, "relays": 2, "engines": 6, "border_controllers": 4}
 
 
 def test_relay_failure_leaves_other_groups_alone(tmp_path: Path) -> None:

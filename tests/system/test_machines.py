@@ -54,8 +54,8 @@ def test_internal_and_external_faults(tmp_path: Path, start_process: StartProces
 
 
 def test_whole_host_reboots(tmp_path: Path, start_process: StartProcess) -> None:
-    faults = [make_fault(0.2, "restart", target, external=True) for target in ("relay:0", "arbiter:0", "engine:0")]
+    faults = [make_fault(0.2, "restart", target, external=True) for target in ("relay:0", "engine:0")]
     # The run is long enough for the verdict to require the rebooted relay as a standby.
     run = MachineRun(write_scenario(tmp_path, {"colocate": True}, duration_s=8, faults=faults), 10, start_process)
     run.kill_machine("relay-0", at_s=0.7, restart_delay_s=1)
-    assert run.wait_for_report()["faults"][2]["worst_gap_ms"] > 10
+    assert run.wait_for_report()["faults"][1]["worst_gap_ms"] > 10

@@ -1,9 +1,8 @@
-"""Calls survive stale standbys, the loss of every relay, and failures of etcd or of the control network."""
+"""Calls survive stale standbys, the loss of every relay, and failures of witnesses or of the control network."""
 
 import os
 import select
 import signal
-import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -73,17 +72,3 @@ def test_listeners_resume_if_a_missing_engine_reports_after_a_switchover(start_c
     finally:
         os.kill(engine_pid, signal.SIGCONT)
     wait_until(lambda: select.select(listeners, [], [], 0)[0] == listeners, "every listener has audio", timeout_s=5)
-
-
-def test_switchover_while_etcd_refuses_writes(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster()
-    url = cluster.description["arbiters"][0]["client_url"]
-    subprocess.run(["curl", "--silent", "--fail", "--noproxy", "*", f"{url}/v3/maintenance/alarm",
-                    "--json", '{"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}'], check=True)
-    write = subprocess.run(["etcdctl", "--endpoints", url, "put", "key", "value"], capture_output=True, text=True)
-    assert "space exceeded" in write.stderr
-
-    previous_active = cluster.get_status()["active"]
-    cluster.apply_fault("switchover", "active")
-    wait_until(lambda: cluster.get_status()["active"] not in (None, previous_active), "a standby is active")
-    cluster.wait_for_standbys()

@@ -111,22 +111,22 @@ class NamespaceCluster(contextlib.ExitStack):
         return (
             status
             and len(status["standbys"]) == len(self.api_addresses) - 1
-            and status["arbiter_reachable"]
+            and all(voter["state"] == "voting" for voter in status["voters"])
             and sum(engine["up"] and engine["quota"] > 0 for engine in status["engines"]) == self.engine_count
             and status
         )
 
 
 class Deployment(NamespaceCluster):
-    """The layout and settings of docs/deployment.md in network namespaces, without TLS, with etcd's data on tmpfs.
+    """The layout and settings of docs/deployment.md in network namespaces, without TLS, with all files on tmpfs.
 
-    Each of three hosts runs etcd, a relay, rtpengine and an agent.
+    Each of three hosts runs a relay, rtpengine and an agent.
     The switch ports of host N are controlN, relayN and engineN.
     """
 
     engine_count, client_address, api_token = 3, "198.51.100.130", "test-token-0123456789"
     api_addresses = [(f"192.0.2.1{index}", 8400) for index in range(3)]
-    services = "relay", "agent", "etcd", "rtpengine"
+    services = "relay", "agent", "rtpengine"
 
     def __init__(self, has_guard=False, engine_capacity=300):
         super().__init__()
@@ -190,10 +190,15 @@ class Deployment(NamespaceCluster):
                 ' 0\nfirst_address = "198.51.100.64"\n'
             )
             self.start_process("switch", "guard", f"{BIN_DIRECTORY}/pomona guard --config {self.directory}/guard.toml")
-        for service in "etcd", "rtpengine", "relay", "agent":
+        for service in "rtpengine", "relay", "agent":
             for index in range(3):
                 self.start_service(service, index)
                 time.sleep(0.1)
+
+    def make_state_directory(self, index):
+        path = self.directory / f"state-{index}"
+        path.mkdir(exist_ok=True)
+        return path
 
     def write_configuration(self, index):
         peers = "".join(
@@ -203,9 +208,9 @@ class Deployment(NamespaceCluster):
             if peer != index
         )
         (self.directory / f"relay-{index}.toml").write_text(
+            f'state_directory = "{self.make_state_directory(index)}"\n'
             f'id = {index}\nsecret_file = "cluster.secret"\n[listen]\nheartbeat = "192.0.2.1{index}:7400"\nreplication'
-            f' = "192.0.2.1{index}:7401"\nengines = "192.0.2.1{index}:7402"\n[etcd]\nendpoints ='
-            f' {json.dumps([f"http://192.0.2.1{peer}:2379" for peer in range(3)])}\n[api]\nlisten ='
+            f' = "192.0.2.1{index}:7401"\nengines = "192.0.2.1{index}:7402"\n[api]\nlisten ='
             f' "192.0.2.1{index}:8400"\ntoken_file = "api.token"\nallow_plain_http = true'
             '\n[port]\ntype = "xdp"\ninterface ='
             f' "eth1"\n[media]\naddress = "198.51.100.1{index}/24"\n[virtual_endpoints]\nfirst_address ='
@@ -219,18 +224,10 @@ class Deployment(NamespaceCluster):
         (self.directory / f"recordings-{index}").mkdir()
 
     def start_service(self, service, index):
-        url = f"http://192.0.2.1{index}"
-        members = ",".join(f"host-{peer}=http://192.0.2.1{peer}:2380" for peer in range(3))
         self.start_process(
             index,
             f"{service}-{index}",
             {
-                "etcd": (
-                    f"etcd --name host-{index} --data-dir {self.directory}/etcd-{index} --initial-cluster"
-                    f" {members} --listen-peer-urls {url}:2380 --initial-advertise-peer-urls {url}:2380"
-                    f" --listen-client-urls {url}:2379 --advertise-client-urls {url}:2379 --heartbeat-interval 10"
-                    " --election-timeout 100 --pre-vote"
-                ),
                 "rtpengine": (
                     "rtpengine --config-file=none --foreground --log-stderr --log-level=4 --table=-1"
                     " --interface=127.0.0.1 --listen-ng=127.0.0.1:2223 --port-min=20000 --port-max=32000"
@@ -281,28 +278,3 @@ class Deployment(NamespaceCluster):
         time.sleep(0.2)
         for service in reversed(services):
             self.start_service(service, index)
-
-    def find_etcd_leader(self):
-        """Returns (host index of the leader, member ID per host)."""
-        endpoints = ",".join(f"http://192.0.2.1{index}:2379" for index in range(3))
-        statuses = [
-            entry["Status"]
-            for entry in json.loads(self.run_etcdctl(f"--endpoints {endpoints} endpoint status --write-out json"))
-        ]
-        member_ids = [status["header"]["member_id"] for status in statuses]
-        return member_ids.index(statuses[0]["leader"]), member_ids
-
-    def run_etcdctl(self, arguments):
-        return self.run_command(
-            "client", f"env --ignore-environment ETCDCTL_API=3 {shutil.which('etcdctl')} {arguments}"
-        )
-
-    def move_etcd_leader(self, index):
-        def try_move():
-            with contextlib.suppress(subprocess.CalledProcessError, KeyError, ValueError):
-                leader_index, member_ids = self.find_etcd_leader()
-                if leader_index == index:
-                    return True
-                self.run_etcdctl(f"--endpoints http://192.0.2.1{leader_index}:2379 move-leader {member_ids[index]:x}")
-
-        assert poll_until(try_move, 10), f"etcd's leader did not move to index={index}"

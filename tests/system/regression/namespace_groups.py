@@ -1,4 +1,4 @@
-"""Relay groups of any size in network namespaces, with etcd and each engine on a host of its own."""
+"""Relay groups of any size in network namespaces, with each engine on a host of its own."""
 
 import collections
 import contextlib
@@ -11,8 +11,6 @@ import time
 
 from lab import BIN_DIRECTORY
 from namespace_cluster import Deployment, enter_namespace, poll_until
-
-VIEW_KEY, ETCD_OPTION = "/pomona/groups/0/view", "--endpoints http://192.0.2.4:2379"
 
 
 class Groups(Deployment):
@@ -59,7 +57,7 @@ class Groups(Deployment):
             all(
                 status
                 and len(status["standbys"]) == self.relay_count - 1
-                and status["arbiter_reachable"]
+                and all(voter["state"] == "voting" for voter in status["voters"])
                 and sum(engine["up"] and engine["quota"] > 0 for engine in status["engines"]) == self.engine_count
                 for status in statuses
             )
@@ -70,7 +68,7 @@ class Groups(Deployment):
         self.client_namespace = self.api_namespace = f"{self.prefix}-client"
         (self.directory / "logs").mkdir()
         relays, engines = range(len(self.api_addresses)), range(self.engine_count)
-        for machine in "switch", "client", "etcd", *relays, *(f"engine{index}" for index in engines):
+        for machine in "switch", "client", *relays, *(f"engine{index}" for index in engines):
             subprocess.run(["ip", "netns", "add", f"{self.prefix}-{machine}"], check=True)
             self.callback(subprocess.run, ["ip", "netns", "delete", f"{self.prefix}-{machine}"])
             self.run_command(
@@ -92,11 +90,9 @@ class Groups(Deployment):
         self.add_link("client", "eth1", "admin", "control", "192.0.2.3")
         self.add_link("client", "eth0", "sbc", "media", self.client_address)
         self.run_command("client", f"ip address add {self.second_client_address}/24 dev eth0")
-        self.add_link("etcd", "eth0", "etcd", "control", "192.0.2.4")
         for name, text in ("api.token", self.api_token), ("cluster.secret", os.urandom(16).hex()):
             (self.directory / name).write_text(text)
             (self.directory / name).chmod(0o600)
-        self.start_etcd()
         for index in relays:
             self.add_link(index, "eth0", f"control{index}", "control", self.api_addresses[index][0])
             queues = f"numrxqueues {self.worker_count} numtxqueues {self.worker_count}"
@@ -148,17 +144,6 @@ class Groups(Deployment):
                 f"{BIN_DIRECTORY}/pomona agent --config {self.directory}/agent-{index}.toml",
             )
 
-    def start_etcd(self):
-        self.start_process(
-            "etcd",
-            "etcd",
-            (
-                f"etcd --data-dir {self.directory}/etcd --listen-client-urls http://192.0.2.4:2379"
-                " --advertise-client-urls http://192.0.2.4:2379 --heartbeat-interval 10 --election-timeout 100"
-                " --pre-vote"
-            ),
-        )
-
     def write_configuration(self, index):
         group, address, extra = index // self.relay_count, self.api_addresses[index][0], self.relay_config
         peers = "".join(
@@ -174,10 +159,11 @@ class Groups(Deployment):
             for other, prefixes in enumerate(self.sbc_prefixes)
         )
         (self.directory / f"relay-{index}.toml").write_text(
+            f'state_directory = "{self.make_state_directory(index)}"\n'
             f'group = {group}\nid = {index}\nsecret_file = "cluster.secret"\n[listen]\nheartbeat ='
-            f' "{address}:7400"\nreplication = "{address}:7401"\nengines = "{address}:7402"\n[etcd]\nendpoints ='
-            f' ["http://192.0.2.4:2379"]\n[api]\nlisten = "{address}:8400"\ntoken_file = "api.token"'
-            '\nallow_plain_http = true\n[port]\ntype ='
+            f' "{address}:7400"\nreplication = "{address}:7401"\nengines = "{address}:7402"\n'
+            f'[api]\nlisten = "{address}:8400"\ntoken_file = "api.token"\nallow_plain_http = true'
+            '\n[port]\ntype ='
             f' "xdp"\ninterface = "eth1"\n[media]\naddress = "198.51.100.{10 + index}/24"\nworkers ='
             f" {self.worker_count}\n[virtual_endpoints]\nfirst_address ="
             f' "198.51.100.{64 + 32 * group}"\n{extra["virtual_endpoints"]}\n'
@@ -218,23 +204,6 @@ class Groups(Deployment):
 
 
 class Scenario(Groups):
-    """`etcd_options` are appended to etcd's command line."""
-
-    def __init__(self, etcd_options="", **options):
-        super().__init__(**options)
-        self.etcd_options = etcd_options
-
-    def start_etcd(self):
-        self.start_process(
-            "etcd",
-            "etcd",
-            (
-                f"etcd --data-dir {self.directory}/etcd --listen-client-urls http://192.0.2.4:2379"
-                " --advertise-client-urls http://192.0.2.4:2379 --heartbeat-interval 10 --election-timeout 100"
-                f" --pre-vote {self.etcd_options}"
-            ),
-        )
-
     def list_indexes_by_role(self):
         """Waits for a complete group, and returns the active's index followed by the standbys' indexes."""
         status = poll_until(self.is_complete, 15)

@@ -16,7 +16,7 @@ def test_recover_on_a_relay_with_another_secret_is_refused():
         cluster.restart_relay(index)
         assert poll_until(lambda: (cluster.get_status(index) or {}).get("role") == "table_lost", 10)
         exit_status, output = cluster.run_ctl([index], "recover --yes")
-        assert exit_status == 1 and "409" in output, output
+        assert exit_status == 1 and "is healthy" in output, output
         assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
 
 

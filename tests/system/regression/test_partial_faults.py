@@ -66,7 +66,6 @@ def test_relay_without_media_or_voters_reports_it():
                                       for status in cluster.list_statuses()), 5)
         cluster.set_drop_rules()
         *other_indexes, last_index = cluster.list_indexes_by_role()
-        cluster.stop_process("etcd")
         for index in other_indexes:
             cluster.kill_relay(index)
         assert poll_until(lambda: (cluster.get_status(last_index) or {}).get("role") == "table_lost", 5)

@@ -1,20 +1,19 @@
-"""etcd is full, or has lost the group's record."""
+"""The voters' disks are full, or have lost their votes."""
 
 import contextlib
 import itertools
+import shutil
 import struct
 import subprocess
 
-from known_issues import check_promise, known_issue
 from lab import BIN_DIRECTORY
 from namespace_cluster import poll_until
-from namespace_groups import ETCD_OPTION, VIEW_KEY, Scenario, receive_packets
+from namespace_groups import Scenario, receive_packets
 
 
-def restart_without_record(cluster, restarts_agents):
-    """Raises the epoch, and then restarts all relays on an etcd without the group's record."""
+def restart_everything(cluster, restarts_agents, empties_disks):
+    """Raises the epoch, and then restarts all relays."""
     cluster.create_calls("call", 20000, 5)
-    # A cold start skips 256 epochs.
     for index in range(3):
         cluster.kill_relay(index)
     for index in range(3):
@@ -25,8 +24,10 @@ def restart_without_record(cluster, restarts_agents):
         cluster.kill_relay(index)
     for index in agent_indexes:
         cluster.stop_process(f"agent-{index}")
-    cluster.run_etcdctl(f"{ETCD_OPTION} del {VIEW_KEY}")
     for index in range(3):
+        if empties_disks:
+            shutil.rmtree(cluster.make_state_directory(index))
+            cluster.make_state_directory(index)
         cluster.start_service("relay", index)
     for index in agent_indexes:
         command = f"{BIN_DIRECTORY}/pomona agent --config {cluster.directory}/agent-{index}.toml"
@@ -53,25 +54,41 @@ def wait_for_echo(cluster, timeout_s):
 
 def test_engines_with_a_higher_epoch_rejoin_with_their_calls():
     with Scenario(has_guard=True) as cluster:
-        restart_without_record(cluster, restarts_agents=False)
+        restart_everything(cluster, restarts_agents=False, empties_disks=True)
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
         assert poll_until(lambda: cluster.count_existing_calls([f"call-{number}" for number in range(5)]) == 5, 5)
         assert wait_for_echo(cluster, 10)
 
 
-@known_issue("only the guard knows the epoch, and it cannot tell the relays")
-def test_group_resumes_behind_a_guard_after_every_other_node_has_lost_the_epoch():
+def test_group_resumes_behind_a_guard_after_every_other_node_has_restarted():
     with Scenario(has_guard=True) as cluster:
-        restart_without_record(cluster, restarts_agents=True)
-        check_promise(wait_for_echo(cluster, 4), "a new call has no audio after 4 s")
+        restart_everything(cluster, restarts_agents=True, empties_disks=False)
+        assert wait_for_echo(cluster, 4)
 
 
-def test_full_etcd_is_reported_until_its_alarm_is_cleared():
-    with Scenario(etcd_options="--quota-backend-bytes 500000") as cluster:
-        (cluster.directory / "filler").write_text("x" * 1000000)
-        with contextlib.suppress(subprocess.CalledProcessError):
-            cluster.run_etcdctl(f"{ETCD_OPTION} put /filler < {cluster.directory}/filler")
-        assert poll_until(lambda: not any(status["arbiter_reachable"] for status in cluster.list_statuses()), 10)
-        assert poll_until(lambda: cluster.run_ctl(range(3), "switchover")[0] == 0, 10)
-        cluster.run_etcdctl(f"{ETCD_OPTION} alarm disarm")
+class SmallDiskScenario(Scenario):
+    """The state directory of relay 2 is a file system of its own."""
+
+    def start_nodes(self):
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", self.make_state_directory(2)], check=True)
+        self.callback(subprocess.run, ["umount", self.make_state_directory(2)], check=True)
+        super().start_nodes()
+
+
+def test_full_disk_is_reported_until_it_has_space_again():
+    with SmallDiskScenario() as cluster:
+        call_ids = cluster.create_calls("call", 20000, 5)
+        cluster.kill_relay(2)
+        directory = cluster.make_state_directory(2)
+        for path in directory.iterdir():
+            path.unlink()
+        with contextlib.suppress(OSError):
+            (directory / "filler").write_bytes(bytes(2 << 20))
+        cluster.start_service("relay", 2)
+        assert poll_until(lambda: "No space" in ((cluster.get_status(2) or {}).get("disk_error") or ""), 5)
+        assert cluster.run_ctl(range(3), "wait --voters 3 --timeout-s 1")[0] == 1
+        assert cluster.count_existing_calls(call_ids) == len(call_ids)
+        (directory / "filler").unlink()
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
+        assert cluster.run_ctl(range(3), "switchover --to relay-2")[0] == 0
+        assert cluster.count_existing_calls(call_ids) == len(call_ids)

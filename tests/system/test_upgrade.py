@@ -1,0 +1,114 @@
+"""Upgrades from the programs of the previous release, by the steps of CHANGELOG.md."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import tomllib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from lab import BIN_DIRECTORY, wait_until
+from scenario import make_fault, write_scenario
+
+PREVIOUS_BIN_DIRECTORY = Path(os.environ.get("POMONA_PREVIOUS_BIN_DIRECTORY",
+                                             BIN_DIRECTORY.parent / "previous-release/build/bin")).resolve()
+VOTER_NAMES = ["relay-0", "relay-1", "relay-2", "witness-0", "witness-1"]
+
+
+@pytest.fixture
+def voter_state_directory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="pomona-test-", dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
+def previous_lab(tmp_path: Path, voter_state_directory: Path) -> Path:
+    """Returns the previous release's lab, which also runs etcd. In it, a voter's first restart is its upgrade."""
+    if not PREVIOUS_BIN_DIRECTORY.exists():
+        pytest.skip("the upgrade tests need `make previous-release`")
+    directory = tmp_path / "bin"
+    directory.mkdir()
+    # The lab runs `pomona SUBCOMMAND --config FILE` from its own directory. systemd would set STATE_DIRECTORY.
+    (directory / "pomona").write_text(f"""#!/bin/sh
+        export STATE_DIRECTORY="{voter_state_directory}/$(basename "$3" .toml)"
+        if mkdir "$STATE_DIRECTORY" 2>/dev/null; then exec "{PREVIOUS_BIN_DIRECTORY}/pomona" "$@"; fi
+        exec "{BIN_DIRECTORY}/pomona" "$@"
+        """)
+    (directory / "pomona").chmod(0o755)
+    return Path(shutil.copy(PREVIOUS_BIN_DIRECTORY / "pomona-lab", directory))
+
+
+def run_ctl(state_directory: Path, arguments: str) -> str:
+    urls = ",".join("http://" + tomllib.loads(path.read_text())["api"]["listen"]
+                    for path in state_directory.glob("relay-?.toml"))
+    return subprocess.check_output([BIN_DIRECTORY / "pomona", "ctl", "--url", urls, "--token-file",
+                                    state_directory / "api.token", *arguments.split()], text=True)
+
+
+def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab: Path, voter_state_directory: Path,
+                                                   start_process: Callable[..., subprocess.Popen[str]]) -> None:
+    # A restarted relay becomes the last standby. No stream may notice a step, and no call may be refused.
+    steps = [make_fault(0.2, "kill", "arbiter:all"),
+             make_fault(1.5, "restart", "witness:0"), make_fault(2.5, "restart", "witness:1"),
+             make_fault(3.5, "restart", "standby"), make_fault(5, "restart", "standby"),
+             make_fault(6.5, "switchover", "active", max_recovery_ms=0), make_fault(7.5, "restart", "spare")]
+    crash = make_fault(10, "restart", "active", duration_s=0.5)
+    scenario_path = write_scenario(tmp_path, traffic={"setups_per_s": 200}, duration_s=12, faults=[*steps, crash])
+    report_path = tmp_path / "report.json"
+    lab = start_process([previous_lab, "run", scenario_path, "--report", report_path, "--state-dir", tmp_path])
+
+    wait_until(lambda: len(list(voter_state_directory.iterdir())) == len(VOTER_NAMES), "every voter has started")
+    run_ctl(tmp_path, "wait --standbys 2 --voters 5")
+    assert "feature_level" not in json.loads(run_ctl(tmp_path, "status --json"))
+    run_ctl(tmp_path, "wait --standbys 2 --voters 5 --feature-level 1 --timeout-s 30")
+    assert sorted(path.parent.name for path in voter_state_directory.glob("*/*.voter")) == VOTER_NAMES
+
+    assert lab.wait(60) == 0
+    report = json.loads(report_path.read_text())
+    assert report["setups"]["refused"] == 0 and report["faults"][-1]["affected_streams"] > 0
+    for path in (tmp_path / "logs").glob("relay-*"):
+        assert re.search("event=config_warning .*etcd: ignored", path.read_text()), path
+
+
+def test_stopped_group_continues_above_the_imported_epoch(tmp_path: Path, previous_lab: Path,
+                                                          voter_state_directory: Path) -> None:
+    def run_previous_lab(command: str, *arguments: str | Path) -> None:
+        subprocess.run([previous_lab, command, "--state-dir", tmp_path, *arguments], check=True)
+
+    def get_epoch() -> int:
+        return int(json.loads(run_ctl(tmp_path, "wait --standbys 2 --voters 5 --json"))["epoch"])
+
+    def import_view(value: bytes) -> subprocess.CompletedProcess[str]:
+        (tmp_path / "view").write_bytes(value)
+        return subprocess.run([BIN_DIRECTORY / "pomona", "import-view", tmp_path / "view", "--config",
+                               tmp_path / "relay-1.toml"], env={"STATE_DIRECTORY": voter_state_directory / "relay-1"},
+                              capture_output=True, text=True)
+
+    def read_stored_view() -> bytes:
+        url = json.loads((tmp_path / "cluster.json").read_text())["arbiters"][0]["client_url"]
+        return subprocess.check_output(["etcdctl", "--endpoints", url, "get", "--print-value-only",
+                                        "/pomona/groups/0/view"])
+
+    run_previous_lab("up", write_scenario(tmp_path, traffic={"calls": 0}))
+    try:
+        run_ctl(tmp_path, "switchover")
+        previous_epoch = get_epoch()
+        value = read_stored_view()
+        # Without the engines, no running node knows the epoch.
+        targets = [name.replace("-", ":") for name in VOTER_NAMES] + [f"engine:{index}" for index in range(4)]
+        for target in targets:
+            run_previous_lab("fault", "kill", target)
+        assert "view: " in import_view(b"junk").stderr
+        assert (result := import_view(value)).returncode == 0, result.stderr
+        imported_epoch = int(result.stdout.split()[-1].rstrip("."))
+        for target in reversed(targets):
+            run_previous_lab("fault", "restart", target, "--reboot")
+        assert get_epoch() > imported_epoch >= previous_epoch
+        assert import_view(value).returncode == 1, "a running relay's file is locked"
+    finally:
+        run_previous_lab("down")
