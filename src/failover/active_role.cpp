@@ -1,6 +1,7 @@
 #include "failover/active_role.hpp"
 
 #include "failover/quorum.hpp"
+#include "failover/voter_change.hpp"
 
 namespace pomona::failover {
 namespace {
@@ -25,24 +26,7 @@ ActiveRole::ActiveRole(GroupState& state, TimePoint previous_heartbeat_time)
     : state_(state),
       followers_(state),
       start_time_(state.get_running_time()),
-      previous_heartbeat_time_(previous_heartbeat_time),
-      exclusion_time_(state.now) {}
-
-std::size_t ActiveRole::handle_view_change() {
-  const std::size_t eviction_count = followers_.handle_view_change();
-  if (eviction_count > 0) exclusion_time_ = state_.now;
-  return eviction_count;
-}
-
-// A majority that reaches the store clears any challenge. One that does not may be the losing side of a partition.
-void ActiveRole::verify_exclusion() {
-  if (!exclusion_time_) return;
-  if (find_unchallenged_time(state_, state_.get_record()->sets.back()) >= *exclusion_time_) {
-    exclusion_time_.reset();
-  } else {
-    state_.tracker.request_verification(*exclusion_time_);
-  }
-}
+      previous_heartbeat_time_(previous_heartbeat_time) {}
 
 Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   if (switchover_) {
@@ -52,7 +36,6 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
     return make_error("a switchover has just been cancelled; retry in {:.0f} ms",
                       to_milliseconds(earliest_switchover_time_ - state_.now));
   }
-  if (!has_spare_epoch()) return make_error("the reserved epochs are used up, and etcd has not reserved more");
   const VoterLink* link = find_successor(successor);
   if (link == nullptr) {
     return successor ? make_error("successor {} is not a reachable standby", to_underlying(*successor))
@@ -61,6 +44,9 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   const RelayState& relay = link->get_relay_state();
   if (relay.health < state_.health && !state_.is_leaving) {
     return make_error("successor {} has health {}", to_underlying(link->get_member().relay), to_string(relay.health));
+  }
+  if (!has_writable_quorum(state_, state_.view->voters)) {
+    return make_error("too few voters are reachable and can write their vote files");
   }
   TimePoint start_time = state_.now;
   if (state_.view->cause == EpochCause::switchover) {
@@ -91,14 +77,22 @@ const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const 
 }
 
 void ActiveRole::make_decisions(bool has_lease) {
-  verify_exclusion();
   if (state_.media_loss_permille == 0) lossless_time_ = state_.now;
   followers_.update_unlisted_followers();
   // Each step may propose a view, and only one proposal can be pending.
-  if (has_lease && !state_.proposal && has_spare_epoch()) consider_handover();
+  if (has_lease && !state_.proposal && has_writable_quorum(state_, state_.view->voters)) consider_handover();
   if (has_lease && !state_.proposal) consider_engine_switchover();
   if (has_lease && !state_.proposal) followers_.propose_standbys();
+  if (has_lease && !state_.proposal) propose_voters();
   if (switchover_ || (state_.is_leaving && start_switchover(std::nullopt))) advance_switchover(has_lease);
+}
+
+void ActiveRole::propose_voters() {
+  std::optional<VoterSets> voters = plan_voter_change(state_);
+  if (!voters) return;
+  state_.proposal = state_.view;
+  ++state_.proposal->sequence;
+  state_.proposal->voters = std::move(*voters);
 }
 
 void ActiveRole::advance_switchover(bool has_lease) {
@@ -236,7 +230,6 @@ void ActiveRole::fill_assignment(Assignment& assignment) const {
   assignment.role = Role::active;
   assignment.followers = followers_.get_followers();
   assignment.needs_merge = needs_merge(state_.view->cause);
-  assignment.is_commit_suspended = exclusion_time_.has_value();
   assignment.last_heartbeat_time = previous_heartbeat_time_;
   if (switchover_ && switchover_->is_draining) {
     assignment.switchover_phase = SwitchoverPhase::draining;

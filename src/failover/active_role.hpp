@@ -9,13 +9,13 @@ namespace pomona::failover {
 // A switchover that has not proposed its view after this long is cancelled.
 inline constexpr Duration kSwitchoverTimeout = 500ms;
 
-// The active relay, for one epoch: it changes the standbys, and gives up the role when asked or unhealthy.
+// The active relay, for one epoch: it changes the standbys and the voters, and gives up the role when asked or unhealthy.
 class ActiveRole {
  public:
   ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);
 
   // Returns the number of standbys that the new view has evicted.
-  std::size_t handle_view_change();
+  std::size_t handle_view_change() { return followers_.handle_view_change(); }
   Result<> start_switchover(std::optional<RelayId> successor);
   // Without a lease it proposes nothing: the trouble may be its own, and a proposal cannot be withdrawn.
   void make_decisions(bool has_lease);
@@ -38,8 +38,7 @@ class ActiveRole {
 
   // Returns the healthiest reachable standby that is not leaving; only `relay` is considered, if it is given.
   const VoterLink* find_successor(std::optional<RelayId> relay) const;
-  bool has_spare_epoch() const { return state_.view->epoch < state_.get_record()->epoch_limit; }
-  void verify_exclusion();
+  void propose_voters();
   void advance_switchover(bool has_lease);
   void consider_handover();
   void consider_engine_switchover();
@@ -58,8 +57,6 @@ class ActiveRole {
   FollowerSet followers_;
   RunningTime start_time_;
   TimePoint previous_heartbeat_time_;
-  // When the epoch began, or the view last lost a standby. Empty once no challenge can have begun before that time.
-  std::optional<TimePoint> exclusion_time_;
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;
   TimePoint earliest_switchover_time_ = TimePoint::min();

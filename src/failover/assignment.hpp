@@ -58,9 +58,6 @@ struct Assignment {
   // Only in the active role: the previous view did not list this relay, so its table may be stale. Constant within an
   // epoch.
   bool needs_merge = false;
-  // Only in the active role: a relay that the view omits may be about to replace the voters. It would take over without
-  // the new entries, so only the epoch's first entry may commit.
-  bool is_commit_suspended = false;
   GroupClock clock;
   // Only in the other roles: no heartbeat of the active has set `clock`, which may thus be unrelated to the group's.
   bool lacks_clock_sample = false;

@@ -6,15 +6,15 @@
 #include "common/address.hpp"
 #include "common/cluster_secret.hpp"
 #include "common/time.hpp"
-#include "failover/record.hpp"
+#include "failover/vote.hpp"
 
 namespace pomona::failover {
 
 // Safety depends on this one, so all releases of one protocol version share it. No grant is longer, and a relay that
-// cannot know the earlier grants waits this long. It covers an election in etcd, and fits in the 500 ms of P3.
+// cannot know the earlier grants waits this long. It fits in the 500 ms of P3.
 inline constexpr Duration kMaxLeaseDuration = 300ms;
-// After this much silence a node counts as gone, not late: a voter leaves the set, a relay no longer receives the log,
-// and the first start does without it. An active that has had no lease for this long steps down.
+// After this much silence a node counts as gone, not late: a relay no longer receives the log, and an operator may
+// continue without a voter. An active that has had no lease for this long steps down.
 inline constexpr Duration kAbsenceTimeout = 1s;
 // How long a relay leaves a decision to a better one: a healthier relay, a listed one, or its own heartbeat thread.
 inline constexpr Duration kYieldDelay = 150ms;
@@ -58,8 +58,6 @@ struct Config {
   Member self;
   // Voters with one control address are taken to share a host.
   Ipv4Address control_address{};
-  // Of the store's endpoints that are given by address. Only QuorumStatus depends on them.
-  std::vector<Ipv4Address> store_addresses;
   // The other relays of the group, and its witnesses.
   std::vector<VoterAddress> voters;
   ClusterSecret cluster_secret;
@@ -68,8 +66,8 @@ struct Config {
   Timers timers;
   // From the end of one switchover to the start of the next. The relay derives it from the drain interval.
   Duration min_switchover_interval = 250ms;
-  // The last Effects::voter_state of this relay since its host booted, or empty.
-  std::string voter_state;
+  // What the vote file holds, or an empty vote.
+  Vote stored_vote;
   // The group time when the coordinator is constructed, by the wall clock. It applies until an active is heard.
   GroupTime initial_group_time{};
   // Rules hold only slots, so relays with different values refuse each other.

@@ -1,9 +1,7 @@
-// The coordinator's roles. coordinator_messages.cpp has its exchanges with the voters and the store.
+// The coordinator's roles. coordinator_messages.cpp has its exchanges with the voters.
 #include "failover/coordinator.hpp"
 
 #include <utility>
-
-#include "failover/reconfiguration.hpp"
 
 namespace pomona::failover {
 namespace {
@@ -63,14 +61,8 @@ bool Coordinator::can_exit() const {
     return !is_witness(id) && id != state_.get_own_id() && link.is_known() && !link.get_relay_state().is_leaving &&
            link.get_silence(state_.get_running_time()) < kAbsenceTimeout;
   });
-  const auto has_own_vote = [&](const VoterSet& set) {
-    return std::ranges::count(set.voters, state_.get_own_id(), &VoterMember::id) != 0;
-  };
-  const bool awaits_removal = state_.is_store_reachable() && state_.get_record() &&
-                              state_.now < state_.voter.get_grant_expiry() &&
-                              std::ranges::any_of(state_.get_record()->sets, has_own_vote);
   return (state_.may_exit_without_successor() && !has_remaining_peer) ||
-         (state_.is_leaving && !state_.is_in_view() && !forwarding_ && !awaits_removal);
+         (state_.is_leaving && !state_.is_in_view() && !forwarding_);
 }
 
 void Coordinator::learn_view(const View& view) {
@@ -84,6 +76,10 @@ void Coordinator::learn_view(const View& view) {
   state_.add_notice(Notice::Severity::info, "event=view epoch={} sequence={} cause={} active={} standbys={}",
                     to_underlying(view.epoch), view.sequence, to_string(view.cause), to_underlying(view.active.relay),
                     fmt::join(standbys, ","));
+  if (!previous || previous->voters != view.voters) {
+    state_.add_notice(Notice::Severity::info, "event=voter_set voters={} next_voters={}",
+                      format_voter_names(view.voters.current), format_voter_names(view.voters.next));
+  }
   // Two histories can use one epoch number after all durable state was lost, so the active is compared too.
   if (!previous || previous->epoch != view.epoch || previous->active != view.active) begin_epoch(previous);
   if (active_role_) counters_.eviction_count += active_role_->handle_view_change();
@@ -177,38 +173,23 @@ Effects Coordinator::poll_effects(TimePoint now) {
   state_.advance_time(now);
   state_.next_deadline = state_.now + state_.config.timers.heartbeat_interval;
   update_measurements();
-  adopt_stored_record(state_);
-  compare_stores(state_);
-  update_waiver(state_);
+  state_.remove_unused_links();
   poll_own_voter();
   make_decisions();
   while (poll_own_voter()) make_decisions();
-  repair_store(state_, proposer_.leads_current_set());
-  report_record_change();
   if (forwarding_ && ((state_.is_leaving && state_.now >= forwarding_->deadline) || get_offered_switchover_id() != 0)) {
     forwarding_.reset();
   }
   std::optional<Assignment> assignment = update_assignment();
   send_requests();
-  return {.voter_state = state_.voter.take_changed_state(),
+  return {.vote = state_.voter.start_write(state_.now),
           .lease_deadline = get_lease_deadline(),
           .renewal_order = may_hold_lease() ? proposer_.make_renewal_order() : std::nullopt,
           .datagrams = std::exchange(datagrams_, {}),
           .assignment = std::move(assignment),
-          .store_request = state_.tracker.take_request(state_.get_record(), state_.now),
           .notices = std::exchange(state_.notices, {}),
           .recovery_result = election_.take_recovery_result(),
           .next_deadline = state_.next_deadline};
-}
-
-void Coordinator::report_record_change() {
-  if (!state_.get_record()) return;
-  const VoterSet& set = state_.get_record()->sets.back();
-  if (std::exchange(reported_set_generation_, set.generation) == set.generation) return;
-  std::vector<std::string> names(set.voters.size());
-  std::ranges::transform(set.voters, names.begin(), format_voter_name, &VoterMember::id);
-  state_.add_notice(Notice::Severity::info, "event=voter_set generation={} voters={}", set.generation,
-                    fmt::join(names, ","));
 }
 
 std::uint64_t Coordinator::get_offered_switchover_id() const {
@@ -256,7 +237,10 @@ bool Coordinator::may_hold_lease() const {
 }
 
 TimePoint Coordinator::get_lease_deadline() const {
-  return may_hold_lease() ? proposer_.get_lease_deadline() : TimePoint::min();
+  if (!may_hold_lease()) return TimePoint::min();
+  check_invariant(state_.view->active == state_.config.self && state_.view->epoch >= state_.hinted_epoch,
+                  "a relay that holds a lease is the active of the highest epoch that it knows");
+  return proposer_.get_lease_deadline();
 }
 
 Status Coordinator::get_status() const {
@@ -266,16 +250,13 @@ Status Coordinator::get_status() const {
                 .media = {state_.media_loss_permille, state_.reachable_engine_count},
                 .has_lease = state_.now < get_lease_deadline(),
                 .lease_duration = state_.lease_duration,
-                .is_store_reachable = state_.is_store_reachable(),
-                .store_error = describe_unusable_value(state_),
+                .disk_error = state_.voter.describe_disk_error(state_.now),
                 .is_waiting_for_voters = election_.is_waiting_for_voters(),
                 .is_switchover_in_progress = active_role_ && active_role_->get_successor(),
                 .quorum = make_quorum_status(state_),
                 .counters = counters_};
-  if (status.store_error.empty() && state_.tracker.is_store_read_only()) status.store_error = "etcd is out of space";
-  status.counters.store_failure_count = state_.tracker.get_failure_count();
   for (const auto& [id, link] : state_.links) {
-    if (is_witness(id) || id == state_.get_own_id()) continue;
+    if (is_witness(id) || id == state_.get_own_id() || !link.is_configured) continue;
     const RelayState& relay = link.get_relay_state();
     status.peers.push_back({.member = link.get_member(),
                             .is_reachable = state_.is_reachable(&link),

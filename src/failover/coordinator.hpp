@@ -13,8 +13,9 @@ namespace pomona::failover {
 
 // To be carried out in the order of the fields.
 struct Effects {
-  // Set when it has changed. The next process of this relay needs it as Config::voter_state.
-  std::optional<std::string> voter_state;
+  // To be written and synced on another thread, and then confirmed with Coordinator::handle_write_result. The next
+  // process of this relay needs it as Config::stored_vote.
+  std::optional<Vote> vote;
   // Workers may transmit while now < lease_deadline. It can move backward. TimePoint::min(): no lease.
   TimePoint lease_deadline = TimePoint::min();
   // Replaces the previous one. A deadline that a LeaseRenewer has obtained holds only while the ballot stays the same.
@@ -22,7 +23,6 @@ struct Effects {
   std::vector<Datagram> datagrams;
   // For the control thread; set when it has changed.
   std::optional<Assignment> assignment;
-  std::optional<StoreRequest> store_request;
   std::vector<Notice> notices;
   // The outcome of Coordinator::recover_group.
   std::optional<Result<>> recovery_result;
@@ -41,7 +41,8 @@ class Coordinator {
   // Accepts any bytes from any source, duplicated or reordered. The error says why `datagram` is invalid.
   // A grant counts from `now`, which must therefore be read after the datagram was received.
   Result<> handle_datagram(Bytes datagram, Route source, TimePoint now);
-  void handle_store_result(const StoreResult& result, TimePoint now);
+  // Reports whether the last Effects::vote is synced.
+  void handle_write_result(Result<> result, TimePoint now);
   void handle_progress(Progress progress);
   // Reports an `epoch` from an authenticated announcement or engine message. Ignored unless it is a higher one.
   void handle_epoch_hint(Epoch epoch, TimePoint now);
@@ -53,7 +54,7 @@ class Coordinator {
     state_.has_recent_media_loss = is_recent;
   }
   void set_reachable_engine_count(std::uint32_t count) { state_.reachable_engine_count = count; }
-  // Replaces Config::voters, unless `voters` is invalid. A removed voter counts as failed.
+  // Replaces Config::voters, unless `voters` is invalid. A removed voter is still asked while a view names it.
   Result<> set_voters(std::vector<VoterAddress> voters);
 
   // Starts a switchover to `successor`, or to the healthiest standby. Fails unless this relay is active and such a
@@ -82,8 +83,8 @@ class Coordinator {
     TimePoint deadline;
   };
 
-  // Fails unless the sender is a voter of this group with the same configuration. Updates GroupState::mismatched_peers.
-  Result<> check_sender(const Heartbeat& heartbeat);
+  // Fails unless the sender is a voter of this group with the same configuration.
+  Result<> check_sender(const Heartbeat& heartbeat) const;
   void handle_reply(VoterLink& link, const Heartbeat& reply, Network network);
   void handle_relay_state(VoterLink& link, const Heartbeat& heartbeat);
   Heartbeat answer_request(const VoterLink& link, const Heartbeat& request);
@@ -102,7 +103,6 @@ class Coordinator {
   void step_down(std::string_view reason);
   void update_measurements();
   void make_decisions();
-  void report_record_change();
   // Returns the identifier of the switchover whose successor this relay is, or 0.
   std::uint64_t get_offered_switchover_id() const;
   Assignment make_assignment() const;
@@ -124,7 +124,6 @@ class Coordinator {
   // The last one passed to the control thread.
   Assignment assignment_;
   std::vector<Datagram> datagrams_;
-  std::uint64_t reported_set_generation_ = 0;
   Counters counters_;
 };
 

@@ -1,15 +1,11 @@
-// The part of Coordinator that exchanges messages with the voters and the store.
+// The part of Coordinator that exchanges messages with the voters.
 #include "failover/coordinator.hpp"
-#include "failover/reconfiguration.hpp"
-#include "failover/record_history.hpp"
-#include "failover/witness_incarnation.hpp"
 
 namespace pomona::failover {
 
 Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint now) {
   state_.advance_time(now);
-  Result<Heartbeat> heartbeat = codec_.decode_heartbeat(datagram);
-  if (!heartbeat && codec_.has_valid_tag(datagram)) state_.other_version_time = state_.now;
+  const Result<Heartbeat> heartbeat = codec_.decode_heartbeat(datagram);
   if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
     ++counters_.invalid_heartbeat_count;
     return result;
@@ -19,11 +15,11 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
     handle_reply(link, *heartbeat, source.network);
     return {};
   }
-  if (heartbeat->record && !admit_record(state_, *heartbeat->record)) heartbeat->record.reset();
   const bool is_new = state_.voter.is_new_request(*heartbeat);
   if (is_new) election_.handle_message(heartbeat->requester);
+  const std::uint64_t grant_count = state_.voter.get_grant_count();
   const Heartbeat reply = answer_request(link, *heartbeat);
-  if (is_new && std::get<VoteReply>(reply.body).grant_duration > Duration::zero()) election_.handle_grant();
+  if (is_new && state_.voter.get_grant_count() != grant_count) election_.handle_grant();
   handle_relay_state(link, *heartbeat);
   // SBCs can reach the media network, so a replay from a forged source must not direct the reply there.
   if (source.network == Network::media) source.endpoint = link.address.media.value_or(Endpoint{});
@@ -31,27 +27,24 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
   return {};
 }
 
-Result<> Coordinator::check_sender(const Heartbeat& heartbeat) {
+Result<> Coordinator::check_sender(const Heartbeat& heartbeat) const {
   const Config& config = state_.config;
   const VoterId own_id = state_.get_own_id();
   const VoterId sender = heartbeat.sender;
   const bool is_from_voter = heartbeat.destination == own_id && sender != own_id && state_.links.contains(sender);
   if (!is_from_voter || heartbeat.group != config.group) {
-    if (is_from_voter) state_.mismatched_peers.insert(sender);
     return make_error("heartbeat from {} to {} of group {} is not from a voter of {} of group {}",
                       format_voter_name(sender), format_voter_name(heartbeat.destination),
                       to_underlying(heartbeat.group), format_voter_name(own_id), to_underlying(config.group));
   }
   if (const auto* request = std::get_if<VoteRequest>(&heartbeat.body);
       request != nullptr && request->virtual_endpoints && request->virtual_endpoints != config.virtual_endpoints) {
-    state_.mismatched_peers.insert(sender);
     return make_error("[virtual_endpoints] of {} has {}, but that of {} has {}", format_voter_name(sender),
                       format_endpoint_space(*request->virtual_endpoints), format_voter_name(own_id),
                       format_endpoint_space(config.virtual_endpoints));
   }
-  state_.mismatched_peers.erase(sender);
   return check_feature_level(heartbeat, state_.view).and_then([&] {
-    return check_feature_level(heartbeat, state_.voter.get_accepted_view());
+    return check_feature_level(heartbeat, state_.voter.get_vote().view);
   });
 }
 
@@ -66,13 +59,13 @@ void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network 
   if (process == std::pair(link.get_voter(), link.get_member())) {
     state_.lease_estimator.record_reply_delay(delay, state_.get_running_time());
   }
-  if (reply.record && admit_record(state_, *reply.record, &link.get_vote())) state_.voter.learn_record(*reply.record);
+  handle_epoch_hint(link.get_vote().min_epoch, state_.now);
   proposer_.handle_reply(link);
   handle_relay_state(link, reply);
 }
 
 void Coordinator::handle_relay_state(VoterLink& link, const Heartbeat& heartbeat) {
-  if (!heartbeat.relay || !link.accept_relay_state(heartbeat) || !heartbeat.relay->view || !state_.get_record()) return;
+  if (!heartbeat.relay || !link.accept_relay_state(heartbeat) || !heartbeat.relay->view) return;
   learn_view(*heartbeat.relay->view);
   // A heartbeat that waited in the socket during a pause would set the clock back.
   if (link.get_member() == state_.view->active && link.get_member() != state_.config.self &&
@@ -90,13 +83,9 @@ Heartbeat Coordinator::answer_request(const VoterLink& link, const Heartbeat& re
 }
 
 Heartbeat Coordinator::make_request(const VoterLink& link) const {
-  const std::optional<Record>& record = state_.get_record();
-  const RecordId record_id = record ? record->id : RecordId{};
   return {.group = state_.config.group,
           .sender = state_.get_own_id(),
           .requester = state_.config.self.incarnation,
-          .record_id = record_id,
-          .record = link.get_record_id() < record_id ? record : std::nullopt,
           .relay = is_witness(link.address.id) ? std::nullopt : std::optional(make_relay_state(link)),
           .body = proposer_.make_request(link),
           .feature_level = state_.config.feature_level};
@@ -109,14 +98,11 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .view = state_.view,
                    .health = state_.health,
                    .is_leaving = state_.is_leaving,
-                   .reaches_store = !state_.has_lost_store(),
                    .media_loss_permille = state_.media_loss_permille,
                    .reachable_engine_count = state_.reachable_engine_count,
                    .media_mac = config.media_mac,
                    .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
-                   .store_state = state_.get_store_state()};
-  relay.store_read_age =
-      state_.now - std::clamp(state_.tracker.get_verification_time(), state_.now - kMaxLeaseDuration, state_.now);
+                   .configured_voters = state_.list_configured_voters()};
   if (state_.view && state_.view->active == config.self) {
     relay.group_time = std::max(clock_tracker_.get_clock().to_group_time(state_.now), GroupTime::zero());
   }
@@ -126,9 +112,9 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
     relay.switchover_id = get_offered_switchover_id();
   }
   for (const auto& [id, link] : state_.links) {
-    relay.configured_voters.push_back(id);
-    if (is_witness(id) && link.is_known())
-      relay.witness_host_ids[id] = get_witness_host_id(link.get_vote().incarnation);
+    if (is_witness(id) && state_.is_reachable(&link)) {
+      relay.witness_fingerprints[id] = get_fingerprint(link.get_vote().incarnation);
+    }
   }
   std::ranges::transform(state_.media_paths, relay.media_reply_ages.begin(), [&](const MediaPath& path) {
     return state_.now - std::clamp(path.reply_time, state_.now - kAbsenceTimeout, state_.now);
@@ -162,19 +148,11 @@ void Coordinator::send_requests() {
   }
 }
 
-void Coordinator::handle_store_result(const StoreResult& result, TimePoint now) {
+void Coordinator::handle_write_result(Result<> result, TimePoint now) {
   state_.advance_time(now);
-  const bool has_changed = state_.tracker.handle_result(result, state_.now, state_.get_running_time());
-  adopt_stored_record(state_);
-  if (!has_changed) return;
-  const RecordTracker::StoredValue& stored = *state_.tracker.get_value();
-  if (const std::string error = describe_unusable_value(state_); !error.empty()) {
-    state_.add_notice(Notice::Severity::error, "event=invalid_stored_view error={:?}", error);
-  } else if (stored.is_regression) {
-    ++counters_.store_regression_count;
-    state_.add_notice(Notice::Severity::error, "event=view_store_regression stored_value={:?}",
-                      stored.text.value_or(""));
-  }
+  counters_.vote_write_failure_count += result ? 0 : 1;
+  state_.voter.handle_write_result(std::move(result), state_.now);
+  state_.links.at(state_.get_own_id()).request_heartbeat();
 }
 
 }  // namespace pomona::failover

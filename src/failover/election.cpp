@@ -2,19 +2,20 @@
 
 #include <utility>
 
-#include "failover/reconfiguration.hpp"
+#include "failover/voter_change.hpp"
 
 namespace pomona::failover {
 namespace {
 
-// Each attempt costs the group that owns the record one write.
-constexpr Duration kReplacementInterval = 10s;
+constexpr Duration kRecoveryTimeout = 3 * kAbsenceTimeout;
+// A founding skips this many epochs, which the voters that it lacks may have used.
+constexpr std::uint32_t kSkippedEpochCount = 256;
 
 }  // namespace
 
 void Election::handle_grant() {
   const RunningTime now = state_.get_running_time();
-  const Member holder = state_.voter.get_accepted_view()->active;
+  const Member holder = state_.voter.get_vote().view->active;
   if (holder == grant_holder_) state_.lease_estimator.record_renewal_interval(now - grant_time_, now);
   grant_holder_ = holder;
   grant_time_ = now;
@@ -35,20 +36,15 @@ bool Election::poll_as_active() {
   grant_holder_.reset();
   grant_time_ = state_.get_running_time();
   update_waiting_state();
-  poll_replacement(false);
-  const bool has_lost_majority = state_.check_deadline(proposer_.get_lease_deadline()) &&
-                                 !has_responsive_majority(state_, state_.get_record()->sets.back());
-  if (!proposer_.has_ballot() || proposer_.is_outdated() || has_lost_majority) {
-    seek_ballot(Duration::zero());
-  }
+  poll_recovery(true);
+  if (!proposer_.has_ballot() || proposer_.is_outdated()) seek_ballot(Duration::zero());
   eligibility_time_.reset();
   if (const std::optional<RegisterValue> value = proposer_.get_prepared_value()) {
-    if (!value->is_certain || (value->view != view && value->view != state_.proposal)) return false;
+    if (!value->is_certain() || (value->view != view && value->view != state_.proposal)) return false;
     proposer_.propose_view(*value->view);
   }
-  if (state_.proposal && proposer_.get_proposed_view() == view) submit_view(*state_.proposal);
-  if (proposer_.leads_current_set() && state_.is_record_stored()) {
-    if (auto record = plan_maintenance(state_)) state_.tracker.request_write(std::move(*record));
+  if (state_.proposal && proposer_.get_proposed_view() == view && proposer_.is_view_chosen()) {
+    proposer_.propose_view(*state_.proposal);
   }
   return true;
 }
@@ -56,10 +52,10 @@ bool Election::poll_as_active() {
 void Election::poll_as_candidate() {
   update_waiting_state();
   if (proposer_.is_outdated()) proposer_.abandon_ballot();
-  poll_replacement(true);
+  poll_recovery(false);
   if (proposer_.has_ballot()) {
-    if (const auto value = proposer_.get_prepared_value()) submit_view(make_takeover_view(*value));
-  } else if (const auto& accepted = state_.voter.get_accepted_view();
+    if (const auto value = proposer_.get_prepared_value()) proposer_.propose_view(make_takeover_view(*value));
+  } else if (const auto& accepted = state_.voter.get_vote().view;
              accepted && accepted->active == state_.config.self && state_.now < state_.voter.get_grant_expiry()) {
     seek_ballot(Duration::zero());
   } else if (detect_active_failure() && has_stable_connectivity()) {
@@ -70,38 +66,37 @@ void Election::poll_as_candidate() {
 }
 
 void Election::seek_ballot(Duration delay) {
-  // The store may show that the group runs the release without voters, whatever an earlier record says.
-  if (find_version_1_member(state_) || is_removed_from_group(state_) ||
-      (!state_.tracker.get_value() && !state_.view && !state_.check_timeout(RunningTime{}, kYieldDelay))) {
-    return;
-  }
+  if (!recovery_deadline_ && is_removed_from_group()) return;
   yield_to_rival();
   const LinkPredicate is_unbound = [this](const VoterLink& link) { return would_promise(link); };
-  const std::optional<Record>& record = state_.get_record();
-  const bool has_majority = record && has_responsive_majority(state_, record->sets.back());
-  std::optional<Record> next_record = has_majority ? std::nullopt : plan_new_quorum(state_, is_unbound);
+  // A voter that still grants a lease shows that the group has an active.
+  const bool is_forced = recovery_deadline_ && std::ranges::all_of(state_.links, [&](const auto& entry) {
+                           return !state_.is_writable(&entry.second) || is_unbound(entry.second);
+                         });
   // The pre-vote: a ballot that cannot succeed would only take voters away from the active.
-  if (has_majority ? !read_register(state_, *record, is_unbound) : !next_record) {
-    if (has_majority) eligibility_time_.reset();
-    return;
-  }
+  const std::optional<RegisterValue> value = read_register(state_, is_unbound, is_forced);
+  if (!value) return eligibility_time_.reset();
   eligibility_time_ = eligibility_time_.value_or(state_.get_running_time());
-  // A challenge decides nothing yet, so its wait runs alongside the delay.
-  if (!(next_record && next_record->is_challenged) && !state_.check_timeout(*eligibility_time_, delay)) return;
-  if (next_record) return state_.tracker.request_write(std::move(*next_record));
-  if (!state_.check_deadline(next_ballot_time_)) return;
+  if (!state_.check_timeout(*eligibility_time_, delay) || !state_.check_deadline(next_ballot_time_)) return;
   next_ballot_time_ = state_.now + state_.config.timers.heartbeat_interval;
   eligibility_time_.reset();
-  proposer_.start_ballot();
+  using enum Proposer::Founding;
+  const Proposer::Founding founding = is_forced ? forced : unanimous;
+  proposer_.start_ballot(value->is_certain() ? none : founding);
 }
 
+bool Election::is_removed_from_group() const {
+  const View* latest = find_latest_view(state_);
+  return latest != nullptr && !latest->voters.contains(state_.get_own_id()) &&
+         std::ranges::count(latest->get_members(), state_.config.self) == 0;
+}
+
+// Each voter's promise counts, because the rival's phase 1 lasts until the slowest disk of a quorum has synced.
 void Election::yield_to_rival() {
   for (const auto& [id, link] : state_.links) {
     const VoteReply& vote = link.get_vote();
-    if (vote.promised <= highest_ballot_) continue;
-    highest_ballot_ = vote.promised;
-    if (vote.promised != vote.accepted && vote.promised.proposer != state_.config.self.incarnation &&
-        state_.now >= proposer_.get_lease_deadline()) {
+    if (std::exchange(promises_[id], vote.promised) != vote.promised && vote.promised != vote.accepted &&
+        vote.promised.proposer != state_.config.self.incarnation && state_.now >= proposer_.get_lease_deadline()) {
       next_ballot_time_ = state_.now + 2 * state_.get_longest_round_trip() + state_.config.timers.heartbeat_interval;
     }
   }
@@ -110,7 +105,7 @@ void Election::yield_to_rival() {
 bool Election::would_promise(const VoterLink& link) {
   const VoteReply& vote = link.get_vote();
   const bool is_grant_holder = vote.view && vote.view->active == state_.config.self;
-  return state_.is_responsive(&link) &&
+  return state_.is_responsive(&link) && vote.disk_state == DiskState::synced &&
          (is_grant_holder || state_.check_deadline(link.get_reply_time() + vote.remaining_grant_duration));
 }
 
@@ -132,31 +127,30 @@ bool Election::has_stable_connectivity() {
   const auto is_stable = [&](const VoterLink& link) {
     return state_.is_reachable(&link) && state_.check_timeout(link.get_reconnection_time(), state_.silence_timeout);
   };
-  const std::optional<Record>& record = state_.get_record();
-  return (record && count_voters(state_, record->sets.back(), is_stable) >= record->sets.back().get_majority_size()) ||
+  const View* latest = find_latest_view(state_);
+  return (latest != nullptr && has_quorum(state_, latest->voters, is_stable)) ||
          std::ranges::all_of(state_.links, [&](const auto& entry) {
            return !state_.is_reachable(&entry.second) || is_stable(entry.second);
          });
 }
 
 Duration Election::get_candidate_delay() const {
-  const VoterLink* latest = find_latest_vote(state_, [](const VoterLink&) { return true; });
-  const std::vector<Member> listed = latest != nullptr ? latest->get_vote().view->get_members() : std::vector<Member>{};
-  const auto get_fitness = [&](Member member, Health health, bool is_leaving, StoreState store_state) {
+  const View* latest = find_latest_view(state_);
+  const std::vector<Member> listed = latest != nullptr ? latest->get_members() : std::vector<Member>{};
+  const auto get_fitness = [&](Member member, Health health, bool is_leaving) {
     // A merge costs less than a relay that cannot forward, provided that its reports can arrive.
     const bool is_listed = std::ranges::count(listed, member) != 0;
-    return std::tuple(!is_leaving, store_state != StoreState::mismatched,
-                      health >= (is_listed ? Health::lossy_media : Health::healthy), is_listed);
+    return std::tuple(!is_leaving, health >= (is_listed ? Health::lossy_media : Health::healthy), is_listed);
   };
   const Member self = state_.config.self;
-  const auto fitness = get_fitness(self, state_.health, state_.is_leaving, state_.get_store_state());
-  // Equal candidates go in turn. Those that must merge are far apart, because each may have to write the record first.
+  const auto fitness = get_fitness(self, state_.health, state_.is_leaving);
+  // Equal candidates go in turn. Those that must merge are far apart, because a second attempt repeats the merge.
   const Duration turn = std::ranges::count(listed, self) != 0 ? state_.config.timers.heartbeat_interval : kNoiseLimit;
   Duration delay{};
   for (const auto& [id, link] : state_.links) {
     const RelayState& other = link.get_relay_state();
     if (is_witness(id) || id == state_.get_own_id() || !link.is_known()) continue;
-    const auto other_fitness = get_fitness(link.get_member(), other.health, other.is_leaving, other.store_state);
+    const auto other_fitness = get_fitness(link.get_member(), other.health, other.is_leaving);
     // A relay that cannot forward may be the one that is cut off.
     if (other_fitness > fitness && (state_.is_reachable(&link) || state_.health <= Health::partial_media)) {
       return kYieldDelay;
@@ -172,11 +166,10 @@ Duration Election::get_candidate_delay() const {
 
 View Election::make_takeover_view(const RegisterValue& value) const {
   const Member self = state_.config.self;
-  const Record& record = *state_.get_record();
   View previous = value.view.value_or(View{});
   const Epoch view_epoch = state_.view.value_or(View{}).epoch;
   const Epoch known_epoch = std::max(state_.hinted_epoch, view_epoch);
-  if (value.is_certain && previous.epoch >= known_epoch) {
+  if (value.is_certain() && previous.epoch >= known_epoch) {
     // A handover to this relay, or its own earlier attempt.
     if (previous.active == self && previous.epoch > view_epoch) return previous;
     if (previous.active == self && (!needs_merge(previous.cause) || previous.epoch == state_.last_active_epoch)) {
@@ -184,70 +177,65 @@ View Election::make_takeover_view(const RegisterValue& value) const {
     }
     if (previous.has_standby(self)) return state_.make_successor_view(previous, self, EpochCause::active_silent);
   }
-  previous.epoch = std::max({previous.epoch, known_epoch, value.is_certain ? Epoch{} : record.sets.back().epoch_floor});
+  previous.epoch = std::max(previous.epoch, known_epoch);
   EpochCause cause = previous.epoch == Epoch{} ? EpochCause::bootstrap : EpochCause::recovery;
-  if (!value.is_certain && recovery_record_id_ == record.id) cause = EpochCause::operator_recovery;
+  if (!value.is_certain()) {
+    previous.voters = {value.founders};
+    if (cause != EpochCause::bootstrap) previous.epoch = Epoch{to_underlying(previous.epoch) + kSkippedEpochCount};
+    if (recovery_deadline_) cause = EpochCause::operator_recovery;
+  }
   return state_.make_successor_view(previous, self, cause);
 }
 
-void Election::submit_view(const View& view) {
-  std::optional<Record> record = plan_epoch_reservation(state_, view.epoch);
-  if (!record) return proposer_.propose_view(view);
-  if (state_.is_record_stored()) state_.tracker.request_write(std::move(*record));
-}
-
 void Election::update_waiting_state() {
-  const std::optional<Record>& record = state_.get_record();
-  const std::optional<Member> version_1_member = find_version_1_member(state_);
-  // Without a record, only a store that does not answer is no reason for an operator to act.
-  const bool has_quorum = record ? has_reachable_majority(state_, record->sets.back()) : !state_.is_store_reachable();
+  const View* latest = find_latest_view(state_);
   // An operator may continue on a removed relay, unless a voter shows that the group has an active.
-  const bool is_removed = is_removed_from_group(state_);
+  const bool is_removed = is_removed_from_group();
   const bool lacks_candidate = is_removed && std::ranges::none_of(state_.links, [&](const auto& entry) {
                                  return state_.is_reachable(&entry.second) &&
                                         entry.second.get_vote().remaining_grant_duration > Duration::zero();
                                });
-  if (has_quorum && !version_1_member && !lacks_candidate) last_quorum_time_ = state_.get_running_time();
+  if (latest != nullptr && has_writable_quorum(state_, latest->voters) && !lacks_candidate) {
+    last_quorum_time_ = state_.get_running_time();
+  }
   const bool was_waiting =
       std::exchange(is_waiting_for_voters_,
                     state_.check_timeout(std::max(last_quorum_time_, grant_time_), kAbsenceTimeout + kYieldDelay));
   if (was_waiting || !is_waiting_for_voters_) return;
-  if (version_1_member) {
-    return state_.add_notice(Notice::Severity::error,
-                             "event=waiting_for_upgrade relay={} reason=\"etcd holds a version 1 view that lists it\"",
-                             to_underlying(version_1_member->relay));
+  std::vector<VoterMember> missing_voters;
+  for (const auto& [id, link] : state_.links) {
+    if (!state_.is_writable(&link)) missing_voters.push_back(link.get_voter());
   }
-  state_.add_notice(Notice::Severity::error, "event=waiting_for_voters is_member={}", !is_removed);
+  state_.add_notice(Notice::Severity::error, "event=waiting_for_voters missing={} is_member={} configurations_agree={}",
+                    format_voter_names(missing_voters), !is_removed, has_agreed_configuration(state_));
 }
 
-void Election::poll_replacement(bool is_candidate) {
-  const bool is_needed =
-      is_candidate && state_.now >= state_.voter.get_grant_expiry() && (!is_recovering_ || is_waiting_for_voters_);
-  if (!replacement_ && is_needed && state_.now >= next_replacement_time_ && needs_record_replacement(state_)) {
-    next_replacement_time_ = state_.now + kReplacementInterval;
-    replacement_.emplace(state_);
+void Election::poll_recovery(bool is_active) {
+  if (!recovery_deadline_) return;
+  if (is_active) {
+    recovery_result_.emplace();
+  } else if (state_.now < state_.voter.get_grant_expiry() && !proposer_.has_ballot() &&
+             state_.voter.get_vote().view->active != state_.config.self) {
+    recovery_result_ = make_error("the group has an active again");
+  } else if (state_.check_deadline(*recovery_deadline_)) {
+    recovery_result_ = make_error(
+        "no view was chosen in {:.0f} ms; a voter still grants a lease to another relay, or syncs its vote too slowly",
+        to_milliseconds(kRecoveryTimeout));
+  } else {
+    return;
   }
-  std::optional<Result<>> result = replacement_ ? replacement_->poll_outcome(is_needed) : std::nullopt;
-  if (!result) return;
-  replacement_.reset();
-  if (!std::exchange(is_recovering_, false)) return;
-  if (*result) recovery_record_id_ = state_.tracker.get_value()->record->id;
-  recovery_result_ = std::move(result);
+  recovery_deadline_.reset();
 }
 
 Result<> Election::start_recovery() {
-  if (is_recovering_) return make_error("a recovery is in progress");
-  if (state_.is_other_version_running()) return make_error("a relay of another protocol version is still running");
+  if (recovery_deadline_) return make_error("a recovery is in progress");
+  if (const std::string error = state_.voter.describe_disk_error(state_.now); !error.empty()) {
+    return make_error("this relay cannot store its vote: {}", error);
+  }
   if (!is_waiting_for_voters_) {
     return make_error("the group has an active or enough voters, or this relay has only just lost them");
   }
-  if (state_.is_store_mismatched) return make_error("etcd.key_prefix or etcd.endpoints differs from that of a peer");
-  // One late answer makes is_store_reachable() false, but only delays the replacement, which has its own timeout.
-  if (!state_.tracker.get_value() || state_.get_running_time() > state_.tracker.get_answer_time() + kAbsenceTimeout) {
-    return make_error("etcd has not answered");
-  }
-  replacement_.emplace(state_);
-  is_recovering_ = true;
+  recovery_deadline_ = state_.now + kRecoveryTimeout;
   return {};
 }
 

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "failover/proposer.hpp"
-#include "failover/record_replacement.hpp"
 
 namespace pomona::failover {
 
@@ -27,12 +26,12 @@ class Election {
 
   // The voters' states must be fresh.
   bool is_urgent() const;
-  bool is_waiting_for_voters() const { return is_waiting_for_voters_ && !state_.is_other_version_running(); }
+  bool is_waiting_for_voters() const { return is_waiting_for_voters_; }
   // When the previous active last renewed its lease here.
   std::optional<TimePoint> get_last_heartbeat_time() const { return last_heartbeat_time_; }
 
  private:
-  // Starts a ballot, or changes the record so that one can start, once that has been possible for `delay`.
+  // Starts a ballot once it could have succeeded for `delay`.
   void seek_ballot(Duration delay);
   // Gives another relay's new ballot time for its phase 2, or the two could outbid each other forever.
   void yield_to_rival();
@@ -42,9 +41,10 @@ class Election {
   // Lets a better candidate go first.
   Duration get_candidate_delay() const;
   View make_takeover_view(const RegisterValue& value) const;
-  void submit_view(const View& view);
   void update_waiting_state();
-  void poll_replacement(bool is_candidate);
+  void poll_recovery(bool is_active);
+  // Returns whether the latest view names this relay neither as a voter nor as a member.
+  bool is_removed_from_group() const;
 
   GroupState& state_;
   Proposer& proposer_;
@@ -56,18 +56,14 @@ class Election {
   // An active that fell silent, and the time of its last grant, until its next message shows that it had only stalled.
   std::optional<std::pair<Incarnation, RunningTime>> suspected_active_;
   std::optional<RunningTime> eligibility_time_;
-  Ballot highest_ballot_;
+  // The last one seen at each voter.
+  std::map<VoterId, Ballot> promises_;
   TimePoint next_ballot_time_ = TimePoint::min();
   RunningTime last_quorum_time_;
   bool is_waiting_for_voters_ = false;
-  std::optional<RecordReplacement> replacement_;
-  // An operator has asked for `replacement_`.
-  bool is_recovering_ = false;
+  // Set while a recovery that an operator has asked for is in progress.
+  std::optional<TimePoint> recovery_deadline_;
   std::optional<Result<>> recovery_result_;
-  // Of the record that an operator's last recovery has stored.
-  RecordId recovery_record_id_;
-  // For a replacement that no operator has asked for.
-  TimePoint next_replacement_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::failover

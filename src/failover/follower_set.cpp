@@ -56,7 +56,7 @@ void FollowerSet::update_unlisted_followers() {
   });
   for (const auto& [id, link] : state_.links) {
     if (!is_witness(id) && id != state_.get_own_id() && !followers_.contains(link.get_member().relay) &&
-        state_.is_reachable(&link) && !link.get_relay_state().is_leaving) {
+        link.is_configured && state_.is_reachable(&link) && !link.get_relay_state().is_leaving) {
       add_follower(link.get_member());
     }
   }
@@ -82,9 +82,8 @@ void FollowerSet::propose_standbys() {
 
 std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState& follower) {
   const VoterLink* link = state_.find_link(follower.member);
-  if (link == nullptr) return "restarted_or_removed";
+  if (link == nullptr || !link->is_configured) return "restarted_or_removed";
   if (link->get_relay_state().is_leaving) return "leaving";
-  if (link->get_relay_state().store_state == StoreState::mismatched) return "etcd_mismatch";
   const Duration delay = link->get_relay_state().health > state_.recent_health ? kYieldDelay : Duration::zero();
   const Duration lag = get_progress(follower.member).lag;
   const Duration noise = std::max(link->get_longest_silence(state_.get_running_time()),

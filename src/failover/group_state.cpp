@@ -3,11 +3,8 @@
 namespace pomona::failover {
 namespace {
 
-// A vote that was cast with other virtual endpoints is discarded, as a reboot would discard it.
-Voter restore_voter(const Config& config, TimePoint now) {
-  Voter voter(config.voter_state, config.self.incarnation, now);
-  if (!voter.get_record() || voter.get_record()->virtual_endpoints == config.virtual_endpoints) return voter;
-  return {"", config.self.incarnation, now};
+bool has_other_endpoints(const Config& config) {
+  return config.stored_vote.virtual_endpoints.value_or(config.virtual_endpoints) != config.virtual_endpoints;
 }
 
 }  // namespace
@@ -17,22 +14,45 @@ GroupState::GroupState(Config initial_config, TimePoint start_time)
       now(start_time),
       // Polls are at most one heartbeat interval apart, unless the thread stalls.
       running_clock(2 * config.timers.heartbeat_interval),
-      voter(restore_voter(config, start_time)),
-      tracker(start_time),
+      voter(has_other_endpoints(config) ? discard_vote(config.stored_vote) : config.stored_vote,
+            config.self.incarnation, start_time),
       lease_duration(config.timers.lease_duration) {
   running_clock.advance_to(now);
   update_links();
+  if (has_other_endpoints(config)) {
+    add_notice(Notice::Severity::warning, "event=vote_discarded reason=\"it is for [virtual_endpoints] with {}\"",
+               format_endpoint_space(*config.stored_vote.virtual_endpoints));
+  }
 }
 
 void GroupState::update_links() {
   std::vector<VoterAddress> addresses = config.voters;
   addresses.push_back({get_own_id(), {config.control_address}});
-  std::erase_if(links,
-                [&](const auto& entry) { return std::ranges::count(addresses, entry.first, &VoterAddress::id) == 0; });
+  for (auto& [id, link] : links) link.is_configured = false;
   for (const VoterAddress& address : addresses) {
-    links.try_emplace(address.id, address, config.timers.heartbeat_interval, get_running_time()).first->second.address =
-        address;
+    VoterLink& link =
+        links.try_emplace(address.id, address, config.timers.heartbeat_interval, get_running_time()).first->second;
+    link.address = address;
+    link.is_configured = true;
   }
+}
+
+void GroupState::remove_unused_links() {
+  std::erase_if(links, [&](const auto& entry) {
+    const auto names_voter = [&](const std::optional<View>& value) {
+      return value && value->voters.contains(entry.first);
+    };
+    return !entry.second.is_configured && !names_voter(view) && !names_voter(proposal) &&
+           !names_voter(voter.get_vote().view);
+  });
+}
+
+std::vector<VoterId> GroupState::list_configured_voters() const {
+  std::vector<VoterId> ids;
+  for (const auto& [id, link] : links) {
+    if (link.is_configured) ids.push_back(id);
+  }
+  return ids;
 }
 
 void GroupState::request_heartbeats() {
@@ -53,21 +73,6 @@ bool GroupState::check_deadline(TimePoint deadline) {
   return deadline <= now;
 }
 
-StoreState GroupState::get_store_state() const {
-  if (is_store_mismatched) return StoreState::mismatched;
-  return is_store_reachable() && is_record_stored() ? StoreState::current : StoreState::unknown;
-}
-
-bool GroupState::reaches_all_relays() const {
-  return std::ranges::all_of(links,
-                             [&](const auto& entry) { return is_witness(entry.first) || is_reachable(&entry.second); });
-}
-
-bool GroupState::is_record_stored() const {
-  const std::optional<RecordTracker::StoredValue>& stored = tracker.get_value();
-  return get_record() && stored && stored->record && stored->record->id == get_record()->id;
-}
-
 const VoterLink* GroupState::find_link(VoterId id) const {
   const auto entry = links.find(id);
   return entry != links.end() ? &entry->second : nullptr;
@@ -75,7 +80,7 @@ const VoterLink* GroupState::find_link(VoterId id) const {
 
 const VoterLink* GroupState::find_link(VoterMember member) const {
   const VoterLink* link = find_link(member.id);
-  return link != nullptr && link->get_vote().has_vote_of(member.incarnation) ? link : nullptr;
+  return link != nullptr && link->is_known() && link->get_voter() == member ? link : nullptr;
 }
 
 const VoterLink* GroupState::find_link(Member member) const {
@@ -89,6 +94,10 @@ bool GroupState::is_reachable(const VoterLink* link) const {
 
 bool GroupState::is_responsive(const VoterLink* link) const {
   return is_reachable(link) && link->get_silence(get_running_time()) < config.timers.heartbeat_interval * 3 / 2;
+}
+
+bool GroupState::is_writable(const VoterLink* link) const {
+  return is_reachable(link) && link->get_vote().disk_state != DiskState::failed;
 }
 
 Duration GroupState::get_longest_round_trip() const {
@@ -111,7 +120,9 @@ bool GroupState::was_relay_seen(RelayId relay, TimePoint time) const {
 
 FeatureLevel GroupState::compute_feature_level() const {
   FeatureLevel level = config.feature_level;
-  for (const auto& [id, link] : links) level = std::min(level, link.get_feature_level());
+  for (const auto& [id, link] : links) {
+    if (link.is_configured) level = std::min(level, link.get_feature_level());
+  }
   return view ? std::max(level, view->feature_level) : level;
 }
 
@@ -124,7 +135,8 @@ View GroupState::make_successor_view(View previous, Member active, EpochCause ca
           cause,
           active,
           std::move(previous.standbys),
-          std::max(previous.feature_level, compute_feature_level())};
+          std::max(previous.feature_level, compute_feature_level()),
+          std::move(previous.voters)};
 }
 
 }  // namespace pomona::failover

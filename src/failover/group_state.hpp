@@ -1,11 +1,9 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "failover/lease_estimator.hpp"
-#include "failover/record_tracker.hpp"
 #include "failover/voter.hpp"
 #include "failover/voter_link.hpp"
 
@@ -30,8 +28,11 @@ enum class ExitCondition : std::uint8_t {
 struct GroupState {
   GroupState(Config initial_config, TimePoint start_time);
 
-  // Makes `links` match config.voters.
+  // Makes `links` match config.voters, apart from those that remove_unused_links has to end.
   void update_links();
+  // Removes the links to the voters that are neither configured nor named by a view.
+  void remove_unused_links();
+  std::vector<VoterId> list_configured_voters() const;
   void request_heartbeats();
   void advance_time(TimePoint time);
   RunningTime get_running_time() const { return running_clock.get_time(); }
@@ -40,22 +41,10 @@ struct GroupState {
   bool check_deadline(TimePoint deadline);
 
   VoterId get_own_id() const { return to_voter_id(config.self.relay); }
-  const std::optional<Record>& get_record() const { return voter.get_record(); }
-  bool is_foreign(const Record& record) const { return record.virtual_endpoints != config.virtual_endpoints; }
-  bool is_store_reachable() const { return !is_store_mismatched && tracker.is_store_reachable(get_running_time()); }
-  StoreState get_store_state() const;
-  // Every configured relay answers, and therefore has this relay's protocol version, group and virtual endpoints.
-  bool reaches_all_relays() const;
-  // False in a new process until the store has had time to answer.
-  bool has_lost_store() const { return !is_store_reachable() && get_running_time() >= RunningTime(kMaxLeaseDuration); }
-  // The store's last answer was the known record.
-  bool is_record_stored() const;
-  bool is_other_version_running() const { return now < other_version_time + kAbsenceTimeout; }
   bool is_in_view() const { return view && (view->active == config.self || view->has_standby(config.self)); }
   bool may_exit_without_successor() const { return is_leaving && exit_condition == ExitCondition::no_dependent_peer; }
 
-  // Return null unless the configuration has that voter, and the given incarnation is the one that answers. A voter
-  // may also have inherited the vote of that incarnation.
+  // Return null unless the configuration has that voter, and the given incarnation is the one that answers.
   const VoterLink* find_link(VoterId id) const;
   const VoterLink* find_link(VoterMember member) const;
   const VoterLink* find_link(Member member) const;
@@ -63,6 +52,8 @@ struct GroupState {
   bool is_reachable(const VoterLink* link) const;
   // Stricter: not even two requests are unanswered.
   bool is_responsive(const VoterLink* link) const;
+  // It is reachable, and its disk has not failed.
+  bool is_writable(const VoterLink* link) const;
   // Of the reachable voters.
   Duration get_longest_round_trip() const;
   // Returns whether any other voter has received a request from `relay` after `time`.
@@ -80,21 +71,10 @@ struct GroupState {
   Config config;
   TimePoint now;
   RunningClock running_clock;
-  // This relay's own. It also holds the newest known record.
+  // This relay's own.
   Voter voter;
   // To all voters, including `voter`.
   std::map<VoterId, VoterLink> links;
-  // The peers whose last request named another group or other virtual endpoints.
-  std::set<VoterId> mismatched_peers;
-  RecordTracker tracker;
-  // The highest of any other history. The active exceeds it, so that the voters of that history adopt its record.
-  std::uint64_t refused_generation = 0;
-  // Since when this relay's key has lacked a record that another relay finds at its own.
-  std::optional<TimePoint> store_disagreement_time;
-  // See StoreState::mismatched. The relay then acts as if the store were down.
-  bool is_store_mismatched = false;
-  // This relay's last challenge that had the voters which it needs, and when it first had them.
-  std::pair<RecordId, TimePoint> challenge_start;
   // The newest that is known to have been chosen.
   std::optional<View> view;
   // The active's change of `view`. While it is set, either of the two may be the chosen one.
@@ -104,9 +84,7 @@ struct GroupState {
   Duration lease_duration;
   // A voter that is silent for this long is unreachable. It follows the lease, up to kMaxLeaseExtension.
   Duration silence_timeout = lease_duration;
-  // When a relay of another protocol version last sent a heartbeat.
-  TimePoint other_version_time = TimePoint::min();
-  // The highest epoch that engines or announcements have named.
+  // The highest epoch that engines, announcements or Vote::min_epoch have named.
   Epoch hinted_epoch{};
   // The latest epoch in which the control thread was told to be active.
   Epoch last_active_epoch{};

@@ -19,7 +19,6 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   if (state.view) *message.mutable_view() = to_proto(*state.view);
   message.set_health(to_underlying(state.health));
   message.set_is_leaving(state.is_leaving);
-  message.set_reaches_store(state.reaches_store);
   message.set_media_loss_permille(state.media_loss_permille);
   message.set_reachable_engine_count(state.reachable_engine_count);
   message.set_media_mac(state.media_mac.data(), state.media_mac.size());
@@ -28,10 +27,8 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   message.set_switchover_id(state.switchover_id);
   for (const VoterId voter : state.configured_voters) message.add_configured_voters(to_underlying(voter));
   for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
-  message.set_store_state(to_underlying(state.store_state));
-  message.set_store_read_age_ns(state.store_read_age.count());
-  for (const auto& [id, host_id] : state.witness_host_ids) {
-    (*message.mutable_witness_host_ids())[to_underlying(id)] = host_id;
+  for (const auto& [id, fingerprint] : state.witness_fingerprints) {
+    (*message.mutable_witness_fingerprints())[to_underlying(id)] = fingerprint;
   }
 }
 
@@ -40,8 +37,6 @@ void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
   if (request.ballot) *message.mutable_ballot() = to_proto(*request.ballot);
   if (request.view) *message.mutable_view() = to_proto(*request.view);
   message.set_grant_duration_ns(request.grant_duration.count());
-  message.set_lost_incarnation(to_underlying(request.lost_incarnation));
-  message.set_new_incarnation(to_underlying(request.new_incarnation));
   if (request.virtual_endpoints) *message.mutable_virtual_endpoints() = to_proto(*request.virtual_endpoints);
 }
 
@@ -53,8 +48,9 @@ void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
   if (reply.view) *message.mutable_view() = to_proto(*reply.view);
   message.set_grant_duration_ns(reply.grant_duration.count());
   message.set_remaining_grant_duration_ns(reply.remaining_grant_duration.count());
-  message.set_waived_generation(reply.waived_generation);
-  message.set_inherited_incarnation(to_underlying(reply.inherited_incarnation));
+  message.set_waived_generation(INT64_MAX);
+  message.set_disk_state(to_underlying(reply.disk_state));
+  message.set_min_epoch(to_underlying(reply.min_epoch));
   for (const auto& [relay, duration] : reply.relay_silences) {
     proto::Heartbeat::Reply::RelaySilence& silence = *message.add_relay_silences();
     silence.set_relay(to_underlying(relay));
@@ -64,6 +60,8 @@ void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
 
 class HeartbeatReader : public ProtoReader {
  public:
+  using ProtoReader::ProtoReader;
+
   Heartbeat read_heartbeat(const proto::Heartbeat& message) {
     read_integer("version", message.version(), kProtocolVersion, kProtocolVersion);
     Heartbeat heartbeat{.group = static_cast<GroupId>(read_integer("group", message.group(), 0, UINT16_MAX)),
@@ -72,9 +70,7 @@ class HeartbeatReader : public ProtoReader {
                         .requester = Incarnation{message.requester()},
                         .timestamp = read_time("timestamp", message.timestamp()),
                         .echo = read_time("echo", message.echo()),
-                        .record_id = {message.record_generation(), Incarnation{message.record_author()}},
                         .feature_level = FeatureLevel{message.feature_level()}};
-    if (message.has_record()) heartbeat.record = read_record(message.record());
     if (message.has_relay() || !message.has_reply()) read_relay_id("sender", message.sender());
     if (message.has_relay()) heartbeat.relay = read_relay_state(message.relay());
     if (message.has_reply()) {
@@ -99,7 +95,6 @@ class HeartbeatReader : public ProtoReader {
         .incarnation = Incarnation{message.incarnation()},
         .health = static_cast<Health>(read_integer("health", message.health(), 0, to_underlying(Health::healthy))),
         .is_leaving = message.is_leaving(),
-        .reaches_store = message.reaches_store(),
         .media_loss_permille = message.media_loss_permille(),
         .reachable_engine_count = message.reachable_engine_count(),
         .lease_duration = read_duration("lease_duration_ns", message.lease_duration_ns()),
@@ -111,12 +106,9 @@ class HeartbeatReader : public ProtoReader {
     for (const std::uint32_t id : message.configured_voters()) {
       state.configured_voters.push_back(read_voter_id("configured_voters", id));
     }
-    for (const auto& [id, host_id] : message.witness_host_ids()) {
-      state.witness_host_ids[read_voter_id("witness_host_ids", id)] = host_id;
+    for (const auto& [id, fingerprint] : message.witness_fingerprints()) {
+      state.witness_fingerprints[read_voter_id("witness_fingerprints", id)] = fingerprint;
     }
-    state.store_state = static_cast<StoreState>(
-        read_integer("store_state", message.store_state(), 0, to_underlying(StoreState::mismatched)));
-    state.store_read_age = read_duration("store_read_age_ns", message.store_read_age_ns());
     state.media_reply_ages.fill(kAbsenceTimeout);
     for (int index = 0; index < std::min<int>(message.media_reply_ages_ns_size(), kMediaPathCount); ++index) {
       state.media_reply_ages.at(index) =
@@ -126,11 +118,9 @@ class HeartbeatReader : public ProtoReader {
   }
 
   VoteRequest read_request(const proto::Heartbeat::Request& message) {
-    VoteRequest request{.grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns()),
-                        .lost_incarnation = Incarnation{message.lost_incarnation()},
-                        .new_incarnation = Incarnation{message.new_incarnation()}};
+    VoteRequest request{.grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns())};
     if (message.has_ballot()) request.ballot = read_ballot(message.ballot());
-    if (message.has_view()) request.view = read_view(message.view());
+    if (message.has_view()) request.view = read_view(message.view(), message.ballot().generation());
     if (message.has_virtual_endpoints()) request.virtual_endpoints = read_endpoint_space(message.virtual_endpoints());
     return request;
   }
@@ -142,9 +132,10 @@ class HeartbeatReader : public ProtoReader {
         .accepted = read_ballot(message.accepted()),
         .grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns()),
         .remaining_grant_duration = read_duration("remaining_grant_duration_ns", message.remaining_grant_duration_ns()),
-        .waived_generation = message.waived_generation(),
-        .inherited_incarnation = Incarnation{message.inherited_incarnation()}};
-    if (message.has_view()) reply.view = read_view(message.view());
+        .disk_state =
+            static_cast<DiskState>(read_integer("disk_state", message.disk_state(), 0, to_underlying(DiskState::failed))),
+        .min_epoch = Epoch{message.min_epoch()}};
+    if (message.has_view()) reply.view = read_view(message.view(), reply.accepted.generation);
     for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {
       reply.relay_silences[read_relay_id("relay_silences", silence.relay())] =
           read_duration("relay_silences", silence.duration_ns(), kMaxTime);
@@ -164,10 +155,7 @@ std::string HeartbeatCodec::encode_heartbeat(const Heartbeat& heartbeat) const {
   message.set_requester(to_underlying(heartbeat.requester));
   message.set_timestamp(heartbeat.timestamp.time_since_epoch().count());
   message.set_echo(heartbeat.echo.time_since_epoch().count());
-  message.set_record_generation(heartbeat.record_id.generation);
-  message.set_record_author(to_underlying(heartbeat.record_id.author));
   message.set_feature_level(to_underlying(heartbeat.feature_level));
-  if (heartbeat.record) *message.mutable_record() = to_proto(*heartbeat.record);
   if (heartbeat.relay) write_relay_state(*heartbeat.relay, *message.mutable_relay());
   std::visit([&](const auto& body) { write_body(body, message); }, heartbeat.body);
   return append_tag(message.SerializeAsString());
@@ -180,22 +168,19 @@ std::string HeartbeatCodec::append_tag(std::string body) const {
   return body;
 }
 
-bool HeartbeatCodec::has_valid_tag(Bytes datagram) const {
-  return datagram.size() >= kTagSize &&
-         authenticator_.verify_tag(datagram.first(datagram.size() - kTagSize),
-                                   boost::endian::load_little_u64(datagram.last(kTagSize).data()));
-}
-
 Result<Heartbeat> HeartbeatCodec::decode_heartbeat(Bytes datagram) const {
   if (datagram.size() < kTagSize || datagram.size() > kMaxHeartbeatSize) {
     return make_error("heartbeat has {} bytes, expected {} to {}", datagram.size(), kTagSize, kMaxHeartbeatSize);
   }
-  if (!has_valid_tag(datagram)) return make_error("heartbeat tag does not match the cluster secret");
+  const Bytes body = datagram.first(datagram.size() - kTagSize);
+  if (!authenticator_.verify_tag(body, boost::endian::load_little_u64(datagram.last(kTagSize).data()))) {
+    return make_error("heartbeat tag does not match the cluster secret");
+  }
   proto::Heartbeat message;
-  if (!message.ParseFromArray(datagram.data(), static_cast<int>(datagram.size() - kTagSize))) {
+  if (!message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
     return make_error("heartbeat is not a protobuf message");
   }
-  HeartbeatReader reader;
+  HeartbeatReader reader(message.record());
   Heartbeat heartbeat = reader.read_heartbeat(message);
   if (const Result<> result = reader.get_result(); !result) return make_error("heartbeat {}", result.error());
   return heartbeat;

@@ -17,7 +17,6 @@ class HeartbeatCodec {
   std::string encode_heartbeat(const Heartbeat& heartbeat) const;
   // Returns the serialized message `body`, followed by its tag.
   std::string append_tag(std::string body) const;
-  bool has_valid_tag(Bytes datagram) const;
   // Checks the tag before parsing, then the version and the range of each field.
   Result<Heartbeat> decode_heartbeat(Bytes datagram) const;
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "failover/quorum.hpp"
-
 namespace pomona::failover {
 
 LeaseRenewer::LeaseRenewer(Config config, std::function<void(Epoch, TimePoint)> publish_lease)
@@ -12,9 +10,13 @@ LeaseRenewer::LeaseRenewer(Config config, std::function<void(Epoch, TimePoint)> 
 void LeaseRenewer::set_lease(Epoch epoch, TimePoint deadline, std::optional<RenewalOrder> order) {
   auto shared_order = order ? std::make_shared<const RenewalOrder>(std::move(*order)) : nullptr;
   const std::scoped_lock lock(mutex_);
-  if (!shared_order || !order_ || shared_order->ballot != order_->ballot) renewed_deadline_ = TimePoint::min();
-  // The only voter of a set needs no renewal.
-  if (shared_order && shared_order->required_count == 0) renewed_deadline_ = shared_order->end_time;
+  if (!shared_order || !order_ || shared_order->ballot != order_->ballot ||
+      shared_order->required_voters != order_->required_voters) {
+    renewed_deadline_ = TimePoint::min();
+  }
+  // The only voter of a group needs no renewal.
+  const auto is_own_voter = [&](VoterMember voter) { return voter == shared_order->own_voter; };
+  if (shared_order && shared_order->required_voters.has_quorum(is_own_voter)) renewed_deadline_ = shared_order->end_time;
   epoch_ = epoch;
   deadline_ = deadline;
   order_.swap(shared_order);
@@ -35,16 +37,17 @@ void LeaseRenewer::handle_datagram(Bytes datagram) {
     return;
   }
   const VoterMember voter{reply->sender, vote->incarnation};
-  if (std::ranges::count(order->voters, voter, &RenewalOrder::Target::voter) == 0) return;
+  if (std::ranges::count(order->targets, voter, &RenewalOrder::Target::voter) == 0) return;
   if (std::exchange(ballot_, order->ballot) != order->ballot) {
     echoes_.clear();
     grant_deadlines_.clear();
   }
   echoes_[voter.id] = reply->timestamp;
   if (vote->grant_duration == Duration::zero()) return;
-  grant_deadlines_[voter.id] = reply->echo + subtract_clock_drift(vote->grant_duration);
+  grant_deadlines_[voter] = reply->echo + subtract_clock_drift(vote->grant_duration);
+  if (order->own_voter) grant_deadlines_[*order->own_voter] = TimePoint::max();
 
-  const TimePoint deadline = std::min(find_quorum_deadline(grant_deadlines_, order->required_count), order->end_time);
+  const TimePoint deadline = std::min(order->required_voters.find_quorum_deadline(grant_deadlines_), order->end_time);
   const std::scoped_lock lock(mutex_);
   if (order_ != order || deadline <= renewed_deadline_) return;
   renewed_deadline_ = deadline;
@@ -58,7 +61,7 @@ TimePoint LeaseRenewer::send_requests(TimePoint now, const std::function<void(co
   const TimePoint due_time = std::max(order->start_time + interval / 2, send_time_ + interval);
   if (now < due_time) return due_time;
   send_time_ = now;
-  for (const auto& [voter, endpoint, echo, grant_duration] : order->voters) {
+  for (const auto& [voter, endpoint, echo, grant_duration] : order->targets) {
     const auto own_echo = ballot_ == order->ballot ? echoes_.find(voter.id) : echoes_.end();
     const Heartbeat request{.group = config_.group,
                             .sender = to_voter_id(config_.self.relay),
@@ -66,11 +69,11 @@ TimePoint LeaseRenewer::send_requests(TimePoint now, const std::function<void(co
                             .requester = config_.self.incarnation,
                             .timestamp = now,
                             .echo = own_echo != echoes_.end() ? std::max(own_echo->second, echo) : echo,
-                            .record_id = order->record_id,
                             .body = VoteRequest{.ballot = order->ballot,
                                                 .view = order->view,
                                                 .grant_duration = grant_duration,
-                                                .virtual_endpoints = config_.virtual_endpoints}};
+                                                .virtual_endpoints = config_.virtual_endpoints},
+                            .feature_level = config_.feature_level};
     send_datagram({{Network::control, endpoint}, codec_.encode_heartbeat(request)});
   }
   return now + interval;

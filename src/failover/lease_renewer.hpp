@@ -19,11 +19,12 @@ struct RenewalOrder {
 
   Ballot ballot;
   View view;
-  RecordId record_id;
-  // Without the relay's own voter. That one runs on the heartbeat thread, which withdraws this order before a promise
-  // to another proposer leaves. So it counts toward the majority without a renewal.
-  std::vector<Target> voters;
-  std::size_t required_count = 0;
+  VoterSets required_voters;
+  // The other voters that answer.
+  std::vector<Target> targets;
+  // It runs on the heartbeat thread, which withdraws this order before a promise to another proposer leaves. So it
+  // counts toward the quorum without a renewal.
+  std::optional<VoterMember> own_voter;
   // When the heartbeat thread is due to run again.
   TimePoint start_time;
   // No renewal extends the lease past this time, so a hung heartbeat thread loses the lease.
@@ -57,14 +58,14 @@ class LeaseRenewer {
   Epoch epoch_{};
   TimePoint deadline_ = TimePoint::min();
   std::shared_ptr<const RenewalOrder> order_;
-  // What the renewal thread has obtained under the ballot of `order_`.
+  // What the renewal thread has obtained under the ballot and the voters of `order_`.
   TimePoint renewed_deadline_ = TimePoint::min();
 
   // The rest belongs to the renewal thread, and the two maps to `ballot_`.
   TimePoint send_time_ = TimePoint::min();
   Ballot ballot_;
   std::map<VoterId, TimePoint> echoes_;
-  std::map<VoterId, TimePoint> grant_deadlines_;
+  GrantDeadlines grant_deadlines_;
 };
 
 }  // namespace pomona::failover

@@ -1,22 +1,36 @@
 #include "failover/proposer.hpp"
 
-#include "failover/witness_incarnation.hpp"
+#include "failover/voter_change.hpp"
 
 namespace pomona::failover {
+namespace {
 
-void Proposer::start_ballot() {
-  record_ = *state_.get_record();
-  for (const auto& [id, link] : state_.links) last_round_ = std::max(last_round_, link.get_vote().promised.round);
-  ballot_ = {record_.sets.back().generation, ++last_round_, state_.config.self.incarnation};
+// A voter that syncs its vote is asked again after this fraction of the time so far, but not sooner than the minimum.
+constexpr int kSyncPollDivisor = 8;
+constexpr Duration kMinSyncPollDelay = 100us;
+
+}  // namespace
+
+void Proposer::start_ballot(Founding founding) {
+  highest_ballot_ = std::max(highest_ballot_, state_.voter.get_vote().promised);
+  for (const auto& [id, link] : state_.links) highest_ballot_ = std::max(highest_ballot_, link.get_vote().promised);
+  highest_ballot_ = {highest_ballot_.generation + (founding == Founding::none ? 0 : 1), highest_ballot_.round + 1,
+                     state_.config.self.incarnation};
+  ballot_ = highest_ballot_;
+  founding_ = founding;
   view_.reset();
-  is_view_chosen_ = false;
   grant_deadlines_.clear();
   granted_duration_ = {};
   // The next proposer waits only for grants under this ballot, so the remaining lease must not outlast the first one.
   const Duration shortest_grant = std::min(state_.config.timers.lease_duration, kMaxLeaseDuration);
-  grant_deadline_ = std::min(get_lease_deadline(), state_.now + subtract_clock_drift(shortest_grant));
-  challenge_deadline_ = grant_deadline_;
+  grant_deadline_ = std::min(grant_deadline_, state_.now + subtract_clock_drift(shortest_grant));
   progress_time_ = state_.get_running_time();
+  start_phase();
+}
+
+void Proposer::start_phase() {
+  is_view_chosen_ = false;
+  phase_start_time_ = state_.now;
   state_.request_heartbeats();
 }
 
@@ -29,126 +43,108 @@ void Proposer::abandon_ballot() {
 
 std::optional<RegisterValue> Proposer::get_prepared_value() const {
   if (!ballot_ || view_) return std::nullopt;
-  return read_register(state_, record_, [&](const VoterLink& link) {
-    // A promise expires, so that the vote of a voter which has forgotten it can be inherited.
-    return link.get_vote().promised == ballot_ &&
-           state_.now < link.get_request_time() + subtract_clock_drift(kMaxLeaseDuration);
-  });
+  const auto has_promised = [&](const VoterLink& link) { return link.get_vote().promised == ballot_; };
+  // Each voter that is left out of a forced founding has to join afterwards.
+  const bool is_forced = founding_ == Founding::forced && std::ranges::all_of(state_.links, [&](const auto& entry) {
+                           return has_promised(entry.second) || !state_.is_writable(&entry.second);
+                         });
+  std::optional<RegisterValue> value = read_register(state_, has_promised, is_forced);
+  return value && (value->is_certain() || founding_ != Founding::none) ? value : std::nullopt;
 }
 
 void Proposer::propose_view(View view) {
+  if (view_) {
+    check_invariant(is_view_chosen_ && view.sequence > view_->sequence && view.epoch >= view_->epoch,
+                    "a ballot proposes its views in order, each after the previous one is chosen");
+    check_invariant(is_valid_voter_change(view_->voters, view.voters), "the voters change only through a joint view");
+  }
+  if (!view_ || !view_->voters.is_joint()) set_required_voters(view.voters);
   view_ = std::move(view);
-  is_view_chosen_ = false;
-  state_.request_heartbeats();
+  start_phase();
+}
+
+// A quorum of the new voters alone can elect a successor, so the lease must not outlast their grants.
+void Proposer::set_required_voters(const VoterSets& voters) {
+  if (voters == required_voters_) return;
+  required_voters_ = voters;
+  grant_deadline_ = voters.find_quorum_deadline(grant_deadlines_);
 }
 
 void Proposer::handle_reply(VoterLink& link) {
+  if (!ballot_) return;
   const VoteReply& vote = link.get_vote();
-  if (!view_ || vote.promised != ballot_) return;
-  const VoterSet& set = record_.sets.back();
-  if (count_voters(state_, set, [&](const VoterLink& voter) { return &voter == &link; }) == 0) return;
-  if (vote.accepted != ballot_ || vote.grant_duration == Duration::zero()) {
-    // The request's echo was too old, as it is after a stall. This reply supplies a new one.
-    if (state_.now - link.get_request_time() < state_.config.timers.heartbeat_interval) link.request_heartbeat();
-    return;
+  const bool is_syncing = vote.disk_state == DiskState::syncing;
+  if (is_syncing && !is_view_chosen_) {
+    link.request_heartbeat(state_.now +
+                           std::max((state_.now - phase_start_time_) / kSyncPollDivisor, kMinSyncPollDelay));
+    if (granted_duration_ == Duration::zero()) progress_time_ = state_.get_running_time();
   }
-  const bool was_granted = find_quorum_deadline(grant_deadlines_, set.get_majority_size()) != TimePoint::min();
-  TimePoint& deadline = grant_deadlines_.try_emplace(link.address.id, TimePoint::min()).first->second;
-  deadline = std::max(deadline, link.get_request_time() + subtract_clock_drift(vote.grant_duration));
-  if (const TimePoint majority_deadline = find_quorum_deadline(grant_deadlines_, set.get_majority_size());
-      majority_deadline > grant_deadline_) {
+  if (!view_ || vote.promised != ballot_) return;
+  if (vote.accepted == ballot_ && vote.grant_duration > Duration::zero()) {
+    record_grant(link);
+  } else if (vote.disk_state == DiskState::synced &&
+             state_.now - link.get_request_time() < state_.config.timers.heartbeat_interval) {
+    // The request's echo was too old, as it is after a stall. This reply supplies a new one.
+    link.request_heartbeat();
+  }
+}
+
+void Proposer::record_grant(const VoterLink& link) {
+  const Duration grant_duration = link.get_vote().grant_duration;
+  const bool was_granted = required_voters_.find_quorum_deadline(grant_deadlines_) != TimePoint::min();
+  TimePoint& deadline = grant_deadlines_.try_emplace(link.get_voter(), TimePoint::min()).first->second;
+  deadline = std::max(deadline, link.get_request_time() + subtract_clock_drift(grant_duration));
+  if (const TimePoint quorum_deadline = required_voters_.find_quorum_deadline(grant_deadlines_);
+      quorum_deadline > grant_deadline_) {
     const RunningTime now = state_.get_running_time();
     if (was_granted) state_.lease_estimator.record_renewal_interval(now - progress_time_, now);
-    grant_deadline_ = majority_deadline;
+    grant_deadline_ = quorum_deadline;
     progress_time_ = now;
-    granted_duration_ = vote.grant_duration;
+    granted_duration_ = grant_duration;
   }
   const auto has_accepted = [&](const VoterLink& voter) {
     return voter.get_vote().accepted == ballot_ && voter.get_vote().view == view_;
   };
-  is_view_chosen_ = is_view_chosen_ || count_voters(state_, set, has_accepted) >= set.get_majority_size();
+  if (is_view_chosen_ || !has_quorum(state_, required_voters_, has_accepted)) return;
+  is_view_chosen_ = true;
+  set_required_voters(view_->voters);
 }
 
 void Proposer::check_progress() {
-  if (!ballot_) return;
-  const bool is_set_listed =
-      std::ranges::count(state_.get_record()->sets, ballot_->generation, &VoterSet::generation) != 0;
-  if (!is_set_listed ||
-      state_.check_timeout(progress_time_,
-                           2 * std::max(granted_duration_, state_.silence_timeout + state_.get_longest_round_trip()))) {
-    return abandon_ballot();
-  }
-  update_challenge_deadline();
+  const Duration interval = std::max(granted_duration_, state_.silence_timeout + state_.get_longest_round_trip());
+  if (ballot_ && state_.check_timeout(progress_time_, 2 * interval)) abandon_ballot();
 }
 
-// A challenger replaces the set no sooner than kMaxLeaseDuration after it has learned of a challenge.
-void Proposer::update_challenge_deadline() {
-  const VoterSet& set = record_.sets.back();
-  for (const VoterMember challenger : set.challengers) {
-    if (!has_waived(state_, set, challenger) && !state_.is_reachable(state_.find_link(challenger))) {
-      state_.tracker.request_retry();
-    }
-  }
-  const TimePoint unchallenged_time = std::min(find_unchallenged_time(state_, set), state_.now);
-  challenge_deadline_ = std::max(challenge_deadline_, unchallenged_time + subtract_clock_drift(kMaxLeaseDuration));
-}
-
+// Also by a voter that the view does not name, which can join only once it accepts a view.
 bool Proposer::is_outdated() const {
-  const auto has_higher_promise = [&](const VoterLink& link) { return link.get_vote().promised > ballot_; };
-  return ballot_ && (ballot_->generation != state_.get_record()->sets.back().generation ||
-                     count_voters(state_, record_.sets.back(), has_higher_promise) > 0);
-}
-
-bool Proposer::leads_current_set() const {
-  return is_view_chosen_ && state_.now < grant_deadline_ &&
-         ballot_->generation == state_.get_record()->sets.back().generation;
-}
-
-// Once the lost incarnation's promises and grants have expired, a majority that still accepts this ballot shows that no
-// higher one has used them. The absence of a challenge shows that it has not helped to replace the set either.
-std::optional<Incarnation> Proposer::find_inheritable_vote(const VoterLink& link) const {
-  // A full list of sets may drop its last one on the evidence of lost votes.
-  if (!link.is_known() || !leads_current_set() || record_.sets.size() == kMaxSetCount) return std::nullopt;
-  const VoterSet& set = record_.sets.back();
-  const auto member = std::ranges::find(set.voters, link.address.id, &VoterMember::id);
-  if (member == set.voters.end() || link.get_vote().has_vote_of(member->incarnation)) return std::nullopt;
-  if (!can_succeed_voter(link.get_vote().incarnation, *member)) return std::nullopt;
-  const auto has_accepted_since_expiry = [&](const VoterLink& voter) {
-    return voter.get_vote().promised == ballot_ && voter.get_vote().accepted == ballot_ &&
-           voter.get_request_time() >= link.get_first_reply_time() + kMaxLeaseDuration;
-  };
-  const bool is_inheritable = count_voters(state_, set, has_accepted_since_expiry) >= set.get_majority_size() &&
-                              find_unchallenged_time(state_, set) > link.get_first_reply_time();
-  return is_inheritable ? std::optional(member->incarnation) : std::nullopt;
+  return ballot_ && std::ranges::any_of(state_.links,
+                                        [&](const auto& entry) { return entry.second.get_vote().promised > ballot_; });
 }
 
 VoteRequest Proposer::make_request(const VoterLink& link) const {
   const Duration worker_stall =
       std::min(link.estimate_worker_stall(state_.get_running_time()), kMaxAdaptedLeaseDuration);
   const Duration lease_duration = std::max(state_.lease_duration, worker_stall);
-  VoteRequest request{ballot_, view_, std::min(lease_duration + link.get_round_trip(), kMaxLeaseDuration)};
-  request.virtual_endpoints = state_.config.virtual_endpoints;
-  if (const std::optional<Incarnation> lost_incarnation = find_inheritable_vote(link)) {
-    request.lost_incarnation = *lost_incarnation;
-    request.new_incarnation = link.get_vote().incarnation;
-  }
-  return request;
+  return {ballot_, view_, std::min(lease_duration + link.get_round_trip(), kMaxLeaseDuration),
+          state_.config.virtual_endpoints};
 }
 
 std::optional<RenewalOrder> Proposer::make_renewal_order() const {
-  if (!view_ || state_.voter.get_promised_ballot() != ballot_) return std::nullopt;
-  const VoterSet& set = record_.sets.back();
+  if (!view_ || state_.voter.get_vote().promised != ballot_) return std::nullopt;
   RenewalOrder order{.ballot = *ballot_,
                      .view = *view_,
-                     .record_id = state_.get_record()->id,
-                     .required_count = set.get_majority_size() - grant_deadlines_.count(state_.get_own_id()),
+                     .required_voters = required_voters_,
                      .start_time = state_.next_deadline,
-                     .end_time = std::min(state_.now + kYieldDelay, challenge_deadline_)};
-  for (const VoterMember voter : set.voters) {
+                     .end_time = state_.now + kYieldDelay};
+  for (const VoterMember voter : required_voters_.list_members()) {
     const VoterLink* link = state_.find_link(voter);
-    if (link == nullptr || voter.id == state_.get_own_id()) continue;
-    order.voters.push_back(
-        {link->get_voter(), link->address.control, link->get_reply_timestamp(), make_request(*link).grant_duration});
+    if (link == nullptr) continue;
+    if (voter.id != state_.get_own_id()) {
+      order.targets.push_back(
+          {voter, link->address.control, link->get_reply_timestamp(), make_request(*link).grant_duration});
+    } else if (grant_deadlines_.contains(voter)) {
+      order.own_voter = voter;
+    }
   }
   return order;
 }

@@ -3,9 +3,6 @@
 namespace pomona::failover {
 namespace {
 
-// Version 1 was the view itself.
-constexpr std::uint32_t kRecordVersion = 2;
-
 proto::GroupMember make_member(auto id, Incarnation incarnation) {
   proto::GroupMember message;
   message.set_id(to_underlying(id));
@@ -23,6 +20,8 @@ proto::GroupView to_proto(const View& view) {
   message.set_feature_level(to_underlying(view.feature_level));
   *message.mutable_active() = make_member(view.active.relay, view.active.incarnation);
   for (const auto& [relay, incarnation] : view.standbys) *message.add_standbys() = make_member(relay, incarnation);
+  for (const auto& [id, incarnation] : view.voters.current) *message.add_voters() = make_member(id, incarnation);
+  for (const auto& [id, incarnation] : view.voters.next) *message.add_next_voters() = make_member(id, incarnation);
   return message;
 }
 
@@ -40,31 +39,6 @@ proto::EndpointSpace to_proto(const VirtualEndpointSpace& space) {
   message.set_address_count(space.address_count);
   message.set_first_port(space.first_port);
   message.set_port_count(space.port_count);
-  return message;
-}
-
-proto::GroupRecord to_proto(const Record& record) {
-  proto::GroupRecord message;
-  message.set_version(kRecordVersion);
-  message.set_generation(record.id.generation);
-  message.set_author(to_underlying(record.id.author));
-  message.set_origin(to_underlying(record.origin));
-  message.set_epoch_limit(to_underlying(record.epoch_limit));
-  message.set_is_challenged(record.is_challenged);
-  *message.mutable_virtual_endpoints() = to_proto(record.virtual_endpoints);
-  for (const RelayId relay : record.relays) message.add_relays(to_underlying(relay));
-  for (const VoterSet& set : record.sets) {
-    proto::GroupRecord::VoterSet& element = *message.add_sets();
-    element.set_generation(set.generation);
-    element.set_epoch_floor(to_underlying(set.epoch_floor));
-    element.set_follows_lost_set(set.follows_lost_set);
-    for (const auto& [id, incarnation] : set.voters) *element.add_voters() = make_member(id, incarnation);
-    for (const VoterMember challenger : set.challengers) {
-      // If a voter's incarnation were repeated, the largest record would not fit in a heartbeat.
-      const bool is_voter = std::ranges::count(set.voters, challenger) != 0;
-      *element.add_challengers() = make_member(challenger.id, is_voter ? Incarnation{} : challenger.incarnation);
-    }
-  }
   return message;
 }
 
@@ -91,7 +65,7 @@ Member ProtoReader::read_member(const proto::GroupMember& message) {
   return {read_relay_id("id of a view's member", message.id()), Incarnation{message.incarnation()}};
 }
 
-View ProtoReader::read_view(const proto::GroupView& message) {
+View ProtoReader::read_view(const proto::GroupView& message, std::uint64_t generation) {
   const bool is_known_cause = message.cause() <= to_underlying(EpochCause::switchover);
   View view{.epoch = Epoch{message.epoch()},
             .sequence = read_counter("sequence", message.sequence()),
@@ -105,6 +79,11 @@ View ProtoReader::read_view(const proto::GroupView& message) {
     read_integer("number of a view's entries for one relay",
                  std::ranges::count(view.get_members(), standby.relay, &Member::relay), 1, 1);
   }
+  view.voters = {read_voters(message.voters()), read_voters(message.next_voters())};
+  if (message.voters().empty() && !record_.sets().empty()) {
+    const auto set = std::ranges::find(record_.sets(), generation, &proto::GroupRecord::VoterSet::generation);
+    view.voters.current = read_voters((set != record_.sets().end() ? *set : *record_.sets().rbegin()).voters());
+  }
   return view;
 }
 
@@ -115,6 +94,7 @@ Ballot ProtoReader::read_ballot(const proto::Ballot& message) {
 
 std::vector<VoterMember> ProtoReader::read_voters(
     const google::protobuf::RepeatedPtrField<proto::GroupMember>& messages) {
+  read_integer("number of voters", messages.size(), 0, kMaxVoterCount);
   std::vector<VoterMember> voters;
   for (const proto::GroupMember& message : messages) {
     // Ascending order excludes duplicates.
@@ -128,28 +108,6 @@ VirtualEndpointSpace ProtoReader::read_endpoint_space(const proto::EndpointSpace
   return {Ipv4Address{message.first_address()}, message.address_count(),
           static_cast<std::uint16_t>(read_integer("first_port", message.first_port(), 0, UINT16_MAX)),
           message.port_count()};
-}
-
-Record ProtoReader::read_record(const proto::GroupRecord& message) {
-  read_integer("record version", message.version(), kRecordVersion, kRecordVersion);
-  read_integer("number of sets", message.sets_size(), 1, kMaxSetCount);
-  Record record{.id = {read_counter("generation", message.generation()), Incarnation{message.author()}},
-                .origin = Incarnation{message.origin()},
-                .epoch_limit = Epoch{message.epoch_limit()},
-                .is_challenged = message.is_challenged(),
-                .virtual_endpoints = read_endpoint_space(message.virtual_endpoints())};
-  read_integer("number of relays", message.relays_size(), 0, kMaxRelayCount);
-  for (const std::uint32_t relay : message.relays()) record.relays.push_back(read_relay_id("relays", relay));
-  for (const proto::GroupRecord::VoterSet& set : message.sets()) {
-    read_integer("number of voters", set.voters_size(), 1, kMaxVoterCount);
-    read_integer("number of challengers", set.challengers_size(), 0, kMaxRelayCount);
-    record.sets.push_back({read_counter("set generation", set.generation()), Epoch{set.epoch_floor()},
-                           read_voters(set.voters()), read_voters(set.challengers()), set.follows_lost_set()});
-    for (const VoterMember voter : record.sets.back().voters) {
-      std::ranges::replace(record.sets.back().challengers, VoterMember{.id = voter.id}, voter);
-    }
-  }
-  return record;
 }
 
 }  // namespace pomona::failover

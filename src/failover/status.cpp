@@ -8,12 +8,11 @@ std::string_view to_string(Health health) {
 }
 
 std::string_view to_string(VoterStage stage) {
-  return std::array{"unreachable", "joining", "voting"}.at(to_underlying(stage));
+  return std::array{"unreachable", "disk_failed", "joining", "voting"}.at(to_underlying(stage));
 }
 
-std::array<std::pair<std::string_view, bool>, 4> QuorumStatus::list_survived_failures() const {
+std::array<std::pair<std::string_view, bool>, 3> QuorumStatus::list_survived_failures() const {
   return {{{"active", survives_active},
-           {"active_and_etcd", survives_active_and_store},
            {"any_host", survives_any_host},
            {"control_network", survives_control_network}}};
 }

@@ -44,7 +44,8 @@ struct PeerStatus {
 
 enum class VoterStage : std::uint8_t {
   unreachable,
-  joining,  // it answers, but the current set does not name its incarnation
+  disk_failed,  // it answers, but cannot change its vote
+  joining,      // it answers, but the view does not name its incarnation
   voting,
 };
 
@@ -62,22 +63,20 @@ struct VoterStatus {
 struct QuorumStatus {
   std::vector<VoterStatus> voters;
   bool has_quorum = false;
-  // At the same time, and without the help of etcd.
+  // At the same time.
   std::size_t tolerated_voter_failure_count = 0;
   bool survives_active = false;
-  bool survives_active_and_store = false;
   bool survives_any_host = false;
   bool survives_control_network = false;
 
-  // Returns the last four fields, with the names that operators see.
-  std::array<std::pair<std::string_view, bool>, 4> list_survived_failures() const;
+  // Returns the last three fields, with the names that operators see.
+  std::array<std::pair<std::string_view, bool>, 3> list_survived_failures() const;
 };
 
 // Totals since this process started.
 struct Counters {
   std::uint64_t eviction_count = 0;
-  std::uint64_t store_failure_count = 0;
-  std::uint64_t store_regression_count = 0;
+  std::uint64_t vote_write_failure_count = 0;
   std::uint64_t invalid_heartbeat_count = 0;
 };
 
@@ -89,17 +88,14 @@ struct Status {
   bool has_lease = false;
   // With its adaptation to stalls, and without the round trip.
   Duration lease_duration{};
-  bool is_store_reachable = false;
-  // Why the stored value cannot be used or changed; otherwise empty.
-  std::string store_error;
+  // Why this relay's voter cannot write its vote; otherwise empty.
+  std::string disk_error;
   // Too few voters answer to elect an active. The group waits for them, or for Coordinator::recover_group.
   bool is_waiting_for_voters = false;
   bool is_switchover_in_progress = false;
   std::vector<PeerStatus> peers;
   QuorumStatus quorum;
   Counters counters;
-
-  bool is_store_usable() const { return is_store_reachable && store_error.empty(); }
 };
 
 // One line for the log.

@@ -1,4 +1,4 @@
-// The value of a group's register: which relays are its active and its standbys (docs/failover.md).
+// The value of a group's register: its active, its standbys and its voters (docs/failover.md).
 #pragma once
 
 #include <compare>
@@ -10,10 +10,9 @@
 #include "common/feature_level.hpp"
 #include "common/identifiers.hpp"
 #include "common/result.hpp"
+#include "failover/voter_sets.hpp"
 
 namespace pomona::failover {
-
-inline constexpr std::size_t kMaxRelayCount = 5;
 
 // One process run of one relay.
 struct Member {
@@ -48,14 +47,12 @@ struct View {
   std::vector<Member> standbys;
   // Every voter has reported at least this level. It never decreases.
   FeatureLevel feature_level{};
+  VoterSets voters;
 
   bool has_standby(Member member) const;
   // The standbys and the active.
   std::vector<Member> get_members() const;
   bool operator==(const View&) const = default;
 };
-
-// Decodes the JSON that releases without voters keep in etcd. Ignores unknown keys.
-Result<View> decode_version_1_view(std::string_view text);
 
 }  // namespace pomona::failover

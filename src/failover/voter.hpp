@@ -7,28 +7,31 @@ namespace pomona::failover {
 
 // One group's Paxos acceptor, in a relay or a witness. Accepting a view grants its active a lease: until the grant
 // expires, the voter promises nothing to another proposer.
+//
+// It answers every request at once, but a reply shows only what is synced to its disk. So a slow disk delays a change
+// of the view, and neither the detection of failures nor the renewal of a lease.
 class Voter {
  public:
-  // Continues from `stored_state`. If that is empty or invalid, starts without a vote as `new_incarnation`.
-  Voter(const std::string& stored_state, Incarnation new_incarnation, TimePoint now);
+  // Continues from `stored_vote`, as `new_incarnation` if that has none. The previous process may not have synced
+  // `stored_vote`, so it is shown only after it has been written again.
+  Voter(Vote stored_vote, Incarnation new_incarnation, TimePoint now);
 
   // Returns the reply to `request`, whose body is a VoteRequest. `now` must have been read after it was received.
   Heartbeat handle_request(const Heartbeat& request, TimePoint now);
   // Returns false for a duplicate, a replay, or a request that a later one of the same process has overtaken.
   bool is_new_request(const Heartbeat& request) const;
-  // Keeps `record` if it is newer than the known one.
-  void learn_record(const Record& record);
-  void waive_challenges(std::uint64_t generation);
-  // Returns the state if it has changed. It must be stored before any reply is sent.
-  std::optional<std::string> take_changed_state();
+  // Returns the vote if a write is due. The next one is not due before handle_write_result.
+  std::optional<Vote> start_write(TimePoint now);
+  // A success means that the vote of the last start_write is synced.
+  void handle_write_result(Result<> result, TimePoint now);
 
-  Incarnation get_incarnation() const { return vote_.incarnation; }
-  const std::optional<Record>& get_record() const { return record_; }
-  const Ballot& get_promised_ballot() const { return vote_.promised; }
-  const std::optional<View>& get_accepted_view() const { return vote_.view; }
+  // Includes the changes that are not synced yet.
+  const Vote& get_vote() const { return vote_; }
   TimePoint get_grant_expiry() const { return grant_expiry_; }
-  bool has_recent_grant(TimePoint now) const { return now < last_grant_time_ + kAbsenceTimeout; }
-  std::uint64_t get_waived_generation() const { return vote_.waived_generation; }
+  // Increases with each accepted request.
+  std::uint64_t get_grant_count() const { return grant_count_; }
+  // Returns why the voter cannot change its vote, or an empty string.
+  std::string describe_disk_error(TimePoint now) const;
 
  private:
   struct RequestReceipt {
@@ -38,22 +41,28 @@ class Voter {
     TimePoint time;
   };
 
-  // Continues as another incarnation, as after a reboot.
-  void discard_vote();
-  void handle_prepare(const Ballot& ballot, TimePoint now);
+  struct Write {
+    Vote vote;
+    TimePoint start_time;
+  };
+
+  void handle_prepare(const VoteRequest& request, TimePoint now);
   // Returns whether it accepted.
   bool handle_accept(const VoteRequest& request, TimePoint echo, TimePoint grant_start_time, TimePoint now);
+  void promise_ballot(const VoteRequest& request);
+  VoteReply make_reply(Duration grant_duration, TimePoint now) const;
 
-  // Only the fields that are stored.
-  VoteReply vote_;
-  std::optional<Record> record_;
-  // Bounds what is left of the grant. It is stored instead of the expiry, which changes with every renewal.
-  Duration max_grant_duration_{};
-  bool has_changed_ = false;
+  Vote vote_;
+  std::optional<Vote> synced_vote_;
+  std::optional<Write> write_;
+  // The smallest max_grant_duration that a restart could find on the disk.
+  Duration synced_grant_limit_{};
+  // Of the last write.
+  Result<> write_result_;
+  TimePoint next_write_time_ = TimePoint::min();
 
   TimePoint grant_expiry_;
-  // By this process.
-  TimePoint last_grant_time_ = TimePoint::min();
+  std::uint64_t grant_count_ = 0;
   std::map<RelayId, RequestReceipt> newest_requests_;
 };
 

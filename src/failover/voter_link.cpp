@@ -39,7 +39,6 @@ bool VoterLink::accept_reply(const Heartbeat& reply, Network network, TimePoint 
     relay_state_timestamp_ = TimePoint::min();
     process_reply_time_ = now;
     if (is_new_voter) first_reply_time_ = now;
-    if (is_new_voter && vote_.waived_generation != 0) previous_vote_ = vote_;
   }
   feature_level_ = reply.feature_level;
   const Duration silence = get_silence(running_time);
@@ -51,12 +50,9 @@ bool VoterLink::accept_reply(const Heartbeat& reply, Network network, TimePoint 
   }
   if (!is_new_process) silence_history_.record_interval(silence, running_time);
   vote_ = vote;
-  record_id_ = reply.record_id;
   reply_timestamp_ = reply.timestamp;
   answered_request_time_ = reply.echo;
   reply_time_ = now;
-  const bool has_read_store = reply.relay && reply.relay->store_state == StoreState::current;
-  store_read_time_ = has_read_store ? reply.echo - reply.relay->store_read_age : TimePoint::min();
   unanswered_request_time_.reset();
   update_estimate(round_trip_);
   return true;
@@ -74,16 +70,9 @@ bool VoterLink::accept_relay_state(const Heartbeat& heartbeat) {
   return true;
 }
 
-bool VoterLink::has_waived(Incarnation challenger, std::uint64_t generation) const {
-  return std::ranges::any_of(std::array{&vote_, &previous_vote_}, [&](const VoteReply* vote) {
-    return vote->has_vote_of(challenger) && vote->waived_generation >= generation;
-  });
-}
-
 TimePoint VoterLink::get_heartbeat_deadline(bool is_urgent, RunningTime running_time) const {
-  if (is_heartbeat_requested_) return TimePoint::min();
   const bool is_idle = (!is_urgent && control_reply_count_ > 0) || get_silence(running_time) >= kAbsenceTimeout;
-  return send_time_ + (is_idle ? kIdleIntervalCount : 1) * heartbeat_interval_;
+  return std::min(requested_time_, send_time_ + (is_idle ? kIdleIntervalCount : 1) * heartbeat_interval_);
 }
 
 bool VoterLink::address_request(Heartbeat& request, TimePoint now, RunningTime running_time) {
@@ -93,7 +82,7 @@ bool VoterLink::address_request(Heartbeat& request, TimePoint now, RunningTime r
   const bool is_reply_late = reply_count == 0 && now >= send_time_ + heartbeat_interval_;
   media_copy_count_ = is_reply_late ? kMediaCopyCount : std::max(media_copy_count_ - 1, 0);
   send_time_ = std::max(now, send_time_ + 1ns);
-  is_heartbeat_requested_ = false;
+  requested_time_ = TimePoint::max();
   unanswered_request_time_ = unanswered_request_time_.value_or(running_time);
   request.destination = address.id;
   request.timestamp = send_time_;

@@ -20,7 +20,8 @@ class VoterLink {
   // Returns false unless the RelayState of `heartbeat` is the newest from the process that answers the requests.
   bool accept_relay_state(const Heartbeat& heartbeat);
 
-  void request_heartbeat() { is_heartbeat_requested_ = true; }
+  // The next request is due at `time`, unless it is due earlier.
+  void request_heartbeat(TimePoint time = TimePoint::min()) { requested_time_ = std::min(requested_time_, time); }
   // `is_urgent` selects the heartbeat interval even while the voter answers.
   TimePoint get_heartbeat_deadline(bool is_urgent, RunningTime running_time) const;
   // Sets the destination, timestamp and echo of `request`. Returns whether a copy must go over the media network.
@@ -28,21 +29,16 @@ class VoterLink {
 
   bool is_known() const { return vote_.incarnation != Incarnation{}; }
   VoterMember get_voter() const { return {address.id, vote_.incarnation}; }
-  // Returns whether the incarnation `challenger` is known not to replace the sets up to `generation`.
-  bool has_waived(Incarnation challenger, std::uint64_t generation) const;
   // The process of a relay. The incarnation is 0 for a witness, and until the relay has answered.
   Member get_member() const { return {static_cast<RelayId>(address.id), relay_state_.incarnation}; }
   const RelayState& get_relay_state() const { return relay_state_; }
 
-  // The next seven describe the newest reply.
+  // The next five describe the newest reply.
   FeatureLevel get_feature_level() const { return feature_level_; }
   const VoteReply& get_vote() const { return vote_; }
-  RecordId get_record_id() const { return record_id_; }
   TimePoint get_request_time() const { return answered_request_time_; }
   TimePoint get_reply_time() const { return reply_time_; }
   TimePoint get_reply_timestamp() const { return reply_timestamp_; }
-  // The voter, a relay, has found its record in the store at this time or later.
-  TimePoint get_store_read_time() const { return store_read_time_; }
   // Every earlier incarnation of the voter had ended by this time.
   TimePoint get_first_reply_time() const { return first_reply_time_; }
   // When the current process first answered. A restart can preserve the voter's incarnation.
@@ -68,13 +64,12 @@ class VoterLink {
   bool is_reachable_on(Network network, RunningTime running_time) const;
 
   VoterAddress address;
+  // False once a reload has removed the voter. Its link remains while a view names it.
+  bool is_configured = true;
 
  private:
   Duration heartbeat_interval_;
   VoteReply vote_;
-  // The last one of the previous incarnation, whose waiver outlasts it.
-  VoteReply previous_vote_;
-  RecordId record_id_;
   FeatureLevel feature_level_{};
   RelayState relay_state_;
   // On the voter's clock.
@@ -88,7 +83,6 @@ class VoterLink {
   TimePoint reply_time_;
   TimePoint first_reply_time_;
   TimePoint process_reply_time_;
-  TimePoint store_read_time_ = TimePoint::min();
   TimePoint media_send_time_ = TimePoint::min();
   std::optional<RunningTime> unanswered_request_time_;
   RunningTime reconnection_time_;
@@ -102,7 +96,7 @@ class VoterLink {
   // Since the last request.
   int control_reply_count_ = 0;
   int media_copy_count_ = 0;
-  bool is_heartbeat_requested_ = true;
+  TimePoint requested_time_ = TimePoint::min();
 };
 
 }  // namespace pomona::failover

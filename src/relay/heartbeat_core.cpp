@@ -28,7 +28,7 @@ TimePoint HeartbeatCore::run_iteration() {
   update_health(now);
 
   failover::Effects effects = coordinator_.poll_effects(now);
-  if (effects.voter_state) host_.store_voter_state(*effects.voter_state);
+  if (effects.vote) host_.start_vote_write(*effects.vote);
   if (effects.assignment) epoch_ = effects.assignment->epoch;
   renewer_.set_lease(epoch_, effects.lease_deadline, std::move(effects.renewal_order));
   for (failover::Datagram& datagram : effects.datagrams) {
@@ -40,7 +40,6 @@ TimePoint HeartbeatCore::run_iteration() {
   }
   media.flush_datagrams();
   if (effects.assignment) host_.post_assignment(std::move(*effects.assignment));
-  if (effects.store_request) host_.send_store_request(std::move(*effects.store_request));
   for (const Notice& notice : effects.notices) host_.report_notice(notice);
   if (effects.recovery_result) host_.report_recovery_result(*effects.recovery_result);
   return effects.next_deadline;

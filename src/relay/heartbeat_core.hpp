@@ -13,10 +13,10 @@ class HeartbeatCore {
    public:
     virtual ~Host() = default;
     virtual TimePoint get_control_progress_time() = 0;
-    virtual void store_voter_state(const std::string& state) = 0;
+    // Coordinator::handle_write_result must follow.
+    virtual void start_vote_write(const failover::Vote& vote) = 0;
     virtual void send_control_datagram(const failover::Datagram& datagram) = 0;
     virtual void post_assignment(failover::Assignment assignment) = 0;
-    virtual void send_store_request(failover::StoreRequest request) = 0;
     virtual void report_notice(const failover::Notice& notice) = 0;
     virtual void report_recovery_result(const Result<>& /*result*/) {}
     virtual void report_invalid_datagram(Endpoint source, const std::string& reason) = 0;

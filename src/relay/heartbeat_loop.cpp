@@ -13,9 +13,9 @@ constexpr Duration kStatusInterval = 10ms;
 
 constexpr std::chrono::sys_days kGroupTimeOrigin = 2020y / 1 / 1;
 
-failover::Config complete_config(failover::Config config, MacAddress media_mac, const witness::StateFile& state_file) {
+failover::Config complete_config(failover::Config config, MacAddress media_mac, const witness::VoteFile& vote_file) {
   config.media_mac = media_mac;
-  config.voter_state = state_file.load_state();
+  config.stored_vote = vote_file.load_vote();
   config.initial_group_time =
       std::max(std::chrono::floor<GroupTime>(std::chrono::system_clock::now() - kGroupTimeOrigin), GroupTime::zero());
   return config;
@@ -26,18 +26,18 @@ failover::Config complete_config(failover::Config config, MacAddress media_mac, 
 HeartbeatLoop::HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, dataplane::Dataplane& dataplane,
                              ControlThread control_thread)
     : control_thread_(std::move(control_thread)),
-      state_file_(config.runtime_directory, config.failover.group, failover::to_voter_id(config.failover.self.relay)),
-      core_(complete_config(config.failover, media_mac, state_file_), config.stall_timeout, dataplane, Clock::now,
+      vote_file_({config.state_directory, config.runtime_directory}, config.failover.group, failover::to_voter_id(config.failover.self.relay)),
+      core_(complete_config(config.failover, media_mac, vote_file_), config.stall_timeout, dataplane, Clock::now,
             *this),
       listener_(loop_, config.heartbeat_listen, "listen.heartbeat", make_datagram_handler()),
       request_sockets_(loop_, config.heartbeat_listen.address, make_datagram_handler()),
       renewal_sockets_(renewal_loop_, config.heartbeat_listen.address,
                        [this](witness::VoteSocket&, Bytes reply, Endpoint) { core_.handle_renewal_datagram(reply); }),
-      record_store_(loop_, config.etcd, [this](const failover::StoreResult& result) {
-        coordinator_.handle_store_result(result, Clock::now());
+      vote_writer_(std::move(vote_file_), [this](const Result<>& result) {
+        loop_.post_task([this, result] { coordinator_.handle_write_result(result, Clock::now()); });
       }) {
-  request_sockets_.set_voters(config.failover.voters);
-  renewal_sockets_.set_voters(config.failover.voters);
+  request_sockets_.add_voters(config.failover.voters);
+  renewal_sockets_.add_voters(config.failover.voters);
   dataplane.get_vote_channel().set_wake_function([this] { loop_.post_task([] {}); });
 }
 
@@ -70,9 +70,9 @@ void HeartbeatLoop::post_epoch_hint(Epoch epoch) {
 
 void HeartbeatLoop::post_config(const RelayConfig& config) {
   const std::vector<failover::VoterAddress>& voters = config.failover.voters;
-  renewal_loop_.post_task([this, voters] { renewal_sockets_.set_voters(voters); });
+  renewal_loop_.post_task([this, voters] { renewal_sockets_.add_voters(voters); });
   loop_.post_task([this, voters] {
-    request_sockets_.set_voters(voters);
+    request_sockets_.add_voters(voters);
     check_invariant(coordinator_.set_voters(voters).has_value(), "the voters have been validated");
   });
 }

@@ -1,13 +1,12 @@
-// The heartbeat thread: runs HeartbeatCore between the voters, etcd and the relay's other threads.
+// The heartbeat thread: runs HeartbeatCore between the voters, the vote file and the relay's other threads.
 #pragma once
 
 #include "api/backend.hpp"
-#include "etcd/client_thread.hpp"
 #include "relay/heartbeat_core.hpp"
 #include "relay/heartbeat_sockets.hpp"
 #include "relay/relay_config.hpp"
 #include "relay/shared_value.hpp"
-#include "witness/state_file.hpp"
+#include "witness/vote_writer.hpp"
 
 namespace pomona::relay {
 
@@ -53,17 +52,17 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   std::optional<control::Response> start_switchover(std::optional<RelayId> successor);
 
   TimePoint get_control_progress_time() override { return control_thread_.get_progress_time(); }
-  void store_voter_state(const std::string& state) override { state_file_.store_state(state); }
+  void start_vote_write(const failover::Vote& vote) override { vote_writer_.start_write(vote); }
   void send_control_datagram(const failover::Datagram& datagram) override;
   void post_assignment(failover::Assignment assignment) override;
-  void send_store_request(failover::StoreRequest request) override { record_store_.send_request(std::move(request)); }
   void report_notice(const failover::Notice& notice) override;
   void report_recovery_result(const Result<>& result) override;
   void report_invalid_datagram(Endpoint source, const std::string& reason) override;
   void send_renewal_datagram(const failover::Datagram& datagram) override { renewal_sockets_.send_request(datagram); }
 
   const ControlThread control_thread_;
-  witness::StateFile state_file_;
+  // Moves to `vote_writer_`.
+  witness::VoteFile vote_file_;
   net::EventLoop loop_;
   net::EventLoop renewal_loop_;
   HeartbeatCore core_;
@@ -71,7 +70,7 @@ class HeartbeatLoop final : private HeartbeatCore::Host {
   witness::VoteSocket listener_;
   RequestSockets request_sockets_;
   RequestSockets renewal_sockets_;
-  etcd::ClientThread record_store_;
+  witness::VoteWriter vote_writer_;
 
   api::ResponseHandler switchover_handler_;
   std::optional<RelayId> requested_successor_;

@@ -1,15 +1,10 @@
 #include "relay/heartbeat_sockets.hpp"
 
-#include <algorithm>
-
 #include "net/logging.hpp"
 
 namespace pomona::relay {
 
-void RequestSockets::set_voters(const std::vector<failover::VoterAddress>& voters) {
-  std::erase_if(sockets_, [&](const auto& entry) {
-    return std::ranges::count(voters, entry.first, &failover::VoterAddress::control) == 0;
-  });
+void RequestSockets::add_voters(const std::vector<failover::VoterAddress>& voters) {
   for (const failover::VoterAddress& voter : voters) {
     try {
       sockets_.try_emplace(voter.control, loop_, Endpoint{local_address_}, "listen.heartbeat", handle_reply_);

@@ -14,7 +14,8 @@ class RequestSockets {
   RequestSockets(net::EventLoop& loop, Ipv4Address local_address, witness::VoteSocket::Handler handle_reply)
       : loop_(loop), local_address_(local_address), handle_reply_(std::move(handle_reply)) {}
 
-  void set_voters(const std::vector<failover::VoterAddress>& voters);
+  // Keeps the earlier sockets, because a voter that a reload has removed is asked until the view omits it.
+  void add_voters(const std::vector<failover::VoterAddress>& voters);
   // Never blocks. Drops `request` if its destination is unknown or unreachable.
   void send_request(const failover::Datagram& request);
 

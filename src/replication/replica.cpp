@@ -62,7 +62,7 @@ void Replica::update_senders() {
 
 void Replica::advance_commit() {
   LogIndex retention_index = state_.log.get_last_index();
-  LogIndex confirmed_index = assignment_.is_commit_suspended ? epoch_start_index_ : retention_index;
+  LogIndex confirmed_index = retention_index;
   for (const auto& [member, sender] : senders_) {
     if (sender.is_required()) {
       confirmed_index = std::min(confirmed_index, sender.get_match_index());

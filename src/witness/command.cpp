@@ -21,7 +21,7 @@ void run_witness(const std::string& config_path) {
   const SignalWaiter signals({SIGTERM, SIGINT, SIGHUP});
   const net::LoggingScope logging(config.log_level);
   const Server server(config.server, config.secret);
-  spdlog::info("event=started runtime_directory={:?}", config.server.runtime_directory.string());
+  spdlog::info("event=started state_directory={:?}", config.server.directories.state.string());
   sd_notify(0, "READY=1");
   for (int signal_number = 0; signal_number != SIGTERM && signal_number != SIGINT;) {
     signal_number = signals.wait_for_signal(1h);

@@ -2,9 +2,31 @@
 
 #include <set>
 
-#include "witness/state_file.hpp"
-
 namespace pomona::witness {
+namespace {
+
+std::filesystem::path read_directory(const config::Table& root, std::string_view key, const char* variable_name) {
+  if (!root.contains(key)) {
+    const char* directory = std::getenv(variable_name);
+    return directory != nullptr ? directory : "";
+  }
+  std::filesystem::path directory = root.get_path(key);
+  if (std::error_code error; !std::filesystem::is_directory(directory, error)) {
+    root.report_error(key, fmt::format("{:?} is not a directory", directory.string()));
+  }
+  return directory;
+}
+
+}  // namespace
+
+std::filesystem::path read_runtime_directory(const config::Table& root) {
+  return read_directory(root, "runtime_directory", "RUNTIME_DIRECTORY");
+}
+
+std::filesystem::path read_state_directory(const config::Table& root) {
+  const std::filesystem::path directory = read_directory(root, "state_directory", "STATE_DIRECTORY");
+  return directory.empty() ? read_runtime_directory(root) : directory;
+}
 
 ServerConfig read_server_config(const config::Table& root) {
   const config::Table table = root.get_table("witness");
@@ -12,7 +34,7 @@ ServerConfig read_server_config(const config::Table& root) {
   if (endpoints.empty() || std::set(endpoints.begin(), endpoints.end()).size() != endpoints.size()) {
     table.report_error("listen", "expected at least one ADDRESS:PORT, and each only once");
   }
-  return {read_runtime_directory(root), endpoints};
+  return {{read_state_directory(root), read_runtime_directory(root)}, endpoints};
 }
 
 Config read_config(const config::Table& root) {

@@ -4,11 +4,12 @@
 #include "common/cluster_secret.hpp"
 #include "net/logging.hpp"
 #include "port/port_config.hpp"
+#include "witness/vote_file.hpp"
 
 namespace pomona::witness {
 
 struct ServerConfig {
-  std::filesystem::path runtime_directory;
+  VoteDirectories directories;
   // The kernel's sockets, usually one on each network.
   std::vector<Endpoint> listen_endpoints;
   // For a media network on which the kernel has no address, such as the lab's segment.
@@ -22,7 +23,11 @@ struct Config {
   ServerConfig server;
 };
 
-// Reads `runtime_directory` and `witness.listen`.
+// Reads the key `runtime_directory`. The default is systemd's $RUNTIME_DIRECTORY, and without that an empty path.
+std::filesystem::path read_runtime_directory(const config::Table& root);
+// Reads the key `state_directory`. The default is systemd's $STATE_DIRECTORY, and without that the runtime directory.
+std::filesystem::path read_state_directory(const config::Table& root);
+// Reads those two and `witness.listen`.
 ServerConfig read_server_config(const config::Table& root);
 Config read_config(const config::Table& root);
 

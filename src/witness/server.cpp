@@ -1,6 +1,5 @@
 #include "witness/server.hpp"
 
-#include <boost/asio/ip/host_name.hpp>
 #include <list>
 #include <mutex>
 
@@ -8,27 +7,17 @@
 #include "common/thread_priority.hpp"
 #include "failover/witness.hpp"
 #include "witness/frame_responder.hpp"
-#include "witness/state_file.hpp"
 #include "witness/vote_socket.hpp"
+#include "witness/vote_writer.hpp"
 
 namespace pomona::witness {
-namespace {
-
-// The host name is used only if it must be, because a container gets a new one at each start.
-std::uint32_t compute_host_id(const ServerConfig& config) {
-  const Endpoint endpoint = config.listen_endpoints.empty() ? config.port_endpoint : config.listen_endpoints.front();
-  const std::string host_name = endpoint.address == Ipv4Address{} ? boost::asio::ip::host_name() : "";
-  return static_cast<std::uint32_t>(KeyedHash(host_name + to_string(endpoint), "witness host").compute_tag({}));
-}
-
-}  // namespace
 
 class Server::State final : private failover::Witness::Storage {
  public:
   State(const ServerConfig& config, const ClusterSecret& secret)
-      : config_(config), witness_(secret, Incarnation{generate_random_integer(1)}, *this, compute_host_id(config)) {
-    if (const std::string directory = config.runtime_directory; !directory.empty()) {
-      port::check_system_call(access(directory.c_str(), W_OK), "write to runtime_directory " + directory);
+      : config_(config), witness_(secret, Incarnation{generate_random_integer(1)}, *this) {
+    if (const std::string directory = config.directories.state; !directory.empty()) {
+      port::check_system_call(access(directory.c_str(), W_OK), "write to state_directory " + directory);
     }
     for (const Endpoint endpoint : config.listen_endpoints) {
       sockets_.emplace_back(loop_, endpoint, "witness.listen",
@@ -45,6 +34,12 @@ class Server::State final : private failover::Witness::Storage {
     socket_thread_ = loop_.start_thread("witness");
   }
 
+  // A write that finishes later must not start another one on a writer that is being destroyed.
+  ~State() override {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+
  private:
   static void raise_priority() {
     if (!set_thread_priority(Priority::real_time)) spdlog::info("event=priority_not_permitted thread=witness");
@@ -52,13 +47,7 @@ class Server::State final : private failover::Witness::Storage {
 
   Result<std::string> answer_request(Bytes request, Endpoint source) {
     const std::scoped_lock lock(mutex_);
-    Result<std::string> reply;
-    try {
-      reply = witness_.handle_datagram(request, Clock::now());
-    } catch (const std::system_error& error) {
-      // One group's state file must not end a process that also serves other groups, or an engine's calls.
-      reply = make_error("{}", error.what());
-    }
+    Result<std::string> reply = witness_.handle_datagram(request, Clock::now());
     if (!reply && log_throttle_.try_acquire()) {
       spdlog::warn("event=invalid_heartbeat source={} reason={:?}", to_string(source), reply.error());
     }
@@ -75,21 +64,33 @@ class Server::State final : private failover::Witness::Storage {
     }
   }
 
-  std::string load_state(GroupId group, failover::VoterId voter) override {
-    spdlog::info("event=group_added group={} voter={}", to_underlying(group), format_voter_name(voter));
-    return files_.try_emplace({group, voter}, config_.runtime_directory, group, voter).first->second.load_state();
+  // One group's vote file must not end a process that also serves other groups, or an engine's calls.
+  Result<failover::Vote> load_vote(GroupId group, failover::VoterId voter) override {
+    try {
+      VoteFile file(config_.directories, group, voter);
+      failover::Vote vote = file.load_vote();
+      writers_.try_emplace({group, voter}, std::move(file), [=, this](Result<> result) {
+        const std::scoped_lock lock(mutex_);
+        if (!is_stopping_) witness_.handle_write_result(group, voter, std::move(result), Clock::now());
+      });
+      spdlog::info("event=group_added group={} voter={}", to_underlying(group), format_voter_name(voter));
+      return vote;
+    } catch (const std::runtime_error& error) {
+      return make_error("{}", error.what());
+    }
   }
 
-  void store_state(GroupId group, failover::VoterId voter, const std::string& state) override {
-    files_.at({group, voter}).store_state(state);
+  void start_write(GroupId group, failover::VoterId voter, const failover::Vote& vote) override {
+    writers_.at({group, voter}).start_write(vote);
   }
 
   const ServerConfig config_;
-  // Protects the next three.
+  // Protects the next four.
   std::mutex mutex_;
   failover::Witness witness_;
-  std::map<std::pair<GroupId, failover::VoterId>, StateFile> files_;
   net::LogThrottle log_throttle_;
+  bool is_stopping_ = false;
+  std::map<std::pair<GroupId, failover::VoterId>, VoteWriter> writers_;
 
   net::EventLoop loop_;
   std::list<VoteSocket> sockets_;

@@ -9,7 +9,7 @@ namespace pomona::witness {
 // Runs failover::Witness on a real-time thread of its own, so that other work in the process delays no grant.
 class Server {
  public:
-  // Throws std::runtime_error if it cannot listen, or cannot write to the runtime directory.
+  // Throws std::runtime_error if it cannot listen, or cannot write to the state directory.
   Server(const ServerConfig& config, const ClusterSecret& secret);
   ~Server();
 

@@ -1,1 +1,0 @@
-pomona_add_library(pomona_etcd pomona_net Boost::json)

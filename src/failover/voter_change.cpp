@@ -1,0 +1,72 @@
+#include "failover/voter_change.hpp"
+
+#include "failover/quorum.hpp"
+
+namespace pomona::failover {
+namespace {
+
+// With fewer, the failure of any voter stops the group.
+constexpr std::size_t kMinFaultTolerantVoterCount = 3;
+
+bool are_peers_satisfied(const GroupState& state, const std::predicate<RelayState> auto& predicate) {
+  return std::ranges::all_of(state.links, [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    return is_witness(id) || !link.is_configured || !state.is_reachable(&link) || predicate(link.get_relay_state());
+  });
+}
+
+// A witness that some relay knows at another address would count against that relay's election.
+bool can_admit_voter(const GroupState& state, const VoterLink& link) {
+  const auto has_same_witness = [&](const RelayState& relay) {
+    const auto entry = relay.witness_fingerprints.find(link.address.id);
+    return entry == relay.witness_fingerprints.end() || entry->second == get_fingerprint(link.get_vote().incarnation);
+  };
+  // Having accepted the view, it has caught up, and has overwritten any vote from another installation.
+  return link.is_configured && state.is_responsive(&link) && link.get_vote().disk_state == DiskState::synced &&
+         link.get_vote().view == state.view && are_peers_satisfied(state, has_same_witness);
+}
+
+// Returns `current` with the new incarnations of its voters, and with the configured ids if `changes_ids`.
+std::vector<VoterMember> select_voters(const GroupState& state, const std::vector<VoterMember>& current,
+                                       bool changes_ids) {
+  std::map<VoterId, Incarnation> incarnations;
+  for (const auto& [id, incarnation] : current) {
+    const VoterLink* link = state.find_link(id);
+    if (!changes_ids || (link != nullptr && link->is_configured)) incarnations[id] = incarnation;
+  }
+  for (const auto& [id, link] : state.links) {
+    if ((changes_ids || incarnations.contains(id)) && can_admit_voter(state, link)) {
+      incarnations[id] = link.get_vote().incarnation;
+    }
+  }
+  std::vector<VoterMember> voters;
+  voters.reserve(incarnations.size());
+  for (const auto& [id, incarnation] : incarnations) voters.push_back({id, incarnation});
+  return voters;
+}
+
+}  // namespace
+
+bool has_agreed_configuration(const GroupState& state) {
+  const std::vector<VoterId> ids = state.list_configured_voters();
+  return are_peers_satisfied(state, [&](const RelayState& relay) { return relay.configured_voters == ids; });
+}
+
+std::optional<VoterSets> plan_voter_change(const GroupState& state) {
+  const VoterSets& voters = state.view->voters;
+  if (voters.is_joint()) return VoterSets{voters.next};
+  // Release 0.2.0 counts the voters of its record, whatever the view says.
+  if (state.view->feature_level < FeatureLevel::release_0_3) return std::nullopt;
+  VoterSets joint{voters.current, select_voters(state, voters.current, has_agreed_configuration(state))};
+  if (joint.next.size() < std::min(kMinFaultTolerantVoterCount, state.config.voters.size() + 1)) {
+    joint.next = select_voters(state, voters.current, false);
+  }
+  if (joint.next == joint.current || !has_writable_quorum(state, joint)) return std::nullopt;
+  return joint;
+}
+
+bool is_valid_voter_change(const VoterSets& previous, const VoterSets& next) {
+  return next == previous || (previous.is_joint() ? next == VoterSets{previous.next} : next.current == previous.current);
+}
+
+}  // namespace pomona::failover

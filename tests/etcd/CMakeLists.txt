@@ -1,2 +1,0 @@
-pomona_add_test(etcd_test lab_process pomona_etcd)
-pomona_add_fuzzer(etcd_response_fuzzer pomona_etcd)
