@@ -67,7 +67,6 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
                  to_seconds(status.lease_duration));
   list.add_gauge("pomona_table_lost", "1 if the group waits for voters or for an operator",
                  status.is_waiting_for_voters);
-  list.add_gauge("pomona_etcd_up", "1 if etcd answers with a valid view", status.is_store_usable());
   for (const failover::PeerStatus& peer : status.peers) {
     const Labels labels{{"peer", std::to_string(to_underlying(peer.member.relay))}};
     list.add_gauge("pomona_peer_up", "1 if heartbeats pass in both directions", peer.is_reachable, labels);
@@ -75,9 +74,6 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
   }
   const failover::Counters& counters = status.counters;
   list.add_counter("pomona_evictions_total", "Standbys evicted by this relay", counters.eviction_count);
-  list.add_counter("pomona_etcd_failures_total", "Failed etcd requests", counters.store_failure_count);
-  list.add_counter("pomona_etcd_regressions_total", "Times that etcd held an older view",
-                   counters.store_regression_count);
   list.add_counter("pomona_invalid_heartbeats_total", "Heartbeats refused", counters.invalid_heartbeat_count);
 }
 

@@ -122,7 +122,6 @@ api::RelayStatus Relay::get_status() {
                           .epoch = view.epoch,
                           .feature_level = view.feature_level,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
-                          .is_arbiter_reachable = failover.is_store_usable(),
                           .control = get_control_status(failover).controller,
                           .quorum = failover.quorum};
   for (const failover::Member& standby : view.standbys) {

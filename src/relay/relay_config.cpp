@@ -5,8 +5,9 @@
 #include "common/cpus.hpp"
 #include "common/random.hpp"
 #include "net/host_addresses.hpp"
+#include "net/http_client.hpp"
 #include "relay/voter_config.hpp"
-#include "witness/state_file.hpp"
+#include "witness/config.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -68,18 +69,9 @@ void read_listeners(const Table& table, RelayConfig& config) {
   config.engine_listen = table.get_parsed("engines", kRequired, parse_endpoint);
 }
 
-void read_etcd(const Table& table, RelayConfig& config) {
-  config.etcd.endpoints = table.get_parsed_list("endpoints", parse_origin);
-  if (config.etcd.endpoints.empty()) table.report_error("endpoints", "expected at least one URL");
-  for (const net::Url& url : config.etcd.endpoints) {
-    if (const auto address = parse_ipv4_address(url.host)) config.failover.store_addresses.push_back(*address);
-  }
-  config.etcd.key =
-      fmt::format("{}/groups/{}/view", table.get_string("key_prefix", "/pomona"), to_underlying(config.failover.group));
-  config.etcd.tls = read_tls_files(table, table.get_path("ca_file"));
-  if (config.etcd.tls != net::TlsClientConfig{} && !std::ranges::all_of(config.etcd.endpoints, &net::Url::uses_tls)) {
-    table.report_error("endpoints", "expected https URLs, because TLS files are set");
-  }
+void read_etcd(const Table& table) {
+  table.get_parsed_list("endpoints", parse_origin);
+  for (const char* key : {"key_prefix", "ca_file", "certificate_file", "key_file"}) table.get_string(key, "");
 }
 
 VirtualEndpointSpace read_virtual_endpoints(const Table& table) {
@@ -280,7 +272,7 @@ RelayConfig read_relay_config(const Table& root) {
   config.log_level = root.get_parsed("log_level", config.log_level, net::parse_log_level);
   read_identity(root, config);
   read_listeners(root.get_table("listen"), config);
-  read_etcd(root.get_table("etcd"), config);
+  read_etcd(root.get_table("etcd"));
   const Table port = root.get_table("port");
   if (!port.contains("type")) port.report_error("type", "missing; expected xdp or segment");
   config.port = port::read_port_config(port);
@@ -292,6 +284,7 @@ RelayConfig read_relay_config(const Table& root) {
   read_api(root.get_table("api"), config);
   read_peers(root, config);
   read_witnesses(root, config.failover.voters);
+  config.state_directory = witness::read_state_directory(root);
   config.runtime_directory = witness::read_runtime_directory(root);
   read_groups(root, config);
   read_ng(root.get_table("ng"), config.dataplane);
@@ -304,7 +297,7 @@ RelayConfig read_relay_config(const Table& root) {
   config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
-  for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "etcd", "port",
+  for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "state_directory", "port",
                           "virtual_endpoints", "media", "ng", "timers", "calls"}) {
     config.fixed_values[key] = root.format_value(key);
   }

@@ -6,7 +6,6 @@
 #include "api/server_config.hpp"
 #include "control/config.hpp"
 #include "dataplane/config.hpp"
-#include "etcd/client.hpp"
 #include "failover/config.hpp"
 #include "net/logging.hpp"
 #include "port/port_config.hpp"
@@ -24,7 +23,8 @@ struct PeerConfig {
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
-  // Holds this relay's vote across restarts. May be empty.
+  // Either may be empty. The first holds this relay's vote.
+  std::filesystem::path state_directory;
   std::filesystem::path runtime_directory;
   Endpoint heartbeat_listen;
   Endpoint replication_listen;
@@ -38,7 +38,6 @@ struct RelayConfig {
   // See BusyPollPolicy.
   Duration control_busy_poll_duration{};
 
-  etcd::ClientConfig etcd;
   port::PortConfig port;
   dataplane::DataplaneConfig dataplane;
   failover::Config failover;
