@@ -167,11 +167,13 @@ Duration Election::get_candidate_delay() const {
 View Election::make_takeover_view(const RegisterValue& value) const {
   const Member self = state_.config.self;
   View previous = value.view.value_or(View{});
-  const Epoch view_epoch = state_.view.value_or(View{}).epoch;
-  const Epoch known_epoch = std::max(state_.hinted_epoch, view_epoch);
-  if (value.is_certain() && previous.epoch >= known_epoch) {
+  const View chosen = state_.view.value_or(View{});
+  const Epoch known_epoch = std::max(state_.hinted_epoch, chosen.epoch);
+  // Only a voter whose disk has been rolled back undetectably makes the register older than a chosen view.
+  if (value.is_certain() && previous.epoch >= known_epoch &&
+      (previous.epoch > chosen.epoch || previous.sequence >= chosen.sequence)) {
     // A handover to this relay, or its own earlier attempt.
-    if (previous.active == self && previous.epoch > view_epoch) return previous;
+    if (previous.active == self && previous.epoch > chosen.epoch) return previous;
     if (previous.active == self && (!needs_merge(previous.cause) || previous.epoch == state_.last_active_epoch)) {
       return state_.make_successor_view(previous, self, EpochCause::active_without_lease);
     }

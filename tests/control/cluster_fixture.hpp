@@ -48,9 +48,8 @@ class ClusterTest : public testing::Test {
     ASSERT_NE(cluster.get_active_host(), previous);
   }
 
-  // Also cuts off etcd. If one relay is silent too, the view cannot change for `duration`.
+  // If one relay is silent too, the view cannot change for `duration`.
   void pause_witnesses(Duration duration) {
-    faults.isolate_host(environment.topology.get_store_host(), Plane::control, duration);
     for (std::size_t index = 0; index < environment.topology.witness_count; ++index) {
       faults.pause_host(environment.topology.get_witness_host(index), duration);
     }

@@ -17,11 +17,11 @@ class ControlOutageTest : public ClusterTest {
 // The engines change their sources about every 2 s, and each change needs a commit and a receipt.
 TEST_F(ControlOutageTest, MinuteWithoutTheControlNetworkLosesNoPacket) {
   start_outage(60s);
-  const failover::View view = environment.stored_views[0].latest_view;
+  const failover::View view = environment.chosen_views[0];
   environment.checker.set_expectations({.max_gap = 40ms, .forbids_loss = true});
   scheduler.advance_time(62s);
   environment.checker.check_running_gaps();
-  EXPECT_EQ(environment.stored_views[0].latest_view, view);
+  EXPECT_EQ(environment.chosen_views[0], view);
   EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
 }
 

@@ -57,10 +57,10 @@ TEST_F(FencingTest, SetupIsNotAcknowledgedBeforeTheStandbysHaveIt) {
   EXPECT_EQ(execute_request(control::GetCall{call.id()}).outcome, Outcome::ok);
 }
 
-TEST_F(FencingTest, CallsSurviveTheLossOfAStandbyAndTheStoreBehindAGuard) {
+TEST_F(FencingTest, CallsSurviveTheLossOfAStandbyAndAWitnessBehindAGuard) {
   start_call(border.describe_call(1));
   scheduler.advance_time(100ms);
-  faults.isolate_host(environment.topology.get_store_host(), Plane::control, 1s);
+  faults.isolate_host(environment.topology.get_witness_host(0), Plane::control, 1s);
   cluster.kill_process(cluster.list_standby_hosts().front());
   scheduler.advance_time(200ms);
   const std::uint64_t packet_count = environment.checker.get_packet_count();

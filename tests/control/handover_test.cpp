@@ -94,7 +94,7 @@ TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
   faults.cut_link({Plane::media, active, border_host}, 3s);
   faults.cut_link({Plane::media, border_host, active}, 3s);
   scheduler.advance_time(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+  EXPECT_NE(cluster.get_active_host(), active);
 }
 
 // The SBC keeps sending, but a relay cannot tell that from calls whose teardowns were lost.
@@ -123,14 +123,13 @@ TEST_F(HandoverTest, ActiveDoesNotReportServingWhileNoPacketArrives) {
   EXPECT_TRUE(is_serving());
 }
 
-// The active removes a voter that has been silent for 1 s, and only an active adds it again.
-TEST_F(HandoverTest, KnownIssueStandbysThatWerePausedUntilACrashDoNotTakeOver) {
+TEST_F(HandoverTest, StandbysThatWerePausedUntilACrashTakeOver) {
   for (const HostIndex standby : cluster.list_standby_hosts()) faults.pause_host(standby, 1500ms);
   scheduler.advance_time(1499ms);
   cluster.kill_process(active);
   cluster.kill_process(environment.topology.get_witness_host(0));
   scheduler.advance_time(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+  EXPECT_NE(cluster.get_active_host(), active);
 }
 
 TEST_F(HandoverTest, StandbyThatIsTheLastVoterIsUnhealthy) {

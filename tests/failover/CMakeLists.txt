@@ -7,5 +7,6 @@ foreach(index RANGE 2)
   set_tests_properties(failover_random_faults_${index} PROPERTIES
     ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${index}")
 endforeach()
-pomona_add_fuzzer(view_fuzzer pomona_failover)
+pomona_add_fuzzer(etcd_value_fuzzer pomona_failover)
+pomona_add_fuzzer(vote_fuzzer pomona_failover)
 pomona_add_fuzzer(heartbeat_fuzzer pomona_failover)

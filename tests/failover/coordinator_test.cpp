@@ -40,14 +40,13 @@ TEST_F(GroupTest, PeerCanBeRemovedAndAddedAtRunTime) {
   EXPECT_FALSE(get_coordinator(0).set_voters(list_voters(1)));
   set_cut(2, 0, true);
   advance_time(1ms);
-  std::vector<VoterAddress> voters = list_voters(0);
-  voters.erase(voters.begin() + 1);
-  ASSERT_TRUE(get_coordinator(0).set_voters(voters));
-  EXPECT_FALSE(get_coordinator(0).handle_datagram(to_bytes(links[2][0].last_datagram), {}, get_local_time(0)));
+  for (const int index : {0, 1}) set_voter_configured(index, 2, false);
+  allows_unknown_senders = true;
   advance_time(10ms);
+  EXPECT_FALSE(get_coordinator(0).handle_datagram(to_bytes(links[2][0].last_datagram), {}, get_local_time(0)));
   EXPECT_EQ(chosen_view.standbys, std::vector{get_relay(1).member});
-  EXPECT_EQ(count_stored_voters(), 4U);
-  ASSERT_TRUE(get_coordinator(0).set_voters(list_voters(0)));
+  EXPECT_EQ(count_voters(), 4U);
+  for (const int index : {0, 1}) set_voter_configured(index, 2, true);
   set_cut(2, 0, false);
   EXPECT_LT(wait_until_settled(), 30ms);
 }
@@ -191,12 +190,12 @@ TEST_F(GroupTest, UnhealthyActiveForwardsFramesToItsSuccessor) {
   EXPECT_EQ(get_relay(0).assignment.successor, chosen_view.active.relay);
 }
 
-TEST_F(GroupTest, LastRelayKeepsItsLeaseOnAFullStoreAndReportsIt) {
-  store.refuses_writes = true;
+TEST_F(GroupTest, LastRelayKeepsItsLeaseOnAFullDiskAndReportsIt) {
+  disks[0].is_full = true;
   kill_node(1);
   kill_node(2);
   EXPECT_EQ(measure_outage(), 0ms);
-  EXPECT_FALSE(get_coordinator(0).get_status().is_store_usable());
+  EXPECT_THAT(get_coordinator(0).get_status().disk_error, HasSubstr("no space left"));
 }
 
 TEST_F(GroupTest, RepeatedHandoverIsDelayedUnlessTheActiveIsStalled) {
@@ -221,7 +220,6 @@ TEST_F(GroupTest, SuccessorWithAFailedLinkHandsOverWithinThePromisedGap) {
 TEST_F(GroupTest, UnhealthyActiveLosesAPartition) {
   get_coordinator(0).set_health(Health::no_media);
   set_isolated(0, true);
-  store.is_reachable[0] = true;
   EXPECT_LT(wait_until_takeover(), 16ms);
 }
 

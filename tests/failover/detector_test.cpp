@@ -54,7 +54,7 @@ TEST_F(DetectorTest, ReplayedHeartbeatsOfAnEarlierIncarnationDoNotReplaceTheCurr
     old_datagrams.insert(links[1][0].last_datagram);
     advance_time(100us);
   }
-  reboot_node(1);
+  replace_disk(1);
   advance_time(500ms);
   const View view = chosen_view;
   for (const std::string& datagram : old_datagrams) {
@@ -76,7 +76,7 @@ TEST_F(DetectorTest, StandbyThatAloneMissesTheActiveIsEvicted) {
   EXPECT_EQ(measure_outage(), 0ms);
   EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
   EXPECT_EQ(chosen_view.standbys, std::vector{get_relay(2).member});
-  EXPECT_EQ(count_stored_voters(), 5U);
+  EXPECT_EQ(count_voters(), 5U);
 }
 
 TEST_F(DetectorTest, ActiveThatReachesOnlyWitnessesHandsOverAndEvictsNobody) {
@@ -193,7 +193,6 @@ TEST_F(DetectorTest, ActiveMayResumeLastAfterAShortOutageOfBothNetworks) {
 
 TEST_F(DetectorTest, LeaseOutlastsAStallOfABusyWorkerWhileTheControlNetworkIsDown) {
   for (Link& link : media_links[0]) link.jitter = 5ms;
-  store.is_reachable = {};
   is_appending = false;
   advance_time(10ms);
   visit_control_links([](Link& link) { link.is_cut = true; });

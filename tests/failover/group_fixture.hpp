@@ -46,7 +46,8 @@ class GroupTest : public testing::Test, public SimulatedGroup {
   }
   Coordinator& get_coordinator(int index) { return get_relay(index).coordinator; }
   GroupTime get_group_time(int index) { return get_relay(index).assignment.clock.to_group_time(get_local_time(index)); }
-  std::size_t count_stored_voters() const { return get_stored_record().sets.back().voters.size(); }
+  // Of both sets, if the view is joint.
+  std::size_t count_voters() const { return chosen_view.voters.list_members().size(); }
 
   void make_active_sole_member() {
     kill_node(1);

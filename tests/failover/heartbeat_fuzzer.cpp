@@ -14,17 +14,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       Coordinator({.self = {RelayId{0}, Incarnation{1}}, .voters = {{VoterId{1}}}, .cluster_secret = "secret"}, now),
       Coordinator({.self = {RelayId{1}, Incarnation{2}}, .voters = {{VoterId{0}}}, .cluster_secret = "secret"}, now)};
   std::ignore = relays[0].handle_datagram({data, size}, {}, now);
-  std::optional<std::string> stored_value;
   // The empty parts let the relays elect an active first.
   const std::string input = std::string(16, '|') + std::string(to_string_view({data, size}));
   for (const absl::string_view part : absl::StrSplit(input, '|')) {
     now += 3ms;
     for (const std::size_t index : {0, 1}) {
       const Effects effects = relays.at(index).poll_effects(now);
-      if (const std::optional<StoreRequest>& request = effects.store_request) {
-        if (!request->new_value.empty() && request->expected_value == stored_value) stored_value = request->new_value;
-        relays.at(index).handle_store_result({request->id, StoreResult::Outcome::success, stored_value}, now);
-      }
+      if (effects.vote) relays.at(index).handle_write_result({}, now);
       for (const Datagram& datagram : effects.datagrams) {
         // Protobuf merges concatenated messages.
         const std::string body = datagram.payload.substr(0, datagram.payload.size() - kTagSize) + std::string(part);

@@ -1,6 +1,4 @@
-// Relays whose group, virtual endpoints or store differ from those of their peers.
-#include <gtest/gtest-spi.h>
-
+// Relays whose group or virtual endpoints differ from those of their peers.
 #include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
@@ -31,7 +29,7 @@ TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsIsRefusedUntilItsFileIsCorrec
   allows_witness_refusals = true;
   start_node(2);
   EXPECT_TRUE(stays_excluded(2));
-  EXPECT_THAT(get_coordinator(2).get_status().store_error, HasSubstr("first_port = 8192"));
+  EXPECT_THAT(trace, HasSubstr("relay 2: event=vote_discarded"));
   EXPECT_THAT(get_coordinator(0).handle_datagram(to_bytes(links[2][0].last_datagram), {}, get_local_time(0)).error(),
               HasSubstr("[virtual_endpoints] of relay-2"));
   edit_config = [](Config&) {};
@@ -49,55 +47,26 @@ TEST_P(MismatchTest, RelayWithOtherVirtualEndpointsDoesNotTakeOver) {
   EXPECT_TRUE(stays_excluded(2));
 }
 
-TEST_P(MismatchTest, VirtualEndpointsChangeOnceAllRelaysAgree) {
+TEST_P(MismatchTest, VirtualEndpointsChangeOnceAllRelaysAgreeAndTheWitnessesAreReset) {
   edit_config = change_first_port;
   allows_witness_refusals = true;
   for (const int index : {2, 1}) {
     start_node(index);
     EXPECT_TRUE(stays_excluded(index));
-    EXPECT_TRUE(is_serving(0));
   }
   start_node(0);
-  EXPECT_LT(wait_until_settled(), kAbsenceTimeout + 100ms);
-  EXPECT_EQ(get_stored_record().virtual_endpoints.first_port, 8192);
+  for (int index = size.relay_count; index < get_node_count(); ++index) {
+    EXPECT_TRUE(stays_excluded(0));
+    replace_disk(index);
+  }
+  EXPECT_LT(wait_until_settled(), 100ms);
+  EXPECT_GT(chosen_view.epoch, initial_view.epoch);
 }
 
 TEST_P(MismatchTest, RelayWithAnotherGroupStartsNoSecondGroupOnTheSameVirtualEndpoints) {
   edit_config = [](Config& config) { config.group = GroupId{1}; };
-  store.uses_other_key[2] = true;
-  reboot_node(2);
+  replace_disk(2);
   EXPECT_TRUE(stays_excluded(2));
-  EXPECT_EQ(store.other_value, std::nullopt);
-}
-
-TEST_P(MismatchTest, RelayWithAnotherKeyIsEvictedAndDoesNotTakeOverWhenIsolated) {
-  store.uses_other_key[2] = true;
-  start_node(2);
-  advance_time(kMaxLeaseDuration + 50ms);
-  EXPECT_FALSE(is_listed(2));
-  EXPECT_THAT(trace, HasSubstr("relay 2: event=etcd_mismatch"));
-  set_isolated(2, true);
-  store.is_reachable[2] = true;
-  EXPECT_TRUE(stays_excluded(2));
-  EXPECT_EQ(store.other_value, std::nullopt);
-}
-
-TEST_P(MismatchTest, SlowStoreIsNotTakenForAnotherOne) {
-  store.answer_delays[1] = 600ms;
-  advance_time(2s);
-  reboot_node(2);
-  advance_time(1s);
-  EXPECT_THAT(trace, testing::Not(HasSubstr("etcd_mismatch")));
-}
-
-TEST_P(MismatchTest, GroupMovesToAnotherKeyOnceAllRelaysUseIt) {
-  for (const int index : {2, 1, 0}) {
-    store.uses_other_key.at(index) = true;
-    start_node(index);
-    advance_time(2s);
-  }
-  EXPECT_TRUE(is_settled());
-  for (const int index : {0, 1, 2}) EXPECT_TRUE(get_coordinator(index).get_status().is_store_usable());
 }
 
 TEST_P(MismatchTest, RemovedRelayDoesNotTakeOver) {
@@ -116,40 +85,21 @@ TEST_P(MismatchTest, RemovedRelayDoesNotTakeOver) {
   EXPECT_TRUE(is_serving(0) || is_serving(1));
 }
 
-TEST_P(MismatchTest, SecondGroupWithTheSameKeyWaits) {
-  SimulatedGroup second(2, size);
-  second.edit_config = change_first_port;
-  for (const int index : {0, 1, 2}) second.start_node(index);
-  Duration outage{};
-  for (Duration elapsed{}; elapsed < 3s; elapsed += 1ms) {
-    second.store.value = store.value;
-    second.advance_time(1ms);
-    store.value = second.store.value;
-    outage += measure_outage(1ms);
-  }
-  EXPECT_EQ(outage, 0ms);
-  EXPECT_EQ(chosen_view, initial_view);
-  EXPECT_EQ(second.chosen_view.epoch, Epoch{});
-  EXPECT_THAT(second.trace, HasSubstr("check group, etcd.key_prefix"));
-}
-
 class SharedWitnessTest : public GroupTest {
  protected:
   static constexpr int kSecondGroupIndex = 5;
 
   SharedWitnessTest() { allows_witness_refusals = true; }
 
-  // Until `end_time`, a relay with this group's id, other virtual endpoints and a newer record polls both witnesses.
+  // Until `end_time`, a relay with this group's id, other virtual endpoints and a higher ballot polls both witnesses.
   void poll_from_second_group(TimePoint end_time) {
-    Record record = decode_record(make_unrelated_backup()).value();
-    record.virtual_endpoints.first_port = 8192;
+    const Ballot ballot = make_unrelated_vote(9000).promised;
     for (const int index : {3, 4}) {
-      const Heartbeat request{.destination = make_witness_id(index),
-                              .requester = record.origin,
-                              .timestamp = get_time(),
-                              .record_id = record.id,
-                              .record = record,
-                              .body = VoteRequest{.virtual_endpoints = record.virtual_endpoints}};
+      const Heartbeat request{
+          .destination = make_witness_id(index),
+          .requester = ballot.proposer,
+          .timestamp = get_time(),
+          .body = VoteRequest{.ballot = ballot, .virtual_endpoints = VirtualEndpointSpace{.first_port = 8192}}};
       replay_datagram(kSecondGroupIndex, index, codec.encode_heartbeat(request));
     }
     if (get_time() < end_time) schedule_task(1ms, [=, this] { poll_from_second_group(end_time); });
@@ -162,46 +112,37 @@ class SharedWitnessTest : public GroupTest {
     EXPECT_LT(wait_until_takeover(), 20ms);
   }
 
-  RecordId get_witness_record_id(int index) {
-    return codec.decode_heartbeat(to_bytes(links.at(index)[0].last_datagram)).value().record_id;
-  }
-
   HeartbeatCodec codec{"secret"};
 };
 
 TEST_F(SharedWitnessTest, RefusesASecondGroupWithTheSameIdEvenAfterARestart) {
-  const RecordId record_id = get_stored_record().id;
   poll_from_second_group(TimePoint::max());
   for (const int index : {3, 4}) {
     start_node(index);
     EXPECT_EQ(measure_outage(), 0ms);
-    EXPECT_EQ(get_witness_record_id(index), record_id);
     EXPECT_TRUE(links.at(index)[kSecondGroupIndex].last_datagram.empty());
   }
   expect_takeover_with_witnesses();
 }
 
-TEST_F(SharedWitnessTest, RejoinsAfterACutOrARebootAlthoughASecondGroupHasTakenIt) {
+TEST_F(SharedWitnessTest, RejoinsAfterACutOrARebootAlthoughASecondGroupPollsIt) {
   poll_from_second_group(TimePoint::max());
   for (const bool is_reboot : {false, true}) {
     for (const bool is_cut : {true, false}) {
       for (const int index : {0, 1, 2}) set_cut(index, 3, is_cut);
       if (is_cut && is_reboot) reboot_node(3);
       EXPECT_EQ(measure_outage(1500ms), 0ms);
-      EXPECT_EQ(count_stored_voters(), is_cut ? 4U : 5U);
     }
   }
   expect_takeover_with_witnesses();
 }
 
-// Without an active, the witnesses cannot tell this group from a second one that must not start.
-TEST_F(SharedWitnessTest, KnownIssueGroupWithoutAnActiveDoesNotRegainIt) {
+TEST_F(SharedWitnessTest, GroupWithoutAnActiveKeepsIt) {
   poll_from_second_group(TimePoint::max());
   for (const int index : {0, 1, 2}) kill_node(index);
   advance_time(1500ms);
   start_node(1);
-  const Duration takeover_time = wait_until_takeover();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(takeover_time, 1s), "takeover_time");
+  EXPECT_LT(wait_until_takeover(), 1s);
   start_node(0);
   start_node(2);
   EXPECT_LT(wait_until_settled(), 1s);
@@ -219,7 +160,6 @@ TEST_F(SharedWitnessTest, RejoinsAfterASecondGroupHasAbandonedIt) {
   for (const bool is_cut : {true, false}) {
     for (const int index : {0, 1, 2}) set_cut(index, 3, is_cut);
     EXPECT_EQ(measure_outage(3s), 0ms);
-    EXPECT_EQ(count_stored_voters(), is_cut ? 4U : 5U);
   }
   expect_takeover_with_witnesses();
 }

@@ -6,7 +6,10 @@
 namespace pomona::failover {
 namespace {
 
-using Backups = std::vector<std::optional<std::string>>;
+// Each kind of schedule also has the faults of the previous kinds.
+enum class ScheduleKind : std::uint8_t { intact_disks, lost_disks, voter_changes };
+// By node.
+using Backups = std::array<std::vector<Vote>, SimulatedGroup::kMaxNodeCount>;
 
 constexpr Duration kMaxFaultDuration = 1500ms;
 
@@ -24,10 +27,12 @@ using Faults = std::vector<std::pair<const char*, SimulatedGroup::Task>>;
 
 class FaultInjector {
  public:
-  explicit FaultInjector(SimulatedGroup& group) : group_(group) {}
+  FaultInjector(SimulatedGroup& group, ScheduleKind kind, const Backups& backups)
+      : group_(group), kind_(kind), backups_(backups) {}
 
   void inject_fault() {
     Faults faults = list_node_faults();
+    if (kind_ == ScheduleKind::voter_changes) faults.insert(faults.end(), 3, {"voter change", [this] { change_voters(); }});
     if (group_.is_running(index_)) std::ranges::move(list_relay_faults(), std::back_inserter(faults));
     const auto& [name, inject] = faults[group_.draw_index(static_cast<int>(faults.size()))];
     group_.add_trace(fmt::format("fault: {} node={} peer={} for {} ms", name, index_, peer_, duration_ / 1ms));
@@ -57,8 +62,34 @@ class FaultInjector {
 
   void restart_node(int index) {
     group_.kill_node(index);
-    const auto start = group_.draw_event(0.5) ? &SimulatedGroup::start_node : &SimulatedGroup::reboot_node;
-    group_.schedule_task(group_.draw_duration(duration_), std::bind_front(start, &group_, index));
+    const bool loses_disks = kind_ >= ScheduleKind::lost_disks;
+    const auto outcome = static_cast<SimulatedDisk::UnsyncedWrite>(group_.draw_index(loses_disks ? 3 : 2));
+    const Vote backup = backups_.at(index).at(group_.draw_index(static_cast<int>(backups_.at(index).size())));
+    const std::array<SimulatedGroup::Task, 4> starts{
+        std::bind_front(&SimulatedGroup::start_node, &group_, index),
+        std::bind_front(&SimulatedGroup::reboot_node, &group_, index, outcome),
+        std::bind_front(&SimulatedGroup::replace_disk, &group_, index, backup),
+        std::bind_front(&SimulatedGroup::replace_disk, &group_, index, Vote{})};
+    group_.schedule_task(group_.draw_duration(duration_), starts.at(group_.draw_index(loses_disks ? 4 : 2)));
+  }
+
+  // Applies to one disk or to all.
+  void override_disks(auto SimulatedDisk::*field, auto faulty, auto normal) {
+    const bool is_shared = group_.draw_event(0.3);
+    for (int index = 0; index < group_.get_node_count(); ++index) {
+      if (is_shared || index == index_) override_value(group_.disks.at(index).*field, faulty, normal);
+    }
+  }
+
+  // Each relay omits some voters for a while, and reloads at a time of its own.
+  void change_voters() {
+    for (const int index : {index_, group_.draw_event(0.5) ? peer_ : index_}) {
+      for (int relay_index = 0; relay_index < group_.size.relay_count; ++relay_index) {
+        const auto reload = std::bind_front(&SimulatedGroup::set_voter_configured, &group_, relay_index, index);
+        group_.schedule_task(group_.draw_duration(duration_ / 4), std::bind_front(reload, false));
+        group_.schedule_task(duration_ - group_.draw_duration(duration_ / 4), std::bind_front(reload, true));
+      }
+    }
   }
 
   Faults list_node_faults() {
@@ -90,13 +121,9 @@ class FaultInjector {
         {"jitter", [this] { override_links(&Link::jitter, 80ms, 50us); }},
         {"delay", [this] { override_links(&Link::delay, 20ms, 50us); }},
         {"thread delay", [this] { override_value(group_.max_thread_delay, 100ms, 50us); }},
-        {"slow store", [this] { override_value(group_.store.max_delay, 200ms, 1ms); }},
-        {"full store", [this] { override_value(group_.store.refuses_writes, true, false); }},
-        {"store errors", [this] { override_value(group_.store.unknown_probability, 0.7, 0.0); }},
-        {"store outage",
-         [this] {
-           override_value(group_.store.is_reachable, std::array<bool, 3>{}, std::array{true, true, true});
-         }},
+        {"slow disk", [this] { override_disks(&SimulatedDisk::sync_delay, group_.draw_duration(10ms), 0ms); }},
+        {"stalled disk", [this] { override_disks(&SimulatedDisk::sync_delay, duration_, 0ms); }},
+        {"full disk", [this] { override_disks(&SimulatedDisk::is_full, true, false); }},
     };
   }
 
@@ -126,22 +153,19 @@ class FaultInjector {
          }},
         {"switchover", [&relay, now] { std::ignore = relay.coordinator.start_switchover(std::nullopt, now); }},
         {"epoch hint", [this, &relay, now] { relay.coordinator.handle_epoch_hint(group_.chosen_view.epoch, now); }},
-        {"store cut", [this] { override_value(group_.store.is_reachable.at(index_), false, true); }},
     };
   }
 
   SimulatedGroup& group_;
+  const ScheduleKind kind_;
+  const Backups& backups_;
   const int index_ = group_.draw_event(0.4) ? group_.get_active_index() : group_.draw_index(group_.get_node_count());
   const int peer_ = (index_ + 1 + group_.draw_index(group_.get_node_count() - 1)) % group_.get_node_count();
   const Duration duration_ = draw_fault_duration(group_);
 };
 
-// The documented condition for a restore: all voters answer all relays, and so know the newest record.
-bool can_restore_store(const SimulatedGroup& group) {
+bool has_all_voters(const SimulatedGroup& group) {
   for (int index = 0; index < group.size.relay_count; ++index) {
-    if (!group.is_running(index) || group.get_relay(index).heartbeat_thread.paused_until >= group.get_time()) {
-      return false;
-    }
     const Status status = group.get_relay(index).coordinator.get_status();
     if (status.view != group.chosen_view ||
         std::ranges::count(status.quorum.voters, VoterStage::voting, &VoterStatus::stage) < group.get_node_count()) {
@@ -151,23 +175,24 @@ bool can_restore_store(const SimulatedGroup& group) {
   return true;
 }
 
-// If `backups` is not empty, the store is at times restored to one of them or to an earlier value.
-void run_schedule(std::uint64_t seed, Backups backups) {
+void run_schedule(std::uint64_t seed, ScheduleKind kind) {
   constexpr auto kSizes = std::to_array<GroupSize>({{3, 2}, {3, 0}, {2, 0}, {2, 2}, {3, 2}, {2, 1}, {3, 3}});
   SimulatedGroup group(seed, kSizes.at(seed % kSizes.size()));
-  const bool restores_store = !backups.empty();
+  group.allows_unknown_senders = kind == ScheduleKind::voter_changes;
+  Backups backups;
+  // The relays' files agree at the first start. Otherwise each could found a group of its own.
+  if (kind == ScheduleKind::voter_changes) group.wait_until([&] { return group.is_settled(); });
   group.advance_time(group.draw_duration(100ms));
   for (int fault_index = 0; fault_index < 80; ++fault_index) {
-    backups.push_back(group.store.value);
-    if (restores_store && group.draw_event(0.1) && can_restore_store(group)) {
-      group.restore_store(backups[group.draw_index(static_cast<int>(backups.size()))]);
+    for (int index = 0; index < group.get_node_count(); ++index) {
+      if (group.disks.at(index).knows_epoch() || backups.at(index).empty())
+        backups.at(index).push_back(group.disks.at(index).load_vote());
     }
-    FaultInjector(group).inject_fault();
-    // Only one fault may fall between a restore and its repair.
-    group.wait_until([&] { return group.is_store_current(); });
+    FaultInjector(group, kind, backups).inject_fault();
     group.advance_time(draw_fault_duration(group) / (1 + seed % 8));
   }
-  group.advance_time(kMaxFaultDuration + 500ms);
+  // A sync that begins as its fault ends may take as long again.
+  group.advance_time(2 * kMaxFaultDuration + 500ms);
   const Duration settling_time = group.wait_until([&] { return group.is_settled(); });
   const std::size_t acknowledged_count = group.acknowledged.size();
   group.advance_time(20ms);
@@ -178,28 +203,25 @@ void run_schedule(std::uint64_t seed, Backups backups) {
   ASSERT_EQ(group.violation, "");
   ASSERT_LT(settling_time, 1s);
   ASSERT_GT(group.acknowledged.size(), acknowledged_count);
-  ASSERT_TRUE(can_restore_store(group));
+  ASSERT_TRUE(has_all_voters(group));
   for (int index = 0; index < group.size.relay_count; ++index) {
     ASSERT_EQ(group.get_relay(index).machine.values, group.acknowledged) << "relay " << index;
   }
 }
 
-void run_schedules(const Backups& backups) {
+void run_schedules(ScheduleKind kind) {
   const std::uint64_t first_seed = get_environment_number("POMONA_FIRST_SEED", 1);
   const std::uint64_t seed_count = get_environment_number("POMONA_SEED_COUNT", 100);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    run_schedule(seed, backups);
+    run_schedule(seed, kind);
   }
 }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) { run_schedules({}); }
+TEST(RandomFaults, LoseNoAcknowledgedEntryAndEndWithAFullGroup) { run_schedules(ScheduleKind::intact_disks); }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryWhenTheStoreIsRestored) { run_schedules({std::nullopt}); }
+TEST(RandomFaults, LoseNoAcknowledgedEntryWhenDisksAreLostOrRestored) { run_schedules(ScheduleKind::lost_disks); }
 
-TEST(RandomFaults, LoseNoAcknowledgedEntryWhenAnUnrelatedBackupIsRestored) {
-  // As many as the earlier values, on average.
-  run_schedules(Backups(40, SimulatedGroup::make_unrelated_backup()));
-}
+TEST(RandomFaults, LoseNoAcknowledgedEntryWhenTheVotersChange) { run_schedules(ScheduleKind::voter_changes); }
 
 }  // namespace
 }  // namespace pomona::failover

@@ -1,4 +1,4 @@
-// The loss of most voters or of the stored record, and the upgrade from a stored view.
+// The first start, and the loss of most voters or of their disks.
 #include "tests/failover/group_fixture.hpp"
 
 namespace pomona::failover {
@@ -6,37 +6,34 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr const char* kVersion1View =
-    R"({"version":1,"epoch":41,"sequence":90,"cause":"switchover","active":{"relay":2,"incarnation":"00000000000000ab"},)"
-    R"("standbys":[{"relay":0,"incarnation":"ffffffffffffffff"}],"origin":"77d0b6a2e41c09f3"})";
-
-TEST(Upgrade, Version1ViewIsReplacedOnlyOnceAllItsMembersRunThisRelease) {
+TEST(FirstStart, NeedsEveryVoter) {
   SimulatedGroup group(1);
-  group.store.value = kVersion1View;
-  group.kill_node(2);
+  group.kill_node(4);
   group.advance_time(3s);
-  EXPECT_EQ(group.store.value, kVersion1View);
   EXPECT_EQ(group.chosen_view.epoch, Epoch{});
-  EXPECT_THAT(group.trace, HasSubstr("event=waiting_for_upgrade relay=2"));
-  Coordinator& coordinator = group.get_relay(0).coordinator;
-  const std::string version_1_heartbeat = HeartbeatCodec("secret").append_tag("\x08\x01");
-  EXPECT_FALSE(coordinator.handle_datagram(to_bytes(version_1_heartbeat), {}, group.get_local_time(0)));
-  EXPECT_FALSE(coordinator.get_status().is_waiting_for_voters);
-  EXPECT_THAT(coordinator.recover_group(group.get_local_time(0)).error(), HasSubstr("another protocol version"));
-  group.start_node(2);
+  EXPECT_THAT(group.trace, HasSubstr("event=waiting_for_voters missing=witness-4 "));
+  group.start_node(4);
   EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), 50ms);
-  EXPECT_EQ(group.chosen_view.epoch, Epoch{42});
-  EXPECT_EQ(group.chosen_view.cause, EpochCause::recovery);
-  EXPECT_THAT(decode_version_1_view(*group.store.value).error(), HasSubstr("version is 2"));
+  EXPECT_EQ(group.chosen_view.epoch, Epoch{1});
+  EXPECT_EQ(group.chosen_view.cause, EpochCause::bootstrap);
 }
 
-TEST_F(GroupTest, VotesFromBeforeADowngradeElectNobodyBesideAVersion1Active) {
-  for (int index = 0; index < size.relay_count; ++index) kill_node(index);
-  restore_store(kVersion1View);
-  start_node(0);
-  start_node(1);
-  EXPECT_EQ(measure_outage(3s), 3s);
-  EXPECT_EQ(store.value, kVersion1View);
+TEST(FirstStart, NeedsRelaysThatAgreeOnTheVoters) {
+  SimulatedGroup group(1);
+  group.set_voter_configured(2, 4, false);
+  group.advance_time(3s);
+  EXPECT_EQ(group.chosen_view.epoch, Epoch{});
+  EXPECT_THAT(group.trace, HasSubstr("configurations_agree=false"));
+  group.set_voter_configured(2, 4, true);
+  EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), 50ms);
+}
+
+TEST(FirstStart, ContinuesAboveTheEpochThatOneRelayHasImported) {
+  SimulatedGroup group(1);
+  group.disks[2].replace_vote({.min_epoch = Epoch{4100}});
+  group.start_node(2);
+  EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), 50ms);
+  EXPECT_GT(group.chosen_view.epoch, Epoch{4100});
 }
 
 TEST_F(GroupTest, EvictedStandbyTakesOverIfTheActiveDiesFirst) {
@@ -65,100 +62,126 @@ TEST_F(GroupTest, OperatorRecoversAGroupThatHasLostMostVotersForGood) {
   EXPECT_EQ(measure_outage(), 2s);
   EXPECT_TRUE(get_coordinator(1).get_status().is_waiting_for_voters);
   ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
-  EXPECT_LT(wait_until_takeover(), kAbsenceTimeout + 10ms);
+  EXPECT_LT(wait_until_takeover(), 50ms);
   EXPECT_EQ(chosen_view.cause, EpochCause::operator_recovery);
   EXPECT_THAT(trace, HasSubstr("recovery: success"));
+  EXPECT_EQ(count_voters(), 1U);
 }
 
-TEST_F(GroupTest, RecoveryIsRefusedForAStoreOutageButNotForOneLateAnswer) {
-  for (const int index : {0, 2, 3, 4}) kill_node(index);
-  store.is_reachable[1] = false;
-  advance_time(2s);
-  EXPECT_EQ(get_coordinator(1).recover_group(get_local_time(1)).error(), "etcd has not answered");
-  store.is_reachable[1] = true;
-  advance_time(500ms);
-  store.answer_delays[1] = 300ms;
-  advance_time(200ms);
-  store.answer_delays[1] = 0ms;
-  ASSERT_FALSE(get_coordinator(1).get_status().is_store_reachable);
-  ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
-  EXPECT_LT(wait_until_takeover(), kAbsenceTimeout + 10ms);
-  EXPECT_THAT(trace, HasSubstr("recovery: success"));
-}
-
-TEST_F(GroupTest, LiveGroupVetoesTheRecoveryOfAnIsolatedRelay) {
+TEST_F(GroupTest, VotersThatReturnAfterARecoveryJoinItsHistoryAlthoughTheyHaveLaterVotes) {
   set_isolated(2, true);
-  store.is_reachable[2] = true;
+  for (const int index : {0, 1, 0}) {
+    start_node(index);
+    advance_time(500ms);
+  }
+  for (const int index : {0, 1, 3, 4}) kill_node(index);
+  set_isolated(2, false);
+  ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
+  ASSERT_LT(wait_until([&] { return is_serving(2); }), 50ms);
+  const Epoch epoch = chosen_view.epoch;
+  for (const int index : {0, 1, 3, 4}) start_node(index);
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(chosen_view.epoch, epoch);
+  EXPECT_EQ(count_voters(), 5U);
+}
+
+TEST_F(GroupTest, RecoveryFailsWhileAVoterGrantsALease) {
+  for (const int index : {0, 1, 3}) {
+    set_cut(2, index, true);
+    set_cut(index, 2, true);
+  }
   advance_time(2s);
   ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
   EXPECT_FALSE(is_service_interrupted());
-  EXPECT_THAT(trace, HasSubstr("recovery: a running relay maintains the group's record"));
+  EXPECT_THAT(trace, HasSubstr("a voter still grants a lease to another relay"));
 }
 
-TEST_F(GroupTest, RecoveryFailsIfTheStoreRefusesWrites) {
+TEST_F(GroupTest, RecoveryIsRefusedOnAFullDisk) {
   for (const int index : {0, 2, 3, 4}) kill_node(index);
-  store.refuses_writes = true;
+  disks[1].is_full = true;
+  start_node(1);
   advance_time(2s);
-  ASSERT_TRUE(get_coordinator(1).recover_group(get_local_time(1)));
-  advance_time(3100ms);
-  EXPECT_THAT(trace, HasSubstr("recovery: etcd has not confirmed a write"));
+  EXPECT_THAT(get_coordinator(1).recover_group(get_local_time(1)).error(), HasSubstr("no space left"));
 }
 
-TEST_F(GroupTest, LiveGroupRepairsARestoredEmptiedOrUnrelatedStore) {
-  const std::optional<std::string> backup = store.value;
-  for (const auto& value : {backup, {}, {make_unrelated_backup()}, {kVersion1View}, backup}) {
-    restore_store(value);
-    reboot_node(2);
-    EXPECT_EQ(measure_outage(150ms), 0ms);
-    EXPECT_TRUE(is_settled() && is_store_current());
-    EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
+TEST_F(GroupTest, IsolatedRelayDoesNotMistakeAnEmptyDiskForANewGroup) {
+  set_isolated(2, true);
+  replace_disk(2);
+  EXPECT_EQ(wait_until([&] { return has_lease(2) || !has_lease(0); }), Duration::max());
+}
+
+// The parameter is true for a backup, and false for an empty disk.
+class LostVoteTest : public GroupTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    GroupTest::SetUp();
+    if (GetParam()) std::ranges::transform(disks, backups_.begin(), &SimulatedDisk::load_vote);
   }
-  EXPECT_GE(get_coordinator(0).get_status().counters.store_regression_count, 4U);
-}
 
-TEST(Restore, IsolatedRelayDoesNotTakeOverThroughABackupThatListsIt) {
-  SimulatedGroup group(1, {3, 0});
-  group.advance_time(500ms);
-  const std::optional<std::string> backup = group.store.value;
-  group.set_isolated(2, true);
-  group.advance_time(1500ms);
-  ASSERT_NE(group.store.value, backup);
-  group.restore_store(backup);
-  group.store.is_reachable[2] = true;
-  group.advance_time(1s);
-  EXPECT_EQ(group.chosen_view.epoch, Epoch{1}) << group.trace;
-  EXPECT_EQ(group.violation, "");
-}
+  void lose_vote(int index) { replace_disk(index, backups_.at(index)); }
 
-TEST_F(GroupTest, StandbyTakesOverFromAnEmptiedStore) {
-  store.value.reset();
+ private:
+  std::array<Vote, kMaxNodeCount> backups_;
+};
+
+INSTANTIATE_TEST_SUITE_P(HasBackup, LostVoteTest, testing::Bool());
+
+// Relay 2 has missed its eviction, and is still listed in the backups.
+TEST_P(LostVoteTest, DoesNotHelpAnOutdatedRelayToAMajority) {
+  set_isolated(2, true);
+  advance_time(200ms);
   kill_node(0);
-  EXPECT_LT(wait_until_takeover(), 16ms);
-  EXPECT_EQ(chosen_view.epoch, Epoch{2});
+  kill_node(1);
+  for (const int index : {3, 4}) lose_vote(index);
+  set_isolated(2, false);
+  EXPECT_EQ(measure_outage(), 2s);
+  EXPECT_EQ(get_coordinator(2).get_status().quorum.voters.at(3).stage, VoterStage::joining);
+  start_node(0);
+  start_node(1);
+  EXPECT_LT(wait_until_settled(), 100ms);
 }
 
-TEST_F(GroupTest, IsolatedRelayDoesNotMistakeAnEmptiedStoreForANewGroup) {
-  set_isolated(2, true);
-  store.is_reachable = {false, false, true};
-  restore_store(std::nullopt);
-  reboot_node(2);
-  EXPECT_EQ(wait_until([&] { return has_lease(2) || !has_lease(0); }), Duration::max());
+TEST_P(LostVoteTest, OfAMajorityNeedsEveryVoterAndSkipsEpochs) {
+  for (const int index : {1, 0}) {
+    ASSERT_TRUE(get_coordinator(get_active_index()).start_switchover(static_cast<RelayId>(index), get_local_time(1 - index)));
+    advance_time(500ms);
+  }
+  kill_node(4);
+  for (const int index : {0, 1, 2}) lose_vote(index);
+  EXPECT_EQ(measure_outage(), 2s);
+  start_node(4);
+  EXPECT_LT(wait_until_settled(), 100ms);
+  EXPECT_GT(chosen_view.epoch, Epoch{256});
+  EXPECT_EQ(chosen_view.cause, EpochCause::recovery);
 }
 
-TEST_F(GroupTest, MinorityDoesNotWriteItsOutdatedRecordIntoAnEmptiedStore) {
-  set_isolated(2, true);
-  set_isolated(4, true);
-  set_cut(2, 4, false);
-  set_cut(4, 2, false);
-  advance_time(3s);
-  store.is_reachable = {false, false, true};
-  restore_store(std::nullopt);
-  EXPECT_EQ(wait_until([&] { return has_lease(2) || !has_lease(0); }), Duration::max());
+TEST_P(LostVoteTest, OfAMajorityWaitsForTheGrantsThatItHasForgotten) {
+  for (const int index : {2, 3, 4}) lose_vote(index);
+  EXPECT_LT(abs(measure_outage() - kMaxLeaseDuration), 30ms);
+  EXPECT_TRUE(is_settled());
+}
 
-  // If the others are really gone, the operator can say so.
-  for (const int index : {0, 1, 3}) kill_node(index);
-  ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
-  EXPECT_LT(wait_until([&] { return has_lease(2); }), 2s);
+// The backups are of an installation with other relays.
+TEST_F(GroupTest, RelaysStartAfterEveryDiskIsRestoredFromAnUnrelatedBackup) {
+  for (int index = 0; index < get_node_count(); ++index) replace_disk(index, make_unrelated_vote(9000));
+  EXPECT_LT(wait_until_settled(), 1s);
+}
+
+// As after a rollback of a virtual machine, which no file shows.
+TEST_F(GroupTest, UndetectedOldVoteIsOutvotedAndCatchesUp) {
+  const Vote old_vote = disks[3].load_vote();
+  set_isolated(2, true);
+  advance_time(200ms);
+  disks[3].replace_vote(old_vote);
+  kill_node(0);
+  kill_node(4);
+  start_node(3);
+  set_isolated(2, false);
+  EXPECT_LT(wait_until_takeover(), 100ms);
+  EXPECT_EQ(get_active_index(), 1);
+  EXPECT_EQ(chosen_view.cause, EpochCause::active_silent);
+  EXPECT_EQ(disks[3].load_vote().view->epoch, chosen_view.epoch);
 }
 
 TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
@@ -170,27 +193,6 @@ TEST_F(GroupTest, EpochRisesAboveTheOneThatTheNetworkKnows) {
   EXPECT_TRUE(is_settled());
   EXPECT_EQ(chosen_view.epoch, Epoch{7001});
   EXPECT_EQ(chosen_view.cause, EpochCause::recovery);
-  EXPECT_GT(get_stored_record().epoch_limit, chosen_view.epoch);
-}
-
-TEST_F(GroupTest, UndecodableStoredValueIsReportedAndOverwrittenByTheActive) {
-  store.value = R"({"version": 3})";
-  store.refuses_writes = true;
-  EXPECT_FALSE(is_service_interrupted());
-  EXPECT_THAT(get_coordinator(0).get_status().store_error, HasSubstr("version is 3"));
-  EXPECT_FALSE(get_coordinator(0).get_status().is_store_usable());
-  store.refuses_writes = false;
-  EXPECT_LT(wait_until([&] { return is_store_current(); }), 100ms);
-}
-
-TEST(ColdStart, UndecodableStoredValueIsReplacedOnceAllRelaysAnswer) {
-  SimulatedGroup group(1);
-  group.store.value = "not a record";
-  group.kill_node(2);
-  group.advance_time(3s);
-  EXPECT_EQ(group.store.value, "not a record");
-  group.start_node(2);
-  EXPECT_LT(group.wait_until([&] { return group.is_settled(); }), kAbsenceTimeout + 100ms);
 }
 
 }  // namespace

@@ -24,9 +24,10 @@ SimulatedGroup::SimulatedGroup(std::uint64_t seed, GroupSize group_size, const T
 }
 
 void SimulatedGroup::start_node(int index) {
+  kill_node(index);
   const Incarnation incarnation{random_() | 1};
   if (index >= size.relay_count) {
-    witnesses_.at(index).emplace(kSecret, incarnation, static_cast<Witness::Storage&>(*this), index);
+    witnesses_.at(index).emplace(kSecret, incarnation, static_cast<Witness::Storage&>(*this));
     return;
   }
   Config config{.self = {static_cast<RelayId>(index), incarnation},
@@ -34,7 +35,7 @@ void SimulatedGroup::start_node(int index) {
                 .cluster_secret = kSecret,
                 .media_mac = {2, 0, 0, 0, 0, static_cast<std::uint8_t>(index)},
                 .timers = timers_,
-                .voter_state = voter_states_.at(index)};
+                .stored_vote = disks.at(index).load_vote()};
   config.voters = list_voters(index);
   if (edit_config) edit_config(config);
   // Small limits, so that short runs fill the window and need snapshots.
@@ -59,33 +60,58 @@ std::vector<VoterAddress> SimulatedGroup::list_voters(int relay_index) const {
   for (int index = 0; index < get_node_count(); ++index) {
     const Endpoint endpoint{static_cast<Ipv4Address>(index), kHeartbeatPort};
     const VoterId id = index < size.relay_count ? static_cast<VoterId>(index) : make_witness_id(index);
-    if (index != relay_index) voters.push_back({id, endpoint, endpoint});
+    if (index != relay_index && !omitted_voters_.contains({relay_index, index})) voters.push_back({id, endpoint, endpoint});
   }
   return voters;
 }
 
-void SimulatedGroup::reboot_node(int index) {
-  voter_states_.at(index).clear();
-  // If the store and all voters have lost the record, the epoch goes back until an engine names a higher one.
-  const auto has_newest_record = [&](const std::string& state) {
-    return Voter(state, Incarnation{1}, {}).get_record().value_or(Record{}).id == decode_record(*written_value_)->id;
-  };
-  if (written_value_ && !is_store_current() && std::ranges::none_of(voter_states_, has_newest_record))
-    is_record_lost_ = true;
+void SimulatedGroup::set_voter_configured(int relay_index, int index, bool is_configured) {
+  omitted_voters_.erase({relay_index, index});
+  if (!is_configured) omitted_voters_.emplace(relay_index, index);
+  if (is_running(relay_index)) get_relay(relay_index).coordinator.set_voters(list_voters(relay_index)).value();
+}
+
+void SimulatedGroup::reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome) {
+  disks.at(index).lose_power(outcome);
+  detect_epoch_loss();
   start_node(index);
 }
 
+void SimulatedGroup::replace_disk(int index, const Vote& backup) {
+  disks.at(index).restore_backup(backup);
+  detect_epoch_loss();
+  start_node(index);
+}
+
+void SimulatedGroup::detect_epoch_loss() { is_epoch_lost_ |= std::ranges::none_of(disks, &SimulatedDisk::knows_epoch); }
+
 void SimulatedGroup::kill_node(int index) {
+  ++process_numbers_.at(index);
   relays_.at(index).reset();
   witnesses_.at(index).reset();
 }
 
-std::string SimulatedGroup::load_state(GroupId group, VoterId voter) {
-  return group == GroupId{} && voter == make_witness_id(receiver_index_) ? voter_states_.at(receiver_index_) : "";
+SimulatedDisk& SimulatedGroup::get_witness_disk(GroupId group, VoterId voter) {
+  const bool is_own_vote = group == GroupId{} && voter == make_witness_id(receiver_index_);
+  return is_own_vote ? disks.at(receiver_index_) : extra_disks_[{receiver_index_, group, voter}];
 }
 
-void SimulatedGroup::store_state(GroupId group, VoterId voter, const std::string& state) {
-  if (group == GroupId{} && voter == make_witness_id(receiver_index_)) voter_states_.at(receiver_index_) = state;
+Result<Vote> SimulatedGroup::load_vote(GroupId group, VoterId voter) { return get_witness_disk(group, voter).load_vote(); }
+
+void SimulatedGroup::start_write(GroupId group, VoterId voter, const Vote& vote) {
+  const int index = receiver_index_;
+  write_vote(index, get_witness_disk(group, voter), vote, [=, this](const Result<>& result) {
+    receiver_index_ = index;
+    witnesses_.at(index)->handle_write_result(group, voter, result, get_witness_time(index));
+  });
+}
+
+void SimulatedGroup::write_vote(int index, SimulatedDisk& disk, const Vote& vote,
+                                const std::function<void(Result<>)>& handle_result) {
+  disk.start_write(vote);
+  schedule_task(20us + disk.sync_delay, [=, this, &disk, process_number = process_numbers_.at(index)] {
+    if (process_number == process_numbers_.at(index)) handle_result(disk.finish_write());
+  });
 }
 
 void SimulatedGroup::pause_relay(int index, Duration duration) {
@@ -99,7 +125,6 @@ void SimulatedGroup::set_cut(int source, int destination, bool is_cut) {
 }
 
 void SimulatedGroup::set_isolated(int index, bool is_isolated) {
-  if (index < size.relay_count) store.is_reachable.at(index) = !is_isolated;
   for (int peer = 0; peer < get_node_count(); ++peer) {
     set_cut(index, peer, is_isolated);
     set_cut(peer, index, is_isolated);
@@ -125,16 +150,12 @@ void SimulatedGroup::replace_connection(int source, int destination) {
   }
 }
 
-std::string SimulatedGroup::make_unrelated_backup() {
+Vote SimulatedGroup::make_unrelated_vote(std::uint64_t generation) {
   const Incarnation incarnation{0xbac0};
-  const VoterSet set{.generation = 9000, .voters = {{VoterId{0}, incarnation}, {VoterId{1}, incarnation}}};
-  return encode_record({.id = {9000, incarnation}, .origin = incarnation, .epoch_limit = Epoch{90000}, .sets = {set}});
-}
-
-void SimulatedGroup::restore_store(std::optional<std::string> backup) {
-  store.value = std::move(backup);
-  ++restore_count_;
-  add_trace(fmt::format("store: restored generation {}", get_stored_record().id.generation));
+  const Ballot ballot{generation, 50, incarnation};
+  View view{Epoch{800}, 1000, EpochCause::switchover, {RelayId{10}, incarnation}};
+  view.voters.current = {{VoterId{10}, incarnation}, {make_witness_id(3), incarnation}, {make_witness_id(4), incarnation}};
+  return {incarnation, ballot, ballot, view, 28ms};
 }
 
 void SimulatedGroup::add_trace(std::string_view text) {
@@ -231,7 +252,12 @@ void SimulatedGroup::run_millisecond_timer() {
 
 void SimulatedGroup::poll_coordinator(Relay& relay) {
   Effects effects = relay.coordinator.poll_effects(get_local_time(relay.index));
-  if (effects.voter_state) voter_states_.at(relay.index) = *effects.voter_state;
+  if (effects.vote) {
+    write_vote(relay.index, disks.at(relay.index), *effects.vote, [this, &relay](const Result<>& result) {
+      post_task(relay, &Relay::heartbeat_thread, {},
+                [this, &relay, result] { relay.coordinator.handle_write_result(result, get_local_time(relay.index)); });
+    });
+  }
   relay.lease_epoch = effects.assignment ? effects.assignment->epoch : relay.lease_epoch;
   relay.renewer.set_lease(relay.lease_epoch, effects.lease_deadline, std::move(effects.renewal_order));
   if (relay.coordinator.get_view()) record_view(*relay.coordinator.get_view());
@@ -240,7 +266,6 @@ void SimulatedGroup::poll_coordinator(Relay& relay) {
     post_in_order(relay, &Relay::control_thread,
                   [this, &relay, assignment = *effects.assignment] { handle_assignment(relay, assignment); });
   }
-  if (effects.store_request) send_store_request(relay, *effects.store_request);
   for (const Datagram& datagram : effects.datagrams) send_datagram(relay.index, datagram, kHeartbeatPort);
   for (const Notice& notice : effects.notices) add_trace(fmt::format("relay {}: {}", relay.index, notice.text));
   if (const auto& result = effects.recovery_result) add_trace("recovery: " + (*result ? "success" : result->error()));
@@ -275,7 +300,7 @@ void SimulatedGroup::replay_datagram(int source, int destination, const std::str
 void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& datagram) {
   if (std::optional<Witness>& witness = witnesses_.at(index)) {
     receiver_index_ = index;
-    const Result<std::string> reply = witness->handle_datagram(to_bytes(datagram.payload), now_ + index * 1h);
+    const Result<std::string> reply = witness->handle_datagram(to_bytes(datagram.payload), get_witness_time(index));
     const bool is_mismatch =
         !reply && (reply.error().starts_with("[virtual_endpoints]") || reply.error().ends_with("upgrade it"));
     check_property(reply || (allows_witness_refusals && is_mismatch), "a witness refuses a heartbeat");
@@ -291,52 +316,13 @@ void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& d
   relay.heartbeat_thread.inbox.emplace_back([this, &relay, source, datagram] {
     const Result<> result =
         relay.coordinator.handle_datagram(to_bytes(datagram.payload), source, get_local_time(relay.index));
-    check_property(result || edit_config, "a relay refuses a heartbeat");
+    check_property(result || edit_config || allows_unknown_senders, "a relay refuses a heartbeat");
   });
   run_thread(relay, &Relay::heartbeat_thread);
 }
 
-void SimulatedGroup::send_store_request(Relay& relay, const StoreRequest& request) {
-  if (!store.is_reachable.at(relay.index)) {
-    return;
-  }
-  const auto send_result = [this, index = relay.index, member = relay.member](Duration delay, StoreResult result) {
-    if (is_running(index) && get_relay(index).member == member && store.is_reachable.at(index)) {
-      post_task(get_relay(index), &Relay::heartbeat_thread, delay, [this, index, result = std::move(result)] {
-        get_relay(index).coordinator.handle_store_result(result, get_local_time(index));
-      });
-    }
-  };
-  const bool is_unknown = draw_event(store.unknown_probability);
-  if (is_unknown) {
-    send_result(100us, {.id = request.id});
-  }
-  schedule_task(draw_duration(store.max_delay), [=, this, index = relay.index, restore_count = restore_count_] {
-    if (restore_count != restore_count_) {
-      return;
-    }
-    StoreResult result = execute_store_request(index, request);
-    result.is_read_only = store.refuses_writes;
-    if (!is_unknown) {
-      send_result(draw_duration(store.max_delay) + store.answer_delays.at(index), std::move(result));
-    }
-  });
-}
-
-StoreResult SimulatedGroup::execute_store_request(int index, const StoreRequest& request) {
-  std::optional<std::string>& value = store.uses_other_key.at(index) ? store.other_value : store.value;
-  if (request.type == StoreRequest::Type::compare_and_swap) {
-    if (value != request.expected_value) {
-      return {request.id, StoreResult::Outcome::conflict, value};
-    }
-    if (store.refuses_writes) return {.id = request.id};
-    value = written_value_ = request.new_value;
-  }
-  return {request.id, StoreResult::Outcome::success, value};
-}
-
 void SimulatedGroup::record_view(const View& view) {
-  if (view.sequence == 1 && view != chosen_view && std::exchange(is_record_lost_, false)) chosen_view = {};
+  if (view.cause == EpochCause::bootstrap && view.sequence == 1 && view != chosen_view && std::exchange(is_epoch_lost_, false)) chosen_view = {};
   if (view.epoch == chosen_view.epoch) {
     check_property(view.active == chosen_view.active, "an epoch has two actives");
     check_property(view.sequence != chosen_view.sequence || view == chosen_view, "two views have one sequence");

@@ -6,10 +6,12 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 
 #include "failover/coordinator.hpp"
 #include "failover/witness.hpp"
 #include "replication/replica.hpp"
+#include "tests/failover/simulated_disk.hpp"
 #include "tests/replication/list_machine.hpp"
 
 namespace pomona::failover {
@@ -19,7 +21,7 @@ struct GroupSize {
   int witness_count = 2;
 };
 
-// Relays (coordinator, lease renewer and replica), witnesses, their two networks and the store, in virtual time. The
+// Relays (coordinator, lease renewer and replica), witnesses, their disks and their two networks, in virtual time. The
 // active appends an entry every millisecond. A broken safety property is recorded in `violation`. Nodes are numbered
 // with the relays first.
 class SimulatedGroup : private Witness::Storage {
@@ -70,31 +72,16 @@ class SimulatedGroup : private Witness::Storage {
     std::string last_datagram;
   };
 
-  struct Store {
-    std::optional<std::string> value;
-    // By relay.
-    std::array<bool, 3> is_reachable{true, true, true};
-    // The relays that use another key, and its value.
-    std::array<bool, 3> uses_other_key{};
-    std::optional<std::string> other_value;
-    // As etcd does under a NOSPACE alarm.
-    bool refuses_writes = false;
-    // Each way.
-    Duration max_delay = 1ms;
-    // By relay: added to each answer.
-    std::array<Duration, 3> answer_delays{};
-    // Of an error at once, while the request still takes effect later.
-    double unknown_probability = 0;
-  };
-
   explicit SimulatedGroup(std::uint64_t seed, GroupSize group_size = {}, const Timers& timers = {});
 
   // Starts a new process, which keeps the node's vote.
   void start_node(int index);
-  void reboot_node(int index);
+  void reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome = SimulatedDisk::UnsyncedWrite::lost);
+  // Starts a new process on an empty disk, or on one with `backup`.
+  void replace_disk(int index, const Vote& backup = {});
   void kill_node(int index);
-  // The node's next process starts with `state`.
-  void set_voter_state(int index, std::string state) { voter_states_.at(index) = std::move(state); }
+  // Edits the configuration of a relay, and reloads it.
+  void set_voter_configured(int relay_index, int index, bool is_configured);
   void pause_relay(int index, Duration duration);
   // These two apply to both networks.
   void set_cut(int source, int destination, bool is_cut);
@@ -103,8 +90,6 @@ class SimulatedGroup : private Witness::Storage {
   void replay_datagram(int source, int destination, const std::string& payload);
   // Loses a suffix of the messages in flight; the rest arrives interleaved with those of the new connection.
   void replace_connection(int source, int destination);
-  // A restore restarts the store, so the requests in flight are lost.
-  void restore_store(std::optional<std::string> backup);
   void schedule_task(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
   void add_trace(std::string_view text);
   void advance_time(Duration duration);
@@ -119,10 +104,8 @@ class SimulatedGroup : private Witness::Storage {
   // False for a witness.
   bool is_running(int index) const { return relays_.at(index) != nullptr; }
   Relay& get_relay(int index) const { return *relays_.at(index); }
-  Record get_stored_record() const { return decode_record(store.value.value_or("")).value_or(Record{}); }
-  // The record of an earlier installation, with a higher generation than any schedule reaches.
-  static std::string make_unrelated_backup();
-  bool is_store_current() const { return store.value == written_value_; }
+  // A vote from an installation with other relays.
+  static Vote make_unrelated_vote(std::uint64_t generation);
   int get_active_index() const { return to_underlying(chosen_view.active.relay); }
   bool has_lease(int index) const {
     return is_running(index) && get_local_time(index) < get_relay(index).lease_deadline;
@@ -139,11 +122,14 @@ class SimulatedGroup : private Witness::Storage {
   // The control network, which also carries the log.
   std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> links;
   std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> media_links;
-  Store store;
+  // By node.
+  std::array<SimulatedDisk, kMaxNodeCount> disks;
   // Applied to the configuration of each relay that starts. While it is set, relays may refuse heartbeats.
   std::function<void(Config&)> edit_config;
   // While true, a witness may refuse a heartbeat for its [virtual_endpoints] or its feature level.
   bool allows_witness_refusals = false;
+  // While true, a relay may refuse the heartbeats of a voter that its configuration omits.
+  bool allows_unknown_senders = false;
   Duration max_thread_delay = 50us;
   bool is_appending = true;
   // The newest that any relay has learned.
@@ -162,10 +148,13 @@ class SimulatedGroup : private Witness::Storage {
   void poll_coordinator(Relay& relay);
   void send_datagram(int source, const Datagram& datagram, std::uint16_t source_port);
   void receive_datagram(int index, Route source, const Datagram& datagram);
-  std::string load_state(GroupId group, VoterId voter) override;
-  void store_state(GroupId group, VoterId voter, const std::string& state) override;
-  void send_store_request(Relay& relay, const StoreRequest& request);
-  StoreResult execute_store_request(int index, const StoreRequest& request);
+  Result<Vote> load_vote(GroupId group, VoterId voter) override;
+  void start_write(GroupId group, VoterId voter, const Vote& vote) override;
+  // Calls `handle_result` unless the node's process ends first.
+  void write_vote(int index, SimulatedDisk& disk, const Vote& vote, const std::function<void(Result<>)>& handle_result);
+  TimePoint get_witness_time(int index) const { return now_ + index * 1h; }
+  SimulatedDisk& get_witness_disk(GroupId group, VoterId voter);
+  void detect_epoch_loss();
   void record_view(const View& view);
   void handle_assignment(Relay& relay, const Assignment& assignment);
   void poll_replica(Relay& relay);
@@ -183,14 +172,16 @@ class SimulatedGroup : private Witness::Storage {
   // All three are indexed by node.
   std::array<std::unique_ptr<Relay>, kMaxNodeCount> relays_;
   std::array<std::optional<Witness>, kMaxNodeCount> witnesses_;
-  std::array<std::string, kMaxNodeCount> voter_states_;
-  // Of the node that handles a datagram. A witness stores only its own id's vote.
+  std::array<std::uint64_t, kMaxNodeCount> process_numbers_{};
+  // Pairs of a relay and a node that its configuration omits.
+  std::set<std::pair<int, int>> omitted_voters_;
+  // For the votes of a witness under other ids than its own.
+  std::map<std::tuple<int, GroupId, VoterId>, SimulatedDisk> extra_disks_;
+  // Of the witness that is running.
   int receiver_index_ = 0;
   std::uint64_t entry_count_ = 0;
-  std::uint64_t restore_count_ = 0;
-  // The last value that a relay wrote, even if the store has lost it.
-  std::optional<std::string> written_value_;
-  bool is_record_lost_ = false;
+  // No disk knows any epoch, so the group cannot be told from a new one.
+  bool is_epoch_lost_ = false;
   Epoch merge_epoch_{};
   Epoch acknowledged_epoch_{};
   replication::LogIndex acknowledged_index_ = 0;

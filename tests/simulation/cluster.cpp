@@ -40,7 +40,9 @@ void Cluster::start_process(HostIndex host, bool is_reboot) {
   if (is_restart) {
     if (get_process(host).is_alive) return;
     environment.scheduler.add_trace("{} host {}", is_reboot ? "boot" : "start", host);
-    if (is_reboot) environment.voter_states.erase(host);
+    for (auto& [group, disk] : environment.disks[host]) {
+      if (is_reboot) disk.lose_power(static_cast<failover::SimulatedDisk::UnsyncedWrite>(environment.scheduler.draw_index(3)));
+    }
     reset_connections(host);
   }
   if (topology.is_relay(host)) {
@@ -61,20 +63,20 @@ void Cluster::reset_connections(HostIndex host) {
 }
 
 HostIndex Cluster::get_active_host(std::size_t group) const {
-  const failover::View& view = environment.stored_views[group].latest_view;
+  const failover::View& view = environment.chosen_views[group];
   return environment.topology.get_relay_host(group, to_underlying(view.active.relay));
 }
 
 std::vector<HostIndex> Cluster::list_standby_hosts(std::size_t group) const {
   std::vector<HostIndex> hosts;
-  for (const failover::Member& member : environment.stored_views[group].latest_view.standbys) {
+  for (const failover::Member& member : environment.chosen_views[group].standbys) {
     hosts.push_back(environment.topology.get_relay_host(group, to_underlying(member.relay)));
   }
   return hosts;
 }
 
 std::size_t Cluster::count_table_holders(std::size_t group) const {
-  return std::ranges::count_if(environment.stored_views[group].latest_view.get_members(), [&](const auto& member) {
+  return std::ranges::count_if(environment.chosen_views[group].get_members(), [&](const auto& member) {
     const RelayProcess& relay = get_relay(environment.topology.get_relay_host(group, to_underlying(member.relay)));
     return relay.is_alive && relay.get_member() == member;
   });
@@ -101,10 +103,13 @@ void Cluster::trace_status() const {
 }
 
 bool Cluster::is_group_settled(std::size_t group) const {
-  const StoredView& stored = environment.stored_views[group];
-  if (count_table_holders(group) < environment.topology.relay_count || stored.value != stored.history.back())
-    return false;
+  if (count_table_holders(group) < environment.topology.relay_count) return false;
   RelayProcess& active = get_relay(get_active_host(group));
+  const failover::QuorumStatus quorum = active.get_failover_status().quorum;
+  if (environment.chosen_views[group].voters.is_joint() ||
+      std::cmp_less(std::ranges::count(quorum.voters, failover::VoterStage::voting, &failover::VoterStatus::stage), environment.topology.get_voter_count())) {
+    return false;
+  }
   if (active.get_control_thread().get_controller().get_table().has_unmerged_engine()) return false;
   control::Status status = active.get_status();
   // An engine that chooses other groups after a restart is listed as down until its next visit.
@@ -132,7 +137,7 @@ bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashe
 }
 
 void Cluster::detect_log_loss(std::size_t group) {
-  const failover::View& view = environment.stored_views[group].latest_view;
+  const failover::View& view = environment.chosen_views[group];
   const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && needs_merge(view.cause);
   if (count_table_holders(group) == 0 || starts_merge) state_losses.record_log_loss(group);
   state_losses.report_losses();

@@ -15,7 +15,7 @@ class Cluster {
   // The next three take the host of a relay, an engine or a witness.
   Process& get_process(HostIndex host) const;
   void kill_process(HostIndex host);
-  // Does nothing if the host's process is alive. After a reboot, the host's voters have lost their state.
+  // Does nothing if the host's process is alive. In a reboot, an unsynced vote is lost, kept or torn.
   void start_process(HostIndex host, bool is_reboot = false);
 
   RelayProcess& get_relay(HostIndex host) const { return *relays_.at(host); }
@@ -32,7 +32,7 @@ class Cluster {
   // Of the views that needed a merge.
   std::size_t get_merge_count(std::size_t group) const { return merge_counts_.at(group); }
 
-  // Every group has all its relays in the view and all its engines up, and every call has media.
+  // Every group has all its relays and voters in the view and all its engines up, and every call has media.
   bool is_settled() const;
   void trace_status() const;
   // With a further `cost`, less than the capacity of the largest engine would be free. `crashed_engine_index` does not

@@ -24,8 +24,8 @@ bool is_media_for_border(const Topology& topology, std::size_t group, const pack
 Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topology)
     : scheduler(simulation_scheduler),
       topology(std::move(cluster_topology)),
-      frame_receivers(topology.get_store_host()),
-      stored_views(topology.group_count),
+      frame_receivers(topology.get_host_count()),
+      chosen_views(topology.group_count),
       guard_(list_guarded_groups(topology)) {}
 
 void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_delay) {
@@ -67,7 +67,7 @@ void Environment::send_heartbeat(Endpoint source, Endpoint destination, const st
 }
 
 void Environment::record_chosen_view(std::size_t group, const failover::View& view) {
-  failover::View& latest = stored_views[group].latest_view;
+  failover::View& latest = chosen_views[group];
   check_promise(view.epoch != latest.epoch || view.active == latest.active, "P5: epoch {} has two actives",
                 to_underlying(view.epoch));
   if (std::pair(view.epoch, view.sequence) <= std::pair(latest.epoch, latest.sequence)) return;
@@ -76,19 +76,13 @@ void Environment::record_chosen_view(std::size_t group, const failover::View& vi
   handle_view_change(group);
 }
 
-void Environment::send_store_request(HostIndex source, std::size_t group, const failover::StoreRequest& request,
-                                     const std::function<void(failover::StoreResult)>& handle_result) {
-  constexpr Duration kClientTimeout = 200ms;
-  const HostIndex store = topology.get_store_host();
-  const Duration delay =
-      scheduler.draw_duration(max_store_delay) + network.get_impairment(Plane::control, source, store).delay;
-  const bool is_answered = network.is_connected(Plane::control, source, store) && delay < kClientTimeout;
-  if (!is_answered) scheduler.schedule_task(kClientTimeout, [=] { handle_result({.id = request.id}); });
-  if (!network.is_reachable(Plane::control, source, store)) return;
-  const Duration execution_delay = scheduler.draw_duration(delay);
-  scheduler.schedule_task(execution_delay, [=, this] {
-    const failover::StoreResult result = execute_store_request(group, request);
-    if (is_answered) scheduler.schedule_task(delay - execution_delay, [=] { handle_result(result); });
+void Environment::write_vote(Thread& thread, GroupId group, const failover::Vote& vote,
+                             const std::function<void(Result<>)>& handle_result) {
+  if (!thread.get_process().is_alive) return;
+  failover::SimulatedDisk& disk = disks[thread.get_process().host][group];
+  disk.start_write(vote);
+  scheduler.schedule_task(scheduler.draw_duration(max_sync_duration) + disk.sync_delay, [=, &thread, &disk] {
+    if (thread.get_process().is_alive) thread.post_task(std::bind_front(handle_result, disk.finish_write()));
   });
 }
 
@@ -113,17 +107,6 @@ bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Durat
   if (is_toward_border)
     checker.check_continuity(group, udp->payload, udp->header.identification, scheduler.get_time() - transmit_delay);
   return true;
-}
-
-failover::StoreResult Environment::execute_store_request(std::size_t group, const failover::StoreRequest& request) {
-  using Outcome = failover::StoreResult::Outcome;
-  StoredView& stored = stored_views[group];
-  if (request.type == failover::StoreRequest::Type::compare_and_swap) {
-    if (request.expected_value != stored.value) return {request.id, Outcome::conflict, stored.value};
-    stored.value = stored.history.emplace_back(request.new_value);
-    scheduler.add_trace("group {} stores {}", group, request.new_value);
-  }
-  return {request.id, Outcome::success, stored.value};
 }
 
 }  // namespace pomona::simulation

@@ -1,9 +1,8 @@
-// What the simulated nodes share: time, the network with its guarded media segment, the record store and the checker.
+// What the simulated nodes share: time, the network with its guarded media segment, the disks and the checker.
 #pragma once
 
-#include "failover/record_store.hpp"
-#include "failover/view.hpp"
 #include "guard/epoch_filter.hpp"
+#include "tests/failover/simulated_disk.hpp"
 #include "tests/simulation/checker.hpp"
 #include "tests/simulation/digit_source.hpp"
 #include "tests/simulation/network.hpp"
@@ -12,14 +11,6 @@
 namespace pomona::simulation {
 
 using Frame = std::vector<std::uint8_t>;
-
-struct StoredView {
-  std::optional<std::string> value;
-  // Every value written, for restoring a backup.
-  std::vector<std::string> history;
-  // The newest that a relay knows the voters to have chosen.
-  failover::View latest_view;
-};
 
 class Environment {
  public:
@@ -31,9 +22,9 @@ class Environment {
   // Over the control network.
   void send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload);
   void record_chosen_view(std::size_t group, const failover::View& view);
-  // `handle_result` runs at most once. As with etcd, a request whose outcome is unknown may still take effect later.
-  void send_store_request(HostIndex source, std::size_t group, const failover::StoreRequest& request,
-                          const std::function<void(failover::StoreResult)>& handle_result);
+  // Posts `handle_result` to `thread` once the vote is synced, unless its process ends first.
+  void write_vote(Thread& thread, GroupId group, const failover::Vote& vote,
+                  const std::function<void(Result<>)>& handle_result);
   // With duplicate_probability, repeats a client's request up to 2 s later, unless the group loses state by then.
   // Nor does an emergency setup's copy follow a merge: one that misses an engine admits it, and cannot know it for a
   // copy.
@@ -46,10 +37,12 @@ class Environment {
   // By host.
   std::vector<std::function<void(const Frame&)>> frame_receivers;
   std::map<Endpoint, std::function<void(Endpoint source, const std::string& payload)>> heartbeat_receivers;
-  // The runtime directory of each host.
-  std::map<HostIndex, std::map<GroupId, std::string>> voter_states;
-  // By group.
-  std::vector<StoredView> stored_views;
+  // The vote files of each host.
+  std::map<HostIndex, std::map<GroupId, failover::SimulatedDisk>> disks;
+  // Pairs of a relay and a witness that its configuration omits.
+  std::multiset<std::pair<HostIndex, HostIndex>> omitted_witnesses;
+  // By group: the newest that a relay knows the voters to have chosen.
+  std::vector<failover::View> chosen_views;
   // By call and leg.
   std::map<std::pair<CallNumber, std::size_t>, DigitSource> digit_sources;
   // By group: when the newest state of a call, which may be its tombstone, last died with all its holders.
@@ -68,14 +61,13 @@ class Environment {
   // For the refusal of a request other than a setup.
   std::function<void(std::size_t group, const control::Response&, TimePoint request_time)> check_refusal =
       [this](std::size_t, const control::Response& response, TimePoint) { checker.check_refusal(response); };
-  Duration max_store_delay = 3ms;
+  Duration max_sync_duration = 100us;
   // RTP that the guard has dropped.
   std::uint64_t fenced_packet_count = 0;
 
  private:
   // Returns whether a relay's `frame` passes the guard, and if so shows it to the checker.
   bool admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay);
-  failover::StoreResult execute_store_request(std::size_t group, const failover::StoreRequest& request);
 
   guard::EpochFilter guard_;
   // The switch's MAC table.

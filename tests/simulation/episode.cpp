@@ -22,11 +22,12 @@ std::span<const Episode::Kind> Episode::list_kinds() {
       {"two_relay_crash", &Episode::crash_two_relays},
       {"engine_crash", &Episode::crash_engine, true},
       {"active_and_engine_crash", &Episode::crash_active_and_engine, true},
-      {"active_and_etcd_crash", &Episode::crash_active_and_store},
+      {"active_crash_with_slow_disks", &Episode::crash_active_with_slow_disks},
       {"two_voter_crash", &Episode::crash_two_voters},
       {"machine_crash", &Episode::crash_machine, true},
-      {"etcd_outage", &Episode::isolate_store},
-      {"etcd_restore", &Episode::restore_store},
+      {"disk_stall", &Episode::stall_disks},
+      {"disk_loss", &Episode::replace_disk},
+      {"voter_change", &Episode::change_voters},
       {"switchover", &Episode::switch_over},
       {"drain", &Episode::drain_engine, true},
       {"control_outage", &Episode::cut_control_network},
@@ -35,6 +36,7 @@ std::span<const Episode::Kind> Episode::list_kinds() {
       {"crash_after_standby_pause", &Episode::pause_standbys_and_kill_active},
       {"crash_after_standby_restart", &Episode::restart_standbys_and_kill_active},
       {"all_relay_restart", &Episode::restart_all_relays},
+      {"all_voter_reboot", &Episode::reboot_all_voters},
   });
   return kKinds;
 }
@@ -70,12 +72,12 @@ void Episode::restart_all_relays_among_random_faults() {
 }
 
 void Episode::crash_active() {
-  expect_service(kRelayDeadline, /*forbids_refusals=*/standbys_.size() > 1);
+  expect_service_without(1, kRelayDeadline, /*forbids_refusals=*/standbys_.size() > 1);
   faults_.crash_host(active_, duration_);
 }
 
 void Episode::crash_standby() {
-  expect_service(kUnaffectedGap, /*forbids_refusals=*/standbys_.size() > 1);
+  expect_service_without(1, kUnaffectedGap, /*forbids_refusals=*/standbys_.size() > 1);
   faults_.crash_host(standby_, duration_);
 }
 
@@ -89,9 +91,8 @@ void Episode::crash_engine() {
 
 void Episode::crash_active_and_engine() { crash_both(active_, topology_.get_engine_host(engine_index_)); }
 
-void Episode::crash_active_and_store() {
-  // Without witnesses, a lease needs either etcd or every relay.
-  if (topology_.witness_count > 0) isolate_store();
+void Episode::crash_active_with_slow_disks() {
+  for (const auto& [host, files] : cluster_.environment.disks) faults_.slow_disk(host, 30ms, kLongFaultDuration);
   crash_active();
 }
 
@@ -99,7 +100,7 @@ void Episode::crash_two_voters() {
   if (topology_.witness_count < 2) return crash_standby();
   const HostIndex witness = topology_.get_witness_host(0);
   if (scheduler_.draw_event(0.5)) return crash_both(active_, witness);
-  expect_service(kUnaffectedGap);
+  expect_service_without(2, kUnaffectedGap);
   faults_.crash_host(witness, duration_);
   faults_.crash_host(scheduler_.draw_event(0.5) ? standby_ : topology_.get_witness_host(1), duration_);
 }
@@ -110,13 +111,31 @@ void Episode::crash_machine() {
   for (const HostIndex host : topology_.list_machine_hosts(active_))
     faults_.lose_packets(Plane::control, host, loss_duration);
   scheduler_.advance_time(loss_duration);
-  expect_service(kRelayDeadline);
+  expect_service_without(count_voters(topology_.list_machine_hosts(active_)), kRelayDeadline);
   faults_.reboot_machine(active_, kLongFaultDuration);
 }
 
-void Episode::isolate_store() { faults_.isolate_host(topology_.get_store_host(), Plane::control, duration_); }
+// Renewals do not sync, so the service is not affected.
+void Episode::stall_disks() {
+  for (const auto& [host, files] : cluster_.environment.disks) {
+    scheduler_.draw_event(0.5) ? faults_.slow_disk(host, 1s, duration_) : faults_.fill_disk(host, duration_);
+  }
+}
 
-void Episode::restore_store() { faults_.restore_store(group_); }
+void Episode::replace_disk() {
+  const bool is_active = scheduler_.draw_event(0.3);
+  const bool is_witness = topology_.witness_count > 0 && scheduler_.draw_event(0.5);
+  const HostIndex other_host = is_witness ? topology_.get_witness_host(0) : standby_;
+  expect_service_without(1, is_active ? kRelayDeadline : kUnaffectedGap);
+  faults_.replace_disk(is_active ? active_ : other_host, duration_);
+}
+
+// The service is not affected.
+void Episode::change_voters() {
+  for (std::size_t witness = 0; witness < topology_.witness_count; ++witness) {
+    faults_.omit_witness(group_, topology_.get_witness_host(witness), duration_);
+  }
+}
 
 void Episode::switch_over() {
   cluster_.environment.checker.set_expectations({kPtime, /*forbids_loss=*/true, /*forbids_refusals=*/true});
@@ -173,10 +192,17 @@ void Episode::restart_all_relays() {
   expect_service(kRestartDeadline);
 }
 
+void Episode::reboot_all_voters() {
+  for (std::size_t witness = 0; witness < topology_.witness_count; ++witness) {
+    faults_.restart_host(topology_.get_witness_host(witness), duration_, /*is_reboot=*/true);
+  }
+  restart_all_relays();
+}
+
 void Episode::crash_both(HostIndex first, HostIndex second) {
   const Duration interval = scheduler_.draw_scaled_duration(100ms);
   if (scheduler_.draw_event(0.5)) std::swap(first, second);
-  expect_service(interval + kRelayDeadline);
+  expect_service_without(count_voters({first, second}), interval + kRelayDeadline);
   faults_.crash_host(first, duration_);
   scheduler_.advance_time(interval);
   faults_.crash_host(second, duration_);
@@ -186,11 +212,19 @@ void Episode::kill_active(Duration delay, Duration standby_delay) {
   scheduler_.advance_time(delay);
   faults_.restart_host(active_, kLongFaultDuration);
   scheduler_.advance_time(std::max(delay, standby_delay) - delay);
-  expect_service(kRelayDeadline);
+  expect_service_without(1, kRelayDeadline);
 }
 
 void Episode::expect_service(Duration max_gap, bool forbids_refusals) {
   cluster_.environment.checker.set_expectations({.max_gap = max_gap, .forbids_refusals = forbids_refusals});
+}
+
+void Episode::expect_service_without(std::size_t voter_count, Duration max_gap, bool forbids_refusals) {
+  2 * voter_count < topology_.get_voter_count() ? expect_service(max_gap, forbids_refusals) : expect_service(kNoDeadline);
+}
+
+std::size_t Episode::count_voters(const std::vector<HostIndex>& hosts) const {
+  return std::ranges::count_if(hosts, [&](HostIndex host) { return topology_.is_relay(host) || topology_.is_witness(host); });
 }
 
 }  // namespace pomona::simulation

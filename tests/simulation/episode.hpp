@@ -33,11 +33,12 @@ class Episode {
   void crash_two_relays();
   void crash_engine();
   void crash_active_and_engine();
-  void crash_active_and_store();
+  void crash_active_with_slow_disks();
   void crash_two_voters();
   void crash_machine();
-  void isolate_store();
-  void restore_store();
+  void stall_disks();
+  void replace_disk();
+  void change_voters();
   void switch_over();
   void drain_engine();
   void degrade_and_kill_active();
@@ -46,11 +47,15 @@ class Episode {
   void pause_standbys_and_kill_active();
   void restart_standbys_and_kill_active();
   void restart_all_relays();
+  void reboot_all_voters();
 
   void crash_both(HostIndex first, HostIndex second);
   // Kills the active after `delay`. The deadline counts from then, or from `standby_delay` if that is later.
   void kill_active(Duration delay, Duration standby_delay = {});
   void expect_service(Duration max_gap, bool forbids_refusals = false);
+  // Without a majority of the voters, no service is promised.
+  void expect_service_without(std::size_t voter_count, Duration max_gap, bool forbids_refusals = false);
+  std::size_t count_voters(const std::vector<HostIndex>& hosts) const;
 
   Cluster& cluster_;
   FaultInjector& faults_;

@@ -69,11 +69,69 @@ void FaultInjector::drain_engine(std::size_t group, std::size_t engine_index, Du
   });
 }
 
-void FaultInjector::restore_store(std::size_t group) {
-  StoredView& stored = environment_.stored_views[group];
-  const std::size_t index = scheduler_.draw_index(stored.history.size() + 1);
-  stored.value = index < stored.history.size() ? std::optional(stored.history[index]) : std::nullopt;
-  scheduler_.add_trace("restore the view of group {} to {}", group, stored.value.value_or("nothing"));
+void FaultInjector::replace_disk(HostIndex host, Duration duration) {
+  const bool has_backup = scheduler_.draw_event(0.5);
+  cluster_.kill_process(host);
+  schedule_end(duration, [this, host, has_backup, backups = environment_.disks[host]] {
+    scheduler_.add_trace("{} the disk of host {}", has_backup ? "restore" : "erase", host);
+    cluster_.kill_process(host);
+    for (auto& [group, disk] : environment_.disks[host]) {
+      disk.restore_backup(has_backup && backups.contains(group) ? backups.at(group).load_vote() : failover::Vote{});
+    }
+    cluster_.start_process(host);
+  });
+}
+
+void FaultInjector::slow_disk(HostIndex host, Duration max_sync_delay, Duration duration) {
+  const Duration delay = scheduler_.draw_duration(max_sync_delay);
+  scheduler_.add_trace("slow the disk of host {} by {} ms for {} ms", host, to_milliseconds(delay), to_milliseconds(duration));
+  for (auto& [group, disk] : environment_.disks[host]) {
+    disk.sync_delay += delay;
+    schedule_end(duration, [&slow_disk = disk, delay] { slow_disk.sync_delay -= delay; });
+    schedule_end(duration + disk.sync_delay, [] {});
+  }
+}
+
+void FaultInjector::fill_disk(HostIndex host, Duration duration) {
+  scheduler_.add_trace("fill the disk of host {} for {} ms", host, to_milliseconds(duration));
+  for (auto& [group, disk] : environment_.disks[host]) {
+    disk.is_full = true;
+    schedule_end(duration, [&full_disk = disk] { full_disk.is_full = false; });
+  }
+}
+
+void FaultInjector::inject_disk_fault(HostIndex host, Duration duration) {
+  const std::size_t kind = scheduler_.draw_index(3);
+  const bool is_shared = kind != 0 && scheduler_.draw_event(0.3);
+  for (const auto& [other, files] : environment_.disks) {
+    if (files.empty() || (other != host && !is_shared)) continue;
+    if (kind == 0) replace_disk(other, duration);
+    if (kind == 1) slow_disk(other, scheduler_.draw_scaled_duration(1s), duration);
+    if (kind == 2) fill_disk(other, duration);
+  }
+}
+
+void FaultInjector::reboot_voters(Duration duration) {
+  const double probability = scheduler_.draw_event(0.4) ? 1 : 0.6;
+  for (const auto& [host, files] : environment_.disks) {
+    if (files.empty() || !scheduler_.draw_event(probability)) continue;
+    restart_host(host, scheduler_.draw_duration(duration), /*is_reboot=*/true);
+  }
+}
+
+void FaultInjector::omit_witness(std::size_t group, HostIndex witness, Duration duration) {
+  scheduler_.add_trace("omit host {} from group {} for {} ms", witness, group, to_milliseconds(duration));
+  for (std::size_t relay = 0; relay < environment_.topology.relay_count; ++relay) {
+    const HostIndex host = environment_.topology.get_relay_host(group, relay);
+    schedule_end(scheduler_.draw_duration(duration / 4), [this, host, witness] {
+      environment_.omitted_witnesses.emplace(host, witness);
+      cluster_.get_relay(host).reload_voters();
+    });
+    schedule_end(duration - scheduler_.draw_duration(duration / 4), [this, host, witness] {
+      environment_.omitted_witnesses.erase(environment_.omitted_witnesses.find({host, witness}));
+      cluster_.get_relay(host).reload_voters();
+    });
+  }
 }
 
 void FaultInjector::crash_host(HostIndex host, Duration duration) {
@@ -105,10 +163,10 @@ void FaultInjector::inject_random_fault() {
   const HostIndex process_host =
       scheduler_.draw_event(0.35) ? cluster_.get_active_host(group) : scheduler_.draw_index(host_count);
   const HostIndex other_host =
-      scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_store_host() + 1);
+      scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_host_count());
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
   constexpr std::size_t kFirstCompoundFaultIndex = 16;
-  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 33);
+  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 36);
   if (has_only_basic_faults_ && fault_index >= kFirstCompoundFaultIndex) return crash_host(process_host, duration);
   switch (fault_index) {
     case 0:
@@ -121,9 +179,8 @@ void FaultInjector::inject_random_fault() {
     case 3:
       return impair_host(scheduler_.draw_event(0.8) ? process_host : topology.get_border_host(group), duration);
     case 4:
-      return isolate_host(topology.get_store_host(), Plane::control, duration);
     case 5:
-      return slow_store(duration);
+      return inject_disk_fault(process_host, duration);
     case 6:
       return drop_announcements(group, duration);
     case 7:
@@ -165,6 +222,14 @@ void FaultInjector::inject_random_fault() {
     case 26:
       for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
         restart_host(topology.get_witness_host(witness), duration, /*is_reboot=*/scheduler_.draw_event(0.5));
+      }
+      return;
+    case 27:
+      return reboot_voters(duration);
+    case 28:
+    case 29:
+      for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
+        if (scheduler_.draw_event(0.7)) omit_witness(group, topology.get_witness_host(witness), duration);
       }
       return;
     default:
@@ -240,15 +305,6 @@ void FaultInjector::impair_host(HostIndex host, Duration duration) {
                        to_milliseconds(impairment.delay));
   environment_.network.impairments[host] = impairment;
   schedule_end(duration, [this, host] { environment_.network.impairments.erase(host); });
-}
-
-void FaultInjector::slow_store(Duration duration) {
-  const Duration extra_delay = scheduler_.draw_duration(500ms);
-  scheduler_.add_trace("slow the store by up to {} ms for {} ms", to_milliseconds(extra_delay),
-                       to_milliseconds(duration));
-  environment_.max_store_delay += extra_delay;
-  schedule_end(duration, [this, extra_delay] { environment_.max_store_delay -= extra_delay; });
-  schedule_end(duration + environment_.max_store_delay, [] {});
 }
 
 void FaultInjector::schedule_end(Duration duration, Task end_fault) {

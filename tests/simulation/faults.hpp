@@ -14,7 +14,7 @@ class FaultInjector {
         scheduler_(environment_.scheduler),
         has_only_basic_faults_(has_only_basic_faults) {}
 
-  // A reboot also erases the state of the host's voters.
+  // A reboot also loses what the host has not synced.
   void restart_host(HostIndex host, Duration duration, bool is_reboot = false);
   // The machine of `host` loses power.
   void reboot_machine(HostIndex host, Duration duration);
@@ -29,8 +29,13 @@ class FaultInjector {
   void stall_media(std::size_t engine_index, Duration duration);
   void drop_announcements(std::size_t group, Duration duration);
   void drain_engine(std::size_t group, std::size_t engine_index, Duration duration);
-  // Replaces the group's stored view by an earlier one, or by none.
-  void restore_store(std::size_t group);
+  // Restarts a relay or a witness on an empty disk, or on a backup of the present one.
+  void replace_disk(HostIndex host, Duration duration);
+  // Each sync of the host takes up to `max_sync_delay` longer.
+  void slow_disk(HostIndex host, Duration max_sync_delay, Duration duration);
+  void fill_disk(HostIndex host, Duration duration);
+  // The relays of `group` omit a witness from their configuration, each from a time of its own.
+  void omit_witness(std::size_t group, HostIndex witness, Duration duration);
 
   // Makes a relay or engine fail in one of the ways that count as a crash.
   void crash_host(HostIndex host, Duration duration);
@@ -48,7 +53,9 @@ class FaultInjector {
   void preempt_host(HostIndex host, Duration duration);
   void preempt_next_active(std::size_t group, Duration duration);
   void silence_engines(Duration duration);
-  void slow_store(Duration duration);
+  void inject_disk_fault(HostIndex host, Duration duration);
+  // A random set of the relays and witnesses loses power at once.
+  void reboot_voters(Duration duration);
   void schedule_restart(HostIndex host, Duration delay, Duration duration);
   void schedule_end(Duration duration, Task end_fault);
   // Favors durations near the timeouts. One in ten may last seconds, and a few of those over a minute.

@@ -13,7 +13,7 @@ constexpr Duration kRecoveryTimeout = 5s;
 // No promise covers a request that is retried for longer.
 constexpr Duration kMaxRequestAge = 32s;
 constexpr auto kBasicEpisodeNames =
-    std::to_array<std::string_view>({"two_relay_crash", "active_crash", "standby_crash", "etcd_outage", "etcd_restore",
+    std::to_array<std::string_view>({"two_relay_crash", "active_crash", "standby_crash", "disk_stall", "disk_loss",
                                      "switchover", "engine_crash", "active_and_engine_crash", "drain"});
 
 Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions options) {
@@ -49,6 +49,7 @@ class RandomRun {
                         topology_.group_count, topology_.relay_count, topology_.witness_count,
                         topology_.shares_machines, topology_.worker_count, topology_.has_guard,
                         fmt::join(topology_.engine_capacities, ","));
+    if (scheduler.draw_event(0.5)) cluster_.environment.max_sync_duration = 4ms;
     cluster_.environment.check_refusal = [this](std::size_t group, const control::Response& response,
                                                 TimePoint request_time) {
       checker_.check_refusal(response);

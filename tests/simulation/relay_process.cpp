@@ -23,22 +23,12 @@ dataplane::DataplaneConfig make_dataplane_config(const Topology& topology, std::
   return config;
 }
 
-failover::Config make_failover_config(Environment& environment, std::size_t group, failover::Member self) {
+std::vector<failover::VoterAddress> list_voters(const Environment& environment, std::size_t group, HostIndex host) {
   const Topology& topology = environment.topology;
-  const HostIndex host = topology.get_relay_host(group, to_underlying(self.relay));
-  failover::Config config{.group = static_cast<GroupId>(group),
-                          .self = self,
-                          .cluster_secret = std::string(kClusterSecret),
-                          .media_mac = get_host_mac(host),
-                          .voter_state = environment.voter_states[host][static_cast<GroupId>(group)]};
-  // The wall clocks differ by anything from microseconds to a year.
-  const Duration max_clock_error = environment.scheduler.draw_event(0.5) ? Duration(1min) : std::chrono::years(1);
-  config.initial_group_time =
-      std::chrono::floor<GroupTime>(environment.scheduler.get_time().time_since_epoch() + std::chrono::years(10) +
-                                    environment.scheduler.draw_scaled_duration(max_clock_error));
+  std::vector<failover::VoterAddress> voters;
   const auto add_voter = [&](failover::VoterId id, HostIndex voter_host) {
     const Endpoint endpoint = get_heartbeat_endpoint(voter_host);
-    if (voter_host != host) config.voters.push_back({id, endpoint, endpoint});
+    if (voter_host != host && !environment.omitted_witnesses.contains({host, voter_host})) voters.push_back({id, endpoint, endpoint});
   };
   for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
     add_voter(static_cast<failover::VoterId>(relay), topology.get_relay_host(group, relay));
@@ -46,6 +36,23 @@ failover::Config make_failover_config(Environment& environment, std::size_t grou
   for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
     add_voter(failover::make_witness_id(witness), topology.get_witness_host(witness));
   }
+  return voters;
+}
+
+failover::Config make_failover_config(Environment& environment, std::size_t group, failover::Member self) {
+  const Topology& topology = environment.topology;
+  const HostIndex host = topology.get_relay_host(group, to_underlying(self.relay));
+  failover::Config config{.group = static_cast<GroupId>(group),
+                          .self = self,
+                          .cluster_secret = std::string(kClusterSecret),
+                          .media_mac = get_host_mac(host),
+                          .stored_vote = environment.disks[host][static_cast<GroupId>(group)].load_vote()};
+  // The wall clocks differ by anything from microseconds to a year.
+  const Duration max_clock_error = environment.scheduler.draw_event(0.5) ? Duration(1min) : std::chrono::years(1);
+  config.initial_group_time =
+      std::chrono::floor<GroupTime>(environment.scheduler.get_time().time_since_epoch() + std::chrono::years(10) +
+                                    environment.scheduler.draw_scaled_duration(max_clock_error));
+  config.voters = list_voters(environment, group, host);
   return config;
 }
 
@@ -131,6 +138,11 @@ void RelayProcess::request_switchover() {
   });
 }
 
+void RelayProcess::reload_voters() {
+  heartbeat_thread_.post_task(
+      [this] { check_accepted(coordinator_.set_voters(list_voters(environment_, group_, host))); });
+}
+
 void RelayProcess::leave_group() {
   heartbeat_thread_.post_task([this] { coordinator_.leave_group(); });
 }
@@ -157,8 +169,9 @@ Duration RelayProcess::compute_sleep_duration(TimePoint deadline) const {
   return std::max(deadline - (scheduler.get_time() + clock_offset), Duration::zero());
 }
 
-void RelayProcess::store_voter_state(const std::string& state) {
-  environment_.voter_states[host][static_cast<GroupId>(group_)] = state;
+void RelayProcess::start_vote_write(const failover::Vote& vote) {
+  environment_.write_vote(heartbeat_thread_, static_cast<GroupId>(group_), vote,
+                          [this](const Result<>& result) { coordinator_.handle_write_result(result, read_clock()); });
 }
 
 void RelayProcess::send_control_datagram(const failover::Datagram& datagram) {
@@ -171,12 +184,6 @@ void RelayProcess::send_renewal_datagram(const failover::Datagram& datagram) {
 
 void RelayProcess::post_assignment(failover::Assignment assignment) {
   control_thread_.post_task([this, assignment] { control_thread_.get_iteration().handle_assignment(assignment); });
-}
-
-void RelayProcess::send_store_request(failover::StoreRequest request) {
-  environment_.send_store_request(host, group_, request, [this](const failover::StoreResult& result) {
-    heartbeat_thread_.post_task([this, result] { coordinator_.handle_store_result(result, read_clock()); });
-  });
 }
 
 void RelayProcess::report_invalid_datagram(Endpoint /*source*/, const std::string& reason) {

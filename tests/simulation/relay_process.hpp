@@ -34,6 +34,8 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
     control_thread_.submit_request(request, handle_response);
   }
   void request_switchover();
+  // Applies Environment::omitted_witnesses.
+  void reload_voters();
   // As SIGTERM does, but the process does not exit.
   void leave_group();
 
@@ -56,10 +58,9 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
   Duration compute_sleep_duration(TimePoint deadline) const;
 
   TimePoint get_control_progress_time() override { return control_thread_.get_iteration().get_progress_time(); }
-  void store_voter_state(const std::string& state) override;
+  void start_vote_write(const failover::Vote& vote) override;
   void send_control_datagram(const failover::Datagram& datagram) override;
   void post_assignment(failover::Assignment assignment) override;
-  void send_store_request(failover::StoreRequest request) override;
   void report_notice(const failover::Notice& notice) override { scheduler.add_trace("host {}: {}", host, notice.text); }
   void report_invalid_datagram(Endpoint source, const std::string& reason) override;
   void send_renewal_datagram(const failover::Datagram& datagram) override;

@@ -12,7 +12,7 @@ inline constexpr std::uint16_t kNgPort = 2223;
 inline constexpr Ipv4Address kFirstHostAddress{0xc6120001};     // 198.18.0.1
 inline constexpr Ipv4Address kFirstVirtualAddress{0xc6120101};  // 198.18.1.1
 
-// Hosts are numbered: relays by group, engines, witnesses, one border per group, the record store.
+// Hosts are numbered: relays by group, engines, witnesses, one border per group.
 struct Topology {
   std::size_t group_count = 1;
   // Per group.
@@ -36,7 +36,9 @@ struct Topology {
   HostIndex get_engine_host(std::size_t engine) const { return group_count * relay_count + engine; }
   HostIndex get_witness_host(std::size_t witness) const { return get_engine_host(engine_capacities.size()) + witness; }
   HostIndex get_border_host(std::size_t group) const { return get_witness_host(witness_count) + group; }
-  HostIndex get_store_host() const { return get_border_host(group_count); }
+  HostIndex get_host_count() const { return get_border_host(group_count); }
+  // Per group.
+  std::size_t get_voter_count() const { return relay_count + witness_count; }
   bool is_relay(HostIndex host) const { return host < get_engine_host(0); }
   bool is_witness(HostIndex host) const { return host >= get_witness_host(0) && host < get_border_host(0); }
 

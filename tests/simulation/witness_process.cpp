@@ -30,12 +30,14 @@ Result<std::string> WitnessProcess::answer_request(Bytes request) {
   return reply;
 }
 
-std::string WitnessProcess::load_state(GroupId group, failover::VoterId /*voter*/) {
-  return environment_.voter_states[host][group];
+Result<failover::Vote> WitnessProcess::load_vote(GroupId group, failover::VoterId /*voter*/) {
+  return environment_.disks[host][group].load_vote();
 }
 
-void WitnessProcess::store_state(GroupId group, failover::VoterId /*voter*/, const std::string& state) {
-  environment_.voter_states[host][group] = state;
+void WitnessProcess::start_write(GroupId group, failover::VoterId voter, const failover::Vote& vote) {
+  environment_.write_vote(thread_, group, vote, [=, this](const Result<>& result) {
+    witness_.handle_write_result(group, voter, result, read_clock());
+  });
 }
 
 }  // namespace pomona::simulation

@@ -16,8 +16,8 @@ class WitnessProcess final : public Process, private failover::Witness::Storage 
  private:
   Duration poll_port();
   Result<std::string> answer_request(Bytes request);
-  std::string load_state(GroupId group, failover::VoterId voter) override;
-  void store_state(GroupId group, failover::VoterId voter, const std::string& state) override;
+  Result<failover::Vote> load_vote(GroupId group, failover::VoterId voter) override;
+  void start_write(GroupId group, failover::VoterId voter, const failover::Vote& vote) override;
 
   Environment& environment_;
   port::MemoryPort port_{get_host_mac(host), 1};
