@@ -18,17 +18,13 @@ function(add_model_tests name model)
 endfunction()
 
 add_model_tests(register voters BOUNDS -DMAX_BALLOTS=3 -DMAX_VIEW_CHANGES=1
-  RULES promise_order accept_order blocking_set chosen_by_majority grant_expiry lease_from_send_time
-    grant_survives_restart release_before_handover eviction_chosen_first unlisted_relay_merges retry_keeps_merge)
-add_model_tests(reconfiguration voters BOUNDS -DMAX_GENERATION=2 -DMAX_REBOOTS=1
-  RULES voter_incarnation older_sets lost_grant_wait uncertain_epoch old_lease_limit prune_after_choice)
-add_model_tests(cold_start voters BOUNDS -DMAX_GENERATION=1 -DMAX_REBOOTS=3 -DMAX_BALLOTS=1)
-add_model_tests(challenge voters BOUNDS -DMAX_GENERATION=2 -DHAS_CHALLENGERS=1 -DFIRST_SET=1
-  RULES challenge_wait confirmation_lists_set confirmation_incarnation waiver_incarnation challenger_ends_lease)
-add_model_tests(challenge_with_witnesses voters
-  BOUNDS -DMAX_GENERATION=2 -DHAS_CHALLENGERS=1 -DHAS_WITNESSES=1 -DFIRST_SET=1 RULES second_voter)
-add_model_tests(inheritance voters BOUNDS -DMAX_REBOOTS=2 -DMAX_VIEW_CHANGES=1 -DHAS_INHERITANCE=1
-  RULES promise_expiry inheritance_majority)
+  RULES promise_order accept_order promised_by_majority chosen_by_majority grant_expiry lease_from_send_time
+    grant_survives_restart release_before_handover eviction_chosen_first unlisted_relay_merges retry_keeps_merge
+    synced_before_reply old_lease_limit)
+add_model_tests(lost_disks voters BOUNDS -DMAX_LOST_DISKS=2 -DMAX_VIEW_CHANGES=1
+  RULES voter_incarnation unanimous_founding lost_grant_wait skipped_epochs founding_merges)
+add_model_tests(joint_voters joint_voters
+  RULES joint_view joint_view_is_chosen_first promises_of_newest_view vote_is_durable)
 add_model_tests(standbys standbys
   RULES relay_incarnation listed_candidate evict_before_commit catch_up require_before_listing progress_version)
 # Four view changes and a restart together need gigabytes (journal/spin-model.md).

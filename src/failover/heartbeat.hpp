@@ -69,9 +69,6 @@ struct RelayState {
   // Of the witnesses that answer this relay.
   std::map<VoterId, std::uint32_t> witness_fingerprints;
 };
-  // Of the witnesses that have answered this relay.
-  std::map<VoterId, std::uint32_t> witness_host_ids;
-};
 
 struct Heartbeat {
   GroupId group{};

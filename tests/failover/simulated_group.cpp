@@ -68,7 +68,7 @@ std::vector<VoterAddress> SimulatedGroup::list_voters(int relay_index) const {
 void SimulatedGroup::set_voter_configured(int relay_index, int index, bool is_configured) {
   omitted_voters_.erase({relay_index, index});
   if (!is_configured) omitted_voters_.emplace(relay_index, index);
-  if (is_running(relay_index)) get_relay(relay_index).coordinator.set_voters(list_voters(relay_index)).value();
+  if (is_running(relay_index)) get_value_or_throw(get_relay(relay_index).coordinator.set_voters(list_voters(relay_index)));
 }
 
 void SimulatedGroup::reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome) {

@@ -4,7 +4,6 @@
 #include "tests/support/loopback.hpp"
 #include "tests/support/temporary_directory.hpp"
 #include "witness/server.hpp"
-#include "witness/state_file.hpp"
 #include "witness/vote_socket.hpp"
 
 namespace pomona::witness {
@@ -17,41 +16,40 @@ using testing::HasSubstr;
 constexpr const char* kSecret = "secret-0123456789abcdef";
 constexpr failover::VoterId kWitness = failover::make_witness_id(1);
 
-struct FakeStorage : failover::Witness::Storage {
-  std::string load_state(GroupId /*group*/, failover::VoterId /*voter*/) override { return {}; }
-  void store_state(GroupId /*group*/, failover::VoterId /*voter*/, const std::string& /*state*/) override {
-    if (is_full) throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
-  }
-
-  bool is_full = false;
+struct EmptyStorage : failover::Witness::Storage {
+  Result<failover::Vote> load_vote(GroupId /*group*/, failover::VoterId /*voter*/) override { return {}; }
+  void start_write(GroupId /*group*/, failover::VoterId /*voter*/, const failover::Vote& /*vote*/) override {}
 };
 
 class WitnessTest : public testing::Test {
  protected:
-  // Returns the reply to a prepare request, or to a poll if `round` is 0.
+  // Repeats a prepare request, or a poll if `round` is 0, until the vote is synced. Returns that reply.
   VoteReply send_request(GroupId group, std::uint64_t round, std::size_t endpoint_index = 0) {
-    std::optional<VoteReply> reply;
-    VoteSocket socket(loop, test::allocate_loopback_endpoint(), "test", [&](VoteSocket&, Bytes datagram, Endpoint) {
-      reply = std::get<VoteReply>(codec.decode_heartbeat(datagram).value().body);
-    });
+    const Endpoint destination = config.listen_endpoints.at(endpoint_index);
     Heartbeat request{.group = group, .destination = kWitness};
     if (round != 0) request.body = failover::VoteRequest{failover::Ballot{.round = round}};
-    socket.send_datagram(config.listen_endpoints.at(endpoint_index), "not a heartbeat");
-    socket.send_datagram(config.listen_endpoints.at(endpoint_index), codec.encode_heartbeat(request));
+    std::optional<VoteReply> reply;
+    VoteSocket socket(loop, test::allocate_loopback_endpoint(), "test", [&](VoteSocket& sender, Bytes datagram, Endpoint) {
+      const auto vote = std::get<VoteReply>(codec.decode_heartbeat(datagram).value().body);
+      if (vote.disk_state != failover::DiskState::synced) return sender.send_datagram(destination, codec.encode_heartbeat(request));
+      reply = vote;
+    });
+    socket.send_datagram(destination, "not a heartbeat");
+    socket.send_datagram(destination, codec.encode_heartbeat(request));
     EXPECT_TRUE(test::run_until(
         loop, [&] { return reply.has_value(); }, 10s));
     return reply.value_or(VoteReply{});
   }
 
   const test::TemporaryDirectory directory;
-  const ServerConfig config{directory.get_path(),
+  const ServerConfig config{{directory.get_path()},
                             {test::allocate_loopback_endpoint(), test::allocate_loopback_endpoint()}};
   const failover::HeartbeatCodec codec{kSecret};
   net::EventLoop loop;
-  FakeStorage storage;
+  EmptyStorage storage;
 };
 
-TEST_F(WitnessTest, KeepsEachGroupsVoteUntilTheRuntimeDirectoryIsEmptied) {
+TEST_F(WitnessTest, KeepsEachGroupsVoteUntilTheStateDirectoryIsEmptied) {
   std::optional<Server> server(std::in_place, config, kSecret);
   const Incarnation incarnation = send_request(GroupId{0}, 5).incarnation;
   send_request(GroupId{7}, 3, 1);
@@ -60,42 +58,20 @@ TEST_F(WitnessTest, KeepsEachGroupsVoteUntilTheRuntimeDirectoryIsEmptied) {
   EXPECT_EQ(send_request(GroupId{0}, 4, 1).promised.round, 5U);
   EXPECT_EQ(send_request(GroupId{7}, 0).promised.round, 3U);
 
-  ASSERT_TRUE(std::filesystem::remove(directory.get_path() / "group-0-witness-1.vote"));
+  ASSERT_TRUE(std::filesystem::remove(directory.get_path() / "group-0-witness-1.voter"));
   server.emplace(config, kSecret);
   EXPECT_NE(send_request(GroupId{0}, 0).incarnation, incarnation);
 }
 
-TEST_F(WitnessTest, StateFileHasOneOwnerAndDetectsDamage) {
-  StateFile file(directory.get_path(), GroupId{0}, kWitness);
-  file.store_state("state");
-  EXPECT_EQ(file.load_state(), "state");
-  EXPECT_THROW(StateFile(directory.get_path(), GroupId{0}, kWitness), std::system_error);
-  std::string content = config::load_file(directory.get_path() / "group-0-witness-1.vote").value();
-  content.at(content.find("state")) = 'S';
-  directory.write_file("group-0-witness-1.vote", content);
-  EXPECT_EQ(file.load_state(), "");
-}
-
-TEST_F(WitnessTest, UnusableStateFileAffectsOnlyItsOwnGroup) {
+TEST_F(WitnessTest, UnusableVoteFileAffectsOnlyItsOwnGroup) {
   const Server server(config, kSecret);
-  std::optional<StateFile> locked_file(std::in_place, directory.get_path(), GroupId{0}, kWitness);
+  std::optional<VoteFile> locked_file(std::in_place, config.directories, GroupId{0}, kWitness);
   VoteSocket socket(loop, test::allocate_loopback_endpoint(), "test",
-                    [](VoteSocket&, Bytes, Endpoint) { ADD_FAILURE() << "a voter without a state file replied"; });
+                    [](VoteSocket&, Bytes, Endpoint) { ADD_FAILURE() << "a voter without a vote file replied"; });
   socket.send_datagram(config.listen_endpoints.front(), codec.encode_heartbeat({.destination = kWitness}));
   EXPECT_EQ(send_request(GroupId{7}, 3).promised.round, 3U);
   locked_file.reset();
   EXPECT_EQ(send_request(GroupId{0}, 5).promised.round, 5U);
-}
-
-TEST_F(WitnessTest, RepliesOnlyOnceItsStateIsStored) {
-  failover::Witness witness(kSecret, Incarnation{1}, storage);
-  const std::string request = codec.encode_heartbeat({.destination = kWitness});
-  storage.is_full = true;
-  for (int count = 0; count < 2; ++count) {
-    EXPECT_THROW(std::ignore = witness.handle_datagram(to_bytes(request), {}), std::system_error);
-  }
-  storage.is_full = false;
-  EXPECT_TRUE(witness.handle_datagram(to_bytes(request), {}));
 }
 
 TEST_F(WitnessTest, RefusesMoreGroupsThanItsLimit) {
@@ -116,7 +92,7 @@ TEST_F(WitnessTest, ConfigurationErrorNamesTheKey) {
   };
   EXPECT_TRUE(parse_config("witness.listen = '127.0.0.1:7300'"));
   EXPECT_THAT(parse_config("").error(), HasSubstr("witness.listen: expected at least one ADDRESS:PORT"));
-  EXPECT_THAT(parse_config("runtime_directory = 'secret'").error(), HasSubstr("is not a directory"));
+  EXPECT_THAT(parse_config("state_directory = 'secret'").error(), HasSubstr("is not a directory"));
 }
 
 }  // namespace
