@@ -16,7 +16,7 @@
 
 mtype = { none, promise_order, accept_order, promised_by_majority, chosen_by_majority, grant_expiry,
           lease_from_send_time, grant_survives_restart, release_before_handover, eviction_chosen_first,
-          unlisted_relay_merges, retry_keeps_merge, synced_before_reply, old_lease_limit, voter_incarnation,
+          unlisted_relay_merges, retry_keeps_merge, synced_before_reply, voter_incarnation,
           unanimous_founding, lost_grant_wait, skipped_epochs, founding_merges }
 
 #ifndef MAX_BALLOTS
@@ -68,8 +68,7 @@ bool is_pending[2];
 byte running_epoch[2]; /* 0: not the active */
 bool requires_standby[2];
 byte grants[2];
-byte old_ballot[2]; /* of a lease that outlives a new prepare */
-byte old_grants[2];
+byte old_grants[2]; /* of a lease that outlives a new prepare */
 
 /* Only for the assertions and the bounds. */
 bool has_all_entries[2];
@@ -89,9 +88,7 @@ inline end_leases(members) {
 
 inline expire_grant(voter) {
   has_grant[voter] = false;
-  WHEN(RULE(lease_from_send_time), end_leases(MEMBER(voter)));
-  loop_index = ACTIVE(accepted_view[voter]);
-  WHEN(RULE(old_lease_limit) && accepted_ballot[voter] > old_ballot[loop_index], old_grants[loop_index] = 0)
+  WHEN(RULE(lease_from_send_time), end_leases(MEMBER(voter)))
 }
 
 inline lose_disk(voter) {
@@ -124,7 +121,7 @@ inline clear_promises() {
 
 inline start_ballot() {
   WHEN(running_epoch[self] && IS_MAJORITY(grants[self], proposed_set[self]),
-       old_grants[self] = grants[self]; old_ballot[self] = ballot[self]);
+       old_grants[self] = grants[self]);
   WHEN(!running_epoch[self], proposed_view[self] = 0; proposed_set[self] = 0; requires_standby[self] = false);
   ballot_count++;
   ballot[self] = 1 + ballot_count;
@@ -202,7 +199,6 @@ inline adopt_view() {
   is_pending[self] = false;
   acceptances[self] = 0;
   old_grants[self] = 0;
-  old_ballot[self] = 0;
   requires_standby[self] = HAS_STANDBY(proposed_view[self]);
   if
   :: running_epoch[self] == 0 ->
