@@ -6,6 +6,8 @@ namespace pomona::failover {
 Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint now) {
   state_.advance_time(now);
   const Result<Heartbeat> heartbeat = codec_.decode_heartbeat(datagram);
+  // The reply of a voter that has been removed since the request.
+  if (heartbeat && heartbeat->requester == state_.config.self.incarnation && !state_.links.contains(heartbeat->sender)) return {};
   if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
     ++counters_.invalid_heartbeat_count;
     return result;

@@ -140,7 +140,8 @@ Duration Election::get_candidate_delay() const {
   const auto get_fitness = [&](Member member, Health health, bool is_leaving) {
     // A merge costs less than a relay that cannot forward, provided that its reports can arrive.
     const bool is_listed = std::ranges::count(listed, member) != 0;
-    return std::tuple(!is_leaving, health >= (is_listed ? Health::lossy_media : Health::healthy), is_listed);
+    // A listed relay that is leaving can still pass its table to a successor.
+    return std::tuple(health >= (is_listed ? Health::lossy_media : Health::healthy), is_listed, !is_leaving);
   };
   const Member self = state_.config.self;
   const auto fitness = get_fitness(self, state_.health, state_.is_leaving);

@@ -85,7 +85,10 @@ class FaultInjector {
   void change_voters() {
     for (const int index : {index_, group_.draw_event(0.5) ? peer_ : index_}) {
       for (int relay_index = 0; relay_index < group_.size.relay_count; ++relay_index) {
-        const auto reload = std::bind_front(&SimulatedGroup::set_voter_configured, &group_, relay_index, index);
+        // Without a vote, the relay would found a new group of the remaining voters.
+        const auto reload = [&group = group_, relay_index, index](bool is_configured) {
+          group.set_voter_configured(relay_index, index, is_configured || !group.disks.at(relay_index).has_view());
+        };
         group_.schedule_task(group_.draw_duration(duration_ / 4), std::bind_front(reload, false));
         group_.schedule_task(duration_ - group_.draw_duration(duration_ / 4), std::bind_front(reload, true));
       }
@@ -180,12 +183,10 @@ void run_schedule(std::uint64_t seed, ScheduleKind kind) {
   SimulatedGroup group(seed, kSizes.at(seed % kSizes.size()));
   group.allows_unknown_senders = kind == ScheduleKind::voter_changes;
   Backups backups;
-  // The relays' files agree at the first start. Otherwise each could found a group of its own.
-  if (kind == ScheduleKind::voter_changes) group.wait_until([&] { return group.is_settled(); });
   group.advance_time(group.draw_duration(100ms));
   for (int fault_index = 0; fault_index < 80; ++fault_index) {
     for (int index = 0; index < group.get_node_count(); ++index) {
-      if (group.disks.at(index).knows_epoch() || backups.at(index).empty())
+      if (group.disks.at(index).has_view() || backups.at(index).empty())
         backups.at(index).push_back(group.disks.at(index).load_vote());
     }
     FaultInjector(group, kind, backups).inject_fault();

@@ -29,7 +29,7 @@ class SimulatedDisk {
   void replace_vote(const Vote& vote) { synced_ = cached_ = encode_vote(vote); }
   // VoteFile notices that another program has written the file.
   void restore_backup(const Vote& backup) { replace_vote(discard_vote(backup)); }
-  bool knows_epoch() const { return discard_vote(decode_vote(synced_).value()).min_epoch != Epoch{}; }
+  bool has_view() const { return decode_vote(synced_).value().view.has_value(); }
 
   bool is_full = false;
   // Added to each sync.

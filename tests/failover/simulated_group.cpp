@@ -73,17 +73,20 @@ void SimulatedGroup::set_voter_configured(int relay_index, int index, bool is_co
 
 void SimulatedGroup::reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome) {
   disks.at(index).lose_power(outcome);
-  detect_epoch_loss();
-  start_node(index);
+  start_after_disk_fault(index);
 }
 
 void SimulatedGroup::replace_disk(int index, const Vote& backup) {
   disks.at(index).restore_backup(backup);
-  detect_epoch_loss();
-  start_node(index);
+  start_after_disk_fault(index);
 }
 
-void SimulatedGroup::detect_epoch_loss() { is_epoch_lost_ |= std::ranges::none_of(disks, &SimulatedDisk::knows_epoch); }
+void SimulatedGroup::start_after_disk_fault(int index) {
+  is_epoch_lost_ |= std::ranges::none_of(disks, &SimulatedDisk::has_view);
+  // A relay without a vote, whose file omits the voters that have one, is the start of a new group.
+  if (!disks.at(index).has_view()) std::erase_if(omitted_voters_, [&](const auto& entry) { return entry.first == index; });
+  start_node(index);
+}
 
 void SimulatedGroup::kill_node(int index) {
   ++process_numbers_.at(index);
@@ -322,7 +325,7 @@ void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& d
 }
 
 void SimulatedGroup::record_view(const View& view) {
-  if (view.cause == EpochCause::bootstrap && view.sequence == 1 && view != chosen_view && std::exchange(is_epoch_lost_, false)) chosen_view = {};
+  if (view.sequence == 1 && view != chosen_view && std::exchange(is_epoch_lost_, false)) chosen_view = {};
   if (view.epoch == chosen_view.epoch) {
     check_property(view.active == chosen_view.active, "an epoch has two actives");
     check_property(view.sequence != chosen_view.sequence || view == chosen_view, "two views have one sequence");

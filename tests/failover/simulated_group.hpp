@@ -154,7 +154,7 @@ class SimulatedGroup : private Witness::Storage {
   void write_vote(int index, SimulatedDisk& disk, const Vote& vote, const std::function<void(Result<>)>& handle_result);
   TimePoint get_witness_time(int index) const { return now_ + index * 1h; }
   SimulatedDisk& get_witness_disk(GroupId group, VoterId voter);
-  void detect_epoch_loss();
+  void start_after_disk_fault(int index);
   void record_view(const View& view);
   void handle_assignment(Relay& relay, const Assignment& assignment);
   void poll_replica(Relay& relay);
@@ -180,7 +180,7 @@ class SimulatedGroup : private Witness::Storage {
   // Of the witness that is running.
   int receiver_index_ = 0;
   std::uint64_t entry_count_ = 0;
-  // No disk knows any epoch, so the group cannot be told from a new one.
+  // Every voter has lost its vote, so the epoch goes back until an engine names a higher one.
   bool is_epoch_lost_ = false;
   Epoch merge_epoch_{};
   Epoch acknowledged_epoch_{};

@@ -159,8 +159,7 @@ TEST_F(GrowthTest, NewRelayThatHasMissedTheChangeTakesOver) {
   advance_time(1s);
   disks[1].is_full = true;
   start_node(2);
-  advance_time(10ms);
-  ASSERT_EQ(chosen_view.voters.current.size(), 3U);
+  ASSERT_LT(wait_until([&] { return chosen_view.voters.current.size() == 3; }), 50ms);
   kill_node(0);
   disks[1].is_full = false;
   reboot_node(1);
