@@ -67,7 +67,7 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
   EXPECT_THAT(run_command("wait --timeout-s 1"), HasSubstr("1 voters cannot store their votes"));
   status.quorum.voters.back().stage = failover::VoterStage::voting;
   backend.set_status(status);
-  EXPECT_THAT(run_command("wait --feature-level 1 --timeout-s 1"), HasSubstr("the feature level is 0, expected 1"));
+  EXPECT_THAT(run_command("wait --feature-level 9 --timeout-s 1"), ContainsRegex("feature level is ., expected 9"));
   EXPECT_EQ(run_command("wait --voters 2"), "The group is ready.\n");
   EXPECT_THAT(run_command("wait --voters 3 --timeout-s 1"), HasSubstr("2 voters are voting, expected 3"));
 }

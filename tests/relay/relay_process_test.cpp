@@ -74,10 +74,19 @@ class RelayProcessTest : public testing::Test {
           "api_url = 'http://{3}'\n",
           peer, relays[peer].heartbeat, relays[peer].replication, relays[peer].api);
     }
+    if (relay_count == 2) text += fmt::format("[[witnesses]]\nid = 0\naddress = '{}'\n", witness_endpoint);
     return directory.write_file(fmt::format("{}.toml", id), text);
   }
 
+  // Two relays get a witness, so that one of them can fail.
   void start_relay(int id, int relay_count) {
+    if (relay_count == 2 && !witness_process) {
+      const std::filesystem::path path = directory.write_file(
+          "witness.toml", fmt::format("secret_file = 'secret'\nstate_directory = '{}'\nwitness.listen = '{}'\n",
+                                      state_directory.get_path().string(), witness_endpoint));
+      witness_process.emplace(std::vector<std::string>{POMONA_PROGRAM, "witness", "--config", path},
+                              directory.get_path() / "witness.log");
+    }
     const std::vector<std::string> arguments{"env",      "NOTIFY_SOCKET=" + notify_path, POMONA_PROGRAM, "relay",
                                              "--config", write_config(id, relay_count)};
     relays.at(id).process.emplace(arguments, directory.get_path() / fmt::format("{}.log", id));
@@ -169,6 +178,8 @@ class RelayProcessTest : public testing::Test {
   net::EventLoop loop;
   lab::Segment segment{{.endpoint = test::allocate_loopback_endpoint()}};
   std::array<RelayProcess, 3> relays;
+  const std::string witness_endpoint = to_string(test::allocate_loopback_endpoint());
+  std::optional<lab::ChildProcess> witness_process;
 };
 
 TEST_F(RelayProcessTest, SigtermHandsOverBeforeExit) {
@@ -381,7 +392,7 @@ TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllInterfacesAreRecreatedAtOnc
 }
 
 TEST_F(XdpRelayProcessTest, ActiveWithChangedMacExitsOnlyAfterAStandbyHasTakenOver) {
-  start_relay(0, 2);
+  relays[1 - start_group(2)].process.reset();
   const int active = wait_for_active(0);
   bridge.run_command(fmt::format("ip link set media{} address 02:00:00:00:00:99", active));
   ASSERT_TRUE(wait_for_log(active, "event=interface_changed"));

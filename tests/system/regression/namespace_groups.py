@@ -15,6 +15,7 @@ from namespace_cluster import Deployment, enter_namespace, poll_until
 
 class Groups(Deployment):
     """Host N runs relay N, which belongs to group N // relay_count. Its switch ports are controlN and relayN.
+    Witness N runs on the host of engine N.
 
     `relay_config` maps a TOML table name to additional lines. The client has the SBC addresses 198.51.100.130 and .194.
     """
@@ -30,8 +31,10 @@ class Groups(Deployment):
         engine_capacity=200,
         relay_config=None,
         worker_count=1,
+        witness_count=0,
     ):
         super().__init__(has_guard, engine_capacity)
+        self.witness_count = witness_count
         self.relay_count, self.group_count, self.engine_count, self.worker_count = (
             relay_count,
             group_count,
@@ -134,6 +137,8 @@ class Groups(Deployment):
                     "--interface=127.0.0.1 --listen-ng=127.0.0.1:2223 --port-min=20000 --port-max=32000 --num-threads=2"
                 ),
             )
+        for index in range(self.witness_count):
+            self.start_witness(index)
         time.sleep(0.3)
         for index in relays:
             self.start_service("relay", index)
@@ -144,6 +149,14 @@ class Groups(Deployment):
                 f"{BIN_DIRECTORY}/pomona agent --config {self.directory}/agent-{index}.toml",
             )
 
+    def start_witness(self, index):
+        path = self.directory / f"witness-{index}.toml"
+        path.write_text(
+            f'secret_file = "cluster.secret"\nstate_directory = "{self.make_state_directory(f"witness-{index}")}"\n'
+            f'[witness]\nlisten = ["192.0.2.3{index}:7300", "198.51.100.3{index}:7300"]\n'
+        )
+        self.start_process(f"engine{index}", f"witness-{index}", f"{BIN_DIRECTORY}/pomona witness --config {path}")
+
     def write_configuration(self, index):
         group, address, extra = index // self.relay_count, self.api_addresses[index][0], self.relay_config
         peers = "".join(
@@ -152,6 +165,11 @@ class Groups(Deployment):
             f' "198.51.100.{10 + peer}"\n'
             for peer in self.list_members(group)
             if peer != index
+        )
+        witnesses = "".join(
+            f'[[witnesses]]\nid = {witness}\naddress = "192.0.2.3{witness}:7300"\n'
+            f'media_address = "198.51.100.3{witness}:7300"\n'
+            for witness in range(self.witness_count)
         )
         groups = "".join(
             f"[[groups]]\nid = {other}\nsbc_prefixes = {json.dumps(prefixes)}\n"
@@ -168,7 +186,7 @@ class Groups(Deployment):
             f" {self.worker_count}\n[virtual_endpoints]\nfirst_address ="
             f' "198.51.100.{64 + 32 * group}"\n{extra["virtual_endpoints"]}\n'
             f'[calls]\n{extra["calls"]}\n[timers]\n{extra["timers"]}\n[ng]\nallowed_sources'
-            f' = ["198.51.100.128/25"]\n{groups}{peers}'
+            f' = ["198.51.100.128/25"]\n{groups}{peers}{witnesses}'
         )
 
     def send_signal(self, index, signal_number):

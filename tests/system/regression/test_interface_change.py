@@ -7,7 +7,7 @@ from namespace_groups import Scenario, receive_packets
 
 
 def test_last_relay_restarts_and_recovers_its_calls():
-    with Scenario(relay_count=2) as cluster:
+    with Scenario(relay_count=2, witness_count=1) as cluster:
         media_socket = cluster.open_socket(20000)
 
         def create_call():
