@@ -108,11 +108,11 @@ TEST_F(VoteFileTest, IntactVoteOfALaterReleaseIsRefusedInsteadOfOverwritten) {
   EXPECT_THAT([&] { open_file().load_vote(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("is 99")));
 }
 
-// Both samples are of relay 1 in a group of three relays and two witnesses, after one switchover to it.
+// Both samples are of relay 1 in a group of three relays and two witnesses, after one switchover.
 void expect_sample_vote(const Vote& vote) {
   ASSERT_TRUE(vote.view);
   EXPECT_EQ(vote.view->epoch, Epoch{2});
-  EXPECT_EQ(vote.view->active.relay, RelayId{1});
+  EXPECT_EQ(vote.view->cause, failover::EpochCause::switchover);
   EXPECT_EQ(vote.accepted.proposer, vote.view->active.incarnation);
   EXPECT_EQ(format_voter_names(vote.view->voters.current), "relay-0,relay-1,relay-2,witness-0,witness-1");
   EXPECT_TRUE(vote.view->voters.contains({kVoter, vote.incarnation}));
