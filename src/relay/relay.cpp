@@ -45,8 +45,7 @@ Relay::Relay(RelayConfig config)
       heartbeat_(config_, port_->get_mac_address(), dataplane_,
                  {.post_assignment = std::bind_front(&ControlLoop::post_assignment, &control_),
                   .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
-      ng_service_({.allowed_sources = config_.dataplane.control_sources}, *this,
-                  std::bind_front(&ControlLoop::post_datagram, &control_)),
+      ng_service_(*this, std::bind_front(&ControlLoop::post_datagram, &control_)),
       api_server_(config_.api, *this) {
   start_threads();
   spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,
@@ -122,6 +121,7 @@ api::RelayStatus Relay::get_status() {
                           .epoch = view.epoch,
                           .feature_level = view.feature_level,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
+                          .disk_error = failover.disk_error,
                           .control = get_control_status(failover).controller,
                           .quorum = failover.quorum};
   for (const failover::Member& standby : view.standbys) {

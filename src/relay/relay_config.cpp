@@ -18,6 +18,7 @@ using config::Table;
 constexpr std::size_t kMinTokenSize = 16;
 constexpr std::uint16_t kPortAlignment = 2 * kSteeringBucketCount;
 constexpr std::uint32_t kPortEnd = 65536;
+constexpr Ipv4Prefix kLoopbackNetwork{Ipv4Address{0x7F000000}, 8};
 
 Result<net::Url> parse_origin(std::string_view text) {
   Result<net::Url> url = net::parse_url(text);
@@ -41,13 +42,11 @@ Result<Ipv4Prefix> parse_interface_address(std::string_view text) {
   return make_error("expected ADDRESS/LENGTH, got {:?}", text);
 }
 
-// Reads certificate_file and key_file, and checks that they and `ca_file` can be loaded.
-net::TlsClientConfig read_tls_files(const Table& table, const std::filesystem::path& ca_file) {
-  net::TlsClientConfig files{ca_file, table.get_path("certificate_file"), table.get_path("key_file")};
+// Reads certificate_file and key_file, and checks that they can be loaded.
+net::TlsClientConfig read_tls_files(const Table& table) {
+  net::TlsClientConfig files{{}, table.get_path("certificate_file"), table.get_path("key_file")};
   const Result<> result = files == net::TlsClientConfig{} ? Result<>() : net::check_tls_config(files);
-  if (!result)
-    table.report_error(files.certificate_file.empty() && !ca_file.empty() ? "ca_file" : "certificate_file",
-                       result.error());
+  if (!result) table.report_error("certificate_file", result.error());
   return files;
 }
 
@@ -67,11 +66,6 @@ void read_listeners(const Table& table, RelayConfig& config) {
   config.failover.control_address = config.heartbeat_listen.address;
   config.replication_listen = table.get_parsed("replication", kRequired, parse_endpoint);
   config.engine_listen = table.get_parsed("engines", kRequired, parse_endpoint);
-}
-
-void read_etcd(const Table& table) {
-  table.get_parsed_list("endpoints", parse_origin);
-  for (const char* key : {"key_prefix", "ca_file", "certificate_file", "key_file"}) table.get_string(key, "");
 }
 
 VirtualEndpointSpace read_virtual_endpoints(const Table& table) {
@@ -157,9 +151,16 @@ void read_api(const Table& table, RelayConfig& config) {
     if (api.read_only_token == api.token)
       table.report_error("read_only_token_file", "holds the same token as token_file");
   }
-  const net::TlsClientConfig tls = read_tls_files(table, {});
+  const net::TlsClientConfig tls = read_tls_files(table);
   api.tls_certificate_file = tls.certificate_file;
   api.tls_key_file = tls.key_file;
+  if (!table.get_boolean("allow_plain_http", false) && !table.contains("certificate_file") &&
+      !kLoopbackNetwork.contains(api.listen.address)) {
+    table.report_error("listen",
+                       fmt::format("{} is not a loopback address, so the token would cross the network "
+                                   "unencrypted; set certificate_file and key_file, or allow_plain_http = true",
+                                   to_string(api.listen.address)));
+  }
   api.thread_count = table.get_integer<std::uint32_t>("threads", api.thread_count, {1, 64});
   api.max_connection_count = table.get_integer<std::uint32_t>("max_connections", api.max_connection_count, {1, 65536});
 
@@ -225,13 +226,15 @@ void read_groups(const Table& root, RelayConfig& config) {
   }
 }
 
-void read_ng(const Table& table, dataplane::DataplaneConfig& media) {
+void read_ng(const Table& table, RelayConfig& config) {
+  dataplane::DataplaneConfig& media = config.dataplane;
   const auto port = table.get_integer<std::uint16_t>("port", 2223, {1, 65535});
   if (is_tunnel_port(port) || media.endpoint_space.find_slot({media.endpoint_space.first_address, port})) {
     table.report_error("port", fmt::format("{} is a tunnel port or a virtual endpoint's port", port));
   }
   media.control_sources = table.get_parsed_list("allowed_sources", parse_ipv4_prefix);
-  if (!media.control_sources.empty()) media.control_ports = {port};
+  media.control_ports = {port};
+  config.fixed_values["ng.port"] = std::to_string(port);
 }
 
 // Leaves `value` at its default if `key` is absent.
@@ -272,7 +275,7 @@ RelayConfig read_relay_config(const Table& root) {
   config.log_level = root.get_parsed("log_level", config.log_level, net::parse_log_level);
   read_identity(root, config);
   read_listeners(root.get_table("listen"), config);
-  read_etcd(root.get_table("etcd"));
+  if (root.ignore_key("etcd")) config.warnings.emplace_back("etcd: ignored, because relays no longer use etcd");
   const Table port = root.get_table("port");
   if (!port.contains("type")) port.report_error("type", "missing; expected xdp or segment");
   config.port = port::read_port_config(port);
@@ -284,10 +287,13 @@ RelayConfig read_relay_config(const Table& root) {
   read_api(root.get_table("api"), config);
   read_peers(root, config);
   read_witnesses(root, config.failover.voters);
-  config.state_directory = witness::read_state_directory(root);
   config.runtime_directory = witness::read_runtime_directory(root);
+  config.state_directory = witness::read_state_directory(root);
+  if (config.failover.voters.size() == 1) {
+    config.warnings.emplace_back("witnesses: a group of two voters stops if either fails; add a witness");
+  }
   read_groups(root, config);
-  read_ng(root.get_table("ng"), config.dataplane);
+  read_ng(root.get_table("ng"), config);
   // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
   const bool has_spare_core = count_cores() >= config.port.queue_count + 3;
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
@@ -297,8 +303,8 @@ RelayConfig read_relay_config(const Table& root) {
   config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
-  for (const char* key : {"group", "id", "runtime_directory", "control_busy_poll_us", "listen", "state_directory", "port",
-                          "virtual_endpoints", "media", "ng", "timers", "calls"}) {
+  for (const char* key : {"group", "id", "runtime_directory", "state_directory", "control_busy_poll_us", "listen",
+                          "port", "virtual_endpoints", "media", "timers", "calls"}) {
     config.fixed_values[key] = root.format_value(key);
   }
   return config;

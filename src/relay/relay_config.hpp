@@ -23,9 +23,9 @@ struct PeerConfig {
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
-  // Either may be empty. The first holds this relay's vote.
-  std::filesystem::path state_directory;
+  // Each may be empty. The first lasts until the host reboots; the second holds this relay's vote.
   std::filesystem::path runtime_directory;
+  std::filesystem::path state_directory;
   Endpoint heartbeat_listen;
   Endpoint replication_listen;
   Endpoint engine_listen;
@@ -46,6 +46,8 @@ struct RelayConfig {
 
   // The value of each key that a reload cannot change.
   std::map<std::string, std::string> fixed_values;
+  // What is accepted, but probably not intended.
+  std::vector<std::string> warnings;
 };
 
 Result<RelayConfig> parse_relay_config(std::string_view text, const std::filesystem::path& source_path);
