@@ -1,5 +1,7 @@
 # The etcd client
 
+etcd and its record of the voters have since been replaced by [static voters](static-voters.md).
+
 ## Problem
 
 A takeover waits for one read and one compare-and-swap. A member that has failed silently accepts the request and never

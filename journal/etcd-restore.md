@@ -1,5 +1,7 @@
 # A backup that looks newer than the live view
 
+etcd and its record of the voters have since been replaced by [static voters](static-voters.md).
+
 ## Problem
 
 Views are ordered by epoch and sequence number. Both start again when etcd, all relays and all engines lose their state, as in

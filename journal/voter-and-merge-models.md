@@ -1,5 +1,7 @@
 # Spin models of the voters and the merge
 
+etcd and its record of the voters have since been replaced by [static voters](static-voters.md).
+
 ## Problem
 
 The election among voters and the recovery of the table had one review on paper. Both depend on rare orders of events,

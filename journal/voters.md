@@ -1,5 +1,7 @@
 # Voters instead of etcd
 
+etcd and its record of the voters have since been replaced by [static voters](static-voters.md).
+
 ## Problem
 
 At `fba855c` every takeover and eviction was an etcd write. A host that held the active and etcd's leader cost 150 to 340 ms, and without

@@ -1,5 +1,7 @@
 # Every certificate of the guide's authority opened etcd
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** a review of the documented limits.
 
 **Symptom.** A certificate that was signed for an API could write the group's record.

@@ -1,5 +1,7 @@
 # Audio waited for etcd
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** the promise audit, and the second case by reading the lease code.
 
 **Symptom.** With etcd paused or slow, or the control network down, audio stopped for as long as the fault lasted.

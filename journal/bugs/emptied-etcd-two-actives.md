@@ -1,5 +1,7 @@
 # Starting etcd empty during a partition gave two actives
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent check of clients' records under faults.
 
 **Symptom.** A standby and a witness were cut off for 3 s. etcd then restarted empty, reachable only from them. Both sides served, and 12 calls

@@ -1,5 +1,7 @@
 # TLS handshakes with etcd delayed heartbeats
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** With RSA 4096 keys, each resumption of a paused etcd caused a takeover or an eviction, and the group could stay without etcd for over 10 s.

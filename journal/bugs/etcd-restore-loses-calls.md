@@ -1,5 +1,7 @@
 # An etcd restore during a relay fault lost calls
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the core.
 
 **Symptom.** A standby was cut off, and etcd was restored to a view that still listed it. It took over with its old table: 20 of 40 calls were lost in 7 of 8 trials.

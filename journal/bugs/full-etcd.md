@@ -1,5 +1,7 @@
 # A full etcd stopped audio and was not reported
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the core, and the remaining case by reading.
 
 **Symptom.** Under a NOSPACE alarm, `ctl wait` said ready, and a switchover silenced every call. With [voters](../voters.md) the switchover worked, but a relay that

@@ -1,5 +1,7 @@
 # Relays that restarted together took the last holder's majority with them
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** CI, in `GroupKeepsItsTableWhenAllMacsChangeAtOnce`. It failed in 4 of 32 repetitions.
 
 **Symptom.** The MAC addresses of three relays changed at once, and all three began to leave. The active stayed, as the last holder

@@ -1,5 +1,7 @@
 # A relay with another etcd key was a confirmed standby
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the core.
 
 **Symptom.** One relay had another `etcd.key_prefix`. It joined, and after a partition it took over beside the active; calls acknowledged meanwhile were lost.

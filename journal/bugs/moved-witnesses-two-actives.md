@@ -1,5 +1,7 @@
 # Moving both witnesses allowed two actives
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** Two witnesses moved to new hosts under their ids, and only the standbys had been reloaded. A partition then gave two actives that deposed

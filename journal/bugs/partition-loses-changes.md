@@ -1,5 +1,7 @@
 # One partition lost acknowledged changes, and stepped sequence numbers back
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent check of clients' records under faults. A partition of 1.5 s put one relay and both witnesses on one side,
 and two relays and etcd's majority on the other. In 11 of 15 partitions, acknowledged setups, updates or deletes were lost. When the single
 relay had been a standby, sequence numbers stepped back by 2 to 9 in 6 of 6.

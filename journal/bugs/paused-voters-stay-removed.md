@@ -1,5 +1,7 @@
 # Voters that were paused until the active's crash do not take over (open)
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** independent tests of fault sequences and of the runbook.
 
 **Symptom.** Both standbys pause for over 1 s, and the active and a witness crash before they resume. All calls are silent until that relay restarts or an

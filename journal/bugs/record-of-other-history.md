@@ -1,5 +1,7 @@
 # A running group adopted the record of another history
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** Adding a witness of an earlier installation, or restoring a backup from an abandoned branch of the record, caused a recovery takeover.

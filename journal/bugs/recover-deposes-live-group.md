@@ -1,5 +1,7 @@
 # `ctl recover` deposed a healthy active
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the core.
 
 **Symptom.** A standby restarted with a wrong secret reported `table_lost`. `ctl recover` on it succeeded, and all 20 calls of the running group ended.

@@ -1,5 +1,7 @@
 # One late answer from etcd made `ctl recover` fail
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** a run of `test_ctl_recovers_a_group_that_has_lost_most_voters` on shared cores.
 
 **Symptom.** `pomona ctl recover --yes` got "409: etcd has not answered" while etcd was running.

@@ -1,5 +1,7 @@
 # A second group with the same id took over shared witnesses
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the failover core.
 
 **Symptom.** One relay of a second group started with its own etcd key and virtual endpoints, the first group's witnesses, and the default `group`. The

@@ -1,5 +1,7 @@
 # The status promised to survive a host whose loss also stopped etcd
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** In the deployment guide's layouts, with one of three machines or both witness machines down, `survives.any_host` was true. The next host's crash silenced 40 of 40 streams.

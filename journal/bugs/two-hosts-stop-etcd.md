@@ -1,5 +1,7 @@
 # Losing two of the guide's hosts stopped all audio
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** the test of the deployment guide. With two hosts cut off for 0.9 s, audio came back after 200 ms, and stopped again
 300 ms after the cut, until the hosts returned: a gap of 594 to 637 ms.
 

@@ -1,5 +1,7 @@
 # An undecodable value in etcd stopped audio after a crash
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** an independent test of the core.
 
 **Symptom.** With arbitrary text at the group's key, `ctl wait` said ready. After the active's crash, calls were silent for all 5 s observed.

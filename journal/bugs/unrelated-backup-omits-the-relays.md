@@ -1,5 +1,7 @@
 # Rebooted relays wait for `ctl recover` if an unrelated backup omits them (open)
 
+etcd and its record of the voters have since been replaced by [static voters](../static-voters.md).
+
 **Found by** seed 6148 of `RandomFaults.LoseNoAcknowledgedEntryWhenAnUnrelatedBackupIsRestored`.
 
 **Symptom.** etcd was restored from the backup of another installation, and all voters lost their state before the active had overwritten it. The relays logged
