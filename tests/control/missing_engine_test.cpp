@@ -11,7 +11,7 @@ namespace {
 TEST_F(ClusterTest, KnownIssueRecoveryWaitsForAnEngineThatHasDiedDuringItAndRestarted) {
   for (int count = 0; count < 4; ++count) start_call(border.describe_call(1));
   for (std::size_t relay = 0; relay < environment.topology.relay_count; ++relay) {
-    faults.restart_host(environment.topology.get_relay_host(0, relay), 1ms, /*is_reboot=*/true);
+    faults.replace_disk(environment.topology.get_relay_host(0, relay), 1ms);
   }
   scheduler.advance_time(100ms);
   faults.restart_host(environment.topology.get_engine_host(0), 1050ms);

@@ -128,19 +128,17 @@ TEST_P(PausedSuccessorTest, EarliestRetrySendsNoOvertakenFrame) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, PausedSuccessorTest, testing::Values(150, 220, 280, 400));
 
-// The parameter is the witnesses' one-way delay in milliseconds, which shifts the handover relative to the timeout.
+// The parameter is by how many milliseconds the witnesses resume early, which shifts the handover relative to the
+// timeout.
 class SwitchoverTimeoutTest : public CanceledSwitchoverTest {};
 
 TEST_P(SwitchoverTimeoutTest, SuccessorThatMissesTheCancellationSendsNoOvertakenFrame) {
   start_stalled_switchover(600ms);
   // The stalled active hands over once a majority of the voters answers again.
   scheduler.schedule_task(10ms, [this] {
-    pause_witnesses(450ms);
+    pause_witnesses(450ms - GetParam() * 1ms);
     for (const HostIndex standby : cluster.list_standby_hosts()) {
       if (standby != successor) faults.pause_host(standby, 600ms);
-    }
-    for (const std::size_t index : {0, 1}) {
-      environment.network.impairments[environment.topology.get_witness_host(index)].delay = GetParam() * 1ms;
     }
   });
   scheduler.schedule_task(failover::kSwitchoverTimeout - 1ms, [this] { faults.pause_host(successor, 90ms); });
