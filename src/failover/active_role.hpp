@@ -9,7 +9,8 @@ namespace pomona::failover {
 // A switchover that has not proposed its view after this long is cancelled.
 inline constexpr Duration kSwitchoverTimeout = 500ms;
 
-// The active relay, for one epoch: it changes the standbys and the voters, and gives up the role when asked or unhealthy.
+// The active relay, for one epoch: it changes the standbys and the voters, and gives up the role when asked or
+// unhealthy.
 class ActiveRole {
  public:
   ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);

@@ -7,7 +7,8 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
   state_.advance_time(now);
   const Result<Heartbeat> heartbeat = codec_.decode_heartbeat(datagram);
   // The reply of a voter that has been removed since the request.
-  if (heartbeat && std::holds_alternative<VoteReply>(heartbeat->body) && !state_.links.contains(heartbeat->sender)) return {};
+  if (heartbeat && std::holds_alternative<VoteReply>(heartbeat->body) && !state_.links.contains(heartbeat->sender))
+    return {};
   if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
     ++counters_.invalid_heartbeat_count;
     return result;

@@ -132,8 +132,8 @@ class HeartbeatReader : public ProtoReader {
         .accepted = read_ballot(message.accepted()),
         .grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns()),
         .remaining_grant_duration = read_duration("remaining_grant_duration_ns", message.remaining_grant_duration_ns()),
-        .disk_state =
-            static_cast<DiskState>(read_integer("disk_state", message.disk_state(), 0, to_underlying(DiskState::failed))),
+        .disk_state = static_cast<DiskState>(
+            read_integer("disk_state", message.disk_state(), 0, to_underlying(DiskState::failed))),
         .min_epoch = Epoch{message.min_epoch()}};
     if (message.has_view()) reply.view = read_view(message.view(), reply.accepted.generation);
     for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {

@@ -16,7 +16,8 @@ void LeaseRenewer::set_lease(Epoch epoch, TimePoint deadline, std::optional<Rene
   }
   // The only voter of a group needs no renewal.
   const auto is_own_voter = [&](VoterMember voter) { return voter == shared_order->own_voter; };
-  if (shared_order && shared_order->required_voters.has_quorum(is_own_voter)) renewed_deadline_ = shared_order->end_time;
+  if (shared_order && shared_order->required_voters.has_quorum(is_own_voter))
+    renewed_deadline_ = shared_order->end_time;
   epoch_ = epoch;
   deadline_ = deadline;
   order_.swap(shared_order);

@@ -27,7 +27,8 @@ bool can_continue(const GroupState& state, const VoterSets& voters, const LinkPr
          has_quorum(state, voters, [&](const VoterLink& link) { return state.is_writable(&link) && remains(link); });
 }
 
-// With every configured voter, the founders include each relay that could hold a lease, and each vote that still exists.
+// With every configured voter, the founders include each relay that could hold a lease, and each vote that still
+// exists.
 bool is_unanimous(const GroupState& state, const View* latest, const LinkPredicate& has_promised) {
   const auto has_joined = [&](VoterId id) {
     const VoterLink* link = state.find_link(id);

@@ -66,7 +66,8 @@ std::optional<VoterSets> plan_voter_change(const GroupState& state) {
 }
 
 bool is_valid_voter_change(const VoterSets& previous, const VoterSets& next) {
-  return next == previous || (previous.is_joint() ? next == VoterSets{previous.next} : next.current == previous.current);
+  return next == previous ||
+         (previous.is_joint() ? next == VoterSets{previous.next} : next.current == previous.current);
 }
 
 }  // namespace pomona::failover

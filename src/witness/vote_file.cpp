@@ -70,7 +70,8 @@ void write_page(const Descriptor& descriptor, const std::string& path, const std
 VoteFile::VoteFile(const VoteDirectories& directories, GroupId group, failover::VoterId voter) {
   const std::string name = fmt::format("group-{}-{}", to_underlying(group), format_voter_name(voter));
   if (directories.state.empty()) {
-    spdlog::warn("event=vote_not_stored voter={} reason=\"without state_directory, each restart loses the vote\"", name);
+    spdlog::warn("event=vote_not_stored voter={} reason=\"without state_directory, each restart loses the vote\"",
+                 name);
     return;
   }
   path_ = directories.state / (name + ".voter");

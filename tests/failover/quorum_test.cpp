@@ -143,7 +143,8 @@ TEST_F(GroupTest, StatusSaysWhichFailuresTheGroupSurvives) {
   for (auto& outgoing_links : media_links) outgoing_links.fill({.is_cut = true});
   kill_node(3);
   advance_time(500ms);
-  EXPECT_THAT(list_failures(), ElementsAre(Pair("active", true), Pair("any_host", true), Pair("control_network", false)));
+  EXPECT_THAT(list_failures(),
+              ElementsAre(Pair("active", true), Pair("any_host", true), Pair("control_network", false)));
   kill_node(4);
   advance_time(500ms);
   EXPECT_THAT(list_failures(), testing::Each(Pair(testing::_, false)));
@@ -156,9 +157,8 @@ TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatCanForward) {
   get_coordinator(2).set_health(Health::no_media);
   advance_time(100ms);
   for (const int index : {0, 1}) {
-    EXPECT_THAT(
-        get_coordinator(index).get_status().quorum.list_survived_failures(),
-        ElementsAre(Pair("active", false), Pair("any_host", false), testing::_));
+    EXPECT_THAT(get_coordinator(index).get_status().quorum.list_survived_failures(),
+                ElementsAre(Pair("active", false), Pair("any_host", false), testing::_));
   }
 }
 
@@ -171,8 +171,7 @@ TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatReachesAsManyEnginesAsTheActiv
   advance_time(100ms);
   for (const int index : {0, 1}) {
     EXPECT_THAT(get_coordinator(index).get_status().quorum.list_survived_failures(),
-                ElementsAre(Pair("active", false), Pair("any_host", false),
-                            Pair("control_network", true)));
+                ElementsAre(Pair("active", false), Pair("any_host", false), Pair("control_network", true)));
   }
 }
 

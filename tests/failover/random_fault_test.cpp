@@ -32,7 +32,8 @@ class FaultInjector {
 
   void inject_fault() {
     Faults faults = list_node_faults();
-    if (kind_ == ScheduleKind::voter_changes) faults.insert(faults.end(), 3, {"voter change", [this] { change_voters(); }});
+    if (kind_ == ScheduleKind::voter_changes)
+      faults.insert(faults.end(), 3, {"voter change", [this] { change_voters(); }});
     if (group_.is_running(index_)) std::ranges::move(list_relay_faults(), std::back_inserter(faults));
     const auto& [name, inject] = faults[group_.draw_index(static_cast<int>(faults.size()))];
     group_.add_trace(fmt::format("fault: {} node={} peer={} for {} ms", name, index_, peer_, duration_ / 1ms));

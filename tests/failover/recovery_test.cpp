@@ -144,7 +144,8 @@ TEST_P(LostVoteTest, DoesNotHelpAnOutdatedRelayToAMajority) {
 
 TEST_P(LostVoteTest, OfAMajorityNeedsEveryVoterAndSkipsEpochs) {
   for (const int index : {1, 0}) {
-    ASSERT_TRUE(get_coordinator(get_active_index()).start_switchover(static_cast<RelayId>(index), get_local_time(1 - index)));
+    ASSERT_TRUE(
+        get_coordinator(get_active_index()).start_switchover(static_cast<RelayId>(index), get_local_time(1 - index)));
     advance_time(500ms);
   }
   kill_node(4);

@@ -60,7 +60,8 @@ std::vector<VoterAddress> SimulatedGroup::list_voters(int relay_index) const {
   for (int index = 0; index < get_node_count(); ++index) {
     const Endpoint endpoint{static_cast<Ipv4Address>(index), kHeartbeatPort};
     const VoterId id = index < size.relay_count ? static_cast<VoterId>(index) : make_witness_id(index);
-    if (index != relay_index && !omitted_voters_.contains({relay_index, index})) voters.push_back({id, endpoint, endpoint});
+    if (index != relay_index && !omitted_voters_.contains({relay_index, index}))
+      voters.push_back({id, endpoint, endpoint});
   }
   return voters;
 }
@@ -68,7 +69,8 @@ std::vector<VoterAddress> SimulatedGroup::list_voters(int relay_index) const {
 void SimulatedGroup::set_voter_configured(int relay_index, int index, bool is_configured) {
   omitted_voters_.erase({relay_index, index});
   if (!is_configured) omitted_voters_.emplace(relay_index, index);
-  if (is_running(relay_index)) get_value_or_throw(get_relay(relay_index).coordinator.set_voters(list_voters(relay_index)));
+  if (is_running(relay_index))
+    get_value_or_throw(get_relay(relay_index).coordinator.set_voters(list_voters(relay_index)));
 }
 
 void SimulatedGroup::reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome) {
@@ -84,7 +86,8 @@ void SimulatedGroup::replace_disk(int index, const Vote& backup) {
 void SimulatedGroup::start_after_disk_fault(int index) {
   is_epoch_lost_ |= std::ranges::none_of(disks, &SimulatedDisk::has_view);
   // A relay without a vote, whose file omits the voters that have one, is the start of a new group.
-  if (!disks.at(index).has_view()) std::erase_if(omitted_voters_, [&](const auto& entry) { return entry.first == index; });
+  if (!disks.at(index).has_view())
+    std::erase_if(omitted_voters_, [&](const auto& entry) { return entry.first == index; });
   start_node(index);
 }
 
@@ -99,7 +102,9 @@ SimulatedDisk& SimulatedGroup::get_witness_disk(GroupId group, VoterId voter) {
   return is_own_vote ? disks.at(receiver_index_) : extra_disks_[{receiver_index_, group, voter}];
 }
 
-Result<Vote> SimulatedGroup::load_vote(GroupId group, VoterId voter) { return get_witness_disk(group, voter).load_vote(); }
+Result<Vote> SimulatedGroup::load_vote(GroupId group, VoterId voter) {
+  return get_witness_disk(group, voter).load_vote();
+}
 
 void SimulatedGroup::start_write(GroupId group, VoterId voter, const Vote& vote) {
   const int index = receiver_index_;
@@ -157,7 +162,8 @@ Vote SimulatedGroup::make_unrelated_vote(std::uint64_t generation) {
   const Incarnation incarnation{0xbac0};
   const Ballot ballot{generation, 50, incarnation};
   View view{Epoch{800}, 1000, EpochCause::switchover, {RelayId{10}, incarnation}};
-  view.voters.current = {{VoterId{10}, incarnation}, {make_witness_id(3), incarnation}, {make_witness_id(4), incarnation}};
+  view.voters.current = {
+      {VoterId{10}, incarnation}, {make_witness_id(3), incarnation}, {make_witness_id(4), incarnation}};
   return {incarnation, ballot, ballot, view, 28ms};
 }
 

@@ -136,7 +136,8 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrameAndLargestVoteInOneSector) {
   View view{Epoch{kCount}, kCount, EpochCause::switchover, kSecond, {}, kFeatureLevel};
   RelayState relay{Incarnation{1}, {}, Health::healthy, true, 1000, 1024, {}, kMaxLeaseDuration, 100'000h, kCount};
   relay.media_reply_ages.fill(kAbsenceTimeout);
-  VoteReply reply{Incarnation{1}, ballot, ballot, {}, kMaxLeaseDuration, kMaxLeaseDuration, {}, DiskState::failed, Epoch{kCount}};
+  VoteReply reply{Incarnation{1},    ballot,       ballot, {}, kMaxLeaseDuration, kMaxLeaseDuration, {},
+                  DiskState::failed, Epoch{kCount}};
   for (std::size_t index = 0; index < kMaxVoterCount; ++index) {
     view.voters.current.push_back({relay.configured_voters.emplace_back(make_witness_id(index)), Incarnation{1}});
     const auto id = static_cast<RelayId>(200 + index);
@@ -156,7 +157,8 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrameAndLargestVoteInOneSector) {
   EXPECT_EQ(decoded->relay->switchover_id, kCount);
 
   constexpr std::size_t kFileHeaderSize = 24;
-  const Vote vote{Incarnation{1}, ballot, ballot, view, kMaxLeaseDuration, VirtualEndpointSpace{Ipv4Address{1}, 256}, Epoch{kCount}};
+  const Vote vote{Incarnation{1}, ballot, ballot, view, kMaxLeaseDuration, VirtualEndpointSpace{Ipv4Address{1}, 256},
+                  Epoch{kCount}};
   EXPECT_LE(kFileHeaderSize + encode_vote(vote).size(), 512U);
 }
 

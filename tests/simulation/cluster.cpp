@@ -41,7 +41,8 @@ void Cluster::start_process(HostIndex host, bool is_reboot) {
     if (get_process(host).is_alive) return;
     environment.scheduler.add_trace("{} host {}", is_reboot ? "boot" : "start", host);
     for (auto& [group, disk] : environment.disks[host]) {
-      if (is_reboot) disk.lose_power(static_cast<failover::SimulatedDisk::UnsyncedWrite>(environment.scheduler.draw_index(3)));
+      if (is_reboot)
+        disk.lose_power(static_cast<failover::SimulatedDisk::UnsyncedWrite>(environment.scheduler.draw_index(3)));
     }
     reset_connections(host);
   }
@@ -107,7 +108,8 @@ bool Cluster::is_group_settled(std::size_t group) const {
   RelayProcess& active = get_relay(get_active_host(group));
   const failover::QuorumStatus quorum = active.get_failover_status().quorum;
   if (environment.chosen_views[group].voters.is_joint() ||
-      std::cmp_less(std::ranges::count(quorum.voters, failover::VoterStage::voting, &failover::VoterStatus::stage), environment.topology.get_voter_count())) {
+      std::cmp_less(std::ranges::count(quorum.voters, failover::VoterStage::voting, &failover::VoterStatus::stage),
+                    environment.topology.get_voter_count())) {
     return false;
   }
   if (active.get_control_thread().get_controller().get_table().has_unmerged_engine()) return false;

@@ -220,11 +220,13 @@ void Episode::expect_service(Duration max_gap, bool forbids_refusals) {
 }
 
 void Episode::expect_service_without(std::size_t voter_count, Duration max_gap, bool forbids_refusals) {
-  2 * voter_count < topology_.get_voter_count() ? expect_service(max_gap, forbids_refusals) : expect_service(kNoDeadline);
+  2 * voter_count < topology_.get_voter_count() ? expect_service(max_gap, forbids_refusals)
+                                                : expect_service(kNoDeadline);
 }
 
 std::size_t Episode::count_voters(const std::vector<HostIndex>& hosts) const {
-  return std::ranges::count_if(hosts, [&](HostIndex host) { return topology_.is_relay(host) || topology_.is_witness(host); });
+  return std::ranges::count_if(hosts,
+                               [&](HostIndex host) { return topology_.is_relay(host) || topology_.is_witness(host); });
 }
 
 }  // namespace pomona::simulation

@@ -84,7 +84,8 @@ void FaultInjector::replace_disk(HostIndex host, Duration duration) {
 
 void FaultInjector::slow_disk(HostIndex host, Duration max_sync_delay, Duration duration) {
   const Duration delay = scheduler_.draw_duration(max_sync_delay);
-  scheduler_.add_trace("slow the disk of host {} by {} ms for {} ms", host, to_milliseconds(delay), to_milliseconds(duration));
+  scheduler_.add_trace("slow the disk of host {} by {} ms for {} ms", host, to_milliseconds(delay),
+                       to_milliseconds(duration));
   for (auto& [group, disk] : environment_.disks[host]) {
     disk.sync_delay += delay;
     schedule_end(duration, [&slow_disk = disk, delay] { slow_disk.sync_delay -= delay; });

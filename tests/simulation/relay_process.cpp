@@ -28,7 +28,8 @@ std::vector<failover::VoterAddress> list_voters(const Environment& environment, 
   std::vector<failover::VoterAddress> voters;
   const auto add_voter = [&](failover::VoterId id, HostIndex voter_host) {
     const Endpoint endpoint = get_heartbeat_endpoint(voter_host);
-    if (voter_host != host && !environment.omitted_witnesses.contains({host, voter_host})) voters.push_back({id, endpoint, endpoint});
+    if (voter_host != host && !environment.omitted_witnesses.contains({host, voter_host}))
+      voters.push_back({id, endpoint, endpoint});
   };
   for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
     add_voter(static_cast<failover::VoterId>(relay), topology.get_relay_host(group, relay));

@@ -40,7 +40,9 @@ class VoteFileTest : public testing::Test {
  protected:
   VoteFile open_file() const { return {{state.get_path(), runtime.get_path()}, GroupId{0}, kVoter}; }
   std::string read_content() const { return config::load_file(state.get_path() / kFileName).value(); }
-  Result<Epoch> import_value(std::string_view value) const { return import_view(value, state.get_path(), GroupId{0}, kVoter); }
+  Result<Epoch> import_value(std::string_view value) const {
+    return import_view(value, state.get_path(), GroupId{0}, kVoter);
+  }
 
   // Returns `page` with the tag that its writer would have computed under `key`.
   static std::string sign_page(std::string page, std::string_view key) {
@@ -53,7 +55,8 @@ class VoteFileTest : public testing::Test {
   const test::TemporaryDirectory state;
   const test::TemporaryDirectory runtime;
   const failover::Ballot ballot{1, 2, Incarnation{3}};
-  const Vote vote{Incarnation{4}, ballot, ballot, failover::View{.epoch = Epoch{9}, .voters = {{{kVoter, Incarnation{4}}}}}, 28ms};
+  const Vote vote{Incarnation{4}, ballot, ballot,
+                  failover::View{.epoch = Epoch{9}, .voters = {{{kVoter, Incarnation{4}}}}}, 28ms};
 };
 
 TEST_F(VoteFileTest, KeepsTheVoteAndHasOneOwner) {
@@ -123,7 +126,7 @@ void expect_sample_vote(const Vote& vote) {
 TEST_F(VoteFileTest, MovesTheVoteOfRelease02IfItIsFromThisBoot) {
   open_file().store_vote(vote);
   const std::string sample = load_sample("release-0.2.vote");
-  runtime.write_file(kLegacyFileName, sample);
+  runtime.write_file(kLegacyFileName, sign_page(sample, "the id of an earlier boot"));
   EXPECT_EQ(open_file().load_vote(), Vote{});
 
   runtime.write_file(kLegacyFileName, sign_page(sample, *config::load_trimmed_file("/proc/sys/kernel/random/boot_id")));

@@ -29,11 +29,13 @@ class WitnessTest : public testing::Test {
     Heartbeat request{.group = group, .destination = kWitness};
     if (round != 0) request.body = failover::VoteRequest{failover::Ballot{.round = round}};
     std::optional<VoteReply> reply;
-    VoteSocket socket(loop, test::allocate_loopback_endpoint(), "test", [&](VoteSocket& sender, Bytes datagram, Endpoint) {
-      const auto vote = std::get<VoteReply>(codec.decode_heartbeat(datagram).value().body);
-      if (vote.disk_state != failover::DiskState::synced) return sender.send_datagram(destination, codec.encode_heartbeat(request));
-      reply = vote;
-    });
+    VoteSocket socket(loop, test::allocate_loopback_endpoint(), "test",
+                      [&](VoteSocket& sender, Bytes datagram, Endpoint) {
+                        const auto vote = std::get<VoteReply>(codec.decode_heartbeat(datagram).value().body);
+                        if (vote.disk_state != failover::DiskState::synced)
+                          return sender.send_datagram(destination, codec.encode_heartbeat(request));
+                        reply = vote;
+                      });
     socket.send_datagram(destination, "not a heartbeat");
     socket.send_datagram(destination, codec.encode_heartbeat(request));
     EXPECT_TRUE(test::run_until(
