@@ -40,7 +40,9 @@ class VoteFileTest : public testing::Test {
  protected:
   VoteFile open_file() const { return {{state.get_path(), runtime.get_path()}, GroupId{0}, kVoter}; }
   std::string read_content() const { return config::load_file(state.get_path() / kFileName).value(); }
-  Result<Epoch> import_value(std::string_view value) const { return import_view(value, state.get_path(), GroupId{0}, kVoter); }
+  Result<Epoch> import_value(std::string_view value) const {
+    return import_view(value, state.get_path(), GroupId{0}, kVoter);
+  }
 
   // Returns `page` with the tag that its writer would have computed under `key`.
   static std::string sign_page(std::string page, std::string_view key) {
@@ -53,7 +55,8 @@ class VoteFileTest : public testing::Test {
   const test::TemporaryDirectory state;
   const test::TemporaryDirectory runtime;
   const failover::Ballot ballot{1, 2, Incarnation{3}};
-  const Vote vote{Incarnation{4}, ballot, ballot, failover::View{.epoch = Epoch{9}, .voters = {{{kVoter, Incarnation{4}}}}}, 28ms};
+  const Vote vote{Incarnation{4}, ballot, ballot,
+                  failover::View{.epoch = Epoch{9}, .voters = {{{kVoter, Incarnation{4}}}}}, 28ms};
 };
 
 TEST_F(VoteFileTest, KeepsTheVoteAndHasOneOwner) {
@@ -108,11 +111,11 @@ TEST_F(VoteFileTest, IntactVoteOfALaterReleaseIsRefusedInsteadOfOverwritten) {
   EXPECT_THAT([&] { open_file().load_vote(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("is 99")));
 }
 
-// Both samples are of relay 1 in a group of three relays and two witnesses, after one switchover to it.
+// Both samples are of relay 1 in a group of three relays and two witnesses, after one switchover.
 void expect_sample_vote(const Vote& vote) {
   ASSERT_TRUE(vote.view);
   EXPECT_EQ(vote.view->epoch, Epoch{2});
-  EXPECT_EQ(vote.view->active.relay, RelayId{1});
+  EXPECT_EQ(vote.view->cause, failover::EpochCause::switchover);
   EXPECT_EQ(vote.accepted.proposer, vote.view->active.incarnation);
   EXPECT_EQ(format_voter_names(vote.view->voters.current), "relay-0,relay-1,relay-2,witness-0,witness-1");
   EXPECT_TRUE(vote.view->voters.contains({kVoter, vote.incarnation}));
@@ -123,7 +126,7 @@ void expect_sample_vote(const Vote& vote) {
 TEST_F(VoteFileTest, MovesTheVoteOfRelease02IfItIsFromThisBoot) {
   open_file().store_vote(vote);
   const std::string sample = load_sample("release-0.2.vote");
-  runtime.write_file(kLegacyFileName, sample);
+  runtime.write_file(kLegacyFileName, sign_page(sample, "the id of an earlier boot"));
   EXPECT_EQ(open_file().load_vote(), Vote{});
 
   runtime.write_file(kLegacyFileName, sign_page(sample, *config::load_trimmed_file("/proc/sys/kernel/random/boot_id")));
