@@ -137,8 +137,12 @@ def test_ctl_recovers_a_group_that_has_lost_most_voters(cluster: Cluster, start_
     run_ctl(cluster, "recover --yes")
     wait_until(lambda: query_ctl(cluster, "status")["role"] == "active", "the relay is active")
     start_process(commands[1])
-    run_ctl(cluster, "wait --engines 4")
+    # The second relay is a standby at once, but gets a vote only with a third voter.
+    wait_until(lambda: (status := query_ctl(cluster, "status"))["standbys"]
+               and sum(engine["up"] for engine in status["engines"]) == 4, "the group has a standby and its engines")
     create_call(cluster.description, 0)
+    start_process(commands[3])
+    run_ctl(cluster, "wait --voters 3 --engines 4")
 
 
 def test_unavailable_worker_cpu_fails_the_start(cluster: Cluster) -> None:
