@@ -252,7 +252,7 @@ def test_idle_timeouts_and_tombstones_span_a_takeover(record: Record) -> None:
 
 def test_every_promise_holds_under_random_pauses(tmp_path: Path) -> None:
     # This seed selects all relays, two engines, both witnesses and the segment, and pauses of up to 0.6 s.
-    record = record_audit(tmp_path, "--pauses", "--seed=389")
+    record = record_audit(tmp_path, "--pauses", "--seed=1534")
     verdict = judge_record(record)
     print_violations(record, verdict.violations)
     assert len(verdict.violations) == 0
