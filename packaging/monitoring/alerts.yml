@@ -73,11 +73,11 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.instance }} reports {{ $labels.health }}"}
-      - alert: PomonaEtcdUnreachable
-        expr: pomona_etcd_up == 0
+      - alert: PomonaDiskFailed
+        expr: pomona_disk_failed == 1
         for: 30s
         labels: {severity: warning}
-        annotations: {summary: "Relay {{ $labels.instance }} cannot use etcd, so it cannot change the voters"}
+        annotations: {summary: "Relay {{ $labels.instance }} cannot store its vote"}
       - alert: PomonaFrequentFailovers
         expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
         labels: {severity: warning}
@@ -107,6 +107,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.instance }} loses more than 0.1% of its packets"}
+      - alert: PomonaWrongSource
+        expr: sum by (group) (increase(pomona_wrong_source_legs_total[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Calls of group {{ $labels.group }} get audio only from a source that no SDP named"}
       - alert: PomonaSlowSetups
         expr: histogram_quantile(0.99, sum by (group, le) (rate(pomona_setup_duration_seconds_bucket[5m]))) > 0.25
         for: 5m

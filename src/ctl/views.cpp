@@ -120,7 +120,8 @@ std::string format_status(const json::value& status) {
                                             {"Standbys", "/standbys"},
                                             {"Unhealthy standbys", "/unhealthy_standbys"},
                                             {"Joining", "/joining"},
-                                            {"etcd reachable", "/arbiter_reachable"},
+                                            {"Feature level", "/feature_level"},
+                                            {"Disk error", "/disk_error"},
                                             {"Quorum", "/quorum/has_quorum"},
                                             {"Spare voters", "/quorum/tolerated_voter_failures"},
                                             {"Survives loss of", std::bind_front(list_failures, true)},
@@ -197,7 +198,8 @@ std::string format_call(const json::value& call) {
                                        {"LOSS", compute_loss},
                                        {"JITTER_MS", "/statistics/jitter_ms"},
                                        {"SENT_LOSS", compute_sent_loss},
-                                       {"SENT_JITTER_MS", "/statistics/receiver_report/jitter_ms"}});
+                                       {"SENT_JITTER_MS", "/statistics/receiver_report/jitter_ms"},
+                                       {"WRONG_SOURCE", "/statistics/wrong_source"}});
 }
 
 std::string format_groups(const json::value& response) {
