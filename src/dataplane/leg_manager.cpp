@@ -104,7 +104,7 @@ void LegManager::release_all_held_frames() {
   // A standby's legs hold nothing, so a takeover does not visit them.
   if (!context_.role.is_active) return;
   for (Leg& leg : table_.get_entries()) {
-    if (leg.held_frames.is_empty() && !leg.stream.is_proposal_awaited()) continue;
+    if (!leg.slot || (leg.held_frames.is_empty() && !leg.stream.is_proposal_awaited())) continue;
     pool_.prepend_frames(table_.find_leg(*leg.slot)->held_frames, backlog_);
     // A canceled switchover resumes the same epoch, and its proposals were discarded.
     leg.stream.repeat_proposal();

@@ -258,6 +258,15 @@ TEST_F(FencingTest, DoesNotPassOnLateOrDuplicateEnginePackets) {
   EXPECT_EQ(sent.to_peer[0].back(), 6);
 }
 
+TEST_F(FencingTest, StepsDownAfterClearingALegThatAwaitedACommit) {
+  commits_at_once = false;
+  activate_relay();
+  receive_media(0);
+  submit_command(ClearLeg{leg.slot});
+  submit_command(SetRole{false, kEpoch});
+  EXPECT_EQ(get_drop_count(DropReason::unknown_leg), 1U);
+}
+
 TEST_F(FencingTest, OldAudioFromTheQueueOfThePreviousActiveIsNoRestart) {
   activate_relay();
   for (std::uint16_t index = 100; index < 105; ++index, advance_time(20ms)) receive_media(index);
