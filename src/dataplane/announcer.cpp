@@ -13,7 +13,8 @@ constexpr Duration kSteadyInterval = 1s;
 // Limits the announcements that conflicting ARP frames can cause.
 constexpr Duration kDefenseInterval = 125ms;
 
-// The rest applies only without a virtual MAC. The interval between bursts doubles, and they end at this value.
+// The rest applies only when the announced MAC changes. The interval between bursts doubles, and they end at this
+// value.
 constexpr Duration kMaxBurstInterval = 1s;
 // The interval of unicast announcements grows with the age of the epoch.
 constexpr Duration kMinUnicastInterval = 10ms;
@@ -32,11 +33,17 @@ Announcer::Announcer(WorkerContext& context, Transmitter& transmitter, NeighborT
 }
 
 void Announcer::announce_epoch() {
-  epoch_start_time_ = context_.now;
-  interval_ = burst_interval_ = kFirstInterval;
+  interval_ = kFirstInterval;
   first_address_index_ = announcement_count_ = 0;
   last_announcement_time_ = context_.now;
-  context_.config.uses_virtual_mac ? send_next_announcement() : send_burst();
+  announced_mac_ = context_.get_announced_mac();
+  announced_mac_ == context_.mac ? start_cache_update() : send_next_announcement();
+}
+
+void Announcer::start_cache_update() {
+  update_start_time_ = context_.now;
+  burst_interval_ = kFirstInterval;
+  send_burst();
 }
 
 void Announcer::defend_address(Ipv4Address address) {
@@ -46,12 +53,16 @@ void Announcer::defend_address(Ipv4Address address) {
 }
 
 void Announcer::send_due_announcements() {
+  if (const MacAddress mac = context_.get_announced_mac(); std::exchange(announced_mac_, mac) != mac)
+    start_cache_update();
   if (context_.is_first_worker() && context_.now >= last_announcement_time_ + interval_) {
     const bool is_first_round = announcement_count_ < 2 * context_.config.endpoint_space.address_count;
     interval_ = std::min(4 * interval_, is_first_round ? kFirstRoundInterval : kSteadyInterval);
     send_next_announcement();
   }
-  if (!context_.config.uses_virtual_mac) update_neighbor_caches();
+  // With a virtual MAC, workers do not track which neighbors have followed.
+  if (!context_.config.uses_virtual_mac || context_.now < update_start_time_ + kMaxBurstInterval)
+    update_neighbor_caches();
 }
 
 void Announcer::send_signed_arp(const MacAddress& destination, const packet::ArpMessage& message) {
@@ -82,8 +93,8 @@ void Announcer::update_neighbor_caches() {
     burst_interval_ *= 2;
     send_burst();
   }
-  if (context_.now < epoch_start_time_ + kMinUnicastInterval) return;
-  const Duration interval = std::clamp((context_.now - epoch_start_time_) / kEpochAgePerUnicastInterval,
+  if (context_.now < update_start_time_ + kMinUnicastInterval) return;
+  const Duration interval = std::clamp((context_.now - update_start_time_) / kEpochAgePerUnicastInterval,
                                        kMinUnicastInterval, kMaxUnicastInterval);
   neighbors_.visit_neighbors(neighbor_cursor_, kMaxUnicastNeighborCount, [&](Neighbor& neighbor) {
     if (neighbor.is_resolved && context_.now >= neighbor.last_announcement_time + interval)
@@ -120,7 +131,7 @@ void Announcer::announce_in_both_forms(std::uint32_t address_index, const MacAdd
 
 void Announcer::announce_address(std::uint32_t address_index, const MacAddress& destination, ArpOperation form) {
   const Ipv4Address address = context_.config.endpoint_space.first_address + address_index;
-  const MacAddress& mac = context_.service_mac;
+  const MacAddress& mac = announced_mac_;
   send_signed_arp(destination, {form, mac, address, form == ArpOperation::reply ? mac : MacAddress{}, address});
 }
 

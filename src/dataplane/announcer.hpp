@@ -24,6 +24,7 @@ class Announcer {
 
  private:
   void send_next_announcement();
+  void start_cache_update();
   void update_neighbor_caches();
   void send_burst();
   void announce_to_neighbor(Neighbor& neighbor);
@@ -40,8 +41,11 @@ class Announcer {
   std::uint32_t first_address_index_ = 0;
   std::uint32_t announcement_count_ = 0;
 
-  // The rest is used only without a virtual MAC, when every neighbor's ARP cache must change.
-  TimePoint epoch_start_time_;
+  MacAddress announced_mac_ = context_.service_mac;
+
+  // The rest is used only when every neighbor's ARP cache must change: in each epoch of a relay that announces its own
+  // MAC, and when the virtual one returns.
+  TimePoint update_start_time_ = TimePoint::min();
   TimePoint last_burst_time_;
   Duration burst_interval_{};
   std::size_t burst_cursor_ = 0;

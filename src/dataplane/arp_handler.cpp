@@ -18,8 +18,10 @@ void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
     has_new_bindings_ = true;
   }
   if (message.operation == packet::ArpOperation::request) {
-    answer_request(message, frame.header.source);
-  } else if (message.target_address == context_.config.media_address) {
+    return answer_request(message, frame.header.source);
+  }
+  link_monitor_.record_reply_destination(frame.header.destination);
+  if (message.target_address == context_.config.media_address) {
     link_monitor_.record_arp_reply(message.sender_address);
     neighbors_.report_reply_delay(message.sender_address, link_monitor_.get_empty_queue_time());
   }
@@ -40,6 +42,10 @@ void ArpHandler::publish_results() {
 
 void ArpHandler::handle_address_conflict(const packet::ArpPacket& packet) {
   const Epoch epoch = announcer_.verify_epoch(packet).value_or(Epoch{});
+  if (epoch > context_.role.epoch || (epoch == context_.role.epoch && epoch != Epoch{} && !context_.role.is_active)) {
+    context_.shared.announces_own_mac =
+        context_.config.uses_virtual_mac && packet.message.sender_mac != context_.service_mac;
+  }
   if (epoch <= context_.role.epoch) {
     // An announcement of the current epoch is this relay's own, which the network has reflected.
     if (epoch != context_.role.epoch) announcer_.defend_address(packet.message.sender_address);
@@ -54,7 +60,7 @@ void ArpHandler::answer_request(const packet::ArpMessage& request, const MacAddr
   if (request.target_address == context_.config.media_address) {
     transmitter_.send_arp(Fencing::exempt, source, {packet::make_arp_reply(request, context_.mac)});
   } else if (context_.role.is_active && context_.config.endpoint_space.contains(request.target_address)) {
-    announcer_.send_signed_arp(source, packet::make_arp_reply(request, context_.service_mac));
+    announcer_.send_signed_arp(source, packet::make_arp_reply(request, context_.get_announced_mac()));
   }
 }
 

@@ -197,6 +197,8 @@ bool Dataplane::is_cut_off_by_gateway() const {
 
 SecondMacState Dataplane::get_second_mac_state() const { return state_->shared.second_mac_state; }
 
+bool Dataplane::announces_own_mac() const { return state_->shared.announces_own_mac; }
+
 const MediaPaths& Dataplane::get_media_paths() const { return state_->shared.media_paths; }
 
 VoteChannel& Dataplane::get_vote_channel() { return state_->shared.votes; }

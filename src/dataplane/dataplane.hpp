@@ -60,6 +60,8 @@ class Dataplane {
   // Returns whether the gateway is down, some legs are behind it, and none is on-link.
   bool is_cut_off_by_gateway() const;
   SecondMacState get_second_mac_state() const;
+  // The group's active has found the virtual MAC frozen at another port.
+  bool announces_own_mac() const;
   Counters get_counters() const;
   const MediaPaths& get_media_paths() const;
   VoteChannel& get_vote_channel();

@@ -97,7 +97,7 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   history.loss.record_reply(count_unanswered_probes(to_underlying(reply->echo.engine), sequence_number), context_.now);
   engine.min_reply_sequence_number = sequence_number + 1;
 
-  link_monitor_.record_probe_reply();
+  link_monitor_.record_probe_reply(engine.next_hop);
   neighbors_.mark_verified(engine.next_hop);
   const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
   if (has_crossed_guard && reply->epoch == context_.role.epoch && reply->media_outage_s != 0) {

@@ -33,7 +33,8 @@ LinkMonitor::LinkMonitor(WorkerContext& context, Transmitter& transmitter, Neigh
       neighbors_(neighbors),
       gateway_(neighbors.acquire_next_hop(context.config.gateway.value_or(Ipv4Address{}))) {}
 
-void LinkMonitor::record_probe_reply() {
+void LinkMonitor::record_probe_reply(NeighborIndex next_hop) {
+  last_responder_ = next_hop;
   record_round_trip();
   context_.shared.media_paths.engines.record_reply(context_.now);
 }
@@ -47,7 +48,15 @@ void LinkMonitor::record_arp_reply(Ipv4Address sender) {
 
 void LinkMonitor::record_test_mac_reply() { context_.shared.second_mac_state = SecondMacState::accepted; }
 
-void LinkMonitor::handle_echo(const MacAddress& source_mac, const packet::UdpDatagram& datagram) {
+void LinkMonitor::record_reply_destination(const MacAddress& destination) {
+  if (destination == context_.mac) {
+    reply_times_.own_mac = context_.now;
+  } else if (destination == context_.service_mac) {
+    reply_times_.virtual_mac = context_.now;
+  }
+}
+
+void LinkMonitor::handle_echo(const packet::EthernetHeader& ethernet, const packet::UdpDatagram& datagram) {
   SharedState& shared = context_.shared;
   const Bytes echo = datagram.payload;
   if (echo.size() != sizeof(Echo)) return context_.count_drop(DropReason::malformed_frame);
@@ -55,9 +64,11 @@ void LinkMonitor::handle_echo(const MacAddress& source_mac, const packet::UdpDat
     return context_.count_drop(DropReason::wrong_source);
   }
   if (echo[0] == kEchoRequest) {
-    send_echo({source_mac, context_.mac, context_.config.vlan_id}, datagram.source.address, Echo{kEchoReply, echo[1]});
+    send_echo({ethernet.source, context_.mac, context_.config.vlan_id}, datagram.source.address,
+              Echo{kEchoReply, echo[1]});
   } else if (echo[0] == kEchoReply && echo[1] < shared.channels.size()) {
     record_round_trip();
+    record_reply_destination(ethernet.destination);
     shared.channels[echo[1]].missed_echo_count = 0;
     ++shared.echo_reply_count;
   }
@@ -137,11 +148,26 @@ void LinkMonitor::check_second_mac() {
     next_mac_test_time_ = context_.now + kMacTestInterval;
     if (mac_test_count_ == kMaxMacTestCount) state = SecondMacState::refused;
     mac_test_count_ = std::min(mac_test_count_ + 1, kMaxMacTestCount);
-    // An ARP probe (RFC 5227 section 2.1.1) has sender address 0, so it changes no cache.
-    transmitter_.send_arp(Fencing::exempt, neighbor.mac,
-                          {{.sender_mac = context_.test_mac, .target_address = neighbor.address}}, context_.test_mac);
+    send_arp_probe(neighbor, context_.test_mac);
     send_echo_requests(context_.test_mac);
   });
+}
+
+// Only the lease holder may attract the virtual MAC's traffic.
+Fencing LinkMonitor::get_fencing(const MacAddress& source_mac) const {
+  return source_mac == context_.config.get_virtual_mac() ? Fencing::required : Fencing::exempt;
+}
+
+void LinkMonitor::send_mac_test(const MacAddress& source_mac, bool uses_arp) {
+  send_echo_requests(source_mac);
+  const Neighbor& neighbor = neighbors_.get_neighbor(last_responder_);
+  if (uses_arp && neighbor.is_resolved) send_arp_probe(neighbor, source_mac);
+}
+
+// An ARP probe (RFC 5227 section 2.1.1) has sender address 0, so it changes no cache.
+void LinkMonitor::send_arp_probe(const Neighbor& neighbor, const MacAddress& source_mac) {
+  transmitter_.send_arp(get_fencing(source_mac), neighbor.mac,
+                        {{.sender_mac = source_mac, .target_address = neighbor.address}}, source_mac);
 }
 
 void LinkMonitor::send_echo_requests(const MacAddress& source_mac) {
@@ -158,7 +184,8 @@ void LinkMonitor::send_echo(const packet::EthernetHeader& ethernet, Ipv4Address 
                                       .source = {context_.config.media_address, kEchoPort},
                                       .destination = {destination, kEchoPort},
                                       .dscp = packet::kDscpExpeditedForwarding};
-  std::uint8_t* const frame = transmitter_.allocate_frame(header.get_size() + payload.size(), Fencing::exempt);
+  std::uint8_t* const frame =
+      transmitter_.allocate_frame(header.get_size() + payload.size(), get_fencing(ethernet.source));
   std::ranges::copy(payload, packet::write_udp_frame_header(frame, header, payload.size()));
 }
 

@@ -11,18 +11,29 @@ inline constexpr std::uint16_t kEchoPort = kFirstTunnelPort - 2 * kSteeringBucke
 
 class LinkMonitor {
  public:
+  // Of the latest echo or ARP reply to each.
+  struct ReplyTimes {
+    TimePoint own_mac = TimePoint::min();
+    TimePoint virtual_mac = TimePoint::min();
+  };
+
   // Keeps the peer relays and the gateway resolved.
   LinkMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors);
 
   void record_probe() { context_.shared.media_paths.engines.record_request(context_.now, empty_queue_time_); }
-  void record_probe_reply();
+  void record_probe_reply(NeighborIndex next_hop);
   void record_arp_reply(Ipv4Address sender);
   void record_empty_queue() { empty_queue_time_ = context_.now; }
   // The frames that this worker now handles arrived after this time.
   TimePoint get_empty_queue_time() const { return empty_queue_time_; }
   // Call it for each frame whose destination is WorkerContext::test_mac.
   void record_test_mac_reply();
-  void handle_echo(const MacAddress& source_mac, const packet::UdpDatagram& datagram);
+  // Call it for each ARP reply.
+  void record_reply_destination(const MacAddress& destination);
+  const ReplyTimes& get_reply_times() const { return reply_times_; }
+  // Asks the peers for a reply to `source_mac`, and with `uses_arp` an engine's next hop too.
+  void send_mac_test(const MacAddress& source_mac, bool uses_arp);
+  void handle_echo(const packet::EthernetHeader& ethernet, const packet::UdpDatagram& datagram);
   // Sends the requests that are due, and publishes the link's state.
   void check_link();
 
@@ -42,6 +53,8 @@ class LinkMonitor {
   void check_transmit_queue();
   bool has_blocked_transmit_queue() const;
   void check_second_mac();
+  Fencing get_fencing(const MacAddress& source_mac) const;
+  void send_arp_probe(const Neighbor& neighbor, const MacAddress& source_mac);
   void send_echo_requests(const MacAddress& source_mac);
   void send_echo(const packet::EthernetHeader& ethernet, Ipv4Address destination, Bytes payload);
   void send_arp_requests(bool includes_all_neighbors);
@@ -51,10 +64,13 @@ class LinkMonitor {
   NeighborTable& neighbors_;
   std::array<Peer, kMaxPeerCount> peers_{};
   NeighborIndex gateway_;
+  // The next hop of the engine that has last answered a probe.
+  NeighborIndex last_responder_ = gateway_;
   std::size_t neighbor_cursor_ = 0;
   TimePoint check_time_ = context_.now;
   TimePoint next_request_time_ = TimePoint::min();
   Duration silence_{};
+  ReplyTimes reply_times_;
   TimePoint empty_queue_time_ = TimePoint::min();
   TimePoint gateway_request_time_ = TimePoint::min();
   int gateway_request_count_ = 0;

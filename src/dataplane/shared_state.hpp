@@ -61,6 +61,8 @@ struct SharedState {
   std::atomic<bool> is_media_link_up = true;
   std::atomic<bool> has_blocked_receive_queue = false;
   std::atomic<SecondMacState> second_mac_state = SecondMacState::untested;
+  // The virtual IPs resolve to the active's own MAC instead of the virtual one. A standby follows the announcements.
+  std::atomic<bool> announces_own_mac = false;
   std::atomic<std::uint32_t> echo_reply_count = 0;
   // Indexed by address, modulo the size.
   std::array<std::atomic<RecentArpRequest>, 1021> recent_arp_requests{};

@@ -171,6 +171,7 @@ void Worker::begin_forwarding() {
 void Worker::run_timers(bool is_forwarding) {
   next_timer_time_ = context_.now + kTimerInterval;
   if (is_forwarding) {
+    virtual_mac_monitor_.check_virtual_mac();
     transmitter_.update_templates();
     announcer_.send_due_announcements();
     legs_.sweep_legs();

@@ -8,6 +8,7 @@
 #include "dataplane/media_forwarder.hpp"
 #include "dataplane/position_exchange.hpp"
 #include "dataplane/receive_queue_monitor.hpp"
+#include "dataplane/virtual_mac_monitor.hpp"
 #include "dataplane/vote_socket.hpp"
 #include "packet/udp_template.hpp"
 
@@ -87,6 +88,7 @@ class Worker {
   NeighborTable neighbors_{context_, pool_, transmitter_};
   LinkMonitor link_monitor_{context_, transmitter_, neighbors_};
   ReceiveQueueMonitor receive_queue_monitor_{context_, transmitter_, link_monitor_};
+  VirtualMacMonitor virtual_mac_monitor_{context_, link_monitor_};
   Announcer announcer_{context_, transmitter_, neighbors_};
   ArpHandler arp_handler_{context_, transmitter_, neighbors_, announcer_, link_monitor_};
   EngineTable engines_{context_, transmitter_, neighbors_, link_monitor_};

@@ -25,7 +25,7 @@ struct WorkerContext {
   const DataplaneConfig config = shared.config;
   WorkerChannel& channel = shared.channels[worker_index];
   const MacAddress mac = shared.port.get_mac_address();
-  // The MAC to which the virtual IPs resolve while this relay is active.
+  // The virtual MAC, if the group has one.
   const MacAddress service_mac = config.uses_virtual_mac ? config.get_virtual_mac() : mac;
   const MacAddress test_mac = config.get_test_mac();
 
@@ -50,10 +50,11 @@ struct WorkerContext {
 
   bool is_local_mac(const MacAddress& address) const { return address == mac || address == service_mac; }
 
+  // Returns the MAC to which the virtual IPs resolve while this relay is active.
+  const MacAddress& get_announced_mac() const { return shared.announces_own_mac ? mac : service_mac; }
+  bool is_mac_claim_delayed() const { return role.follows_switchover && now < activation_time + kVirtualMacClaimDelay; }
   // Returns the Ethernet source for frames that need the transmit permission.
-  const MacAddress& get_fenced_source_mac() const {
-    return role.follows_switchover && now < activation_time + kVirtualMacClaimDelay ? mac : service_mac;
-  }
+  const MacAddress& get_fenced_source_mac() const { return is_mac_claim_delayed() ? mac : get_announced_mac(); }
 
   static void add_count(std::uint64_t& counter, std::uint64_t count = 1) {
     std::atomic_ref(counter).store(counter + count, std::memory_order_relaxed);

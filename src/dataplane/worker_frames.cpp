@@ -214,7 +214,7 @@ void Worker::dispatch_own_datagram(Bytes frame, const packet::UdpDatagram& datag
   }
   if (datagram.destination.port == kVotePort) return vote_socket_.receive_datagram(datagram.source, datagram.payload);
   if (datagram.destination.port == kEchoPort) {
-    return link_monitor_.handle_echo(packet::parse_ethernet(frame)->header.source, datagram);
+    return link_monitor_.handle_echo(packet::parse_ethernet(frame)->header, datagram);
   }
   if (datagram.destination.port == kQueueTestPort) return receive_queue_monitor_.receive_datagram(datagram);
   if (datagram.destination.port == kLinkPort) return link_socket_.receive_datagram(datagram);

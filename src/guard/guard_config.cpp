@@ -37,7 +37,15 @@ GuardConfig read_guard_config(const config::Table& root) {
   for (const config::Table& table : root.get_tables("groups")) guard.groups.push_back(read_group(table, guard.groups));
   if (guard.groups.empty()) root.report_error("groups", "expected at least one group");
   if (root.contains("state_file")) guard.state_file = root.get_path("state_file");
-  if (root.contains("secret_file")) guard.cluster_secret = config::read_cluster_secret(root);
+  const bool allows_unverified_tags = root.get_boolean("allow_unverified_tags", false);
+  if (root.contains("secret_file")) {
+    guard.cluster_secret = config::read_cluster_secret(root);
+  } else if (!allows_unverified_tags) {
+    root.report_error(
+        "secret_file",
+        "missing, so one forged announcement could block a group; name the relays' cluster secret, or set "
+        "allow_unverified_tags = true");
+  }
   return guard;
 }
 

@@ -16,10 +16,14 @@ struct UdpDatagram {
   Bytes payload;
 };
 
+inline std::uint64_t sum_pseudo_header(Ipv4Address source, Ipv4Address destination, std::size_t datagram_size) {
+  return std::uint64_t{to_underlying(source)} + to_underlying(destination) + to_underlying(IpProtocol::udp) +
+         datagram_size;
+}
+
 // Returns the one's complement sum of `datagram` (UDP header and payload) and its pseudo-header.
 inline std::uint16_t sum_udp_words(Ipv4Address source, Ipv4Address destination, Bytes datagram) {
-  return fold_sum(std::uint64_t{to_underlying(source)} + to_underlying(destination) + to_underlying(IpProtocol::udp) +
-                  datagram.size() + sum_words(datagram));
+  return fold_sum(sum_pseudo_header(source, destination, datagram.size()) + sum_words(datagram));
 }
 
 // Decodes `datagram`, a UDP header and its payload, without validating it.
@@ -29,7 +33,7 @@ inline std::uint16_t sum_udp_words(Ipv4Address source, Ipv4Address destination, 
           datagram.subspan(kUdpHeaderSize)};
 }
 
-// Verifies the length and, unless it is 0, the checksum. Rejects fragments; reassemble them first.
+// Verifies the length and, unless it is 0 or unfinished, the checksum. Rejects fragments; reassemble them first.
 [[gnu::always_inline]] inline Parsed<UdpDatagram> parse_udp(const Ipv4Packet& packet) {
   const auto& [header, bytes] = packet;
   if (header.protocol != IpProtocol::udp) return tl::unexpected(ParseError::unsupported_ip_protocol);
@@ -37,8 +41,10 @@ inline std::uint16_t sum_udp_words(Ipv4Address source, Ipv4Address destination, 
   if (bytes.size() < kUdpHeaderSize) return tl::unexpected(ParseError::truncated_udp);
   const std::size_t size = load_big_endian<std::uint16_t>(&bytes[4]);
   if (size < kUdpHeaderSize || size > bytes.size()) return tl::unexpected(ParseError::truncated_udp);
-  if (load_big_endian<std::uint16_t>(&bytes[6]) != 0 &&
-      sum_udp_words(header.source, header.destination, bytes.first(size)) != 0xffff) {
+  const auto checksum = load_big_endian<std::uint16_t>(&bytes[6]);
+  // A sender on the same hypervisor leaves the pseudo-header's sum there, for a NIC that the frame never passes.
+  if (checksum != 0 && sum_udp_words(header.source, header.destination, bytes.first(size)) != 0xffff &&
+      checksum != fold_sum(sum_pseudo_header(header.source, header.destination, size))) {
     return tl::unexpected(ParseError::invalid_udp_checksum);
   }
   return read_udp_datagram(header, bytes.first(size));

@@ -12,6 +12,7 @@
 #include <linux/sockios.h>
 
 #include <algorithm>
+#include <fstream>
 #include <memory>
 
 #include "packet/byte_order.hpp"
@@ -50,10 +51,31 @@ class InterfaceControl {
   Descriptor socket_{check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), operation_)};
 };
 
+bool read_bond_hashes_ports(const std::string& name) {
+  std::ifstream status("/proc/thread-self/net/bonding/" + name);
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("Transmit Hash Policy:")) return line.find("3+4") != std::string::npos;
+  }
+  return false;
+}
+
+Descriptor add_membership(const Interface& interface, std::uint16_t type, const MacAddress& address) {
+  const std::string operation =
+      fmt::format("change the MAC filter of interface {:?} (needs CAP_NET_RAW and AF_PACKET)", interface.name);
+  // With protocol 0 the socket receives no frames.
+  Descriptor holder(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), operation));
+  packet_mreq request{.mr_ifindex = interface.index, .mr_type = type, .mr_alen = sizeof(address)};
+  std::ranges::copy(address, request.mr_address);
+  check_system_call(setsockopt(holder.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &request, sizeof(request)), operation);
+  return holder;
+}
+
 }  // namespace
 
 Interface find_interface(const std::string& name) {
   const InterfaceControl control(name);
+  constexpr std::uint64_t kPortHashFields = RXH_L4_B_0_1 | RXH_L4_B_2_3;
+  const ethtool_rxnfc hash_query{.cmd = ETHTOOL_GRXFH, .flow_type = UDP_V4_FLOW, .data = kPortHashFields};
   const sockaddr address = control.send_request(SIOCGIFHWADDR).ifr_hwaddr;
   Interface interface {
     .name = name, .index = control.send_request(SIOCGIFINDEX).ifr_ifindex,
@@ -63,8 +85,11 @@ Interface find_interface(const std::string& name) {
     .is_ethernet = address.sa_family == ARPHRD_ETHER,
     .strips_vlan_tags =
         (control.query_driver(SIOCETHTOOL, ethtool_value{.cmd = ETHTOOL_GFLAGS}).data & ETH_FLAG_RXVLAN) != 0,
+    .channel_count = control.query_driver(SIOCETHTOOL, ethtool_channels{.cmd = ETHTOOL_GCHANNELS}).combined_count,
+    .hashes_udp_ports = (control.query_driver(SIOCETHTOOL, hash_query).data & kPortHashFields) != 0,
   };
   if (interface.driver != "bonding") return interface;
+  interface.bond_hashes_ports = read_bond_hashes_ports(name);
   const ifbond bond = control.query_driver(SIOCBONDINFOQUERY, ifbond{});
   interface.bond_mode = bond.bond_mode;
   for (int index = 0; index < bond.num_slaves; ++index) {
@@ -87,14 +112,11 @@ std::optional<Interface> find_bond_of(const Interface& member) {
 }
 
 Descriptor add_mac_address(const Interface& interface, const MacAddress& address) {
-  const std::string operation =
-      fmt::format("add a MAC address to interface {:?} (needs CAP_NET_RAW and AF_PACKET)", interface.name);
-  // With protocol 0 the socket receives no frames.
-  Descriptor holder(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), operation));
-  packet_mreq request{.mr_ifindex = interface.index, .mr_type = PACKET_MR_UNICAST, .mr_alen = sizeof(address)};
-  std::ranges::copy(address, request.mr_address);
-  check_system_call(setsockopt(holder.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &request, sizeof(request)), operation);
-  return holder;
+  return add_membership(interface, PACKET_MR_UNICAST, address);
+}
+
+Descriptor enable_promiscuous_mode(const Interface& interface) {
+  return add_membership(interface, PACKET_MR_PROMISC, {});
 }
 
 TapDevice create_tap_device(std::size_t queue_count) {

@@ -19,9 +19,14 @@ struct Interface {
   std::string driver;
   bool is_ethernet = false;
   bool strips_vlan_tags = false;
+  // Pairs of a receive and a transmit queue; 0 if the driver does not report them.
+  std::uint32_t channel_count = 0;
+  // For the choice of a receive queue. True if the driver does not report it.
+  bool hashes_udp_ports = true;
   // For a bond: one of the kernel's BOND_MODE_ values, and the members.
   std::optional<int> bond_mode;
   std::vector<Interface> bond_members;
+  bool bond_hashes_ports = false;
 };
 
 Interface find_interface(const std::string& name);
@@ -29,6 +34,8 @@ std::optional<Interface> find_bond_of(const Interface& member);
 
 // The interface admits frames for `address` until the result is closed. Without a MAC filter it becomes promiscuous.
 Descriptor add_mac_address(const Interface& interface, const MacAddress& address);
+// The interface admits all frames that reach it until the result is closed.
+Descriptor enable_promiscuous_mode(const Interface& interface);
 
 // A TAP device that is up, and exists until all of its queues are closed.
 struct TapDevice {

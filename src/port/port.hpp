@@ -93,6 +93,9 @@ class Port {
   virtual void set_lease(Epoch /*epoch*/, TimePoint /*deadline*/) {}
   // Returns nullptr unless the port forwards in the kernel.
   virtual KernelForwarder* get_kernel_forwarder() { return nullptr; }
+  // Adds PortConfig::virtual_mac to the NIC's addresses, or removes it. A NIC's embedded switch delivers what other
+  // functions of that NIC send to a registered address, and keeps it from the wire. It can block.
+  virtual Result<> register_virtual_mac(bool /*is_registered*/) { return {}; }
   // Returns whether the interface has changed so that the port must be opened again, or the reason why that would
   // fail. It can block, so workers must not call it.
   virtual Result<bool> check_interface_change() const { return false; }

@@ -42,7 +42,7 @@ struct PortConfig {
   // Per queue. Without CAP_NET_ADMIN, net.core.rmem_max limits that of a segment port on UDP.
   std::size_t receive_buffer_size = kDefaultReceiveBufferSize;
 
-  // The owner sets these six; read_port_config does not.
+  // The owner sets these seven; read_port_config does not.
   // Identifies the port in the segment's log, such as "relay-0".
   std::string name;
   // 1 to kSteeringBucketCount.
@@ -53,6 +53,8 @@ struct PortConfig {
   bool needs_vlan_tags = false;
   // Further destinations that the NIC of an xdp port must admit.
   std::vector<MacAddress> secondary_mac_addresses;
+  // An xdp port always admits it, and registers it on request.
+  std::optional<MacAddress> virtual_mac;
   std::optional<ForwardedGroup> forwarded_group;
 
   // For PortType::segment.

@@ -3,6 +3,7 @@
 #include <bpf/bpf.h>
 #include <linux/if_bonding.h>
 #include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <fstream>
@@ -10,7 +11,7 @@
 #include "common/virtual_endpoint_space.hpp"
 #include "port/bpf_objects.hpp"
 #include "port/descriptor_store.hpp"
-#include "port/interface.hpp"
+#include "port/interface_policy.hpp"
 #include "port/multi_queue_port.hpp"
 #include "port/xdp_layout.hpp"
 #include "port/xdp_queue.hpp"
@@ -72,11 +73,8 @@ Interface find_usable_interface(const PortConfig& config) {
   return interface;
 }
 
-bool has_driver(const Interface& interface, std::initializer_list<std::string_view> drivers) {
-  return std::ranges::count(drivers, interface.driver) > 0 ||
-         std::ranges::any_of(interface.bond_members,
-                             [&](const Interface& member) { return has_driver(member, drivers); });
-}
+// A worker or an interrupt can be moved to any of them.
+std::uint32_t count_cpus() { return get_nprocs_conf(); }
 
 struct Attachment {
   Descriptor link;
@@ -90,9 +88,14 @@ Attachment attach_to_interface(const bpf_program* program, const Interface& inte
     refuse_interface(interface, "(driver {:?}, MTU {}) refuses an XDP program in {} mode: {}", interface.driver,
                      interface.mtu, boost::describe::enum_to_string(mode, ""), std::strerror(-link.get()));
   };
-  // In native mode, veth drops all that XDP transmits unless its peer has GRO or an XDP program.
-  const bool prefers_native =
-      config.xdp_mode == XdpMode::automatic ? !has_driver(interface, {"veth"}) : config.xdp_mode == XdpMode::native;
+  const std::optional<std::string> obstacle = find_native_mode_obstacle(interface, count_cpus());
+  if (obstacle && config.xdp_mode == XdpMode::native) refuse_interface(interface, "{}", *obstacle);
+  if (obstacle && config.xdp_mode == XdpMode::automatic) {
+    spdlog::warn("event=native_xdp_unavailable reason={:?}",
+                 fmt::format("interface {:?} {}", interface.name, *obstacle));
+  }
+  const bool prefers_native = config.xdp_mode == XdpMode::automatic ? !obstacle && prefers_native_mode(interface)
+                                                                    : config.xdp_mode == XdpMode::native;
   // Drivers such as i40e reset the port when it gains or loses its program, but not when the program is replaced.
   const std::string link_name = fmt::format("xdp-{}-{}", interface.index, prefers_native ? "native" : "generic");
   if (std::optional<Descriptor> link = take_stored_descriptor(link_name)) {
@@ -116,12 +119,6 @@ Attachment attach_to_interface(const bpf_program* program, const Interface& inte
                      "media.vlan");
   }
   return check_link(attach_xdp_program(program, interface.index, XdpMode::generic), XdpMode::generic);
-}
-
-// The hook's mode decides whether frames reach the driver as XDP frames or as socket buffers. Neither passes a qdisc.
-XdpMode select_hook_mode(const Interface& interface, XdpMode interface_mode) {
-  // These drivers run XDP programs, but take no XDP frames from another device.
-  return has_driver(interface, {"ixgbevf", "nfp", "nfp_netvf", "nicvf"}) ? XdpMode::generic : interface_mode;
 }
 
 ForwardingConfig make_forwarding_config(const ForwardedGroup& group, const MacAddress& own_mac) {
@@ -153,7 +150,8 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
     }
     Attachment attachment = attach_to_interface(programs_->progs.receive_frame, interface, config);
     resources_.push_back(std::move(attachment.link));
-    const XdpMode hook_mode = select_hook_mode(interface, attachment.mode);
+    interface_mode_ = attachment.mode;
+    const XdpMode hook_mode = select_hook_mode(interface, attachment.mode, count_cpus());
     // In generic mode, the copies of a frame would share one buffer.
     if (hook_mode == XdpMode::native) enable_batches();
     resources_.push_back(attach_xdp_program(programs_->progs.transmit_frame, tap.index, hook_mode));
@@ -161,9 +159,25 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
     for (const MacAddress& address : config.secondary_mac_addresses) {
       resources_.push_back(add_mac_address(interface, address));
     }
-    spdlog::info("event=xdp_port_opened interface={:?} driver={:?} mtu={} mode={} queues={}", interface.name,
-                 interface.driver, interface.mtu, boost::describe::enum_to_string(attachment.mode, ""),
-                 config.queue_count);
+    // A takeover then does not wait for the NIC to change its filter.
+    if (config.virtual_mac) resources_.push_back(enable_promiscuous_mode(interface));
+    spdlog::info("event=xdp_port_opened interface={:?} driver={:?} mtu={} mode={} transmit_mode={} queues={}",
+                 interface.name, interface.driver, interface.mtu, boost::describe::enum_to_string(attachment.mode, ""),
+                 boost::describe::enum_to_string(hook_mode, ""), config.queue_count);
+    for (const std::string& problem : list_hash_problems(interface)) {
+      spdlog::warn("event=traffic_not_balanced reason={:?}", problem);
+    }
+  }
+
+  Result<> register_virtual_mac(bool is_registered) override {
+    try {
+      virtual_mac_registration_.reset();
+      if (is_registered && config_.virtual_mac)
+        virtual_mac_registration_.emplace(add_mac_address(interface_, *config_.virtual_mac));
+      return {};
+    } catch (const std::runtime_error& error) {
+      return make_error("{}", error.what());
+    }
   }
 
   void set_lease(Epoch epoch, TimePoint deadline) override {
@@ -178,7 +192,9 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
   Result<bool> check_interface_change() const override {
     try {
       const Interface current = find_usable_interface(config_);
-      return current.index != interface_.index || current.mac_address != interface_.mac_address;
+      const bool has_lost_queues = select_hook_mode(current, interface_mode_, count_cpus()) == XdpMode::generic &&
+                                   select_hook_mode(interface_, interface_mode_, count_cpus()) == XdpMode::native;
+      return current.index != interface_.index || current.mac_address != interface_.mac_address || has_lost_queues;
     } catch (const std::runtime_error& error) {
       return make_error("{}", error.what());
     }
@@ -241,6 +257,8 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
 
   const PortConfig config_;
   const Interface interface_;
+  XdpMode interface_mode_{};
+  std::optional<Descriptor> virtual_mac_registration_;
   std::unique_ptr<xdp_programs_bpf, void (*)(xdp_programs_bpf*)> programs_{xdp_programs_bpf__open(),
                                                                            xdp_programs_bpf__destroy};
   std::optional<MappedArray<KernelLeg>> legs_;

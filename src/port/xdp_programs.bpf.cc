@@ -79,13 +79,13 @@ template <Direction Path>
   return XDP_DROP;
 }
 
-}  // namespace
+// Up to the end of a UDP header that follows a VLAN tag and the longest IPv4 options.
+constexpr uint32_t kMaxHeaderSize = ETH_HLEN + kVlanTagSize + 60 + sizeof(udphdr);
 
-// Forwards steady RTP, moves other UDP for the port's addresses to the owning queue by the rule of steering.hpp, and
-// copies ARP to queue 0. The kernel's stack receives every frame that is not forwarded or moved.
-extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
-  const void* const frame_end = get_frame_end(context);
-  const auto* const ethernet = reinterpret_cast<ethhdr*>(get_frame(context));
+// `frame` has at least the headers. With `IsInPlace` it is the context's first buffer, and the kernel may forward it.
+template <bool IsInPlace>
+[[gnu::always_inline]] xdp_action dispatch_frame(xdp_md* context, const uint8_t* frame, const void* frame_end) {
+  const auto* const ethernet = reinterpret_cast<const ethhdr*>(frame);
   const auto* payload = reinterpret_cast<const uint8_t*>(ethernet + 1);
   if (payload + kVlanTagSize > frame_end) return XDP_PASS;
   uint16_t ether_type = swap_bytes(ethernet->h_proto);
@@ -106,12 +106,34 @@ extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
   const bool has_port = (swap_bytes(ipv4->frag_off) & kFragmentMask) == 0 && udp + 1 <= frame_end;
   const uint32_t port = has_port ? swap_bytes(udp->dest) : 0;
   const uint32_t queue_index = port / 2 % kBucketCount % queue_count;
-  if (port == 0 || forwarding.address_count == 0 || vlan_id != forwarding.vlan_id || is_tagged != (vlan_id != 0)) {
+  if (!IsInPlace || port == 0 || forwarding.address_count == 0 || vlan_id != forwarding.vlan_id ||
+      is_tagged != (vlan_id != 0)) {
     copy_to_queue(context, queue_index, FrameClass::other);
     return XDP_DROP;
   }
   return port < forwarding.first_port ? forward_or_move<Direction::to_remote>(context, queue_index)
                                       : forward_or_move<Direction::to_engine>(context, queue_index);
+}
+
+}  // namespace
+
+// Forwards steady RTP, moves other UDP for the port's addresses to the owning queue by the rule of steering.hpp, and
+// copies ARP to queue 0. The kernel's stack receives every frame that is not forwarded or moved.
+extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
+  const uint8_t* const frame = get_frame(context);
+  const uint8_t* const frame_end = get_frame_end(context);
+  uint64_t size = 0;
+  if (frame + kMaxHeaderSize > frame_end) size = get_frame_size(context);
+  if (size <= static_cast<uint64_t>(frame_end - frame)) return dispatch_frame<true>(context, frame, frame_end);
+  // The driver has put headers into a later buffer.
+  alignas(8) uint8_t buffer[2 + kMaxHeaderSize] = {};
+  // The verifier requires the IPv4 header to be aligned on the stack.
+  uint8_t* const headers = buffer + 2;
+  if (size > kMaxHeaderSize) size = kMaxHeaderSize;
+  hide_from_optimizer(size);
+  if (size < ETH_HLEN || size > kMaxHeaderSize) return XDP_PASS;
+  call_helper<BPF_FUNC_xdp_load_bytes>(context, 0UL, headers, size);
+  return dispatch_frame<false>(context, headers, headers + kMaxHeaderSize);
 }
 
 // The transmit hook. It runs on the port's TAP device, inside the write() of a queue, and the kernel passes the frame

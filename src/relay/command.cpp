@@ -43,9 +43,9 @@ void run_relay(const std::string& config_path) {
     if (signal_number != 0) continue;
     const bool has_left = relay.check_restart_due() && relay.leave_group(ExitCondition::unlisted, kWatchdogInterval);
     if (has_left || relay.check_outage_timeout()) {
-      throw std::runtime_error(
-          fmt::format("port.interface: {:?} has a new index or MAC address; the relay must be restarted",
-                      config.port.interface_name));
+      throw std::runtime_error(fmt::format(
+          "port.interface: {:?} has a new index or MAC address, or fewer channels; the relay must be restarted",
+          config.port.interface_name));
     }
   }
 

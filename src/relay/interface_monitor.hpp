@@ -51,6 +51,14 @@ class InterfaceMonitor {
                   "false on every relay");
   }
 
+  void log_announced_mac(bool announces_own_mac) {
+    if (std::exchange(announces_own_mac_, announces_own_mac) == announces_own_mac) return;
+    if (!announces_own_mac) return spdlog::info("event=virtual_mac_restored");
+    spdlog::error("event=virtual_mac_frozen reason={:?}",
+                  "the network did not move the virtual MAC to the active, which announces its own MAC instead; clear "
+                  "the fabric's duplicate MAC detection");
+  }
+
  private:
   // A relay that is leaving would hand over to a less healthy standby too.
   static bool has_successor(const failover::Status& status) {
@@ -68,6 +76,7 @@ class InterfaceMonitor {
   std::optional<TimePoint> peer_contact_time_;
   dataplane::SecondMacState second_mac_state_ = dataplane::SecondMacState::untested;
   std::string error_;
+  bool announces_own_mac_ = false;
   bool has_changed_ = false;
   bool is_restart_due_ = false;
 };

@@ -43,7 +43,11 @@ Relay::Relay(RelayConfig config)
                 .report_event = std::bind_front(&api::Server::publish_event, &api_server_),
                 .deliver_datagram = std::bind_front(&ng::Service::receive_datagram, &ng_service_)}),
       heartbeat_(config_, port_->get_mac_address(), dataplane_,
-                 {.post_assignment = std::bind_front(&ControlLoop::post_assignment, &control_),
+                 {.post_assignment =
+                      [this](const failover::Assignment& assignment) {
+                        control_.post_assignment(assignment);
+                        interface_thread_.handle_assignment(assignment);
+                      },
                   .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
       ng_service_({.allowed_sources = config_.dataplane.control_sources}, *this,
                   std::bind_front(&ControlLoop::post_datagram, &control_)),
@@ -89,6 +93,7 @@ bool Relay::leave_group(ExitCondition condition, Duration timeout) {
 
 bool Relay::check_restart_due() {
   interface_monitor_.log_second_mac_state(dataplane_.get_second_mac_state());
+  interface_monitor_.log_announced_mac(dataplane_.announces_own_mac());
   return interface_monitor_.check_restart_due(*port_, heartbeat_.get_status(), Clock::now());
 }
 

@@ -8,6 +8,7 @@
 #include "relay/control_loop.hpp"
 #include "relay/heartbeat_loop.hpp"
 #include "relay/interface_monitor.hpp"
+#include "relay/interface_thread.hpp"
 
 namespace pomona::relay {
 
@@ -44,6 +45,7 @@ class Relay final : private api::Backend {
   const RelayConfig config_;
   const std::unique_ptr<port::Port> port_;
   InterfaceMonitor interface_monitor_;
+  InterfaceThread interface_thread_{*port_};
   dataplane::Dataplane dataplane_;
   ControlLoop control_;
   HeartbeatLoop heartbeat_;

@@ -128,13 +128,18 @@ void read_media(const Table& table, RelayConfig& config) {
   media.emits_udp_checksums = config.port.type != port::PortType::segment;
   config.port.name = format_relay_name(config.failover.self.relay);
   config.port.needs_vlan_tags = media.vlan_id != 0;
-  if (media.uses_virtual_mac) config.port.secondary_mac_addresses = {media.get_virtual_mac(), media.get_test_mac()};
-  if (table.get_boolean("kernel_forwarding", true)) {
-    const auto virtual_mac = media.uses_virtual_mac ? std::optional(media.get_virtual_mac()) : std::nullopt;
-    config.port.forwarded_group = {config.failover.group, media.endpoint_space, virtual_mac, media.vlan_id};
+  if (media.uses_virtual_mac) {
+    config.port.secondary_mac_addresses = {media.get_test_mac()};
+    config.port.virtual_mac = media.get_virtual_mac();
   }
-  config.port.queue_count = table.get_integer<std::size_t>("workers", 1, {1, kSteeringBucketCount});
+  if (table.get_boolean("kernel_forwarding", true)) {
+    config.port.forwarded_group = {config.failover.group, media.endpoint_space, config.port.virtual_mac, media.vlan_id};
+  }
   config.worker_cpus = table.get_integers<std::uint16_t>("worker_cpus", {0, CPU_SETSIZE - 1});
+  // The other cores serve the NIC's interrupts and the control plane.
+  const std::size_t default_worker_count =
+      config.worker_cpus.empty() ? std::clamp(count_cores() / 4, 1U, 16U) : config.worker_cpus.size();
+  config.port.queue_count = table.get_integer<std::size_t>("workers", default_worker_count, {1, kSteeringBucketCount});
   if (!config.worker_cpus.empty() && config.worker_cpus.size() != config.port.queue_count) {
     table.report_error("worker_cpus", fmt::format("has {} entries, but media.workers is {}", config.worker_cpus.size(),
                                                   config.port.queue_count));

@@ -116,6 +116,8 @@ class RelayHarness {
   // The hosts that answer ARP requests.
   std::vector<Host> hosts{kPeer, kBorder, kEngine};
   bool accepts_second_mac = true;
+  // Replies to the virtual MAC go to another port.
+  bool is_virtual_mac_frozen = false;
   // The echo requests of this worker are lost.
   std::optional<std::size_t> blocked_worker_index;
   bool commits_at_once = true;
@@ -173,14 +175,17 @@ class RelayHarness {
     (is_probe ? sent.probes : sent.to_engine).push_back(datagram);
   }
 
-  // Returns whether `frame` is an echo request or has the test MAC.
+  // Returns whether `frame` is an echo request or an ARP probe.
   bool answer_link_check(const Frame& frame) {
     const packet::EthernetHeader ethernet = packet::parse_ethernet(frame)->header;
     const bool has_test_mac = ethernet.source == config.get_test_mac();
     const auto udp = packet::parse_udp_frame(frame);
     const bool is_echo_request =
         udp && udp->header.source == Endpoint{kRelay.address, kEchoPort} && udp->payload[0] == 1;
-    if (!has_test_mac && !is_echo_request) return false;
+    const auto arp = packet::parse_arp(packet::parse_ethernet(frame)->payload);
+    const bool is_arp_probe = arp && arp->message.sender_address == Ipv4Address{};
+    if (!is_arp_probe && !is_echo_request) return false;
+    if (is_virtual_mac_frozen && ethernet.source == config.get_virtual_mac()) return true;
     const auto host = std::ranges::find(hosts, ethernet.destination, &Host::mac);
     if (host == hosts.end() || (has_test_mac && !accepts_second_mac)) return true;
     if (is_echo_request && udp->payload[1] == blocked_worker_index) return true;

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "tests/dataplane/relay_harness.hpp"
 
 namespace pomona::dataplane {
@@ -74,6 +76,48 @@ TEST_F(VirtualMacTest, TakeoverDropsTheFramesThatWereFloodedToTheStandby) {
   receive_media(9);
   ASSERT_EQ(sent.to_engine.size(), 1U);
   EXPECT_TRUE(std::ranges::equal(packet::parse_tunnel(sent.to_engine[0].payload)->payload, make_rtp(9)));
+}
+
+TEST_F(VirtualMacTest, IsReplacedByTheOwnMacWhileTheNetworkHasFrozenIt) {
+  const auto count_announced_addresses = [&](const MacAddress& mac) {
+    std::set<Ipv4Address> addresses;
+    for (const SentArp& claim : std::exchange(sent.claims, {})) {
+      if (claim.packet.message.sender_mac == mac) addresses.insert(claim.packet.message.sender_address);
+    }
+    return addresses.size();
+  };
+  is_virtual_mac_frozen = true;
+  activate_relay();
+  advance_time(25ms);
+  EXPECT_EQ(count_announced_addresses(kRelay.mac), config.endpoint_space.address_count);
+  receive_media(1);
+  EXPECT_EQ(sent.to_remote.back().header.ethernet.source, kRelay.mac);
+  advance_time(5s);
+  EXPECT_EQ(count_announced_addresses(virtual_mac), 0U);
+
+  is_virtual_mac_frozen = false;
+  advance_time(260ms);
+  EXPECT_EQ(count_announced_addresses(virtual_mac), config.endpoint_space.address_count);
+  EXPECT_FALSE(dataplane.announces_own_mac());
+}
+
+TEST_F(VirtualMacTest, DeadLinkIsNotTakenForAFrozenMac) {
+  hosts.clear();
+  activate_relay();
+  advance_time(2s);
+  EXPECT_EQ(std::ranges::count(sent.claims, kRelay.mac, &SentArp::source), 0);
+}
+
+// The neighbors' caches hold the MAC of the previous active.
+TEST_F(VirtualMacTest, SuccessorOfAnActiveThatUsedItsOwnMacUpdatesEveryAddress) {
+  submit_command(SetRole{.epoch = kEpoch});
+  const packet::ArpMessage announcement{
+      packet::ArpOperation::request, kPeer.mac, kFirstVirtualAddress, {}, kFirstVirtualAddress};
+  receive_frame(make_arp_frame(
+      packet::sign_arp(announcement, config.group, kEpoch, {config.cluster_secret, packet::kArpKeyPurpose})));
+  activate_relay(Epoch{to_underlying(kEpoch) + 1});
+  advance_time(10ms);
+  EXPECT_GE(std::ranges::count(sent.claims, virtual_mac, &SentArp::source), config.endpoint_space.address_count);
 }
 
 // The default limit of Dynamic ARP Inspection.

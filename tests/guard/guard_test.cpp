@@ -106,6 +106,14 @@ TEST(GuardConfig, ReadsTheExampleAndNamesMistakes) {
                                              HasSubstr("198.18.1.16 overlap")));
 }
 
+TEST(GuardConfig, NeedsASecretOrAnExplicitExemption) {
+  const std::string text = "interfaces = ['swp1']\ngroups = [{id = 1, first_address = '198.18.1.1'}]\n";
+  const auto result = config::read_text(text, "guard.toml", read_guard_config);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error(), HasSubstr("secret_file"));
+  EXPECT_TRUE(config::read_text(text + "allow_unverified_tags = true", "guard.toml", read_guard_config));
+}
+
 class KernelGuardTest : public testing::Test {
  protected:
   void SetUp() override {

@@ -98,6 +98,15 @@ TEST(UdpFrame, AcceptsChecksumZero) {
   EXPECT_TRUE(parse_udp_frame(frame));
 }
 
+TEST(UdpFrame, AcceptsTheChecksumThatASenderLeavesForOffload) {
+  Frame frame = build_host_frame(kEthernet);
+  // 0xc612 + 0x000a + 0xc612 + 0x0101 for the addresses, 17 for the protocol and 180 for the length.
+  store_big_endian<std::uint16_t>(&frame[40], 0x8df5);
+  EXPECT_TRUE(parse_udp_frame(frame));
+  ++frame[41];
+  EXPECT_EQ(get_error_name(parse_udp_frame(frame)), "invalid_udp_checksum");
+}
+
 TEST(Arp, CarriesTheEpochInAMinimumSizeFrame) {
   EXPECT_EQ(build_announcement(kEthernet, 0x01020304),
             decode_hex("020000000001 020000000002 0806 0001 0800 06 04 0001 020000000002 c6120101 000000000000 c6120101"

@@ -1,4 +1,6 @@
 // The XDP port on each kind of interface. tools/run-on-debian-kernel provides those that this machine lacks.
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
 #include <gmock/gmock.h>
 #include <linux/if_packet.h>
 #include <sys/socket.h>
@@ -151,6 +153,39 @@ TEST_F(XdpInterfaceTest, ReceivesJumboFrames) {
   }
 }
 
+// As mlx5 does with jumbo frames.
+TEST_F(XdpInterfaceTest, ReceivesAFrameWhoseHeadersAreNotInTheFirstBuffer) {
+  const auto relay = open_or_throw(make_config("first"));
+  std::uint32_t program_id = 0;
+  ASSERT_EQ(bpf_xdp_query_id(find_interface("first").index, 0, &program_id), 0);
+  const Descriptor program(bpf_prog_get_fd_by_id(program_id));
+  const Frame frame = build_host_frame({relay->get_mac_address(), host->get_mac_address()}, /*destination_port=*/2);
+  for (const std::uint32_t first_buffer_size : {14, 34, 41, 64}) {
+    const xdp_md context{.data_end = first_buffer_size};
+    bpf_test_run_opts options{.sz = sizeof(options),
+                              .data_in = frame.data(),
+                              .data_size_in = static_cast<std::uint32_t>(frame.size()),
+                              .ctx_in = &context,
+                              .ctx_size_in = sizeof(context)};
+    if (bpf_prog_test_run_opts(program.get(), &options) == -EINVAL) GTEST_SKIP() << "needs Linux 6.18";
+    EXPECT_EQ(options.retval, XDP_DROP) << first_buffer_size;
+    EXPECT_TRUE(receive_frames(relay->get_queue(1), 1, 1s) == std::vector<Frame>{frame}) << first_buffer_size;
+  }
+}
+
+TEST_F(XdpInterfaceTest, RegistersTheVirtualMacOnlyOnRequest) {
+  PortConfig config = make_config("first");
+  config.secondary_mac_addresses.clear();
+  config.virtual_mac = make_mac_address(99);
+  const auto relay = open_or_throw(config);
+  EXPECT_TRUE(try_command("ip -details link show first | grep -q 'promiscuity 1'"));
+  for (const bool is_registered : {false, true, false}) {
+    ASSERT_TRUE(relay->register_virtual_mac(is_registered));
+    EXPECT_EQ(try_command("bridge fdb show dev first | grep -q '02:00:00:00:00:63 self'"), is_registered);
+    expect_round_trip(*relay, *host);
+  }
+}
+
 TEST_F(XdpInterfaceTest, WorksOnAVlanDevice) {
   if (!try_command("ip link add link first name voice up type vlan id 100")) GTEST_SKIP() << "the kernel lacks VLANs";
   EXPECT_THAT(open_port(make_config("voice", XdpMode::automatic, true)).error(), HasSubstr("is a VLAN device"));
@@ -160,6 +195,7 @@ TEST_F(XdpInterfaceTest, WorksOnAVlanDevice) {
 TEST_F(XdpInterfaceTest, SurvivesTheLossOfEitherMemberOfABond) {
   if (!add_bond("active-backup")) GTEST_SKIP() << "the kernel lacks bonding";
   EXPECT_THAT(open_port(make_config("first")).error(), HasSubstr("name \"bond\" instead"));
+  EXPECT_FALSE(find_interface("bond").bond_hashes_ports);
   for (const XdpMode mode : {XdpMode::native, XdpMode::generic}) {
     const auto relay = open_or_throw(make_config("bond", mode));
     for (const char* member : {"first", "second"}) {
@@ -173,6 +209,7 @@ TEST_F(XdpInterfaceTest, SurvivesTheLossOfEitherMemberOfABond) {
 
 TEST_F(XdpInterfaceTest, WorksOnATaggedLacpBond) {
   if (!add_bond("802.3ad lacp_rate fast xmit_hash_policy layer3+4")) GTEST_SKIP() << "the kernel lacks bonding";
+  EXPECT_TRUE(find_interface("bond").bond_hashes_ports);
   bridge.run_command(
       "ip link add trunk up master bridge0 type bond miimon 10 mode 802.3ad lacp_rate fast && "
       "for name in first-port second-port; do ip link set $name down nomaster; ip link set $name master trunk; done");

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "common/cpus.hpp"
 #include "lab/process/child_process.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -54,6 +55,12 @@ TEST_F(RelayConfigTest, MisspelledPortTypeIsTheOnlyError) {
   EXPECT_THAT(parse_example("\"xdp\"", "'af_xdp'").error(), testing::MatchesRegex("[^\n]*port.type: [^\n]*af_xdp\""));
 }
 
+TEST_F(RelayConfigTest, WorkerCountFollowsTheCoresOrTheirList) {
+  EXPECT_EQ(parse_example("# workers = 1", "worker_cpus = [2, 3, 5]").value().port.queue_count, 3U);
+  const std::size_t worker_count = parse_example("# workers = 1", "").value().port.queue_count;
+  EXPECT_EQ(worker_count > 1, count_cores() >= 8);
+}
+
 TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 0", "peers[1].id: 0 is the id of this relay or of another peer"},
@@ -62,7 +69,8 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
       {"198.51.100.10/24", "198.51.100.10", "media.address: expected ADDRESS/LENGTH"},
       {"128/26\"", "128/26\", '198.51.100.130/26'", "sbc_prefixes: 198.51.100.128/26 is listed twice"},
       {"# workers = 1", "gateway = '192.0.2.1'", "media.gateway: 192.0.2.1 is outside 198.51.100.0/24"},
-      {"# workers = 1", "worker_cpus = [2, 3]", "media.worker_cpus: has 2 entries, but media.workers is 1"},
+      {"# workers = 1", "workers = 1\nworker_cpus = [2, 3]",
+       "media.worker_cpus: has 2 entries, but media.workers is 1"},
       {"# workers = 1", "workers = 2\nworker_cpus = [3, 3]", "media.worker_cpus: 3 is listed twice"},
       {"# first_port = 16384", "first_port = 10000", "first_port: expected a multiple of 128, got 10000"},
       {"# port_count = 49152", "port_count = 49280", "port_count: expected an integer from 128 to 49152"},
@@ -90,7 +98,7 @@ TEST_F(RelayConfigTest, ReloadRefusesOnlyKeysThatNeedRestart) {
   const RelayConfig current = parse_example().value();
   EXPECT_TRUE(check_reloadable(current, parse_example("192.0.2.12", "192.0.2.13").value()));
   EXPECT_TRUE(check_reloadable(current, parse_example("\"eth1\"", "'eth1' # comment").value()));
-  const Result<> result = check_reloadable(current, parse_example("# workers = 1", "workers = 2").value());
+  const Result<> result = check_reloadable(current, parse_example("# workers = 1", "workers = 17").value());
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error(), "a change of media needs a restart");
 }

@@ -186,6 +186,7 @@ class Deployment(NamespaceCluster):
             self.write_configuration(index)
         if self.has_guard:
             (self.directory / "guard.toml").write_text(
+                'secret_file = "cluster.secret"\n'
                 'state_file = "guard-state.toml"\ninterfaces = ["relay0", "relay1", "relay2"]\n[[groups]]\nid ='
                 ' 0\nfirst_address = "198.51.100.64"\n'
             )

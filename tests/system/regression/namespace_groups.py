@@ -111,6 +111,7 @@ class Groups(Deployment):
             self.write_configuration(index)
         if self.has_guard:
             (self.directory / "guard.toml").write_text(
+                'secret_file = "cluster.secret"\n'
                 f'state_file = "guard-state.toml"\ninterfaces = {json.dumps([f"relay{index}" for index in relays])}\n'
                 + "".join(
                     f'[[groups]]\nid = {group}\nfirst_address = "198.51.100.{64 + 32 * group}"\n'
