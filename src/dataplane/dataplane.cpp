@@ -186,7 +186,11 @@ TimePoint Dataplane::get_progress_time() const {
   return earliest;
 }
 
-bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up; }
+bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up && has_carrier(); }
+
+void Dataplane::set_carrier(bool has_carrier) { state_->shared.has_carrier = has_carrier; }
+
+bool Dataplane::has_carrier() const { return state_->shared.has_carrier; }
 
 bool Dataplane::is_cut_off_by_gateway() const {
   const SharedState& shared = state_->shared;

@@ -59,6 +59,9 @@ class Dataplane {
   bool is_media_link_up() const;
   // Returns whether the gateway is down, some legs are behind it, and none is on-link.
   bool is_cut_off_by_gateway() const;
+  // What the kernel reports about the port's link. Without a carrier, the media link is down.
+  void set_carrier(bool has_carrier);
+  bool has_carrier() const;
   SecondMacState get_second_mac_state() const;
   // The group's active has found the virtual MAC frozen at another port.
   bool announces_own_mac() const;

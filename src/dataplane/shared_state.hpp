@@ -59,6 +59,7 @@ struct SharedState {
   alignas(kCacheLineSize) TransmitPermission permission;
   std::atomic<bool> is_control_wake_pending = false;
   std::atomic<bool> is_media_link_up = true;
+  std::atomic<bool> has_carrier = true;
   std::atomic<bool> has_blocked_receive_queue = false;
   std::atomic<SecondMacState> second_mac_state = SecondMacState::untested;
   // The virtual IPs resolve to the active's own MAC instead of the virtual one. A standby follows the announcements.

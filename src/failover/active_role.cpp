@@ -159,7 +159,8 @@ void ActiveRole::consider_handover() {
   const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
   // A fault that follows the active role must not move it all the time.
   const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;
-  if (!state_.check_timeout(*degradation_time_, has_silent_path ? state_.lease_duration : delay) ||
+  if ((state_.has_carrier &&
+       !state_.check_timeout(*degradation_time_, has_silent_path ? state_.lease_duration : delay)) ||
       (state_.health != Health::stalled && may_repeat && !state_.check_timeout(start_time_, kGroupFaultDelay))) {
     return;
   }

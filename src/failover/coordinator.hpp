@@ -47,6 +47,7 @@ class Coordinator {
   void handle_epoch_hint(Epoch epoch, TimePoint now);
   // That of the relay's threads and media link; initially Health::healthy.
   void set_health(Health health) { reported_health_ = health; }
+  void set_carrier(bool has_carrier) { state_.has_carrier = has_carrier; }
   void set_media_paths(const std::array<MediaPath, kMediaPathCount>& paths) { state_.media_paths = paths; }
   void set_media_loss(double fraction, bool is_recent) {
     state_.media_loss_permille = static_cast<std::uint32_t>(fraction * 1000);

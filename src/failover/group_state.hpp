@@ -112,6 +112,8 @@ struct GroupState {
   Epoch last_active_epoch{};
   Health health = Health::healthy;
   std::array<MediaPath, kMediaPathCount> media_paths;
+  // Of the media interface. Its loss is no noise, and the switch floods every call until the virtual MAC moves.
+  bool has_carrier = true;
   std::uint32_t media_loss_permille = 0;
   bool has_recent_media_loss = false;
   // Like `health`, but without a media loss that has ended and only remains in the estimate.

@@ -99,6 +99,10 @@ Interface find_interface(const std::string& name) {
   return interface;
 }
 
+bool is_running(const Interface& interface) {
+  return (InterfaceControl(interface.name).send_request(SIOCGIFFLAGS).ifr_flags & IFF_RUNNING) != 0;
+}
+
 std::optional<Interface> find_bond_of(const Interface& member) {
   // The members of a VRF have this flag too.
   if ((InterfaceControl(member.name).send_request(SIOCGIFFLAGS).ifr_flags & IFF_SLAVE) == 0) return std::nullopt;

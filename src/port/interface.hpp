@@ -30,6 +30,7 @@ struct Interface {
 };
 
 Interface find_interface(const std::string& name);
+bool is_running(const Interface& interface);
 std::optional<Interface> find_bond_of(const Interface& member);
 
 // The interface admits frames for `address` until the result is closed. Without a MAC filter it becomes promiscuous.

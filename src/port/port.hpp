@@ -96,6 +96,8 @@ class Port {
   // Adds PortConfig::virtual_mac to the NIC's addresses, or removes it. A NIC's embedded switch delivers what other
   // functions of that NIC send to a registered address, and keeps it from the wire. It can block.
   virtual Result<> register_virtual_mac(bool /*is_registered*/) { return {}; }
+  // False if the interface is down, absent or without a link.
+  virtual bool has_carrier() const { return true; }
   // Returns whether the interface has changed so that the port must be opened again, or the reason why that would
   // fail. It can block, so workers must not call it.
   virtual Result<bool> check_interface_change() const { return false; }

@@ -189,6 +189,15 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
     return MultiQueuePort::get_counters() += {counters.receive_drop_count, counters.fenced_frame_count};
   }
 
+  bool has_carrier() const override {
+    try {
+      return is_running(interface_);
+    } catch (const std::system_error& error) {
+      // A lack of descriptors says nothing about the link.
+      return error.code() != std::errc::no_such_device;
+    }
+  }
+
   Result<bool> check_interface_change() const override {
     try {
       const Interface current = find_usable_interface(config_);

@@ -50,6 +50,7 @@ void HeartbeatCore::update_health(TimePoint now) {
   const auto& [engines, gateway, is_lossy, loss_fraction, has_recent_loss, reachable_engine_count] =
       dataplane_.get_media_paths();
   coordinator_.set_media_loss(loss_fraction, has_recent_loss);
+  coordinator_.set_carrier(dataplane_.has_carrier());
   coordinator_.set_reachable_engine_count(reachable_engine_count);
   coordinator_.set_media_paths({{{engines.get_unanswered_duration(), engines.get_reply_time()},
                                  {gateway.get_unanswered_duration(), gateway.get_reply_time()}}});

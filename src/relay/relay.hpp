@@ -45,8 +45,8 @@ class Relay final : private api::Backend {
   const RelayConfig config_;
   const std::unique_ptr<port::Port> port_;
   InterfaceMonitor interface_monitor_;
-  InterfaceThread interface_thread_{*port_};
   dataplane::Dataplane dataplane_;
+  InterfaceThread interface_thread_{*port_, dataplane_};
   ControlLoop control_;
   HeartbeatLoop heartbeat_;
   ng::Service ng_service_;

@@ -59,6 +59,15 @@ def test_audio_passes_from_a_sender_that_leaves_its_checksums_to_offload(cluster
     cluster.run_command("client", "ethtool --offload eth0 tx off")
 
 
+def test_active_hands_over_when_the_kernel_reports_the_loss_of_its_carrier(cluster):
+    index = poll_until(cluster.is_complete, 20)["index"]
+    log_size = len(read_log(cluster, index))
+    assert measure_worst_gap_ms(cluster, lambda: cluster.run_command("switch", f"ip link set relay{index} down")) < 500
+    cluster.run_command("switch", f"ip link set relay{index} up")
+    # Silent probes alone lead to the cause partial_media, while the switch floods every call.
+    assert "event=handover cause=no_media" in read_log(cluster, index)[log_size:]
+
+
 def test_takeover_meets_its_deadline_although_the_fabric_has_frozen_the_virtual_mac(cluster):
     index = poll_until(cluster.is_complete, 20)["index"]
     entry = f"{VIRTUAL_MAC} dev relay{index} master"
