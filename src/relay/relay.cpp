@@ -49,8 +49,7 @@ Relay::Relay(RelayConfig config)
                         interface_thread_.handle_assignment(assignment);
                       },
                   .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
-      ng_service_({.allowed_sources = config_.dataplane.control_sources}, *this,
-                  std::bind_front(&ControlLoop::post_datagram, &control_)),
+      ng_service_(*this, std::bind_front(&ControlLoop::post_datagram, &control_)),
       api_server_(config_.api, *this) {
   start_threads();
   spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,
