@@ -368,6 +368,9 @@ components:
             received_byte_count: {type: integer}
             lost_packet_count: {type: integer}
             jitter_ms: {type: number}
+            wrong_source:
+              type: string
+              description: An endpoint other than `remote` that has sent RTP for 2 s, while `remote` has sent nothing
             sent_packet_count: {type: integer}
     Role: {enum: [active, standby, joining, table_lost]}
     Status:
@@ -389,7 +392,11 @@ components:
         standbys: {type: array, items: {type: string}}
         unhealthy_standbys: {type: array, items: {type: string}, description: Standbys that could not forward media now.}
         joining: {type: array, items: {type: string}}
-        arbiter_reachable: {type: boolean}
+        disk_error: {type: [string, "null"], description: Why this relay cannot store its vote.}
+        relays:
+          type: array
+          description: The configured relays of the group, this one first.
+          items: {type: object, additionalProperties: false, properties: {name: {type: string}, api_url: {type: string}}}
         voters: {type: array, items: {$ref: "#/components/schemas/Voter"}}
         quorum: {$ref: "#/components/schemas/Quorum"}
         engines: {type: array, items: {$ref: "#/components/schemas/Engine"}}
@@ -400,7 +407,7 @@ components:
       additionalProperties: false
       properties:
         name: {type: string}
-        state: {enum: [voting, joining, unreachable], description: A joining voter answers but has no vote yet.}
+        state: {enum: [voting, joining, disk_failed, unreachable], description: A joining voter answers but has no vote yet.}
         control_reachable: {type: boolean}
         media_reachable: {type: boolean}
         round_trip_ms: {type: number}
@@ -416,7 +423,6 @@ components:
           additionalProperties: false
           properties:
             active: {type: boolean}
-            active_and_etcd: {type: boolean}
             any_host: {type: boolean}
             control_network: {type: boolean}
     Engine:
@@ -439,8 +445,8 @@ components:
       additionalProperties: false
       required: [type, time, epoch, subject, cause, call_count, duration_ms]
       properties:
-        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_unpinned,
-                      call_failed, merge]}
+        type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_reattached,
+                      call_wrong_source, call_unpinned, call_failed, merge]}
         time: {type: string, format: date-time}
         epoch: {type: integer}
         subject: {type: string, description: The call identifier or engine name.}

@@ -1,4 +1,4 @@
-// Runs `pomona relay` as an operator would, on real etcd and a segment or veth, without engines.
+// Runs `pomona relay` as an operator would, on a segment or veth, without engines.
 #include <gmock/gmock.h>
 #include <sys/ptrace.h>
 
@@ -10,6 +10,7 @@
 
 #include "common/keyed_hash.hpp"
 #include "config/reader.hpp"
+#include "lab/process/child_process.hpp"
 #include "lab/segment/segment.hpp"
 #include "net/asio_address.hpp"
 #include "net/http_client.hpp"
@@ -19,7 +20,8 @@
 #include "proto/heartbeat.pb.h"
 #include "proto/replication.pb.h"
 #include "tests/support/bridge_namespace.hpp"
-#include "tests/support/etcd_cluster.hpp"
+#include "tests/support/loopback.hpp"
+#include "tests/support/temporary_directory.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -59,11 +61,11 @@ class RelayProcessTest : public testing::Test {
     const RelayProcess& relay = relays.at(id);
     std::string text = fmt::format(
         "id = {0}\nsecret_file = 'secret'\nlisten = {{heartbeat = '{1}', replication = '{2}', engines = '{3}'}}\n"
-        "api = {{listen = '{4}', token_file = 'token'}}\netcd.endpoints = ['{5}']\n"
+        "api = {{listen = '{4}', token_file = 'token'}}\nstate_directory = '{5}'\n"
         "port = {{{6}}}\nmedia = {{address = '198.18.0.1{0}/15', workers = {7}, adopt_mac = {8}}}\n"
         "virtual_endpoints = {{first_address = '198.18.1.1', address_count = 1}}\n"
         "[[groups]]\nid = 0\nsbc_prefixes = ['198.19.0.0/16']\n",
-        id, relay.heartbeat, relay.replication, relay.engines, relay.api, etcd.get_client_urls()[0],
+        id, relay.heartbeat, relay.replication, relay.engines, relay.api, state_directory.get_path().string(),
         format_port_keys(id), worker_count, adopts_mac);
     for (int peer = 0; peer < relay_count; ++peer) {
       if (peer == id) continue;
@@ -72,10 +74,19 @@ class RelayProcessTest : public testing::Test {
           "api_url = 'http://{3}'\n",
           peer, relays[peer].heartbeat, relays[peer].replication, relays[peer].api);
     }
+    if (relay_count == 2) text += fmt::format("[[witnesses]]\nid = 0\naddress = '{}'\n", witness_endpoint);
     return directory.write_file(fmt::format("{}.toml", id), text);
   }
 
+  // Two relays get a witness, so that one of them can fail.
   void start_relay(int id, int relay_count) {
+    if (relay_count == 2 && !witness_process) {
+      const std::filesystem::path path = directory.write_file(
+          "witness.toml", fmt::format("secret_file = 'secret'\nstate_directory = '{}'\nwitness.listen = '{}'\n",
+                                      state_directory.get_path().string(), witness_endpoint));
+      witness_process.emplace(std::vector<std::string>{POMONA_PROGRAM, "witness", "--config", path},
+                              directory.get_path() / "witness.log");
+    }
     const std::vector<std::string> arguments{"env",      "NOTIFY_SOCKET=" + notify_path, POMONA_PROGRAM, "relay",
                                              "--config", write_config(id, relay_count)};
     relays.at(id).process.emplace(arguments, directory.get_path() / fmt::format("{}.log", id));
@@ -159,13 +170,16 @@ class RelayProcessTest : public testing::Test {
   }
 
   const test::TemporaryDirectory directory;
+  // On tmpfs, so that other tests' writes do not delay votes.
+  const test::TemporaryDirectory state_directory{"/dev/shm"};
   const std::string notify_path = directory.get_path() / "notify";
   std::string token = "token-0123456789abcdef";
   bool adopts_mac = false;
   net::EventLoop loop;
-  test::EtcdCluster etcd{1};
   lab::Segment segment{{.endpoint = test::allocate_loopback_endpoint()}};
   std::array<RelayProcess, 3> relays;
+  const std::string witness_endpoint = to_string(test::allocate_loopback_endpoint());
+  std::optional<lab::ChildProcess> witness_process;
 };
 
 TEST_F(RelayProcessTest, SigtermHandsOverBeforeExit) {
@@ -303,7 +317,7 @@ TEST_F(RelayProcessTest, NotifiesServiceManager) {
   }
 }
 
-// A base class, so that the namespace exists before RelayProcessTest starts etcd.
+// A base class, so that the namespace exists before RelayProcessTest starts its segment.
 struct RelayNetwork {
   RelayNetwork() {
     if (bridge.is_available()) bridge.run_command("ip link set lo up");
@@ -378,7 +392,7 @@ TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllInterfacesAreRecreatedAtOnc
 }
 
 TEST_F(XdpRelayProcessTest, ActiveWithChangedMacExitsOnlyAfterAStandbyHasTakenOver) {
-  start_relay(0, 2);
+  relays[1 - start_group(2)].process.reset();
   const int active = wait_for_active(0);
   bridge.run_command(fmt::format("ip link set media{} address 02:00:00:00:00:99", active));
   ASSERT_TRUE(wait_for_log(active, "event=interface_changed"));
