@@ -57,7 +57,7 @@ void set_offered_endpoint(proto::Call& call, int index, const proto::Media* offe
 void adopt_swapped_legs(const proto::Call& call, proto::SignalingState& state) {
   if (call.candidate_legs().empty()) return;
   const auto has_call_endpoints = [&](const proto::Dialog& dialog) {
-    return std::ranges::equal(dialog.legs(), call.legs(), has_same_remote);
+    return dialog.role() == proto::Dialog::CURRENT && std::ranges::equal(dialog.legs(), call.legs(), has_same_remote);
   };
   auto& dialogs = *state.mutable_dialogs();
   const auto connected = std::ranges::find_if(dialogs, &proto::Dialog::is_connected);

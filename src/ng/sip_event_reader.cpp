@@ -96,6 +96,8 @@ class SipEventReader {
     *request.mutable_previous_legs() = transaction.previous_legs();
     request.set_phase(transaction.state() == OfferTransaction::ANSWERED ? Request::EARLY_ANSWERED : Request::OFFERED);
     if (is_late) request.set_phase(Request::LATE_ACCEPTED);
+    transaction.set_state(OfferTransaction::CLOSED);
+    transaction.clear_previous_legs();
     if (is_late && method_ == Method::prack) {
       request.set_prack_cseq(cseq_);
       // That of its INVITE is unknown.
