@@ -105,7 +105,7 @@ void LegManager::release_all_held_frames() {
   if (!context_.role.is_active) return;
   for (Leg& leg : table_.get_entries()) {
     if (leg.held_frames.is_empty() && !leg.stream.is_proposal_awaited()) continue;
-    pool_.prepend_frames(leg.held_frames, backlog_);
+    pool_.prepend_frames(table_.find_leg(*leg.slot)->held_frames, backlog_);
     // A canceled switchover resumes the same epoch, and its proposals were discarded.
     leg.stream.repeat_proposal();
   }
@@ -140,6 +140,9 @@ LegStatistics LegManager::get_statistics(LegSlot slot) const {
           .received_byte_count = received.byte_count,
           .lost_packet_count = received.lost_count,
           .jitter_ms = 1000.0 * received.scaled_jitter / continuity::kJitterScale / leg->inbound.clock_rate,
+          .reported_expected_count = leg->receiver_report.expected_packet_count,
+          .reported_lost_count = leg->receiver_report.lost_packet_count,
+          .reported_jitter_ms = leg->receiver_report.jitter_ms,
           .sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count,
           .wrong_source = sources_.find_wrong_source(*leg)};
 }
