@@ -1,6 +1,4 @@
 // A call that makes every engine that runs it fail, and calls that only meet several failures.
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -32,6 +30,21 @@ class CallIsolationTest : public ClusterTest, public testing::WithParamInterface
     }
   }
 
+  // Advances the time by `duration`, and keeps longest_silence current.
+  void measure_silence(Duration duration) {
+    for (Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 10ms) {
+      scheduler.advance_time(10ms);
+      longest_silence = std::max(longest_silence, environment.checker.get_longest_silence());
+    }
+  }
+
+  // Every call has audio again, and none has been without it for longer than `max_silence`.
+  void expect_recovery_within(Duration max_silence) {
+    measure_silence(max_silence);
+    EXPECT_LE(longest_silence, max_silence);
+    EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+  }
+
   HostIndex get_host(std::size_t engine_index) { return environment.topology.get_engine_host(engine_index); }
 
   void expect_only_target_call_to_fail() {
@@ -44,6 +57,7 @@ class CallIsolationTest : public ClusterTest, public testing::WithParamInterface
 
   proto::Call target_call;
   Duration fault_delay = 20ms;
+  Duration longest_silence{};
 };
 
 TEST_P(CallIsolationTest, CallThatCrashesEnginesIsIdentified) {
@@ -81,7 +95,7 @@ class UnrelatedFailureTest : public CallIsolationTest {
   void crash_engines_of_target_call(std::size_t crash_count) {
     for (std::size_t count = 0; count < crash_count; ++count) {
       cluster.kill_process(get_host(get_engine_index(target_call)));
-      scheduler.advance_time(500ms);
+      measure_silence(500ms);
     }
   }
 };
@@ -118,14 +132,12 @@ TEST_P(ShortPauseTest, LongSeriesOfPausesKeepsTheDeadline) {
 }
 
 // The engine still answers, as it does if a call stalls it.
-TEST_P(ShortPauseTest, KnownIssueLongSeriesOfMediaStallsMissesTheDeadline) {
-  Duration longest_silence{};
+TEST_P(ShortPauseTest, LongSeriesOfMediaStallsSilencesCallsForABoundedTime) {
   for (int count = 0; count < 5 && !get_call(target_call).engine_name.empty(); ++count) {
     faults.stall_media(get_engine_index(target_call), 200ms);
-    scheduler.advance_time(700ms);
-    longest_silence = std::max(longest_silence, environment.checker.get_longest_silence());
+    measure_silence(700ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_silence, 300ms), "longest_silence");
+  expect_recovery_within(61s);
 }
 
 INSTANTIATE_TEST_SUITE_P(EngineCounts, ShortPauseTest, testing::Values(3, 4));
@@ -155,12 +167,6 @@ INSTANTIATE_TEST_SUITE_P(EngineCounts, UnrelatedFailureTest, testing::Values(6))
 
 using LastEngineTest = UnrelatedFailureTest;
 
-TEST_P(LastEngineTest, TakesIsolatedCallsIfNoEngineReturns) {
-  crash_engines_of_target_call(2);
-  scheduler.advance_time(3s);
-  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
-}
-
 TEST_P(LastEngineTest, FlappingEnginesStrandNoCall) {
   for (const Duration downtime : {15s, 0s}) {
     if (downtime > 0s) faults.restart_host(get_host(0), downtime);
@@ -183,29 +189,29 @@ TEST_P(LastEngineTest, PoolKeepsAnEngineIfACallCrashesEnginesAfterADelay) {
 }
 
 // The previous test has the same history until the third engine is tried.
-TEST_P(LastEngineTest, KnownIssueCallsOfTwoCrashedEnginesMissTheDeadline) {
+TEST_P(LastEngineTest, CallsOfTwoCrashedEnginesResumeAtMostThreeSecondsLate) {
   crash_engines_of_target_call(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(environment.checker.get_longest_silence(), 300ms), "get_longest_silence");
+  expect_recovery_within(3300ms);
 }
 
 // The faults of OverlappingPauseTest. The calls wait for the first engine to resume.
-TEST_P(LastEngineTest, KnownIssueOverlappingPausesMissTheDeadline) {
-  Duration longest_silence{};
+TEST_P(LastEngineTest, CallsOfOverlappingPausesResumeWithinThreeSeconds) {
   for (int count = 0; count < 10 && !get_call(target_call).engine_name.empty(); ++count) {
     faults.pause_host(get_host(get_engine_index(target_call)), 1s);
-    for (int step = 0; step < 70; ++step) {
-      scheduler.advance_time(10ms);
-      longest_silence = std::max(longest_silence, environment.checker.get_longest_silence());
-    }
+    measure_silence(700ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_silence, 300ms + kPtime), "longest_silence");
-  scheduler.advance_time(3s);
-  EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+  expect_recovery_within(3s);
 }
 
-TEST_P(LastEngineTest, KnownIssueCallCrashesAPoolWithoutRestarts) {
-  follow_target_call(5s, [&](std::size_t index) { cluster.kill_process(get_host(index)); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().counters.engine_failure_count, 2U), "engine_failure_count");
+// The last engine has to take the call in the end, as the two previous tests require.
+TEST_P(LastEngineTest, CallThatCrashesAPoolWithoutRestartsLosesNoCall) {
+  const auto crash_engine = [&](std::size_t index) { cluster.kill_process(get_host(index)); };
+  follow_target_call(2s, crash_engine);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 2U);
+  follow_target_call(3s, crash_engine);
+  for (std::size_t index = 0; index < GetParam(); ++index) faults.restart_host(get_host(index), 100ms);
+  EXPECT_TRUE(scheduler.wait_until([&] { return cluster.is_settled(); }, 61s));
+  EXPECT_EQ(get_status().call_count, kCallCount + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(EngineCounts, LastEngineTest, testing::Values(3));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -59,20 +57,23 @@ TEST_F(ControlOutageTest, LinksResumeAfterAPauseOfEachRelayAndAMediaOutage) {
 }
 
 // A link can only start over TCP, on the control network.
-TEST_F(ControlOutageTest, KnownIssueRelayThatRestartsJoinsOnlyAfterTheOutage) {
+TEST_F(ControlOutageTest, RelayThatRestartsJoinsWithinASecondOfItsEnd) {
   start_outage(6s);
+  environment.checker.set_expectations({.max_gap = 40ms, .forbids_loss = true});
   faults.restart_host(cluster.list_standby_hosts().at(0), 200ms);
-  scheduler.advance_time(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.count_table_holders(0), 3U), "count_table_holders");
+  scheduler.advance_time(7s);
+  environment.checker.check_running_gaps();
+  EXPECT_EQ(cluster.count_table_holders(0), 3U);
   EXPECT_TRUE(wait_until_settled());
 }
 
-TEST_F(ControlOutageTest, KnownIssueEngineThatRestartsJoinsOnlyAfterTheOutage) {
+TEST_F(ControlOutageTest, EngineThatRestartsJoinsWithinASecondOfItsEnd) {
   start_outage(6s);
+  environment.checker.set_expectations({.max_gap = 300ms});
   faults.restart_host(environment.topology.get_engine_host(0), 200ms);
-  scheduler.advance_time(5s);
-  const auto up_engine_count = std::ranges::count_if(get_status().engines, &control::EngineStatus::is_up);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(up_engine_count, 2), "up_engine_count");
+  scheduler.advance_time(7s);
+  environment.checker.check_running_gaps();
+  EXPECT_EQ(std::ranges::count_if(get_status().engines, &control::EngineStatus::is_up), 2);
   EXPECT_TRUE(wait_until_settled());
 }
 

@@ -1,4 +1,4 @@
-// Takeovers that take long. The checker fails a test if a stream steps back or too far.
+// Stalls of the active, and takeovers that take long. The checker fails a test if a stream steps back or too far.
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -8,6 +8,22 @@ class SlowTakeoverTest : public ClusterTest {
  protected:
   SlowTakeoverTest() : ClusterTest({.worker_count = 2}) {}
 };
+
+// The parameter is the duration of the stall, in milliseconds.
+class ActiveStallTest : public ClusterTest, public testing::WithParamInterface<int> {};
+
+// A stall that outlasts the lease cannot be told from a crash, so it may cause a takeover.
+TEST_P(ActiveStallTest, CostsAtMostItsDurationAndOnePtime) {
+  for (int count = 0; count < 20; ++count) start_call(border.describe_call(2));
+  scheduler.advance_time(500ms);
+  environment.checker.set_expectations({.max_gap = GetParam() * 1ms + kPtime});
+  faults.pause_host(cluster.get_active_host(), GetParam() * 1ms);
+  scheduler.advance_time(1s);
+  environment.checker.check_running_gaps();
+  EXPECT_TRUE(wait_until_settled());
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, ActiveStallTest, testing::Values(20, 30, 100));
 
 TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
   for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));

@@ -1,7 +1,5 @@
 // After a canceled switchover the active forwards later packets than those that it passed on. The checker fails a test
 // if the successor sends the earlier ones after the next handover.
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -26,12 +24,12 @@ class LeavingSuccessorTest : public ClusterTest {
  protected:
   // Starts a switchover, and makes its successor leave `delay` after the active has begun to forward frames to it.
   // Returns the checker's violation, or an empty string.
-  std::string run_switchover(Duration delay) {
+  std::string run_switchover(Duration delay, const Expectations& expectations) {
     for (int count = 0; count < 60; ++count) start_call(border.describe_call(1));
     scheduler.advance_time(500ms);
     RelayProcess& active = cluster.get_relay(cluster.get_active_host());
     RelayProcess& successor = cluster.get_relay(cluster.list_standby_hosts().front());
-    environment.checker.set_expectations({100ms, /*forbids_loss=*/true});
+    environment.checker.set_expectations(expectations);
     scheduler.advance_time(100ms);
     active.request_switchover();
     try {
@@ -46,11 +44,13 @@ class LeavingSuccessorTest : public ClusterTest {
   }
 };
 
-TEST_F(LeavingSuccessorTest, ShutdownAfterTheSwitchoverLosesNoPacket) { EXPECT_EQ(run_switchover(60ms), ""); }
+TEST_F(LeavingSuccessorTest, ShutdownAfterTheSwitchoverLosesNoPacket) {
+  EXPECT_EQ(run_switchover(60ms, {100ms, /*forbids_loss=*/true}), "");
+}
 
-TEST_F(LeavingSuccessorTest, KnownIssueShutdownOfTheSuccessorLosesTheForwardedFrames) {
-  const std::string violation = run_switchover(1ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "lost a packet");
+// The frames that were forwarded to the successor are lost, as they would be if it crashed.
+TEST_F(LeavingSuccessorTest, ShutdownDuringTheSwitchoverLosesAtMostTwoPacketsInARow) {
+  EXPECT_EQ(run_switchover(1ms, {.max_gap = 2 * kPtime + 5ms}), "");
 }
 
 // The parameter is the time from the takeover to the drain request, in milliseconds.

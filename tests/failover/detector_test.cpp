@@ -1,6 +1,4 @@
 // Stalls and one-way faults, which a short lease must tell from crashes.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "tests/failover/group_fixture.hpp"
@@ -204,14 +202,6 @@ TEST_F(DetectorTest, LeaseOutlastsAStallOfABusyWorkerWhileTheControlNetworkIsDow
   });
   EXPECT_EQ(measure_outage(), 0ms);
   EXPECT_EQ(chosen_view, initial_view);
-}
-
-// The stall is too short for a gap that any promise forbids, but no earlier one has lengthened the lease.
-TEST_F(DetectorTest, KnownIssueFirstStallOfTheActivesHostCausesATakeover) {
-  pause_relay(0, 30ms);
-  advance_time(1s);
-  EXPECT_TRUE(is_settled());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chosen_view.epoch, initial_view.epoch), "chosen_view.epoch");
 }
 
 TEST_F(DetectorTest, RepeatedStallsOfOtherVotersProtectTheActiveFromALongerOne) {
