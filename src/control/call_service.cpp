@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/media_settings.hpp"
 #include "control/endpoint_claims.hpp"
 #include "control/missing_copies.hpp"
 #include "control/unconfirmed_legs.hpp"
@@ -125,27 +126,27 @@ void CallService::record_refusal(const Request& request) {
   }
 }
 
-void CallService::roll_back(const rules::Rule& rule, const Rollback& rollback) {
-  if (rollback.fingerprint != Fingerprint::none) state_.add_tombstone(get_refusal_key(rollback.fingerprint), rule.pin);
-  if (rollback.previous_call.empty()) {
+void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord& undo) {
+  if (undo.fingerprint() != 0) state_.add_tombstone(get_refusal_key(Fingerprint{undo.fingerprint()}), rule.pin);
+  if (undo.previous_call().empty()) {
     ++counters_.refused_call_count;
     state_.erase_rule(rule);
   } else {
-    const UpdateCall update{.call = rules::parse_call_description(rollback.previous_call),
+    const UpdateCall update{.call = rules::parse_call_description(undo.previous_call()),
                             .claims = {EndpointClaim::if_changed_and_free, EndpointClaim::if_changed_and_free}};
-    update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}), &rollback);
+    update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}), &undo);
   }
-  for (const DetachedLeg& leg : rollback.detached_legs) reattach_leg(leg);
+  for (const proto::UndoRecord::DetachedLeg& leg : undo.detached_legs()) reattach_leg(leg);
 }
 
-void CallService::reattach_leg(const DetachedLeg& detached) {
-  const rules::Rule* rule = table_.find_rule(detached.call_key);
-  if (rule == nullptr || get_client_version(rule->version) != get_client_version(detached.call_version) ||
+void CallService::reattach_leg(const proto::UndoRecord::DetachedLeg& detached) {
+  const rules::Rule* rule = table_.find_rule(rules::CallKey{detached.call_key()});
+  if (rule == nullptr || get_client_version(rule->version) != get_client_version(detached.call_version()) ||
       may_be_stale(state_, *rule)) {
     return;
   }
   const rules::CallDescription call = rules::parse_call_description(rule->call.get_bytes());
-  const int index = detached.slot == rule->get_first_slot() ? 0 : 1;
+  const int index = LegSlot{detached.slot()} == rule->get_first_slot() ? 0 : 1;
   const rules::Leg& leg = rule->legs[index];
   proto::PutRule state;
   rules::encode_rule(*rule, state);
@@ -179,6 +180,11 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (!has_standby_) return {.response = make_no_standby()};
   if (may_be_duplicate(state_, request)) return {.response = make_missing_engine_refusal()};
   if (has_media_outage_) return {.response = make_media_outage_refusal()};
+  if (config_.max_packet_rate != 0 && !call.is_emergency &&
+      table_.get_packet_rate() + rules::compute_packet_rate(call.legs) > config_.max_packet_rate) {
+    return {.response = make_failure(Outcome::overloaded, "the call would exceed media.max_packet_rate, which is {}",
+                                     config_.max_packet_rate)};
+  }
   const std::optional<rules::Pin> pin = admit_call(call, nullptr);
   if (!pin) return {.response = make_no_capacity(call)};
 
@@ -232,7 +238,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
 }
 
 PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
-                                         const Rollback* rollback) {
+                                         const proto::UndoRecord* undo) {
   const rules::CallDescription& call = request.call;
   proto::PutRule state;
   rules::encode_rule(rule, state);
@@ -247,22 +253,23 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }
-  if (rollback != nullptr) {
+  const proto::Call previous = parse_call(rule.call);
+  const proto::Call next = parse_call(call.serialized);
+  if (undo != nullptr) {
     state.set_version(rule.version - 1 + kRollbackVersionStep);
-    state.set_service_start_time_us(rollback->previous_service_start_time.count());
+    state.set_service_start_time_us(undo->previous_service_start_time_us());
   } else {
     state.set_version(rule.version + 1);
-    const proto::Call previous = parse_call(rule.call);
-    const proto::Call next = parse_call(call.serialized);
     if (restarts_service(previous.service(), next.service()))
       state.set_service_start_time_us(state_.get_time().count());
-    state.set_is_undoable(is_undoable_update(previous, next));
   }
   const GroupTime previous_service_start_time = rule.service_start_time;
   std::string previous_call(rule.call.get_bytes());
   PendingResponse result = put_rule(std::move(state), call, pin, request.fingerprint);
-  result.rollback->previous_call = std::move(previous_call);
-  result.rollback->previous_service_start_time = previous_service_start_time;
+  result.undo->set_previous_call(std::move(previous_call));
+  result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
+  // An engine that refuses the call would then refuse it without the update, too.
+  if (serialize_media_settings(previous) == serialize_media_settings(next)) result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
   return result;
@@ -320,7 +327,8 @@ PendingResponse CallService::execute(const GetCall& request) const {
           .includes_statistics = request.includes_statistics,
           .call_key = rule->get_key(),
           // Such a read stands for the repetition of an update.
-          .waits_for_acceptance = request.waits_for_drain};
+          .waits_for_acceptance = request.waits_for_drain,
+          .is_repetition = request.waits_for_drain};
 }
 
 PendingResponse CallService::execute(const ListCalls& request) const {
@@ -505,13 +513,21 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
   record_claimed_endpoints(call, state, state_);
-  state.set_fingerprint(to_underlying(fingerprint));
   state_.put_rule(state, call);
   if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint), pin);
   const rules::Rule& rule = *table_.find_rule(first_slot);
-  std::vector<DetachedLeg> detached_legs = claim_endpoints(state_, rule);
+  const std::vector<DetachedLeg> detached_legs = claim_endpoints(state_, rule);
   PendingResponse result = describe_result(Outcome::ok, &rule);
-  result.rollback = {.fingerprint = fingerprint, .detached_legs = std::move(detached_legs)};
+  result.is_repetition = false;
+  proto::UndoRecord& undo = result.undo.emplace();
+  undo.set_slot(to_underlying(first_slot));
+  undo.set_fingerprint(to_underlying(fingerprint));
+  for (const DetachedLeg& leg : detached_legs) {
+    proto::UndoRecord::DetachedLeg& entry = *undo.add_detached_legs();
+    entry.set_call_key(to_underlying(leg.call_key));
+    entry.set_call_version(leg.call_version);
+    entry.set_slot(to_underlying(leg.slot));
+  }
   return result;
 }
 
@@ -569,6 +585,7 @@ PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule*
   result.response.calls.push_back(summarize_call(*rule));
   result.call_key = rule->get_key();
   result.waits_for_acceptance = true;
+  result.is_repetition = true;
   result.waits_for_drain = std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) {
     return responses_.is_draining(leg.remote) || responses_.is_draining(leg.remote_rtcp);
   });

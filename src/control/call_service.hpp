@@ -19,8 +19,8 @@ class CallService {
   // Makes the refusal of a setup with a fingerprint final. Its client reuses the endpoint, so a delayed copy that was
   // admitted would detach a live call.
   void record_refusal(const Request& request);
-  // Undoes the request that gave `rule` its version, and makes that refusal final.
-  void roll_back(const rules::Rule& rule, const Rollback& rollback);
+  // Undoes the tentative change of `rule`, and makes that refusal final.
+  void revert_change(const rules::Rule& rule, const proto::UndoRecord& undo);
 
   void confirm_leg(const dataplane::SourceConfirmed& report);
   // Makes legs whose SBC is not this group's wait for its next packet, because their teardown may have gone to the
@@ -60,11 +60,11 @@ class CallService {
   bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
   PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
                            Fingerprint fingerprint);
-  // `rollback` is set if `request` undoes the last update.
+  // `undo` is set if `request` undoes the last update.
   PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
-                              const Rollback* rollback = nullptr);
+                              const proto::UndoRecord* undo = nullptr);
   // Does nothing if the leg's call has changed since it was detached.
-  void reattach_leg(const DetachedLeg& detached);
+  void reattach_leg(const proto::UndoRecord::DetachedLeg& detached);
 
   bool has_tombstone(std::uint64_t key) const { return table_.has_tombstone(key, state_.get_time()); }
   Response describe_missing_call(std::string_view id) const;

@@ -36,6 +36,9 @@ struct Config {
   // How long a new call waits for a standby, or for quota from a shared pool, before it is refused.
   Duration admission_timeout = 500ms;
 
+  // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
+  std::uint64_t max_packet_rate = 0;
+
   std::chrono::seconds idle_timeout = 60s;
   // Applies instead while a call is on hold or has a leg that is not yet signaled.
   std::chrono::seconds hold_timeout = 3600s;

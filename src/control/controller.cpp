@@ -39,7 +39,8 @@ Controller::Controller(Config config, Effects& effects) : config_(std::move(conf
 Controller::ActiveState::ActiveState(Controller& owner)
     : tokens(owner.config_.secret, owner.config_.replication.group, owner.assignment_.epoch),
       replicator(owner.config_, owner.state_, owner.engine_links_, tokens),
-      receipts(owner.state_.get_table(), replicator, owner.engine_outbox_, owner.responses_, owner.effects_) {}
+      receipts(owner.state_.get_table(), replicator, owner.engine_outbox_, owner.responses_, owner.effects_),
+      tentative_changes(owner.state_, replicator) {}
 
 failover::Assignment Controller::defer_switchover(failover::Assignment assignment) {
   // The group time may have stepped back since the re-pin.
@@ -140,8 +141,12 @@ TimePoint Controller::poll(TimePoint now) {
   }
   update_dataplane_role(now);
   if (!executor_ || replica_.has_standby()) standby_loss_time_ = now;
-  if (now >= next_round_time_ || !state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
-  if (now >= next_round_time_) run_round(now);
+  if (now >= next_round_time_) {
+    commit_deferred_mappings(now);
+    run_round(now);
+  }
+  if (executor_) decide_tentative_changes(now);
+  if (!state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
   if (now >= switchover_confirmation_time_) {
     switchover_confirmation_time_ = TimePoint::max();
     // A successor that has lost its engines lets the switchover time out.
@@ -162,6 +167,7 @@ TimePoint Controller::poll(TimePoint now) {
   send_peer_messages(now);
   if (active_ && (replica_.has_standby() ? has_only_silent_engines(state_) : !get_table().has_live_engine())) {
     active_->receipts.abandon_writes(make_redirect());
+    abandon_tentative_requests();
   }
   if (active_) active_->receipts.release_effects(effects_.has_lease(assignment_.epoch));
   responses_.send_drained_responses(active_ ? active_->receipts.get_acknowledgeable_revision() : 0, now);
@@ -193,7 +199,10 @@ void Controller::step_down() {
   // The table holds the uncommitted entries, so the data plane must get them too, but only once it is silent.
   if (std::exchange(dataplane_role_.is_active, false)) effects_.send_to_dataplane(dataplane_role_);
   const Response redirect = make_redirect();
-  if (active_) active_->receipts.abandon_effects(redirect);
+  if (active_) {
+    active_->receipts.abandon_effects(redirect);
+    abandon_tentative_requests();
+  }
   responses_.replace_held_responses(redirect);
   engine_outbox_.send_all_batches();
   active_.reset();
@@ -342,12 +351,12 @@ void Controller::supervise_engines(TimePoint now) {
   demand.set_stored_revision(replicator.finish_round());
   const Duration probe_interval = get_probe_interval();
   const bool may_drain = !dataplane_role_.follows_switchover || now >= activation_time_ + kDrainDelayAfterSwitchover;
-  if (!replica_.is_backlogged() && !deferred_assignment_) {
+  // Without the lease no engine gets media, so a lack of progress says nothing about an engine.
+  if (!replica_.is_backlogged() && !deferred_assignment_ && effects_.has_lease(assignment_.epoch)) {
     executor_->engines.finish_round(probe_interval, may_drain, now);
   }
-  active_->receipts.fail_refused_requests(
-      [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); },
-      std::bind_front(&CallService::roll_back, &executor_->calls), now);
+  active_->receipts.report_refusals(
+      [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); }, now);
   // Deletions precede the QuotaCommit that they allow.
   replicator.encode_changes();
 
@@ -355,6 +364,10 @@ void Controller::supervise_engines(TimePoint now) {
   const placement::CapacityPlan plan(table.get_engines());
   // Without an engine nothing can confirm the fence, and the previous active has nothing to forward.
   if (!table.has_live_engine()) responses_.resume_responses(now);
+  if (responses_.is_holding() && executor_->engines.has_media_outage()) {
+    responses_.refuse_held_responses({.outcome = Outcome::overloaded,
+                                      .message = "no engine answers the new active; a change may have taken effect"});
+  }
   std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
   for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
   demand.set_load(load);
@@ -424,6 +437,7 @@ void Controller::append_transaction(TimePoint now) {
       transaction.engine_messages.empty() && !is_large(transaction)) {
     return;
   }
+  entry_request_count_ = 0;
   commit_notice_time_ = now + kCommitNoticeDelay;
   transaction.revision = state_.get_table().get_revision();
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);

@@ -11,6 +11,7 @@
 #include "control/receipt_queue.hpp"
 #include "control/recovery.hpp"
 #include "control/repin_window.hpp"
+#include "control/tentative_changes.hpp"
 #include "replication/replica.hpp"
 
 namespace pomona::control {
@@ -47,12 +48,6 @@ class Controller {
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 
  private:
-  struct WaitingRequest {
-    RequestId id{};
-    Request request;
-    TimePoint deadline;
-  };
-
   // Exists in the active role, once the table is known to be current.
   struct ActiveState {
     explicit ActiveState(Controller& owner);
@@ -60,6 +55,7 @@ class Controller {
     TokenGenerator tokens;
     EngineReplicator replicator;
     ReceiptQueue receipts;
+    TentativeChanges tentative_changes;
     // What arrived during a switchover and would change the table. It is handled if the switchover is canceled.
     std::vector<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
   };
@@ -101,6 +97,11 @@ class Controller {
   // These are in controller_requests.cpp.
   // Answers or executes the request, unless it should wait; returns false then.
   bool try_request(const WaitingRequest& request, TimePoint now);
+  // Adds `pending` to the open transaction.
+  void submit_response(PendingResponse pending);
+  void decide_tentative_changes(TimePoint now);
+  // Answers the requests that wait for a tentative change with a redirect, which leaves their outcome open.
+  void abandon_tentative_requests();
   bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
   bool may_gain_quota() const;
@@ -150,6 +151,8 @@ class Controller {
   std::deque<Transaction> uncommitted_transactions_;
   TimePoint commit_notice_time_;
   std::size_t uncommitted_response_count_ = 0;
+  // Executed since the last log entry.
+  std::size_t entry_request_count_ = 0;
   std::deque<WaitingRequest> waiting_requests_;
   // The last time at which this relay was not an active without a confirmed standby.
   TimePoint standby_loss_time_;

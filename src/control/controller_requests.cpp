@@ -22,9 +22,9 @@ constexpr std::size_t kMaxRetriesPerRound = 512;
 }  // namespace
 
 void Controller::handle_request(RequestId id, Request request, TimePoint now) {
-  const std::size_t pending_count = waiting_requests_.size() + uncommitted_response_count_ +
-                                    responses_.get_held_count() +
-                                    (active_ ? active_->receipts.get_response_count() : 0);
+  const std::size_t pending_count =
+      waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count() +
+      (active_ ? active_->receipts.get_response_count() + active_->tentative_changes.get_request_count() : 0);
   const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
   if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
     counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
@@ -54,6 +54,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     return true;
   }
 
+  if (active_->tentative_changes.defer_request(request)) return true;
   const bool knows_orphan_streams =
       dataplane_role_.is_active && now >= activation_time_ + OrphanStreams::kDetectionTime;
   if (may_wait && !knows_orphan_streams && std::holds_alternative<CreateCall>(request.request) &&
@@ -76,12 +77,40 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     responses_.send_response(std::move(pending));
     return true;
   }
-  // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
-  std::vector<PendingResponse>& responses = state_.get_transaction().responses;
-  responses.push_back(std::move(pending));
-  ++uncommitted_response_count_;
-  if (responses.size() >= kMaxRequestsPerEntry) append_transaction(now);
+  if (pending.undo) {
+    // An active below this level would acknowledge an inherited change without accepting it.
+    const bool replicates_record = assignment_.feature_level >= FeatureLevel::release_0_3;
+    active_->tentative_changes.add_change(std::move(pending), replicates_record);
+  } else {
+    // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
+    submit_response(std::move(pending));
+  }
+  if (++entry_request_count_ >= kMaxRequestsPerEntry) append_transaction(now);
   return true;
+}
+
+void Controller::submit_response(PendingResponse pending) {
+  state_.get_transaction().responses.push_back(std::move(pending));
+  ++uncommitted_response_count_;
+}
+
+void Controller::decide_tentative_changes(TimePoint now) {
+  auto [responses, requests] = active_->tentative_changes.decide_changes(
+      {.committed_revision = active_->receipts.get_committed_revision(),
+       .is_fenced = !responses_.is_holding(),
+       .has_media_outage = executor_->engines.has_media_outage()},
+      [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); },
+      std::bind_front(&CallService::revert_change, &executor_->calls), now);
+  for (PendingResponse& pending : responses) submit_response(std::move(pending));
+  for (WaitingRequest& request : requests) {
+    if (!try_request(request, now)) waiting_requests_.push_back(std::move(request));
+  }
+}
+
+void Controller::abandon_tentative_requests() {
+  for (const RequestId request : active_->tentative_changes.abandon_requests()) {
+    effects_.send_response(request, make_redirect());
+  }
 }
 
 // A wait is timed from the start of the state that causes it. If each setup waited anew, a lasting shortage would block

@@ -39,18 +39,12 @@ class EngineReplicator {
 
   // Returns the revision up to which every engine that is up has stored its part of the table.
   rules::Revision get_stored_revision() const;
-  // Returns the revision of the latest change of an engine's state.
-  rules::Revision get_roster_revision() const { return roster_revision_; }
   // Returns whether the engine of `rule` and that of its backup have it as of `revision`.
   bool is_stored(const rules::Rule& rule, rules::Revision revision) const;
   // An engine that is down has no say. For a backup, `is_mapping` must be false.
   bool has_confirmed(EngineIndex engine, rules::Revision revision, bool is_mapping) const;
   // Returns whether the engine is up and has not accepted the session: it is still starting it, or has refused it.
   bool is_pending(rules::Pin pin) const;
-  // Returns what undoes the last update of `rule`, if an earlier active made it and no engine has accepted it.
-  std::optional<Rollback> find_inherited_rollback(const rules::Rule& rule) const {
-    return is_pending(rule.pin) ? state_.get_undecided_updates().find_rollback(rule) : std::nullopt;
-  }
   const Backup* find_backup(rules::CallKey key) const;
 
  private:

@@ -400,11 +400,6 @@ std::size_t EngineSupervisor::execute_moves(std::span<const placement::Move> mov
     proto::SetPins& pins = *command.mutable_set_pins();
     for (const placement::Move& move : moves) {
       isolator_.record_move(move, now);
-      if (replicator_.is_pending(move.rule->pin)) {
-        proto::SetPins::PendingMove& pending = *pins.add_pending_moves();
-        pending.set_index(pins.slots_size());
-        pending.set_previous_pin_token(to_underlying(move.rule->pin.token));
-      }
       pins.add_slots(to_underlying(move.rule->get_first_slot()));
       pins.add_engines(to_underlying(move.engine.value_or(EngineIndex{})));
       pins.add_pin_tokens(to_underlying(move.engine ? tokens_.generate_pin_token() : PinToken::none));

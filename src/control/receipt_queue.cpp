@@ -2,32 +2,13 @@
 
 #include <algorithm>
 
-#include "control/refusal_history.hpp"
-
 namespace pomona::control {
 namespace {
-
-// Long enough for an engine to load a prompt.
-constexpr std::chrono::seconds kAcceptanceTimeout = 5s;
 
 // Returns whether `pending` would acknowledge a new call that no engine runs.
 bool is_setup_without_engine(const PendingResponse& pending, const rules::Rule& rule, const rules::RuleTable& table) {
   return pending.waits_for_acceptance && rule.version == 1 &&
          !(rule.pin.is_set() && table.get_engine(rule.pin.engine).record.is_up());
-}
-
-// Returns whether the refusal of `rule` for `reason` fails `pending`. It does not if the call has the same failure
-// without the request.
-bool is_caused_by_request(const PendingResponse& pending, const rules::Rule& rule, std::string_view reason) {
-  // The original of a repeated request may have been acknowledged, so it fails only if the call has no audio.
-  if (!pending.rollback) return !is_recording_error(reason);
-  proto::Call previous;
-  proto::Call call;
-  if (pending.rollback->previous_call.empty() || !previous.ParseFromString(pending.rollback->previous_call) ||
-      !call.ParseFromString(std::string(rule.call.get_bytes()))) {
-    return true;
-  }
-  return is_caused_by_update(previous, call, /*has_audio=*/is_recording_error(reason));
 }
 
 }  // namespace
@@ -78,7 +59,6 @@ void ReceiptQueue::release_effects(bool has_lease) {
       ++response;
     }
   }
-  std::erase_if(refusals_, [&](const auto& entry) { return entry.second.rollback_revision <= committed_revision_; });
   for (; !group_responses_.empty() && group_responses_.front().revision <= acknowledgeable_revision_;
        group_responses_.pop_front()) {
     --response_count_;
@@ -86,93 +66,27 @@ void ReceiptQueue::release_effects(bool has_lease) {
   }
 }
 
-void ReceiptQueue::fail_refused_requests(RefusalFinder find_refusal, RollbackHandler roll_back, TimePoint now) {
-  for (auto response = call_responses_.begin(); response != call_responses_.end(); ++response) {
-    PendingResponse& pending = response->pending;
+void ReceiptQueue::report_refusals(RefusalFinder find_refusal, TimePoint now) {
+  for (auto& [pending, pin, revision, deadline] : call_responses_) {
     const rules::Rule* rule = table_.find_rule(*pending.call_key);
-    if (rule == nullptr || rule->pin != response->pin) continue;
+    if (!pending.waits_for_acceptance || rule == nullptr || rule->pin != pin) continue;
     const bool lacks_engine = is_setup_without_engine(pending, *rule, table_);
-    if (!lacks_engine && !replicator_.is_pending(rule->pin)) continue;
-    CallRecord& call = pending.response.calls.front();
-    if (refusals_.contains({rule->get_key(), call.version})) continue;
-    std::optional<Rollback> inherited_rollback;
-    if (call.version == rule->version) inherited_rollback = replicator_.find_inherited_rollback(*rule);
-    if (!pending.waits_for_acceptance && !inherited_rollback) continue;
+    if (!lacks_engine && !replicator_.is_pending(pin)) continue;
     const std::optional<std::string> reason =
-        rule->pin.is_set() ? find_refusal(*rule) : "its engine failed, and no other could take it";
-    if (!reason && now < response->acceptance_deadline) continue;
-    const Refusal refusal{
-        lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
-        reason.value_or(fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count()))};
-    if (inherited_rollback) {
-      // A takeover has interrupted the update. Its repetition fails, and a read returns the previous description.
-      pending.rollback = std::move(inherited_rollback);
-      pending.is_write |= pending.waits_for_acceptance;
-    }
-    const bool fails_request = is_caused_by_request(pending, *rule, refusal.reason);
-    if (fails_request && pending.rollback) {
-      undo_requests(response, refusal, roll_back);
-      continue;
-    }
+        pin.is_set() ? find_refusal(*rule) : "its engine failed, and no other could take it";
+    if (!reason && now < deadline) continue;
     pending.waits_for_acceptance = false;
-    call.engine_error = refusal.reason;
-    if (fails_request && reason && !lacks_engine) {
+    CallRecord& call = pending.response.calls.front();
+    // The refusal concerns a later change.
+    if (get_client_version(call.version) != get_client_version(rule->version)) continue;
+    call.engine_error = reason.value_or(describe_acceptance_timeout());
+    // The original may have been acknowledged, so a repetition fails only if the call has no audio.
+    if (pending.is_repetition && reason && !is_recording_error(*reason) && !lacks_engine) {
       pending.response.outcome = Outcome::engine_refused;
       pending.response.message =
           fmt::format("the engines refuse call {:?}, as an earlier request left it: {}", call.id, *reason);
     }
   }
-}
-
-void ReceiptQueue::undo_requests(std::list<CallResponse>::iterator first, const Refusal& refusal,
-                                 RollbackHandler roll_back) {
-  const rules::CallKey key = *first->pending.call_key;
-  const std::uint32_t last_version = get_client_version(table_.find_rule(key)->version);
-  const auto get_version = [](const PendingResponse* change) { return change->response.calls.front().version; };
-  std::vector<PendingResponse*> changes = {&first->pending};
-  while (get_client_version(get_version(changes.back())) != last_version) {
-    // The last change is not committed yet, so the next round tries again.
-    if (++first == call_responses_.end()) return;
-    if (first->pending.call_key == key && first->pending.rollback) changes.push_back(&first->pending);
-  }
-  for (; !changes.empty(); changes.pop_back()) {
-    changes.back()->waits_for_acceptance = false;
-    roll_back(*table_.find_rule(key), *changes.back()->rollback);
-    refusals_[{key, get_version(changes.back())}] = {refusal.outcome, refusal.reason, table_.get_revision()};
-  }
-}
-
-bool ReceiptQueue::follows_undecided_change(const CallResponse& response) const {
-  for (auto earlier = call_responses_.begin(); &*earlier != &response; ++earlier) {
-    const PendingResponse& pending = earlier->pending;
-    if (pending.call_key == response.pending.call_key && pending.waits_for_acceptance && pending.rollback) return true;
-  }
-  return false;
-}
-
-bool ReceiptQueue::apply_refusal(CallResponse& response) {
-  PendingResponse& pending = response.pending;
-  CallRecord& call = pending.response.calls.front();
-  const auto refusal = refusals_.find({*pending.call_key, call.version});
-  if (refusal == refusals_.end()) return true;
-  if (pending.waits_for_acceptance || pending.is_write) {
-    pending.response = {.outcome = refusal->second.outcome,
-                        .message = fmt::format("the engines refuse call {:?}: {}", call.id, refusal->second.reason)};
-    return false;
-  }
-  const rules::Rule* rule = table_.find_rule(*pending.call_key);
-  if (rule == nullptr) {
-    pending.response = {.outcome = Outcome::not_found, .message = fmt::format("call {:?} does not exist", call.id)};
-    pending.includes_statistics = false;
-    return false;
-  }
-  call.version = rule->version;
-  call.description = rule->call.get_bytes();
-  call.engine_error.reset();
-  for (std::size_t index = 0; index < call.legs.size(); ++index)
-    call.legs[index].is_detached = rule->legs[index].is_detached;
-  response.revision = 0;
-  return true;
 }
 
 void ReceiptQueue::abandon_writes(const Response& redirect) {
@@ -269,7 +183,7 @@ void ReceiptQueue::release_mappings() {
 
 bool ReceiptQueue::try_release_response(CallResponse& response) {
   PendingResponse& pending = response.pending;
-  const rules::Rule* rule = apply_refusal(response) ? table_.find_rule(*pending.call_key) : nullptr;
+  const rules::Rule* rule = table_.find_rule(*pending.call_key);
   if (rule == nullptr) {
     add_group_response(std::move(pending), table_.get_revision());
     return true;
@@ -286,12 +200,6 @@ bool ReceiptQueue::try_release_response(CallResponse& response) {
       (pending.waits_for_acceptance && replicator_.is_pending(rule->pin))) {
     return false;
   }
-  if (replicator_.is_pending(rule->pin) &&
-      (follows_undecided_change(response) || replicator_.find_inherited_rollback(*rule))) {
-    return false;
-  }
-  // No receipt then shows that the standbys have the failure of the call's engine, which ends their right to undo.
-  if (!table_.has_live_engine() && committed_revision_ < replicator_.get_roster_revision()) return false;
   if (pending.waits_for_drain || pending.waits_for_all_engines) {
     add_group_response(std::move(pending), committed_revision_);
   } else {

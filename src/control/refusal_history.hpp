@@ -1,13 +1,26 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+#include <fmt/format.h>
+
 #include <map>
 
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
 
+// How long a request waits for the engines to accept or refuse a call. Long enough to load a prompt.
+inline constexpr std::chrono::seconds kAcceptanceTimeout = 5s;
+
+inline std::string describe_acceptance_timeout() {
+  return fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count());
+}
+
 // Returns whether a session that fails for `reason` still has audio.
 inline bool is_recording_error(std::string_view reason) { return reason.starts_with("service.record:"); }
+
+// Returns why no engine serves `rule`, once that is final.
+using RefusalFinder = absl::FunctionRef<std::optional<std::string>(const rules::Rule& rule)>;
 
 // Remembers which engines have refused a call, so that it tries each only once. It is not replicated: an engine
 // repeats its SessionFailure, and a new active starts over.

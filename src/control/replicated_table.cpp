@@ -105,10 +105,14 @@ void ReplicatedTable::rewrite_table(absl::FunctionRef<void()> change_table) {
   if (previous_table_) reset_state();
   finish_restore();
   is_logging_ = false;
+  // This table may be stale, so its tentative changes may have been accepted and acknowledged since.
+  execute_command([&](proto::Command& command) {
+    proto::SlotList& slots = *command.mutable_finalize_rules();
+    for (const LegSlot slot : table_->list_tentative_rules()) slots.add_slots(to_underlying(slot));
+  });
   change_table();
   is_logging_ = true;
   recent_mappings_.clear();
-  undecided_updates_.remove_all_entries();
 }
 
 std::string ReplicatedTable::take_entry() {
@@ -133,7 +137,6 @@ std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() 
 void ReplicatedTable::reset_state() {
   if (!previous_table_) previous_table_ = std::move(table_);
   table_ = create_table(config_);
-  undecided_updates_.remove_all_entries();
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
@@ -143,7 +146,6 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
   if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
     return make_error("{} bytes are not a CommandBatch", chunk.size());
   }
-  undecided_updates_.record_batch(batch, *table_);
   table_->apply_batch(batch, *this);
   return {};
 }

@@ -6,7 +6,6 @@
 #include <memory>
 
 #include "control/response_queue.hpp"
-#include "control/undecided_updates.hpp"
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
@@ -21,7 +20,6 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   // Returns the last complete table, which differs from get_table while a snapshot arrives.
   const rules::RuleTable& get_complete_table() const { return previous_table_ ? *previous_table_ : *table_; }
   Transaction& get_transaction() { return transaction_; }
-  const UndecidedUpdates& get_undecided_updates() const { return undecided_updates_; }
 
   // Sets the time of the next log entry, unless it already has commands: all commands of an entry share one time.
   void advance_time(GroupTime now);
@@ -34,7 +32,6 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void execute_command(Function fill_command) {
     append_command([&](proto::Command& command) {
       fill_command(command);
-      undecided_updates_.record_command(command);
       table_->apply_command(command, time_, *this);
     });
   }
@@ -102,7 +99,6 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   std::string entry_;
   std::size_t command_count_ = 0;
   Transaction transaction_;
-  UndecidedUpdates undecided_updates_;
 };
 
 }  // namespace pomona::control

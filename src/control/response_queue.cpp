@@ -84,10 +84,14 @@ void ResponseQueue::resume_responses(TimePoint now) {
   for (PendingResponse& pending : std::exchange(held_responses_, {})) send_response(std::move(pending));
 }
 
-void ResponseQueue::replace_held_responses(const Response& response) {
-  if (!std::exchange(is_holding_, false)) return;
+void ResponseQueue::refuse_held_responses(const Response& response) {
   for (const PendingResponse& pending : std::exchange(held_responses_, {}))
     effects_.send_response(pending.request, response);
+}
+
+void ResponseQueue::replace_held_responses(const Response& response) {
+  if (!std::exchange(is_holding_, false)) return;
+  refuse_held_responses(response);
   for (Drain& drain : drains_) replace_responses(drain, response);
 }
 

@@ -41,8 +41,11 @@ class ResponseQueue {
 
   // Holds everything, because the previous active may not be fenced yet.
   void hold_responses() { is_holding_ = true; }
+  bool is_holding() const { return is_holding_; }
   // Ends the hold. Running drain intervals restart, as the previous active may have transmitted until now.
   void resume_responses(TimePoint now);
+  // Answers the held responses that wait for no drain with `response` instead. The hold goes on.
+  void refuse_held_responses(const Response& response);
   // Ends the hold, and answers all that it held with `response` instead.
   void replace_held_responses(const Response& response);
   // Likewise for the drains that wait for a revision above `stored_revision`.

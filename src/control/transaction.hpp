@@ -17,13 +17,11 @@ struct DetachedLeg {
   LegSlot slot{};
 };
 
-// What undoes a request if the engines refuse its result.
-struct Rollback {
-  Fingerprint fingerprint = Fingerprint::none;
-  // The serialized call before an update. Empty for a setup.
-  std::string previous_call;
-  GroupTime previous_service_start_time{};
-  std::vector<DetachedLeg> detached_legs;
+struct WaitingRequest {
+  RequestId id{};
+  Request request;
+  // The end of its admission timeout.
+  TimePoint deadline;
 };
 
 struct PendingResponse {
@@ -37,8 +35,12 @@ struct PendingResponse {
   bool waits_for_all_engines = false;
   // It confirms a setup, an update or a teardown.
   bool is_write = false;
+  // It waits until the call's engine has accepted the call, or the engines have refused it.
   bool waits_for_acceptance = false;
-  std::optional<Rollback> rollback;
+  // Its request has changed nothing, because it repeats an earlier one.
+  bool is_repetition = false;
+  // Set if an engine can refuse the change.
+  std::optional<proto::UndoRecord> undo;
 };
 
 struct PendingEngineMessage {

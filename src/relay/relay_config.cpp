@@ -125,6 +125,7 @@ void read_media(const Table& table, RelayConfig& config) {
   // `adopt_mac` is the earlier name of the permission to use a second MAC.
   media.uses_virtual_mac = table.get_boolean("virtual_mac", table.get_boolean("adopt_mac", media.uses_virtual_mac));
   media.batch_interval = table.get_duration("batch_interval_us", media.batch_interval, {0us, 5ms});
+  config.control.max_packet_rate = table.get_integer<std::uint32_t>("max_packet_rate", 0);
   media.emits_udp_checksums = config.port.type != port::PortType::segment;
   config.port.name = format_relay_name(config.failover.self.relay);
   config.port.needs_vlan_tags = media.vlan_id != 0;

@@ -128,6 +128,13 @@ inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
   return endpoint.address == remote.address && endpoint.port == remote.port + 1;
 }
 
+// Returns the RTP packets per second that a relay receives for `legs`: one per ptime from each SBC, and one for it.
+std::uint64_t compute_packet_rate(const auto& legs) {
+  std::uint64_t rate = 0;
+  for (const LegDescription& leg : legs) rate += 2000 / std::max<std::uint64_t>(leg.ptime_ms, 1);
+  return rate;
+}
+
 // Sets every field of `rule` except call_set_index, the revisions and the mappings.
 // `call` is `command.call()`, parsed.
 void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule);

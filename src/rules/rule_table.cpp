@@ -36,6 +36,19 @@ const Rule* RuleTable::find_rule(CallKey key) const {
   return rule != nullptr && rule->get_key() == key ? rule : nullptr;
 }
 
+const proto::UndoRecord* RuleTable::find_undo_record(LegSlot first_slot) const {
+  const auto entry = undo_records_.find(first_slot);
+  return entry == undo_records_.end() ? nullptr : &entry->second;
+}
+
+std::vector<LegSlot> RuleTable::list_tentative_rules() const {
+  std::vector<LegSlot> slots;
+  slots.reserve(undo_records_.size());
+  for (const auto& [slot, undo] : undo_records_) slots.push_back(slot);
+  std::ranges::sort(slots);
+  return slots;
+}
+
 std::uint32_t RuleTable::find_free_engine_index() const {
   const Engine* entry = find_engine(0);
   return entry != nullptr ? entry->record.index() : engines_.size();
@@ -68,6 +81,10 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return erase_rule(LegSlot{command.erase_rule()}, now, observer);
     case proto::Command::kWithdrawRule:
       return erase_rule(LegSlot{command.withdraw_rule()}, now, observer);
+    case proto::Command::kMarkTentative:
+      return mark_tentative(command.mark_tentative());
+    case proto::Command::kFinalizeRules:
+      return finalize_rules(command.finalize_rules());
     case proto::Command::kSetPins:
       return set_pins(command.set_pins(), observer);
     case proto::Command::kSetMapping:
@@ -218,6 +235,7 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
 void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer) {
   remove_from_indexes(modify_rule(first_slot));
   const std::shared_ptr<const Rule> rule = std::move(rules_by_slot_[to_underlying(first_slot)]);
+  undo_records_.erase(first_slot);
   observer.handle_rule_erasure(*rule);
   for (const Leg& leg : rule->legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
@@ -272,6 +290,18 @@ void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver
   observer.handle_rule_change(rule, rule.pin);
 }
 
+void RuleTable::mark_tentative(const proto::UndoRecord& undo) {
+  const LegSlot first_slot = modify_rule(LegSlot{undo.slot()}).get_first_slot();
+  check_invariant(undo_records_.emplace(first_slot, undo).second, "a rule has one undo record");
+}
+
+void RuleTable::finalize_rules(const proto::SlotList& first_slots) {
+  for (const std::uint32_t slot : first_slots.slots()) {
+    check_invariant(undo_records_.contains(modify_rule(LegSlot{slot}).get_first_slot()), "a rule is finalized once");
+    undo_records_.erase(LegSlot{slot});
+  }
+}
+
 void RuleTable::rebuild_free_slots() {
   const TimedQueue<LegSlot> previous = std::exchange(slots_.released_slots, {});
   std::vector<bool> is_queued(slots_.slot_count);
@@ -317,6 +347,7 @@ Rule& RuleTable::modify_rule(LegSlot slot) {
 
 void RuleTable::add_to_indexes(Rule& rule) {
   rules_by_id_.insert_rule(rule);
+  packet_rate_ += compute_packet_rate(rule.legs);
   get_call_set(rule.pin).add_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) {
@@ -327,6 +358,7 @@ void RuleTable::add_to_indexes(Rule& rule) {
 
 void RuleTable::remove_from_indexes(const Rule& rule) {
   rules_by_id_.erase_rule(rule);
+  packet_rate_ -= compute_packet_rate(rule.legs);
   get_call_set(rule.pin).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) endpoint_holders_.remove_holder(endpoint, leg.slot);

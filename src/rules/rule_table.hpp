@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <span>
 #include <string_view>
@@ -65,6 +67,10 @@ class RuleTable {
   std::span<const LegSlot> find_endpoint_holders(Endpoint remote) const {
     return endpoint_holders_.find_holders(remote);
   }
+  // Returns what reverts the last change of the rule with `first_slot`, if that change is tentative.
+  const proto::UndoRecord* find_undo_record(LegSlot first_slot) const;
+  // Returns the first slots of the rules that have an undo record, in ascending order.
+  std::vector<LegSlot> list_tentative_rules() const;
   bool has_tombstone(std::uint64_t key, GroupTime now) const {
     return tombstones_.contains(key, std::min(now, tombstone_expiry_limit_));
   }
@@ -86,6 +92,8 @@ class RuleTable {
   void prefetch_erasure(const Rule& rule) const;
 
   std::size_t get_call_count() const { return call_count_; }
+  // Returns the sum of compute_packet_rate for all calls.
+  std::uint64_t get_packet_rate() const { return packet_rate_; }
   // Returns the revision of the last command.
   Revision get_revision() const { return revision_; }
   const proto::MergeState& get_merge_state() const { return merge_state_; }
@@ -120,6 +128,8 @@ class RuleTable {
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
   void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer);
+  void mark_tentative(const proto::UndoRecord& undo);
+  void finalize_rules(const proto::SlotList& first_slots);
   void rebuild_free_slots();
   void record_call_end(CallKey key, GroupTime now);
   void add_tombstone(std::uint64_t key, GroupTime now);
@@ -136,9 +146,12 @@ class RuleTable {
   proto::MergeState merge_state_;
   // Both legs of a call point to the same rule.
   std::vector<std::shared_ptr<Rule>> rules_by_slot_;
+  // By first slot. They are few, so they are kept outside Rule, whose size is limited.
+  absl::flat_hash_map<LegSlot, proto::UndoRecord> undo_records_;
   IdIndex rules_by_id_;
   EndpointIndex endpoint_holders_;
   std::size_t call_count_ = 0;
+  std::uint64_t packet_rate_ = 0;
   SlotAllocator slots_;
   TombstoneSet tombstones_;
   TimedQueue<std::uint64_t> ended_calls_;

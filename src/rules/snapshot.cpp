@@ -66,6 +66,8 @@ void Snapshot::save_slot(LegSlot slot) {
   for (int index = 0; const Leg& leg : rule->legs) {
     command.mutable_legs(index++)->set_mapping(leg.mapping.data(), leg.mapping.size());
   }
+  if (const proto::UndoRecord* undo = table_.find_undo_record(slot))
+    *batch.add_commands()->mutable_mark_tentative() = *undo;
   if (rule_chunks_.empty() || rule_chunks_.back().size() >= kChunkSize) rule_chunks_.emplace_back();
   // Concatenated protobuf messages parse as one message with the repeated fields joined.
   batch.AppendToString(&rule_chunks_.back());

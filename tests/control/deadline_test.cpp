@@ -11,7 +11,11 @@ class PacketRateTest : public ClusterTest {
  protected:
   static constexpr Duration kPollInterval = 10ms;
 
-  PacketRateTest() : ClusterTest({.engine_capacities = {4000, 4000}, .has_guard = false, .virtual_port_count = 8192}) {}
+  PacketRateTest()
+      : ClusterTest({.engine_capacities = {4000, 4000},
+                     .has_guard = false,
+                     .virtual_port_count = 8192,
+                     .max_packet_rate = 180'000}) {}
 
   // Returns the fraction of the admitted calls' packet rate that reaches the engines and the SBC.
   double measure_delivery(int setup_count) {
@@ -33,9 +37,12 @@ class PacketRateTest : public ClusterTest {
 
 TEST_F(PacketRateTest, CallsWithinTheWorkersRateGetTheirPackets) { EXPECT_GT(measure_delivery(1000), 0.9); }
 
-TEST_F(PacketRateTest, KnownIssueAdmissionIgnoresThePacketRate) {
-  const double delivered_fraction = measure_delivery(3000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_fraction, 0.9), "delivered_fraction");
+TEST_F(PacketRateTest, AdmissionKeepsToThePacketRate) {
+  EXPECT_GT(measure_delivery(3000), 0.9);
+  EXPECT_EQ(get_status().call_count, 1800U);
+  proto::Call emergency_call = border.describe_call(1);
+  emergency_call.set_is_emergency(true);
+  EXPECT_EQ(start_call(emergency_call).outcome, Outcome::ok);
 }
 
 class HostCrashTest : public ClusterTest {

@@ -1,6 +1,4 @@
 // Admission and re-pins while engines are briefly silent, unreachable or not yet known to be dead.
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -32,7 +30,7 @@ class EngineHealthTest : public ClusterTest {
 };
 
 // Without a lease no engine gets media, but the delayed replies still show progress.
-TEST_F(EngineHealthTest, KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed) {
+TEST_F(EngineHealthTest, LeaseLapseFailsNoEngineIfAnotherOnesRepliesAreDelayed) {
   const auto count_failures = [&] {
     return std::ranges::count_if(cluster.get_relay(cluster.get_active_host()).get_events(), [](const auto& event) {
       return event.type == control::Event::Type::engine_down && event.subject == "engine-0";
@@ -47,7 +45,7 @@ TEST_F(EngineHealthTest, KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAr
   pause_witnesses(200ms);
   for (const HostIndex standby : cluster.list_standby_hosts()) faults.pause_host(standby, 200ms);
   scheduler.advance_time(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failures(), 0), "count_failures");
+  EXPECT_EQ(count_failures(), 0);
 }
 
 class ManyEnginesTest : public ClusterTest {

@@ -33,11 +33,25 @@ TEST_F(EngineOutageTest, OnlyATeardownWithADrainWaitsForTheFence) {
   EXPECT_FALSE(is_answered(with_drain));
 }
 
-TEST_F(EngineOutageTest, UpdateWithANewEndpointWaitsForTheFence) {
+TEST_F(EngineOutageTest, UpdateWithANewEndpointIsNotAcknowledgedWithoutTheFence) {
   replace_active_without_probe_replies();
   const RequestId update = submit_request(make_update(2000));
-  advance_time(2s);
+  advance_time(900ms);
   EXPECT_FALSE(is_answered(update));
+  const Response response = wait_for_response(update);
+  EXPECT_EQ(response.outcome, Outcome::overloaded);
+  // The ng front end takes a refusal that describes a call for a success with a warning.
+  EXPECT_THAT(response.calls, testing::IsEmpty());
+}
+
+TEST_F(EngineOutageTest, SetupThatIsRefusedWithoutTheFenceLeavesNoCall) {
+  replace_active_without_probe_replies();
+  const RequestId setup = submit_request(CreateCall{describe_call("b", 1000)});
+  advance_time(900ms);
+  ASSERT_TRUE(get_rule("a").legs[0].is_detached);
+  EXPECT_EQ(wait_for_response(setup).outcome, Outcome::no_capacity);
+  EXPECT_EQ(get_table().find_rule("b"), nullptr);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
 TEST_F(EngineOutageTest, RepeatedSetupOfAStaleCallIsRefusedUntilItsEngineReports) {
@@ -55,11 +69,14 @@ TEST_F(EngineOutageTest, RepeatedSetupOfAStaleCallIsRefusedUntilItsEngineReports
   EXPECT_EQ(execute_request(CreateCall{describe_call("a", 1000)}).outcome, Outcome::deleted);
 }
 
-TEST_F(EngineOutageTest, KnownIssueReofferGetsNoReplyWhileNoEngineAnswersTheNewActive) {
+TEST_F(EngineOutageTest, ReofferGetsAReplyWhileNoEngineAnswersTheNewActive) {
   replace_active_without_probe_replies();
   const RequestId update = submit_request(make_update(1000));
-  advance_time(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered(update)), "is_answered");
+  advance_time(1100ms);
+  EXPECT_TRUE(is_answered(update));
+  // Each later command would otherwise block a proxy's worker for as long.
+  const RequestId read = submit_request(GetCall{"a"});
+  EXPECT_LE(wait_until([&] { return is_answered(read); }), 10ms);
 }
 
 TEST_F(EngineOutageTest, KnownIssueUpdateWithoutAnEngineIsLostIfAllRelaysFail) {

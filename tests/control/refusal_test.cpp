@@ -5,6 +5,8 @@
 namespace pomona::control {
 namespace {
 
+using testing::IsEmpty;
+
 // Call "a" does not record, so the engines refuse it only after a change that sets service.record.
 class RefusalTest : public ScriptedGroupTest {
  protected:
@@ -73,13 +75,66 @@ TEST_F(RefusalTest, ReadDoesNotReturnAChangeThatIsThenUndone) {
   EXPECT_EQ(wait_for_response(new_call_read).outcome, Outcome::not_found);
 }
 
-TEST_F(RefusalTest, ChangeThatBuildsOnARefusedOneIsUndoneWithIt) {
+TEST_F(RefusalTest, ChangeThatBuildsOnARefusedOneFails) {
   const RequestId first = submit_request(UpdateCall{describe_recording("a", 1000), 1});
   const RequestId second = submit_request(UpdateCall{describe_recording("a", 3000), 2});
   EXPECT_EQ(wait_for_response(first).outcome, Outcome::engine_refused);
-  EXPECT_EQ(wait_for_response(second).outcome, Outcome::engine_refused);
+  EXPECT_EQ(wait_for_response(second).outcome, Outcome::version_mismatch);
   EXPECT_EQ(get_rule("a").call.get_bytes(), describe_call("a", 1000).SerializeAsString());
   EXPECT_EQ(get_client_version(get_rule("a").version), 1U);
+}
+
+TEST_F(RefusalTest, ChangeThatBuildsOnAnAcceptedOneWaitsForIt) {
+  set_engine_error(std::nullopt);
+  set_deciding(true);
+  const RequestId first = submit_request(UpdateCall{describe_recording("a", 1000), 1});
+  const RequestId second = submit_request(UpdateCall{describe_recording("a", 3000), 2});
+  advance_time(500ms);
+  EXPECT_FALSE(is_answered(first) || is_answered(second));
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  set_deciding(false);
+  EXPECT_EQ(wait_for_response(first).outcome, Outcome::ok);
+  EXPECT_EQ(wait_for_response(second).outcome, Outcome::ok);
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
+}
+
+TEST_F(RefusalTest, TeardownDoesNotWaitForADecision) {
+  set_deciding(true);
+  submit_request(UpdateCall{describe_recording("a", 1000), 1});
+  const RequestId read = submit_request(GetCall{"a"});
+  const RequestId teardown = submit_request(DeleteCall{"a"});
+  advance_time(200ms);
+  ASSERT_TRUE(is_answered(teardown) && is_answered(read));
+  EXPECT_EQ(wait_for_response(read).outcome, Outcome::not_found);
+  for (const auto& relay : relays) EXPECT_THAT(relay->controller.get_table().list_tentative_rules(), IsEmpty());
+}
+
+TEST_F(RefusalTest, ResponseWaitsUntilEveryStandbyHasTheAcceptance) {
+  set_engine_error(std::nullopt);
+  set_deciding(true);
+  const RequestId setup = submit_request(CreateCall{describe_recording("b", 2000)});
+  advance_time(20ms);
+  relays[2]->is_running = false;
+  set_deciding(false);
+  advance_time(200ms);
+  EXPECT_FALSE(is_answered(setup));
+  relays[2]->is_running = true;
+  EXPECT_EQ(wait_for_response(setup).outcome, Outcome::ok);
+}
+
+TEST_F(RefusalTest, BelowTheFeatureLevelOnlyTheActiveHasTheUndoRecord) {
+  feature_level = FeatureLevel::release_0_2;
+  start_epoch(0, /*needs_merge=*/false, {1, 2});
+  wait_until_serving();
+  set_deciding(true);
+  const RequestId update = submit_request(UpdateCall{describe_recording("a", 3000), 1});
+  advance_time(100ms);
+  for (const auto& relay : relays) EXPECT_THAT(relay->controller.get_table().list_tentative_rules(), IsEmpty());
+  feature_level = kFeatureLevel;
+  set_standbys({1, 2});
+  set_deciding(false);
+  EXPECT_EQ(wait_for_response(update).outcome, Outcome::engine_refused);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
 TEST_F(RefusalTest, RollbackReturnsAnEndpointToItsHolder) {
@@ -320,10 +375,16 @@ TEST_F(RefusalAfterTakeoverTest, ChangeIsUndone) {
   EXPECT_NE(execute_request(update).outcome, Outcome::duplicate);
 }
 
-// The HTTP API sends this read for a repeated PATCH.
-TEST_F(RefusalAfterTakeoverTest, ReadThatStandsForARepetitionGetsTheRefusal) {
+TEST_F(RefusalAfterTakeoverTest, ChangeIsUndoneWithoutARepetition) {
   advance_time(3s);
-  EXPECT_EQ(execute_request(GetCall{.id = "a", .waits_for_drain = true}).outcome, Outcome::engine_refused);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  EXPECT_TRUE(is_refusal(execute_request(update).outcome));
+}
+
+// The HTTP API sends this read for a repeated PATCH that it finds applied.
+TEST_F(RefusalAfterTakeoverTest, ReadThatStandsForARepetitionDoesNotConfirmTheChange) {
+  const Response response = execute_request(GetCall{.id = "a", .waits_for_drain = true});
+  EXPECT_EQ(response.calls.at(0).description, describe_call("a", 1000).SerializeAsString());
   EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
@@ -333,7 +394,7 @@ TEST_F(RefusalAfterTakeoverTest, ReadDoesNotReturnTheChangeBeforeItIsUndone) {
   EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
-TEST_F(RefusalAfterTakeoverTest, KnownIssueSetupIsNotUndone) {
+TEST_F(RefusalAfterTakeoverTest, SetupIsUndone) {
   const CreateCall setup{describe_recording("b", 2000)};
   set_deciding(true);
   submit_request(setup);
@@ -341,6 +402,30 @@ TEST_F(RefusalAfterTakeoverTest, KnownIssueSetupIsNotUndone) {
   start_epoch(2, /*needs_merge=*/false, {1});
   wait_until_serving();
   advance_time(100ms);
+  set_deciding(false);
+  ASSERT_EQ(execute_request(setup).outcome, Outcome::engine_refused);
+  EXPECT_FALSE(list_calls().contains("b"));
+}
+
+TEST_F(RefusalTest, RevertAfterATakeoverReturnsAnEndpointToItsHolder) {
+  set_deciding(true);
+  submit_request(CreateCall{describe_recording("b", 1000)});
+  advance_time(20ms);
+  start_epoch(1, /*needs_merge=*/false, {2});
+  wait_until_serving();
+  ASSERT_TRUE(get_rule("a").legs[0].is_detached);
+  set_deciding(false);
+  advance_time(3s);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+}
+
+// The engines do not store the acceptance, so the merge cannot tell this setup from an acknowledged one.
+TEST_F(RefusalTest, KnownIssueSetupIsNotUndoneAfterAllRelaysFail) {
+  const CreateCall setup{describe_recording("b", 2000)};
+  set_deciding(true);
+  submit_request(setup);
+  advance_time(20ms);
+  restart_relays();
   set_deciding(false);
   ASSERT_EQ(execute_request(setup).outcome, Outcome::engine_refused);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list_calls().contains("b")), "list_calls");
@@ -371,6 +456,13 @@ class RepeatedUpdateTest : public RefusalTest {
     wait_until_serving();
   }
 
+  // The call leaves its engine for others that refuse it.
+  void fail_accepted_session() {
+    set_engine_error("service.prompt: the file is missing");
+    engines[0]->results.push_back(engines[0]->last_result);
+    advance_time(50ms);
+  }
+
   // Call "a" then records at port 2000, and `update` adds a prompt.
   void prepare_update_of_recorded_call() {
     set_engine_error(std::nullopt);
@@ -391,10 +483,30 @@ TEST_F(RepeatedUpdateTest, StaysIfItWasAcknowledgedWithARecordingError) {
   EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
 }
 
-TEST_F(RepeatedUpdateTest, StaysIfAnActiveThatCouldNotUndoItHasAcknowledgedIt) {
+TEST_F(RepeatedUpdateTest, StaysIfALaterActiveHasAcknowledgedIt) {
   take_over_with_later_snapshot();
+  set_engine_error(std::nullopt);
+  set_deciding(false);
   ASSERT_EQ(execute_request(update).outcome, Outcome::duplicate);
+  fail_accepted_session();
   EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
+}
+
+TEST_F(RepeatedUpdateTest, StaysIfARelayThatMissedItsAcceptanceMerges) {
+  set_engine_error(std::nullopt);
+  set_deciding(true);
+  const RequestId original = submit_request(update);
+  advance_time(20ms);
+  set_standbys({});
+  set_deciding(false);
+  ASSERT_EQ(wait_for_response(original).outcome, Outcome::ok);
+  ASSERT_THAT(relays[2]->controller.get_table().list_tentative_rules(), testing::SizeIs(1));
+  fail_accepted_session();
+  get_active().is_running = false;
+  start_epoch(2, /*needs_merge=*/true);
+  wait_until_serving();
+  advance_time(10s);
+  EXPECT_EQ(get_leg("a").remote.port, 3000);
 }
 
 TEST_F(RepeatedUpdateTest, StaysIfALateReportHasRestoredIt) {
@@ -428,21 +540,20 @@ TEST_F(RepeatedUpdateTest, IsNotAnsweredUntilTheFailureOfTheLastEngineIsCommitte
   EXPECT_EQ(wait_for_response(repetition).outcome, Outcome::ok);
 }
 
-TEST_F(RepeatedUpdateTest, KnownIssueUpdateIsNotUndoneByARelayThatJoinedAfterIt) {
+TEST_F(RepeatedUpdateTest, IsUndoneByARelayThatJoinedAfterIt) {
   take_over_with_later_snapshot();
   set_deciding(false);
   ASSERT_EQ(execute_request(update).outcome, Outcome::engine_refused);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_leg("a").remote.port, 1000), "3000");
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
-TEST_F(RepeatedUpdateTest, KnownIssueUpdateOfARecordedCallIsNotUndone) {
+TEST_F(RepeatedUpdateTest, IsUndoneIfTheCallWasRecording) {
   prepare_update_of_recorded_call();
   set_engine_error("service.prompt: the file is missing");
   set_deciding(true);
   submit_request(update);
   advance_time(20ms);
-  const std::uint16_t port = get_port_after_takeover_and_repetition();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port, 2000), "3000");
+  EXPECT_EQ(get_port_after_takeover_and_repetition(), 2000);
 }
 
 TEST_F(RepeatedUpdateTest, IsUndoneIfTheTakeoverFollowsTheFirstRefusal) {
@@ -463,9 +574,7 @@ TEST_F(RepeatedUpdateTest, StaysIfItsEngineHadAcceptedItAndHasCrashed) {
 TEST_F(RepeatedUpdateTest, StaysIfItsEngineHadAcceptedItAndThenFailsIt) {
   engines[0]->recording_error.reset();
   ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
-  engines[0]->recording_error = engines[1]->recording_error;
-  engines[0]->results.push_back(engines[0]->last_result);
-  advance_time(50ms);
+  fail_accepted_session();
   EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
 }
 

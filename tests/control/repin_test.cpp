@@ -64,15 +64,17 @@ class LargeRepinTest : public ClusterTest {
   }
 };
 
-TEST_F(LargeRepinTest, SetupWaitsForOneWindowAtMost) {
+// The re-pin has three windows, and a setup needs two commits.
+TEST_F(LargeRepinTest, SetupWaitsForOneWindowPerCommitAtMost) {
   start_repin();
   EXPECT_EQ(count_calls("engine-1"), RepinWindow::kWindowSize / 2);
   EXPECT_EQ(create_emergency_call(1), Outcome::ok);
-  EXPECT_GT(count_calls("engine-0"), 0U);
+  // The event follows the commit of the last batch.
+  const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
+  EXPECT_EQ(std::ranges::count(events, control::Event::Type::repin, &control::Event::type), 0);
 
   // The simulation's replication window is smaller than a batch, so each can take a round trip.
   scheduler.advance_time(2 * kCallCount / RepinWindow::kBatchSize * 5ms);
-  const auto& events = cluster.get_relay(cluster.get_active_host()).get_events();
   EXPECT_EQ(std::ranges::count(events, control::Event::Type::repin, &control::Event::type), 1);
   EXPECT_EQ(get_status().counters.repinned_call_count, kCallCount);
 }

@@ -223,7 +223,9 @@ TEST_F(RequestTest, IdleTimeoutCountsFromADelayedAcknowledgment) {
 }
 
 TEST_F(RequestTest, DuplicateThatWaitsInAStalledRelayDoesNotReviveACall) {
-  const proto::Call call = border.describe_call(1);
+  proto::Call call = border.describe_call(1);
+  // The checker would take the audio of the last setup, which reuses the identifier, for that of the first.
+  call.mutable_legs(0)->set_direction(proto::INACTIVE);
   execute_request(CreateCall{call});
   execute_request(DeleteCall{call.id()});
   for (const HostIndex host : cluster.list_standby_hosts()) faults.pause_host(host, 40s);

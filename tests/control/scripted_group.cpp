@@ -80,6 +80,7 @@ void ScriptedGroupTest::connect_engine(std::size_t engine, std::size_t relay) {
 void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
                                      std::optional<std::size_t> joining_relay) {
   ++assignment_.version;
+  assignment_.feature_level = feature_level;
   for (std::size_t index = 0; index < kNodeCount; ++index) {
     failover::Assignment assignment = assignment_;
     assignment.role = std::ranges::count(standbys, index) > 0 ? failover::Role::standby : failover::Role::joining;

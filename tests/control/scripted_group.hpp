@@ -110,6 +110,8 @@ class ScriptedGroupTest : public testing::Test {
   std::set<std::string> list_calls();
 
   TimePoint now{1h};
+  // Of the next assignments.
+  FeatureLevel feature_level = kFeatureLevel;
   std::array<std::unique_ptr<ScriptedRelay>, kNodeCount> relays;
   std::array<std::unique_ptr<ScriptedEngine>, kNodeCount> engines;
 

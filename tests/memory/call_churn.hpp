@@ -148,6 +148,7 @@ class CallChurn {
   void replace_standby() {
     standby.emplace(++assignment_count_, call_count_);
     failover::Assignment assignment{assignment_count_, failover::Role::standby, ChurnRelay::kEpoch, active.member};
+    assignment.feature_level = kFeatureLevel;
     standby->controller.handle_assignment(assignment, now_);
     assignment.role = failover::Role::active;
     assignment.followers = {{standby->member, failover::FollowerStage::listed}};

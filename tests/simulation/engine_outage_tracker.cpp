@@ -103,14 +103,7 @@ bool EngineOutageTracker::may_lack_live_engine(std::size_t group) {
   state.pool_fault_time =
       std::max(state.pool_fault_time, get_fault_time(std::ranges::min(engines_, {}, get_fault_time)));
   if (!processes_[active]->is_alive) return false;
-  // See KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed.
-  const auto is_delayed = [&](HostIndex engine) {
-    return cluster_.environment.network.get_impairment(Plane::media, active, engine).delay > 0s;
-  };
-  if (!cluster_.get_relay(active).get_failover_status().has_lease && std::ranges::any_of(engines_, is_delayed)) {
-    state.delayed_lapse_time = now;
-  }
-  if (std::max(times[active].health, state.delayed_lapse_time) >= now - kRejoinTime) return true;
+  if (times[active].health >= now - kRejoinTime) return true;
   // An engine that has failed repeatedly must be healthy for up to max_recovery_time before it is up again.
   return state.pool_fault_time >= now - kRejoinTime - placement::HealthConfig{}.max_recovery_time;
 }

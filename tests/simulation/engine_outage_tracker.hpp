@@ -34,8 +34,6 @@ class EngineOutageTracker {
     TimePoint missing_engine_time = TimePoint::min();
     // When the active last may have had no engine that is up.
     TimePoint outage_time = TimePoint::min();
-    // When the active last had no lease while an engine's media was delayed.
-    TimePoint delayed_lapse_time = TimePoint::min();
     // Since this time, every engine has had a fault toward one relay that was the active.
     TimePoint pool_fault_time = TimePoint::min();
   };

@@ -53,7 +53,8 @@ control::Config make_control_config(const Topology& topology, std::size_t group,
   control::Config config{.replication = {.group = static_cast<GroupId>(group), .self = self},
                          .secret = std::string(kClusterSecret),
                          .media_address = get_host_address(topology.get_relay_host(group, to_underlying(self.relay))),
-                         .virtual_endpoints = topology.get_endpoint_space(group)};
+                         .virtual_endpoints = topology.get_endpoint_space(group),
+                         .max_packet_rate = topology.max_packet_rate};
   for (const HostIndex host : topology.list_machine_hosts(topology.get_relay_host(group, to_underlying(self.relay)))) {
     config.host_addresses.push_back(get_host_address(host));
   }

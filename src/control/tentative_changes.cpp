@@ -1,0 +1,163 @@
+#include "control/tentative_changes.hpp"
+
+#include <algorithm>
+
+namespace pomona::control {
+namespace {
+
+// Returns the call whose tentative change `request` must neither observe nor build on. A teardown does neither. A
+// speculative read may observe it, because the write that follows waits, and then finds the version changed.
+std::optional<std::string_view> find_dependent_call(const Request& request) {
+  if (const auto* setup = std::get_if<CreateCall>(&request)) return setup->call.get_id();
+  if (const auto* update = std::get_if<UpdateCall>(&request)) return update->call.get_id();
+  if (const auto* read = std::get_if<GetCall>(&request); read != nullptr && !read->is_speculative) return read->id;
+  return std::nullopt;
+}
+
+// Returns whether `request` repeats the change with `fingerprint`, which has resulted in `rule`.
+bool is_repetition(const Request& request, Fingerprint fingerprint, const rules::Rule& rule) {
+  const auto repeats_change = [&](const auto* write) {
+    return write != nullptr && write->fingerprint == fingerprint &&
+           (fingerprint != Fingerprint::none || write->call.serialized.get_bytes() == rule.call.get_bytes());
+  };
+  return repeats_change(std::get_if<CreateCall>(&request)) || repeats_change(std::get_if<UpdateCall>(&request));
+}
+
+// Returns whether the call has the failure `reason` without the change, too.
+bool is_earlier_failure(const proto::UndoRecord& undo, std::string_view reason) {
+  proto::Call previous;
+  return is_recording_error(reason) && previous.ParseFromString(undo.previous_call()) && previous.service().record();
+}
+
+}  // namespace
+
+TentativeChanges::TentativeChanges(ReplicatedTable& state, const EngineReplicator& replicator)
+    : state_(state), table_(state.get_table()), replicator_(replicator) {
+  for (const LegSlot slot : table_.list_tentative_rules()) {
+    insert_change(*table_.find_rule(slot), *table_.find_undo_record(slot), /*is_replicated=*/true);
+  }
+}
+
+TentativeChanges::Change& TentativeChanges::insert_change(const rules::Rule& rule, proto::UndoRecord undo,
+                                                          bool is_replicated) {
+  Change& change = changes_.emplace_back();
+  change.call_key = rule.get_key();
+  change.undo = std::move(undo);
+  change.is_replicated = is_replicated;
+  change.pin = rule.pin;
+  change.revision = rule.get_revision();
+  check_invariant(changes_by_call_.emplace(change.call_key, &change).second, "a call has one tentative change");
+  return change;
+}
+
+void TentativeChanges::add_change(PendingResponse pending, bool replicates_record) {
+  if (replicates_record) {
+    state_.execute_command([&](proto::Command& command) { *command.mutable_mark_tentative() = *pending.undo; });
+  }
+  Change& change = insert_change(*table_.find_rule(*pending.call_key), std::move(*pending.undo), replicates_record);
+  pending.undo.reset();
+  change.response = std::move(pending);
+  ++request_count_;
+}
+
+bool TentativeChanges::defer_request(const WaitingRequest& request) {
+  const std::optional<std::string_view> id = changes_.empty() ? std::nullopt : find_dependent_call(request.request);
+  const rules::Rule* rule = id ? table_.find_rule(*id) : nullptr;
+  const auto change = rule != nullptr ? changes_by_call_.find(rule->get_key()) : changes_by_call_.end();
+  if (change == changes_by_call_.end()) return false;
+  change->second->deferred_requests.push_back(request);
+  ++request_count_;
+  return true;
+}
+
+std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change& change, const rules::Rule& rule,
+                                                                          const GroupState& group,
+                                                                          RefusalFinder find_refusal,
+                                                                          TimePoint now) const {
+  const bool is_setup = change.undo.previous_call().empty();
+  // The response would be held, and refused if the outage lasts. A refused setup must not leave a call.
+  if (is_setup && !group.is_fenced) {
+    if (!group.has_media_outage) return std::nullopt;
+    return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine processes media"}};
+  }
+  // An update does not wait for an engine that is down, because its call needs a new one anyway.
+  const bool lacks_engine = is_setup && !(rule.pin.is_set() && table_.get_engine(rule.pin.engine).record.is_up());
+  if (!lacks_engine) {
+    if (!replicator_.is_stored(rule, change.revision)) return std::nullopt;
+    if (!replicator_.is_pending(rule.pin)) return Decision{};
+  }
+  if (!change.deadline) change.deadline = now + kAcceptanceTimeout;
+  std::optional<std::string> reason =
+      rule.pin.is_set() ? find_refusal(rule) : "its engine failed, and no other could take it";
+  if (!reason && now < *change.deadline) return std::nullopt;
+  if (!reason) reason = describe_acceptance_timeout();
+  if (is_earlier_failure(change.undo, *reason)) return Decision{};
+  return Decision{Response{.outcome = lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
+                           .message = fmt::format("the engines refuse call {:?}: {}", rule.get_id(), *reason)}};
+}
+
+void TentativeChanges::refuse_requests(Change& change, const rules::Rule& rule, const Response& refusal,
+                                       Released& released) {
+  if (change.response) {
+    change.response->response = refusal;
+    // It then waits until all engines have the reverted call. The next call on a released endpoint waits for the drain.
+    change.response->call_key.reset();
+    change.response->waits_for_drain = false;
+  }
+  std::erase_if(change.deferred_requests, [&](const WaitingRequest& request) {
+    if (!is_repetition(request.request, Fingerprint{change.undo.fingerprint()}, rule)) return false;
+    released.responses.push_back({.request = request.id, .response = refusal, .is_write = true});
+    return true;
+  });
+}
+
+TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& group, RefusalFinder find_refusal,
+                                                            RevertHandler revert_change, TimePoint now) {
+  Released released;
+  proto::SlotList decided_slots;
+  // Returns whether `change` is decided. The teardown of a call has removed its undo record.
+  const auto decide_change = [&](Change& change) {
+    const rules::Rule* rule = table_.find_rule(change.call_key);
+    if (rule != nullptr && rule->pin != change.pin) {
+      change.pin = rule->pin;
+      change.revision = rule->get_revision();
+    }
+    if (change.revision > group.committed_revision) return false;
+    const auto decision = rule != nullptr ? find_decision(change, *rule, group, find_refusal, now) : Decision{};
+    if (!decision) return false;
+    request_count_ -= count_requests(change);
+    if (decision->refusal) {
+      refuse_requests(change, *rule, *decision->refusal, released);
+      revert_change(*rule, change.undo);
+    } else if (change.response) {
+      // The response to a change that is accepted despite an error reports that error.
+      change.response->waits_for_acceptance = rule != nullptr && replicator_.is_pending(rule->pin);
+    }
+    if (change.is_replicated && table_.find_rule(change.call_key) != nullptr)
+      decided_slots.add_slots(change.undo.slot());
+    if (change.response) released.responses.push_back(std::move(*change.response));
+    std::ranges::move(change.deferred_requests, std::back_inserter(released.requests));
+    changes_by_call_.erase(change.call_key);
+    return true;
+  };
+  for (auto change = changes_.begin(); change != changes_.end();) {
+    change = decide_change(*change) ? changes_.erase(change) : std::next(change);
+  }
+  if (!decided_slots.slots().empty()) {
+    state_.execute_command(
+        [&](proto::Command& command) { *command.mutable_finalize_rules() = std::move(decided_slots); });
+  }
+  return released;
+}
+
+std::vector<RequestId> TentativeChanges::abandon_requests() {
+  std::vector<RequestId> requests;
+  for (Change& change : changes_) {
+    if (const auto pending = std::exchange(change.response, std::nullopt)) requests.push_back(pending->request);
+    for (const WaitingRequest& request : std::exchange(change.deferred_requests, {})) requests.push_back(request.id);
+  }
+  request_count_ = 0;
+  return requests;
+}
+
+}  // namespace pomona::control
