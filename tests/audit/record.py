@@ -13,7 +13,7 @@ SAMPLE_RATE = 8000
 PACKET_SAMPLE_COUNT = 160
 DTMF_PAYLOAD_TYPE = 101
 DIGIT_PACKET_COUNT = 8
-MISSING_ENGINE_CAUSES = ("has not reported its calls", "no engine could store")
+MISSING_ENGINE_CAUSES = ("has not reported its calls", "no engine could store", "no engine answers the new active")
 RTP_HEADER = struct.Struct("!BBHII")
 # Call number, leg index and packet number. An audio payload is ten copies of it.
 PAYLOAD_TAG = struct.Struct("!IIQ")

@@ -152,9 +152,14 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
   if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 
+bool names_engine_outage(const control::Response& response) {
+  return response.message.ends_with("no engine could store the change") ||
+         response.message.find("no engine answers the new active") != std::string::npos;
+}
+
 void Checker::check_refusal(const control::Response& response) const {
-  const bool names_missing_engine = response.message.ends_with("no engine could store the change") ||
-                                    response.message.ends_with("has not reported its calls yet");
+  const bool names_missing_engine =
+      names_engine_outage(response) || response.message.ends_with("has not reported its calls yet");
   check_promise(!expectations_.forbids_refusals && may_miss_engines_ && names_missing_engine,
                 "liveness: a request was refused: {}", response.message);
 }

@@ -17,6 +17,9 @@ struct Expectations {
   bool forbids_refusals = false;
 };
 
+// Returns whether the relay names the lack of any working engine as the cause of the refusal `response`.
+bool names_engine_outage(const control::Response& response);
+
 class Checker {
  public:
   explicit Checker(Scheduler& scheduler) : scheduler_(scheduler) {}

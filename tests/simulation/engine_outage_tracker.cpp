@@ -34,9 +34,8 @@ EngineOutageTracker::EngineOutageTracker(Cluster& cluster) : cluster_(cluster), 
 
 void EngineOutageTracker::check_refusal(std::size_t group, const control::Response& response,
                                         TimePoint request_time) const {
-  const TimePoint cause_time = response.message.ends_with("no engine could store the change")
-                                   ? groups_[group].outage_time
-                                   : groups_[group].missing_engine_time;
+  const TimePoint cause_time =
+      names_engine_outage(response) ? groups_[group].outage_time : groups_[group].missing_engine_time;
   check_promise(cause_time >= request_time - kSampleInterval, "liveness: no fault explains the refusal: {}",
                 response.message);
 }
