@@ -366,7 +366,7 @@ void Controller::supervise_engines(TimePoint now) {
   if (!table.has_live_engine()) responses_.resume_responses(now);
   if (responses_.is_holding() && executor_->engines.has_media_outage()) {
     responses_.refuse_held_responses({.outcome = Outcome::overloaded,
-                                      .message = "no engine answers the new active; a change may have taken effect"});
+                                      .message = "the outcome is unknown, because no engine answers the new active"});
   }
   std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
   for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;

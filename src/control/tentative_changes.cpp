@@ -78,7 +78,7 @@ std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change
   // The response would be held, and refused if the outage lasts. A refused setup must not leave a call.
   if (is_setup && !group.is_fenced) {
     if (!group.has_media_outage) return std::nullopt;
-    return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine processes media"}};
+    return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine answers the new active"}};
   }
   // An update does not wait for an engine that is down, because its call needs a new one anyway.
   const bool lacks_engine = is_setup && !(rule.pin.is_set() && table_.get_engine(rule.pin.engine).record.is_up());

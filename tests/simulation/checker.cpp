@@ -154,7 +154,7 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
 
 bool names_engine_outage(const control::Response& response) {
   return response.message.ends_with("no engine could store the change") ||
-         response.message.find("no engine answers the new active") != std::string::npos;
+         response.message.ends_with("no engine answers the new active");
 }
 
 void Checker::check_refusal(const control::Response& response) const {

@@ -82,7 +82,8 @@ void ControlThread::close_connection(net::ConnectionId id) {
 }
 
 void ControlThread::report_invalid_message(const std::string& reason) {
-  // A message can be overtaken by the engine's registration on a new connection.
+  // A message, even a registration, can be overtaken by the engine's registration on a new connection.
+  if (reason == "the engine has registered on a newer connection") return;
   if (reason != "the connection has no current registration") check_accepted(tl::make_unexpected(reason));
 }
 

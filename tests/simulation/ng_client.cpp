@@ -41,7 +41,8 @@ Response to_response(const json::object& reply) {
   // Within a dialog, only its text tells a refusal from other errors.
   const std::string reason = get_text(reply, "error-reason");
   const bool is_refusal = reason.ends_with("was refused before") || reason.ends_with("could store the change") ||
-                          reason.ends_with("has not reported its calls yet");
+                          reason.ends_with("has not reported its calls yet") ||
+                          reason.ends_with("answers the new active");
   return {is_refusal ? Outcome::overloaded : Outcome::invalid, reason};
 }
 
