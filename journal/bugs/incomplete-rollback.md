@@ -16,3 +16,5 @@ also undoes it there.
 **Cost.** A read of a call waits while the engines decide on a change of it: some milliseconds, and at most 5 s.
 
 **Tests.** `tests/control/refusal_test.cpp`.
+
+**Replaced** by [tentative changes](../tentative-changes.md), which record in the log what this fix inferred.

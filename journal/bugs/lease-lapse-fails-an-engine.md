@@ -1,4 +1,4 @@
-# A lapse of the lease can fail a healthy engine (open)
+# A lapse of the lease can fail a healthy engine
 
 **Found by** the simulation's stricter check of refusals: seed 748 with `--basic-faults --http-only`.
 
@@ -8,7 +8,7 @@ when the delayed one failed too.
 **Cause.** Without a lease the active sends no media, so no engine's packet count advances. The delayed engine's replies still show
 progress for their round trip, which makes the other engine seem to have stalled alone.
 
-**Not fixed**, and not attempted. The health monitor would have to ignore the replies to probes that were sent without a lease.
-The simulation excuses this refusal for 300 ms after a lapse during which an engine's media was delayed.
+**Fix.** The active judges no engine while it has no lease. An earlier guess was that the health monitor would have to
+ignore each reply to a probe that was sent without one. The simulation no longer excuses this refusal.
 
-**Test.** `KnownIssueLeaseLapseFailsAnEngineIfAnotherOnesRepliesAreDelayed`.
+**Test.** `LeaseLapseFailsNoEngineIfAnotherOnesRepliesAreDelayed`.

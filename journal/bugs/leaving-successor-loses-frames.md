@@ -8,4 +8,4 @@
 
 **Not fixed, and no fix was tried.** The successor could complete the switchover and then hand over itself. But in one run a successor that did so 9 ms later also lost packets, for an unknown reason.
 
-**Tests.** `LeavingSuccessorTest`: `KnownIssueShutdownOfTheSuccessorLosesTheForwardedFrames`, `ShutdownAfterTheSwitchoverLosesNoPacket`.
+**Tests.** `LeavingSuccessorTest`: `ShutdownDuringTheSwitchoverLosesAtMostTwoPacketsInARow`, `ShutdownAfterTheSwitchoverLosesNoPacket`.

@@ -10,8 +10,8 @@
 packets. That covers refusals, unknown calls and an ng `delete`, whose port the next call waits for. After 1 s of the
 outage, new offers are refused.
 
-**Still open.** Commands that keep a call stay unanswered. Success could confirm an endpoint that a request of the
-previous active assigned, and an error would be wrong too, because the command has been applied. Ending the hold after
-a timeout would give up what a guard adds to the lease.
+**Commands that keep a call** stayed unanswered at first. Success could confirm an endpoint that a request of the
+previous active assigned, and ending the hold after a timeout would give up what a guard adds to the lease. They now get
+an error after 1 s, and [a setup is reverted](../tentative-changes.md#what-was-not-obvious).
 
 **Tests.** `test_ng_commands_get_replies_while_no_engine_answers_the_new_active`, `EngineOutageTest`.

@@ -19,3 +19,5 @@ A leg that the update had detached from another call stays detached.
 
 **Tests.** `RefusalAfterTakeoverTest` and `RepeatedUpdateTest`. `KnownIssueSetupIsNotUndone`, `KnownIssueUpdateOfARecordedCallIsNotUndone` and
 `KnownIssueUpdateIsNotUndoneByARelayThatJoinedAfterIt` show what remains.
+
+**Replaced** by [tentative changes](../tentative-changes.md), which record in the log what this fix inferred.

@@ -20,3 +20,5 @@ A read also waits for the commit if the last engine has just failed. With any en
 each acknowledgment with a recording error. `PutRule` has one new field, which older relays ignore.
 
 **Tests.** `RepeatedUpdateTest.StaysIf*`, `IsNotAnsweredUntilTheFailureOfTheLastEngineIsCommitted` and `RefusalAfterTakeoverTest.ReadDoesNotReturnTheChangeBeforeItIsUndone`.
+
+**Replaced** by [tentative changes](../tentative-changes.md), which record in the log what this fix inferred.
