@@ -38,6 +38,9 @@ A setup takes one more round trip to the standbys. During a large re-pin, each c
 - **Below feature level 1 the record must not be logged,** although an old standby would merely skip it. An old active acknowledges a repetition without removing the
   record, and a later new one could then revert the change. The active keeps the record to itself instead.
 - **A refusal must not wait for the drain interval.** It inherited that wait from the success that it replaced, and an active that no engine has answered never ends a drain.
+- **Only requests for the same call waited at first.** An independent test sent two refusable setups for the port of a live call, and left that call detached in 12 of 20 runs:
+  the first revert found the port taken, and the second found the first call gone. A request for such an endpoint now waits too. Copying the detached legs into the second record was
+  the alternative, but it reattaches a stale call if the first setup is accepted and then ends.
 - **Held responses.** A new active that no engine answers used to leave ng commands unanswered, because an error seemed as wrong as a success: the command had been applied.
   A setup now stays tentative until the fence, so its refusal leaves no call. An update gets an error that leaves its outcome open.
   The trigger is the existing media outage of 1 s, not the admission timeout: that may be 0, and every takeover would then refuse requests.

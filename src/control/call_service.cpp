@@ -337,11 +337,16 @@ PendingResponse CallService::execute(const ListCalls& request) const {
   for (std::uint32_t slot = request.cursor; slot < table_.get_slots().first_unused_slot; ++slot) {
     const rules::Rule* rule = table_.find_rule(LegSlot{slot});
     if (rule == nullptr || rule->get_first_slot() != LegSlot{slot}) continue;
+    const proto::UndoRecord* undo = table_.find_undo_record(LegSlot{slot});
+    if (undo != nullptr && undo->previous_call().empty()) continue;
     if (response.calls.size() == page_size) {
       response.next_cursor = slot;
       break;
     }
-    response.calls.push_back(describe_call(*rule));
+    CallRecord& call = response.calls.emplace_back(describe_call(*rule));
+    if (undo == nullptr) continue;
+    call.description = undo->previous_call();
+    --call.version;
   }
   return {.response = std::move(response)};
 }

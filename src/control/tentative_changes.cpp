@@ -2,16 +2,15 @@
 
 #include <algorithm>
 
+#include "control/endpoint_claims.hpp"
+
 namespace pomona::control {
 namespace {
 
-// Returns the call whose tentative change `request` must neither observe nor build on. A teardown does neither. A
-// speculative read may observe it, because the write that follows waits, and then finds the version changed.
-std::optional<std::string_view> find_dependent_call(const Request& request) {
-  if (const auto* setup = std::get_if<CreateCall>(&request)) return setup->call.get_id();
-  if (const auto* update = std::get_if<UpdateCall>(&request)) return update->call.get_id();
-  if (const auto* read = std::get_if<GetCall>(&request); read != nullptr && !read->is_speculative) return read->id;
-  return std::nullopt;
+const rules::CallDescription* find_written_call(const Request& request) {
+  if (const auto* setup = std::get_if<CreateCall>(&request)) return &setup->call;
+  if (const auto* update = std::get_if<UpdateCall>(&request)) return &update->call;
+  return nullptr;
 }
 
 // Returns whether `request` repeats the change with `fingerprint`, which has resulted in `rule`.
@@ -60,12 +59,39 @@ void TentativeChanges::add_change(PendingResponse pending, bool replicates_recor
   ++request_count_;
 }
 
+TentativeChanges::Change* TentativeChanges::find_change(const rules::Rule* rule) const {
+  const auto entry = rule != nullptr ? changes_by_call_.find(rule->get_key()) : changes_by_call_.end();
+  return entry != changes_by_call_.end() ? entry->second : nullptr;
+}
+
+TentativeChanges::Change* TentativeChanges::find_preceding_change(const Request& request) const {
+  // A speculative read may observe a change, because the write that follows waits, and then finds the version changed.
+  if (const auto* read = std::get_if<GetCall>(&request)) {
+    return read->is_speculative ? nullptr : find_change(table_.find_rule(read->id));
+  }
+  // The decision on a call that is deleted matters only to the calls that have lost an endpoint to it.
+  if (const auto* teardown = std::get_if<DeleteCall>(&request)) {
+    Change* change = find_change(table_.find_rule(teardown->id));
+    return change != nullptr && !change->undo.detached_legs().empty() ? change : nullptr;
+  }
+  const rules::CallDescription* call = find_written_call(request);
+  if (call == nullptr) return nullptr;
+  const rules::Rule* rule = table_.find_rule(call->get_id());
+  if (Change* change = find_change(rule)) return change;
+  // A revert could not return an endpoint that a third call has taken meanwhile.
+  for (const rules::LegDescription& leg : call->legs) {
+    for (const Endpoint endpoint : {leg.remote, leg.remote_rtcp}) {
+      Change* change = find_change(find_displaced_call(table_, rule, leg, endpoint));
+      if (change != nullptr && !change->undo.detached_legs().empty()) return change;
+    }
+  }
+  return nullptr;
+}
+
 bool TentativeChanges::defer_request(const WaitingRequest& request) {
-  const std::optional<std::string_view> id = changes_.empty() ? std::nullopt : find_dependent_call(request.request);
-  const rules::Rule* rule = id ? table_.find_rule(*id) : nullptr;
-  const auto change = rule != nullptr ? changes_by_call_.find(rule->get_key()) : changes_by_call_.end();
-  if (change == changes_by_call_.end()) return false;
-  change->second->deferred_requests.push_back(request);
+  Change* change = changes_.empty() ? nullptr : find_preceding_change(request.request);
+  if (change == nullptr) return false;
+  change->deferred_requests.push_back(request);
   ++request_count_;
   return true;
 }

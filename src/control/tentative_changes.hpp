@@ -38,7 +38,7 @@ class TentativeChanges {
   // Takes the response to a change of the open transaction, which has an undo record. Without `replicates_record`, no
   // other relay can revert the change.
   void add_change(PendingResponse pending, bool replicates_record);
-  // Keeps a copy of `request` and returns true if it has to wait for the decision on its call.
+  // Keeps a copy of `request` and returns true if it has to wait for a decision.
   bool defer_request(const WaitingRequest& request);
   // Accepts or reverts each committed change on which the engines have decided.
   Released decide_changes(const GroupState& group, RefusalFinder find_refusal, RevertHandler revert_change,
@@ -69,6 +69,9 @@ class TentativeChanges {
   };
 
   Change& insert_change(const rules::Rule& rule, proto::UndoRecord undo, bool is_replicated);
+  Change* find_change(const rules::Rule* rule) const;
+  // Returns the change whose decision `request` has to wait for.
+  Change* find_preceding_change(const Request& request) const;
   // Returns nothing while the engines have not decided.
   std::optional<Decision> find_decision(Change& change, const rules::Rule& rule, const GroupState& group,
                                         RefusalFinder find_refusal, TimePoint now) const;

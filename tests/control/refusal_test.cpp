@@ -109,6 +109,27 @@ TEST_F(RefusalTest, TeardownDoesNotWaitForADecision) {
   for (const auto& relay : relays) EXPECT_THAT(relay->controller.get_table().list_tentative_rules(), IsEmpty());
 }
 
+TEST_F(RefusalTest, EndpointReturnsToItsHolderAfterOverlappingRefusalsAndATeardown) {
+  const RequestId first = submit_request(CreateCall{describe_recording("b", 1000)});
+  advance_time(2ms);
+  const RequestId second = submit_request(CreateCall{describe_recording("c", 1000)});
+  const RequestId teardown = submit_request(DeleteCall{"b"});
+  EXPECT_EQ(wait_for_response(first).outcome, Outcome::engine_refused);
+  EXPECT_EQ(wait_for_response(second).outcome, Outcome::engine_refused);
+  EXPECT_EQ(wait_for_response(teardown).outcome, Outcome::not_found);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+}
+
+TEST_F(RefusalTest, ListingOmitsTentativeChanges) {
+  set_deciding(true);
+  submit_request(UpdateCall{describe_recording("a", 3000), 1});
+  submit_request(CreateCall{describe_recording("b", 2000)});
+  const std::vector<CallRecord> calls = execute_request(ListCalls{}).calls;
+  ASSERT_EQ(calls.size(), 1U);
+  EXPECT_EQ(calls[0].description, describe_call("a", 1000).SerializeAsString());
+  EXPECT_EQ(calls[0].version, 1U);
+}
+
 TEST_F(RefusalTest, ResponseWaitsUntilEveryStandbyHasTheAcceptance) {
   set_engine_error(std::nullopt);
   set_deciding(true);

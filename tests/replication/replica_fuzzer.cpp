@@ -8,7 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const failover::Member self{RelayId{0}, Incarnation{1}};
   const failover::Member peer{RelayId{1}, Incarnation{2}};
   Message header;
-  header.set_version(1);
+  header.set_version(2);
   header.set_sender_incarnation(to_underlying(peer.incarnation));
   header.set_destination_incarnation(to_underlying(self.incarnation));
   header.set_epoch(1);
