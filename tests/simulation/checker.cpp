@@ -108,6 +108,14 @@ void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t ep
     call.reap_time.reset();
     for (Leg& leg : call.legs) leg.continuity = {};
   }
+  // So does the repetition of a setup that was reverted after it had sent audio.
+  Leg& leg = call.legs.at(tag.leg);
+  const auto ssrc = packet::load_big_endian<Ssrc>(packet.data() + (packet::is_rtcp(packet) ? 4 : 8));
+  if (leg.early_ssrc.value_or(ssrc) != ssrc) {
+    leg.continuity = {};
+    leg.digits = {};
+  }
+  leg.early_ssrc = call.leg_count == 0 ? std::optional(ssrc) : std::nullopt;
   const auto get_uncommitted_duration = [&](std::uint16_t previous_epoch, TimePoint previous_time) {
     const EpochTimes& times = epoch_times_[{group, previous_epoch}];
     return times.last_frame_time - std::min(times.last_frame_time, std::max(times.replacement_time, previous_time));

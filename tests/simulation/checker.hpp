@@ -84,6 +84,8 @@ class Checker {
     control::LegRecord record;
     // From the first response that states it, or from the first packet.
     std::optional<Ssrc> ssrc;
+    // Of the last packet, if that preceded the acknowledgment.
+    std::optional<Ssrc> early_ssrc;
     Stream to_border;
     Stream to_engine;
     ContinuityChecker continuity;
