@@ -19,4 +19,4 @@ now steps by 1,277. Two ways to close the rest were considered, and neither was 
 | A window that ends 2,400 packets after its commit | 5,000 commits per second at 240,000 legs, and all audio would stop when nothing can commit for 48 s |
 | Each voter reports when its last grant ended | It needs a proof across changes of the voter set, and a mistake would step back instead of forward |
 
-`JointFailure.KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive` shows it.
+`StreamLimit.SequenceStepAfterASlowElectionIsAtMost950AndThePacketsOfTheOutage` asserts the bound, and `KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnActive` shows the fault.

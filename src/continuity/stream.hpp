@@ -64,6 +64,13 @@ struct SourceView {
   std::uint32_t octet_count = 0;
 };
 
+// The output under all actives. After a takeover, highest_sequence may be an upper bound.
+struct OutputView {
+  std::uint32_t initial_sequence = 0;
+  std::uint32_t highest_sequence = 0;
+  std::uint32_t clock_rate = 0;
+};
+
 class Stream {
  public:
   // translate_steady_packet() touches only this many leading bytes.
@@ -129,12 +136,19 @@ class Stream {
   bool is_proposal_awaited() const { return local_.is_blocked || local_.is_at_position_limit; }
   bool has_anchor_of_earlier_pin() const { return mapping_ && mapping_->anchor.pin_token != parameters_.pin_token; }
   bool has_mapping() const { return mapping_.has_value(); }
+  bool is_event_type(std::uint8_t payload_type) const {
+    return parameters_.payload_types.get_class(payload_type).is_event;
+  }
 
   // Returns whether this relay, under `context`, sent this packet or a later one, and its successor may not
   // know that.
   bool is_late_or_duplicate(const packet::RtpHeader& header, const Context& context) const;
 
+  // Returns whether both counters of `header` are behind those of a packet that some relay has sent.
+  bool precedes_sent_packet(const packet::RtpHeader& header, const Context& context);
+
   std::optional<SourceView> find_source(const Context& context);
+  std::optional<OutputView> find_output(const Context& context);
 
  private:
   struct InputPacket {

@@ -35,6 +35,8 @@ class Queue {
 
   // Returns a batch of frames without blocking. They stay valid and writable until the next call.
   virtual std::span<const MutableBytes> receive_frames() = 0;
+  // Returns the time since the first frame of that batch arrived, or 0 if the port does not record arrival times.
+  virtual Duration get_batch_age() const { return {}; }
 
   // Appends a frame of `size` bytes, at most kMaxFrameSize, to the transmit batch and returns its buffer. Returns
   // nullptr when the batch is full. It never transmits, so the caller can check its lease before every transmission.
@@ -93,6 +95,11 @@ class Port {
   virtual void set_lease(Epoch /*epoch*/, TimePoint /*deadline*/) {}
   // Returns nullptr unless the port forwards in the kernel.
   virtual KernelForwarder* get_kernel_forwarder() { return nullptr; }
+  // Adds PortConfig::virtual_mac to the NIC's addresses, or removes it. A NIC's embedded switch delivers what other
+  // functions of that NIC send to a registered address, and keeps it from the wire. It can block.
+  virtual Result<> register_virtual_mac(bool /*is_registered*/) { return {}; }
+  // False if the interface is down, absent or without a link.
+  virtual bool has_carrier() const { return true; }
   // Returns whether the interface has changed so that the port must be opened again, or the reason why that would
   // fail. It can block, so workers must not call it.
   virtual Result<bool> check_interface_change() const { return false; }
