@@ -1,5 +1,7 @@
 # The example proxy ended calls that a re-INVITE would have restored
 
+**Replaced.** The script that this file describes has given way to [a stateless one](../stateless-proxy.md).
+
 **Found by** an independent test of the example proxy.
 
 **Symptom.** The proxy sent BYE after a T.38 offer in a re-INVITE's 200, and after an ACK with `c=IN IP4 rtp.invalid`.

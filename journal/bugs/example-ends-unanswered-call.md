@@ -1,5 +1,7 @@
 # A 2xx without any SDP answer ended its call
 
+**Replaced.** The script that this file describes has given way to [a stateless one](../stateless-proxy.md).
+
 **Found by** an independent test of the example proxy. Release 0.1.0 did not have the bug.
 
 **Symptom.** A callee sent a 200 and no SDP at all. The proxy sent BYE to both sides, although a re-INVITE could have connected them.

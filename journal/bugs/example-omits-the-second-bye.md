@@ -1,5 +1,7 @@
 # The example proxy sometimes sent BYE only to the caller
 
+**Replaced.** [The stateless script](../stateless-proxy.md) has replaced that example, and keeps this fix.
+
 **Found by** repeating `test_sip_refusals.py` on a loaded machine: 4 of 22 runs failed.
 
 **How it showed.** After refused media the callee got no BYE, and stayed in a silent call. Kamailio logged `terminating non-confirmed dialogs not supported`.

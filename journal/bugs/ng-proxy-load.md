@@ -1,5 +1,7 @@
 # The example proxy blocked and leaked under plain load
 
+**Replaced.** [The stateless script](../stateless-proxy.md) has replaced that example, and keeps this fix.
+
 **Found by** an independent test of the ng protocol and the example proxy.
 
 **Symptom.** At 300 calls/s whose 200 changed the port of the 183, 2,949 of 3,000 calls took over 1 s. Kamailio kept a table entry for

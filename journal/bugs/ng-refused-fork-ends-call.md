@@ -1,5 +1,7 @@
 # The example proxy deleted the winner's call for a losing fork's message
 
+**Replaced.** The script that this file describes has given way to [a stateless one](../stateless-proxy.md).
+
 **Found by** an independent test of the clients.
 
 **Symptom.** An answered call went silent when the relay refused another fork's SDP: a 200 to an UPDATE that had crossed that

@@ -1,5 +1,7 @@
 # SDP passed the example proxy unrewritten
 
+**Replaced.** [The stateless script](../stateless-proxy.md) has replaced that example, and keeps this fix.
+
 **Found by** an independent test of the ng protocol and the example proxy.
 
 **Symptom.** A 200 that was retransmitted after 5 s, SDP after a binary ISUP part, and `multipart/related` kept the sender's address, so

@@ -1,5 +1,7 @@
 # The first 2xx during a relay outage ended its call
 
+**Replaced.** The script that this file describes has given way to [a stateless one](../stateless-proxy.md).
+
 **Found by** a review of [the fix for established calls](outage-ends-signaling-calls.md).
 
 **Symptom.** If the callee answered while all relays were paused for 3 s, the example proxy forwarded the 200 with port 0 and sent BYE.

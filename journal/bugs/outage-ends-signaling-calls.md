@@ -1,5 +1,7 @@
 # A 2xx during an outage ended its call
 
+**Replaced.** The script that this file describes has given way to [a stateless one](../stateless-proxy.md), which closes the open cases below.
+
 **Found by** an independent test of the ng protocol.
 
 **Symptom.** With all engines paused for 4 s, the example proxy ended all 18 calls whose 200 arrived in the pause, even for an

@@ -1,5 +1,7 @@
 # A restart of the example proxy broke the calls that were ringing
 
+**Replaced.** The script that this file describes has given way to [a stateless one](../stateless-proxy.md), which closes the open cases below.
+
 **Found by** an independent test of the example proxy. Release 0.1.0 has the bug too.
 
 **Symptom.** Kamailio restarted between an INVITE and its responses. A 200 without SDP left the audio with a losing fork. A 200 with a late

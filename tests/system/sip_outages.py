@@ -35,14 +35,10 @@ def retransmit_until_forwarded(send_message: Callable[[], None], receive_message
 
 
 def send_during_relay_outage(cluster: Cluster, send_message: Callable[[], None],
-                             receive_message: Callable[[], object], creates_call: bool = False) -> None:
+                             receive_message: Callable[[], object]) -> None:
     with pause_nodes(cluster, "relays"):
         send_message()
         # The example's ng timeout is 2 s.
         time.sleep(3)
     cluster.wait_for_standbys()
-    if creates_call:
-        # The probe tests neither free capacity nor whether an engine accepts the call.
-        wait_until(lambda: all(engine["up"] and engine["quota"] for engine in cluster.get_status()["engines"]),
-                   "all engines are up and have a quota")
     retransmit_until_forwarded(send_message, receive_message)

@@ -3,12 +3,10 @@
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 
 import pytest
 
 from kamailio import run_kamailio
-from known_issues import check_promise, known_issue
 from lab import Cluster, wait_until
 from phone import Phone
 from rtp import RtpEndpoint
@@ -89,37 +87,17 @@ def test_first_final_response_while_all_relays_are_silent(cluster: Cluster, body
         caller.start_call(callee.make_uri(), "" if body == "offer" else None)
         callee.receive_request("INVITE")
     sdp = "" if body == "none" else callee.make_sdp()
-    send_during_relay_outage(cluster, lambda: callee.send_response(200, sdp), lambda: caller.receive_response(200),
-                             creates_call=body == "offer")
+    send_during_relay_outage(cluster, lambda: callee.send_response(200, sdp), lambda: caller.receive_response(200))
     caller.send_request("ACK", caller.make_sdp() if body == "offer" else "")
     callee.receive_request("ACK")
     check_call_recovers(cluster, caller, callee)
 
 
-def test_late_offer_waits_while_the_group_has_no_standby(cluster: Cluster) -> None:
-    caller, callee = Phone(cluster), Phone(cluster)
-    caller.start_call(callee.make_uri(), "")
-    callee.receive_request("INVITE")
-    offer = callee.make_sdp()
-    with pause_nodes(cluster, "relays", excluded_name=cluster.get_status()["active"]):
-        wait_until(lambda: not cluster.get_status()["standbys"], "the active has no standby")
-        callee.send_response(200, offer)
-        with pytest.raises(TimeoutError):
-            caller.receive_response(200)
-    cluster.wait_for_standbys()
-    retransmit_until_forwarded(lambda: callee.send_response(200, offer), lambda: caller.receive_response(200))
-    caller.send_request("ACK", caller.make_sdp())
-    callee.receive_request("ACK")
-    check_call_recovers(cluster, caller, callee)
-
-
-@known_issue("the example cannot drop a 2xx once its probe has succeeded")
 def test_outage_between_the_probe_and_the_answer_keeps_the_call(cluster: Cluster) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri())
     callee.receive_request("INVITE")
-    caller.expects_declined_media = True
-    # The padding makes the answer command longer than every probe.
+    # The padding makes the answer's command longer than every command without SDP.
     answer = callee.make_sdp("a=x-padding:" + "0" * 600)
     rule = "table ip fault { chain out { type filter hook output priority 0; udp dport 2223 ip length > 600 drop; }; }"
     subprocess.run(cluster.make_client_command("nft", rule), check=True)
@@ -129,22 +107,26 @@ def test_outage_between_the_probe_and_the_answer_keeps_the_call(cluster: Cluster
     finally:
         subprocess.run(cluster.make_client_command("nft", "delete table ip fault"), check=True)
     callee.send_response(200, answer)
-    check_promise("m=audio 0 " not in caller.receive_response(200).text, "the proxy declined the answer's media")
+    caller.receive_response(200)
+    caller.send_request("ACK")
+    check_call_recovers(cluster, caller, callee)
 
 
-@known_issue("the example forwards the eighth copy of a 2xx that it cannot anchor")
 def test_final_response_is_dropped_for_as_long_as_it_is_retransmitted(cluster: Cluster) -> None:
     cluster.wait_for_standbys()
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), "")
     callee.receive_request("INVITE")
-    caller.expects_declined_media = True
     offer = callee.make_sdp()
     with pause_nodes(cluster, "relays", excluded_name=cluster.get_status()["active"]):
         wait_until(lambda: not cluster.get_status()["standbys"], "the active has no standby")
-        # RFC 3261 sends 11 copies in 32 s. The example counts them, so their intervals do not matter.
-        for _ in range(10):
+        # RFC 3261 sends 11 copies in 32 s. The script has no timer, so their intervals do not matter.
+        for _ in range(11):
             callee.send_response(200, offer)
-        for _ in range(5):
-            with suppress(TimeoutError):
-                check_promise("m=audio 0 " not in caller.receive_response(200).text, "the proxy declined the media")
+        with pytest.raises(TimeoutError):
+            caller.receive_response(200)
+    cluster.wait_for_standbys()
+    retransmit_until_forwarded(lambda: callee.send_response(200, offer), lambda: caller.receive_response(200))
+    caller.send_request("ACK", caller.make_sdp())
+    callee.receive_request("ACK")
+    check_call_recovers(cluster, caller, callee)

@@ -1,14 +1,14 @@
 """The example Kamailio configuration restarts between a request and its responses."""
 
 import re
+import socket
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
 
 import pytest
 
-from kamailio import run_kamailio
-from known_issues import check_promise, known_issue
-from lab import Cluster, wait_until
+from kamailio import manage_kamailio
+from lab import Cluster, open_socket, wait_until
 from phone import Message, Phone
 from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
 from sip_outages import send_during_relay_outage
@@ -23,12 +23,7 @@ def cluster(shared_cluster: Cluster) -> Cluster:
 
 @pytest.fixture
 def restart_proxy(cluster: Cluster) -> Iterator[Callable[[], None]]:
-    with ExitStack() as stack:
-        def replace_process() -> None:
-            stack.close()
-            stack.enter_context(run_kamailio(cluster))
-
-        replace_process()
+    with manage_kamailio(cluster) as replace_process:
         yield replace_process
 
 
@@ -80,14 +75,13 @@ def test_failure_of_one_fork_keeps_the_offer_for_the_other(cluster, restart_prox
     end_call(cluster, caller, winner)
 
 
-@known_issue("the example cannot tell whether the response ends the call")
 def test_call_that_fails_after_the_restart_is_deleted(cluster, restart_proxy):
     caller, callee = start_ringing(cluster)
     call_count = cluster.get_status()["call_count"]
     restart_proxy()
     callee.send_response(486)
     caller.receive_response(486)
-    check_promise(cluster.get_status()["call_count"] < call_count, "the call stays until its hold timeout")
+    wait_until(lambda: cluster.get_status()["call_count"] < call_count, "the ACK has deleted the call", timeout_s=1)
 
 
 def test_final_response_without_sdp_connects_its_own_fork(cluster, restart_proxy):
@@ -125,7 +119,6 @@ def test_reinvite_without_sdp_resumes_a_held_call(cluster, restart_proxy):
     end_call(cluster, caller, callee)
 
 
-@known_issue("only the example's memory shows that a PRACK has an answer")
 def test_prack_answers_an_offer_from_before_the_restart(cluster, restart_proxy):
     caller, callee = start_ringing(cluster, sdp="")
     callee.send_response(183, callee.make_sdp())
@@ -133,7 +126,38 @@ def test_prack_answers_an_offer_from_before_the_restart(cluster, restart_proxy):
     restart_proxy()
     caller.send_request("PRACK", caller.make_sdp())
     callee.receive_request("PRACK")
-    check_promise(callee.media.is_heard_by(caller.media), "the call is silent")
+    check_audio(caller, callee)
+
+
+def test_callee_outside_the_trusted_network_answers_after_the_restart(cluster, restart_proxy):
+    caller, callee = start_ringing(cluster)
+    restart_proxy()
+    with open_socket(f"/run/netns/{cluster.client_namespace}", socket.AF_INET, socket.SOCK_DGRAM) as untrusted_socket:
+        untrusted_socket.bind(("127.0.0.1", 0))
+        untrusted_socket.connect(callee.socket.getpeername())
+        callee.socket, trusted_socket = untrusted_socket, callee.socket
+        accept_invite(caller, callee)
+        callee.socket = trusted_socket
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+@pytest.mark.parametrize("pattern, replacement", [
+    (r"pm_signature=\w", "pm_signature=x"), (r";pm_signature=\w+", ""), ("CSeq: 1", "CSeq: 2"),
+    ("pm_context=i", "pm_context=i" + b"emergency".hex())])
+def test_response_that_differs_from_its_signed_request_is_dropped(cluster, restart_proxy, pattern, replacement):
+    caller, callee = start_ringing(cluster)
+    restart_proxy()
+    invite = callee.request
+    callee.request = Message(re.sub(pattern, replacement, invite.text))
+    assert callee.request != invite
+    callee.send_response(200, callee.make_sdp())
+    # The two responses may reach different workers.
+    time.sleep(0.1)
+    callee.request = invite
+    callee.send_response(181)
+    assert caller.receive_message("SIP/2.0 ").text.startswith("SIP/2.0 181")
+    assert cluster.call_api("GET", f"/v1/calls/{caller.call_id}")["legs"][1]["remote"] is None
 
 
 def test_call_from_before_the_restart_survives_a_refresh_during_an_outage(cluster, restart_proxy):

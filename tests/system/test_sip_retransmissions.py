@@ -96,8 +96,8 @@ def test_rejected_reinvite_never_takes_effect(cluster: Cluster, has_early_answer
 def test_reinvite_that_crosses_the_bye_creates_no_call(cluster: Cluster) -> None:
     caller, callee = connect_call(Phone(cluster), Phone(cluster))
     end_call(cluster, caller, callee)
-    caller.expects_declined_media = True
-    assert "m=audio 0 " in send_reinvite(callee, caller).text
+    callee.send_request("INVITE", callee.make_sdp())
+    callee.receive_response(488)
     assert caller.call_id not in [call["id"] for call in cluster.call_api("GET", "/v1/calls")["calls"]]
 
 

@@ -1,0 +1,70 @@
+"""Debian's kamailio.cfg with the lines of examples/stock-kamailio.sed.
+
+POMONA_KAMAILIO_CONFIG=stock runs the other SIP tests with it too.
+"""
+
+import difflib
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+import test_sip_flows
+import test_sip_proxy_restart
+import test_sip_refusals
+from kamailio import (CONFIG_PATH, EXAMPLE_DIRECTORY, KAMAILIO_COMMAND, PROXY_PORT, STOCK_CONFIG_PATH,
+                      edit_stock_config, manage_kamailio, write_stock_config)
+from lab import Cluster
+from phone import Phone
+from sip_calls import accept_invite, check_audio, end_call
+
+with_reference_engines = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
+
+
+@pytest.fixture
+def restart_proxy(shared_cluster: Cluster) -> Iterator[Callable[[], None]]:
+    with manage_kamailio(shared_cluster, write_stock_config(shared_cluster)) as replace_process:
+        yield replace_process
+
+
+def test_few_lines_change() -> None:
+    lines = difflib.ndiff(STOCK_CONFIG_PATH.read_text().splitlines(), edit_stock_config().splitlines())
+    assert sum(line.startswith("+") for line in lines) == 6
+
+
+def test_proxy_does_not_start_without_a_secret(tmp_path: Path) -> None:
+    text = CONFIG_PATH.read_text().replace("#!defenvs POMONA_SECRET", "")
+    (tmp_path / "kamailio.cfg").write_text(text.replace('"pomona.cfg"', f'"{EXAMPLE_DIRECTORY}/pomona.cfg"'))
+    result = subprocess.run([*KAMAILIO_COMMAND, "-c", "-f", tmp_path / "kamailio.cfg"], capture_output=True, text=True)
+    assert result.returncode != 0
+    assert "POMONA_SECRET-is-not-defined" in result.stderr
+
+
+@with_reference_engines
+def test_call_to_a_registered_user_survives_a_restart(shared_cluster: Cluster) -> None:
+    config_path = write_stock_config(shared_cluster, has_dial_plan=False)
+    with manage_kamailio(shared_cluster, config_path) as restart_proxy:
+        caller, callee = Phone(shared_cluster), Phone(shared_cluster)
+        uri = f"sip:callee@{callee.address}:{PROXY_PORT}"
+        callee.remote_target, callee.remote_party = uri, f"<{uri}>"
+        callee.send_request("REGISTER")
+        callee.receive_response(200, "REGISTER")
+        caller.start_call(uri)
+        callee.receive_request("INVITE")
+        restart_proxy()
+        accept_invite(caller, callee)
+        check_audio(caller, callee)
+        end_call(shared_cluster, callee, caller)
+
+
+@with_reference_engines
+def test_flows(shared_cluster: Cluster, restart_proxy: Callable[[], None]) -> None:
+    for run_flow in (test_sip_flows.test_late_offer, test_sip_flows.test_offer_in_a_prack,
+                     test_sip_flows.test_rejected_reinvites_keep_the_call_and_bye_during_a_reinvite_ends_it,
+                     test_sip_refusals.test_refused_answer_in_a_final_response):
+        run_flow(shared_cluster)
+    for run_restart in (test_sip_proxy_restart.test_cancel_reaches_the_callee,
+                        test_sip_proxy_restart.test_call_that_fails_after_the_restart_is_deleted,
+                        test_sip_proxy_restart.test_call_from_before_the_restart_survives_a_refresh_during_an_outage):
+        run_restart(shared_cluster, restart_proxy)
