@@ -190,7 +190,9 @@ Result<Codecs> select_forwarded_codecs(const Codecs& received, const CodecOption
   if (result && legs) result = renumber_codecs(codecs, PayloadFormats(legs->answerer, LegDirection::from_sbc));
   if (!result) return tl::make_unexpected(result.error());
   if (std::ranges::none_of(received, is_voice_codec) || std::ranges::none_of(codecs, is_voice_codec)) {
-    return make_error("codec: the strip and mask options leave no voice codec");
+    const std::vector<std::string> names = list_unavailable_codecs(received, options);
+    return make_error("codec: the strip and mask options leave no voice codec{}{}",
+                      names.empty() ? "" : ", and no engine can encode ", fmt::join(names, ", "));
   }
   if (codecs.size() > sdp::kMaxCodecCount) {
     return make_error("codec: the offer would have {} formats; the limit is {}", codecs.size(), sdp::kMaxCodecCount);

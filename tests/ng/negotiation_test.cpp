@@ -85,7 +85,7 @@ TEST_F(Negotiation, CodecFlagsShapeTheOffer) {
            {{"codec-transcode-G722", "codec-transcode-PCMU"}, "AVP 111 0 8 101 9\r"},
            {{"codec-transcode-AMR-WB"}, "AMR-WB/16000\r\na=rtpmap:97 telephone-event/16000\r"},
            {{"codec-mask-all"}, "leave no voice codec"},
-           {{"codec-mask-all", "codec-transcode-EVS"}, "leave no voice codec"}}) {
+           {{"codec-mask-all", "codec-transcode-EVS"}, "leave no voice codec, and no engine can encode"}}) {
     EXPECT_THAT(send_offer({"a"}, kOffer, flags), HasSubstr(expected_text));
   }
   EXPECT_THAT(send_offer({"a"}, make_sdp(4000, "0 96\na=rtpmap:96 iLBC/8000"), {"codec-transcode-AMR-WB"}),

@@ -78,6 +78,33 @@ def test_refused_early_answer_and_a_final_response_without_sdp(cluster: Cluster)
     check_call_ends(cluster, caller, callee)
 
 
+def test_late_copy_of_a_refused_early_answer_keeps_the_call(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    refused_sdp = make_refused_sdp(callee)
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    callee.send_response(183, refused_sdp)
+    check_audio(caller, callee)
+    caller.send_request("ACK")
+    callee.receive_request("ACK")
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+def test_ack_that_repeats_the_offer_keeps_the_call(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), offer := caller.make_sdp())
+    callee.receive_request("INVITE")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", offer)
+    callee.receive_request("ACK")
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
 def test_refused_late_offer(cluster: Cluster) -> None:
     caller, callee = start_call(cluster, sdp="")
     callee.send_response(200, make_refused_sdp(callee))
