@@ -66,7 +66,7 @@ class Call:
                         raise Violation(f"audio of another call: {payload.strip()!r}")
                     if payload.split()[1:] == [b"%d" % peer.port, token.encode()]:
                         silent_parties.discard(party)
-            if time.monotonic() > deadline:
+            if silent_parties and time.monotonic() > deadline:
                 raise Violation(f"the parties at {[party.port for party in silent_parties]} get no audio")
             await asyncio.sleep(0.02)
 
@@ -238,10 +238,22 @@ def apply_faults(cluster: Cluster, restart_proxy: Callable[[], None], generator:
 
 @contextmanager
 def lose_ng_datagrams(cluster: Cluster, loss: float) -> Iterator[None]:
-    """A lost reply also makes Kamailio repeat a command that the relay has executed."""
-    condition = f"numgen random mod 1000 < {round(1000 * loss)} drop"
-    rules = (f"table ip loss {{ chain input {{ type filter hook input priority 0; udp sport 2223 {condition}; }}; "
-             f"chain output {{ type filter hook postrouting priority 0; udp dport 2223 {condition}; }}; }}")
+    """A lost reply makes Kamailio repeat a command that the relay has executed.
+
+    A request is lost by going to the discard port. Dropping one fails the system call, and so the command, at once.
+    """
+    threshold = round(1000 * loss)
+    rules = f"""table ip loss {{
+        chain input {{
+            type filter hook input priority 0
+            udp sport 2223 numgen random mod 1000 < {threshold} drop
+        }}
+        chain output {{
+            type filter hook postrouting priority 0
+            udp dport 2223 numgen random mod 1000 < {threshold} udp dport set 9
+            udp dport 2223 numgen random mod 5000 < {threshold} drop
+        }}
+    }}"""
     subprocess.run(cluster.make_client_command("nft", rules), check=True)
     try:
         yield

@@ -144,7 +144,7 @@ def test_callee_outside_the_trusted_network_answers_after_the_restart(cluster, r
 
 @pytest.mark.parametrize("pattern, replacement", [
     (r"pm_signature=\w", "pm_signature=x"), (r";pm_signature=\w+", ""), ("CSeq: 1", "CSeq: 2"),
-    ("pm_context=i", "pm_context=i" + b"emergency".hex())])
+    (r"pm_context=i\.", "pm_context=i." + b"emergency".hex())])
 def test_response_that_differs_from_its_signed_request_is_dropped(cluster, restart_proxy, pattern, replacement):
     caller, callee = start_ringing(cluster)
     restart_proxy()
