@@ -216,6 +216,8 @@ async def make_calls(network: Network, generator: random.Random, is_stopping: Ca
             await call.run_call(is_stopping)
         except Violation as violation:
             violations.append(f"call {call.call_id}, after {', '.join(call.steps)}: {violation}")
+            (network.cluster.state_directory / f"logs/{call.call_id}.txt").write_text(
+                "".join(f"{time_s:.3f} {text}\n" for time_s, text in sorted(call.caller.trace + call.callee.trace)))
 
 
 def apply_faults(cluster: Cluster, restart_proxy: Callable[[], None], generator: random.Random,

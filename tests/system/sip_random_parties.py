@@ -107,6 +107,8 @@ class Party:
         self.media = network.take_media()
         self.relay_endpoint: tuple[str, int] | None = None
         self.messages: list[Message] = []
+        # The time and text of each message that was sent or received.
+        self.trace: list[tuple[float, str]] = []
         # By CSeq.
         self.sent_requests: dict[str, Message] = {}
         self.final_responses: dict[str, tuple[int, str]] = {}
@@ -144,10 +146,12 @@ class Party:
                                   *request.copy_headers("Via", "Record-Route", "From", "Call-ID", "CSeq")], sdp)
 
     def send_message(self, message: Message) -> None:
+        self.trace.append((time.time(), f"from {self.port}\n{message.text}"))
         self.network.send_datagram(self.port, message.text)
 
     def handle_message(self, message: Message) -> None:
         self.messages.append(message)
+        self.trace.append((time.time(), f"to {self.port}\n{message.text}"))
         sequence, status = get_sequence(message), get_status(message)
         if status == 0 and sequence in self.final_responses:
             self.send_message(self.make_response(message, *self.final_responses[sequence]))
@@ -204,7 +208,8 @@ async def deliver_response(sender: Party, receiver: Party, request: Message, sta
     sequence, response = get_sequence(request), sender.make_response(request, status, sdp)
 
     def is_result(message: Message) -> bool:
-        if get_status(message) >= 300:
+        # The failure of a re-INVITE is repeated even if the proxy has refused a copy of that request.
+        if get_status(message) >= 300 and (status < 300 or "tag=" not in request.list_headers("To")[0]):
             return True
         return get_status(message) == status and message.list_headers("To") == [sender.local_party]
 
