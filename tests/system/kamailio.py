@@ -66,7 +66,8 @@ def write_stock_config(cluster: Cluster, has_dial_plan: bool = True) -> Path:
     """With `has_dial_plan`, the example's dial plan replaces the stock rule that only local users may be called."""
     directory, text = cluster.state_directory, edit_stock_config()
     if has_dial_plan:
-        text = text.replace("\troute(AUTH);", "\troute(SERVICES);")
+        # A test may load ctl.so itself, with its own socket.
+        text = text.replace("\troute(AUTH);", "\troute(SERVICES);").replace('loadmodule "ctl.so"', "")
         text += re.findall(r"^route\[SERVICES\].*?^}\n", CONFIG_PATH.read_text(), re.DOTALL | re.MULTILINE)[0]
     (directory / "kamailio.cfg").write_text(text)
     (directory / "kamailio-local.cfg").write_text(

@@ -13,7 +13,7 @@ import pytest
 import test_sip_flows
 import test_sip_proxy_restart
 import test_sip_refusals
-from kamailio import (CONFIG_PATH, EXAMPLE_DIRECTORY, KAMAILIO_COMMAND, PROXY_PORT, STOCK_CONFIG_PATH,
+from kamailio import (CONFIG_PATH, EXAMPLE_DIRECTORY, KAMAILIO_COMMAND, PROXY_PORT, SECRET, STOCK_CONFIG_PATH,
                       edit_stock_config, manage_kamailio, write_stock_config)
 from lab import Cluster
 from phone import Phone
@@ -33,12 +33,23 @@ def test_few_lines_change() -> None:
     assert sum(line.startswith("+") for line in lines) == 6
 
 
+def check_example(directory: Path, old_text: str, new_text: str) -> subprocess.CompletedProcess[str]:
+    text = CONFIG_PATH.read_text().replace(old_text, new_text)
+    (directory / "kamailio.cfg").write_text(text.replace('"pomona.cfg"', f'"{EXAMPLE_DIRECTORY}/pomona.cfg"'))
+    return subprocess.run([*KAMAILIO_COMMAND, "-c", "-f", directory / "kamailio.cfg"], capture_output=True, text=True,
+                          env={"POMONA_SECRET": SECRET})
+
+
 def test_proxy_does_not_start_without_a_secret(tmp_path: Path) -> None:
-    text = CONFIG_PATH.read_text().replace("#!defenvs POMONA_SECRET", "")
-    (tmp_path / "kamailio.cfg").write_text(text.replace('"pomona.cfg"', f'"{EXAMPLE_DIRECTORY}/pomona.cfg"'))
-    result = subprocess.run([*KAMAILIO_COMMAND, "-c", "-f", tmp_path / "kamailio.cfg"], capture_output=True, text=True)
+    result = check_example(tmp_path, "#!defenvs POMONA_SECRET", "")
     assert result.returncode != 0
     assert "POMONA_SECRET-is-not-defined" in result.stderr
+
+
+def test_modules_may_be_loaded_already(tmp_path: Path) -> None:
+    modules = "".join(f'loadmodule "{name}.so"\n' for name in ("sdpops", "htable", "dialog", "rtpengine"))
+    result = check_example(tmp_path, "include_file", modules + "include_file")
+    assert result.returncode == 0, result.stderr
 
 
 @with_reference_engines
