@@ -70,6 +70,17 @@ def test_call_to_a_registered_user_survives_a_restart(shared_cluster: Cluster) -
 
 
 @with_reference_engines
+def test_short_secret_is_reported_to_the_caller(shared_cluster: Cluster) -> None:
+    config_path = write_stock_config(shared_cluster)
+    local_path = config_path.with_name("kamailio-local.cfg")
+    local_path.write_text(local_path.read_text().replace(SECRET, SECRET[1:]))
+    with manage_kamailio(shared_cluster, config_path):
+        caller = Phone(shared_cluster)
+        caller.start_call(caller.make_uri())
+        assert "POMONA_SECRET Is Shorter" in caller.receive_response(500).text
+
+
+@with_reference_engines
 def test_flows(shared_cluster: Cluster, restart_proxy: Callable[[], None]) -> None:
     for run_flow in (test_sip_flows.test_late_offer, test_sip_flows.test_offer_in_a_prack,
                      test_sip_flows.test_rejected_reinvites_keep_the_call_and_bye_during_a_reinvite_ends_it,
