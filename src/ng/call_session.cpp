@@ -26,6 +26,7 @@ CallSession::CallSession(const std::string& call_id, std::chrono::sys_seconds cr
 
 CallSession::CallSession(const control::CallRecord& record) : call_(api::parse_description(record)), age_(record.age) {
   check_invariant(state_.ParseFromString(call_.signaling_state()), "signaling_state holds a SignalingState");
+  adopt_swapped_legs(call_, state_);
 }
 
 const proto::Dialog* CallSession::get_connected_dialog() const {
@@ -101,15 +102,16 @@ ForwardedMedia CallSession::repeat_media(const SdpEvent& sdp, proto::Media media
   return {std::move(media), 1 - sender.from_index, origin};
 }
 
-void CallSession::connect_dialog(proto::Dialog& dialog, control::EndpointClaims claims) {
+void CallSession::connect_dialog(proto::Dialog& dialog, LegOrigins origins) {
   if (!dialog.is_connected()) {
     for (proto::Dialog& other : *state_.mutable_dialogs()) {
       other.set_is_connected(&other == &dialog);
       other.set_is_superseded(&other != &dialog);
     }
   }
-  *call_.mutable_legs() = dialog.legs();
-  claims_ = claims;
+  for (int index = 0; index < dialog.legs_size(); ++index) {
+    claims_[index] = assign_leg(call_, index, dialog.legs(index), origins[index]);
+  }
   dialogs_.move_to_end(&dialog);
 }
 
@@ -181,7 +183,7 @@ bool CallSession::record_progress(const SipEvent& event, SipAction action) {
     const bool has_answer = action == SipAction::apply_answer || action == SipAction::revise_answer ||
                             (action == SipAction::revise_offer && event.is_new);
     record_acceptance(dialog);
-    if (is_answered(dialog) && !is_losing_fork && !has_answer) connect_dialog(dialog, kAcceptedClaims);
+    if (is_answered(dialog) && !is_losing_fork && !has_answer) connect_dialog(dialog, kAcceptedLegs);
   }
   const bool ends_tentative_offer = event.is_ringing && call_.liveness() == proto::LIVENESS_UNANSWERED;
   return event.accepts_dialog || call_.is_ringing() != was_ringing || ends_tentative_offer;
@@ -206,6 +208,10 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);
   for (proto::Leg& leg : *call_.mutable_legs()) leg.set_shares_endpoint(state_.shares_endpoints());
+  const proto::Dialog& dialog = *get_connected_dialog();
+  for (int index = 0; index < call_.legs_size(); ++index) {
+    set_offered_endpoint(call_, index, dialog.is_connected() ? find_pending_offer(dialog, index) : nullptr);
+  }
   call_.set_liveness(get_liveness(options.is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
   while (state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > kMaxStateSize) {

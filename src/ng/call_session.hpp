@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/requests.hpp"
+#include "ng/leg_candidates.hpp"
 #include "ng/signaling_history.hpp"
 #include "ng/sip_event.hpp"
 #include "sdp/rewriter.hpp"
@@ -39,8 +39,6 @@ class CallSession {
   // The call with the endpoint of the re-offer that has just been applied, if there is one.
   const std::optional<proto::Call>& get_offered_call() const { return offered_call_; }
   control::EndpointClaims get_endpoint_claims() const { return claims_; }
-  // Whether the command has an SDP that was seen before, and nothing shows that it is new all the same.
-  bool may_be_repeat() const { return may_be_repeat_; }
   // Since the Unix epoch.
   std::chrono::seconds get_creation_time() const { return std::chrono::seconds(state_.creation_time_s()); }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
@@ -71,7 +69,7 @@ class CallSession {
   // For an SDP that changes nothing.
   static ForwardedMedia repeat_media(const SdpEvent& sdp, proto::Media media);
   Result<ForwardedMedia> apply_description(SipAction action, const SdpEvent& sdp);
-  void connect_dialog(proto::Dialog& dialog, control::EndpointClaims claims);
+  void connect_dialog(proto::Dialog& dialog, LegOrigins origins);
   // Applies what the event says about the first INVITE. Returns true if that changes the call.
   bool record_progress(const SipEvent& event, SipAction action);
   bool has_accepted_dialog() const { return dialogs_.has_dialog(is_accepted); }
@@ -88,7 +86,7 @@ class CallSession {
   // Gives `dialog` legs without endpoints.
   void decline_media(proto::Dialog& dialog) const;
   // Connects the dialog unless the answer is a repeat or a losing fork's.
-  void connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, control::EndpointClaims claims);
+  void connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, LegOrigins origins);
 
   // In call_session_delete.cpp.
   void restore_legs(SipEvent& event);
@@ -103,7 +101,6 @@ class CallSession {
   SignalingHistory history_{state_};
   control::EndpointClaims claims_{};
   std::optional<proto::Call> offered_call_;
-  bool may_be_repeat_ = false;
   // The command is a delete that keeps the call, although it may have been meant to end it.
   bool may_have_ended_ = false;
   Duration age_{};

@@ -36,10 +36,11 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
     *event.request.mutable_previous_legs() = dialog->legs();
   }
   if (is_first_answer && event.stored_request != nullptr) supersede_requests(*dialog, *event.stored_request);
-  control::EndpointClaims claims = select_answer_claims(event, is_first_answer);
-  apply_zero_address(event.sender.get_to_party(), offer.media(), claims[1 - answerer_index]);
-  apply_zero_address(event.sender.get_from_party(), answer, claims[answerer_index]);
+  LegOrigins origins = select_answer_origins(event, is_first_answer);
+  apply_zero_address(event.sender.get_to_party(), offer.media(), origins[1 - answerer_index]);
+  apply_zero_address(event.sender.get_from_party(), answer, origins[answerer_index]);
 
+  const auto previous_legs = dialog->legs();
   Agreement agreement;
   if (sdp::is_disabled(answer)) {
     decline_media(*dialog);
@@ -52,7 +53,17 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
     replace_leg(*dialog->mutable_legs(answerer_index), std::move(agreement.answerer_leg), answer);
     record_answer(*dialog);
   }
-  connect_answered_dialog(sdp, is_first_answer, claims);
+  // An earlier SDP on another port is a copy, unless the SIP keys show that it is in the final response.
+  const bool may_be_copy = !event.is_new && !is_first_answer && !event.accepts_dialog &&
+                           (sdp.is_provisional || event.stored_request == nullptr);
+  const proto::Leg& leg = dialog->legs(answerer_index);
+  if (may_be_copy && dialog->is_connected() && leg.has_remote() &&
+      to_endpoint(leg.remote()) != to_endpoint(call_.legs(answerer_index).remote())) {
+    set_candidate_legs(call_, dialog->legs());
+    *dialog->mutable_legs() = previous_legs;
+  } else {
+    connect_answered_dialog(sdp, is_first_answer, origins);
+  }
   return forward_media(sdp, std::move(agreement.forwarded_answer));
 }
 
@@ -73,7 +84,7 @@ Result<ForwardedMedia> CallSession::revise_answer(const SdpEvent& sdp) {
       if (party.has_transaction()) close_completed_offer(*party.mutable_transaction());
     }
   }
-  connect_answered_dialog(sdp, /*is_first_answer=*/false, select_answer_claims(event, /*is_first_answer=*/false));
+  connect_answered_dialog(sdp, /*is_first_answer=*/false, select_answer_origins(event, /*is_first_answer=*/false));
   return (event.is_new ? forward_media : repeat_media)(sdp, std::move(agreement->forwarded_answer));
 }
 
@@ -93,18 +104,23 @@ void CallSession::decline_media(proto::Dialog& dialog) const {
   record_answer(dialog);
 }
 
-void CallSession::connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, control::EndpointClaims claims) {
+void CallSession::connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, LegOrigins origins) {
   const SipEvent& event = sdp.event;
   proto::Dialog& dialog = *event.sender.dialog;
-  may_be_repeat_ = !event.is_new && !is_first_answer && !event.accepts_dialog && is_current(dialog);
-
-  if (dialog.is_connected() || event.accepts_dialog) return connect_dialog(dialog, claims);
+  if (dialog.is_connected() || event.accepts_dialog) return connect_dialog(dialog, origins);
   if (!is_current(dialog) || (!is_accepted(dialog) && has_accepted_dialog())) return;
   if (event.is_in_dialog || is_accepted(dialog)) {
-    if (is_first_answer && !(event.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, claims);
+    if (is_first_answer && !(event.is_in_dialog && dialog.is_superseded())) connect_dialog(dialog, origins);
+  } else if (event.is_new) {
+    connect_dialog(dialog, origins);
+  } else if (!sdp.is_provisional) {
+    // Without flags, a repeated SDP is probably in the 2xx.
+    const auto previous_legs = call_.legs();
+    connect_dialog(dialog, origins);
+    set_candidate_legs(call_, previous_legs);
   } else {
     // A repeated SDP is in a new provisional response, or in a retransmitted one of a fork that may have ended.
-    connect_dialog(dialog, event.is_new || !sdp.is_provisional ? claims : kUnconfirmedClaims);
+    set_candidate_legs(call_, dialog.legs());
   }
 }
 

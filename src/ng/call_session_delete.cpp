@@ -11,7 +11,7 @@ void CallSession::restore_legs(SipEvent& event) {
   if (event.message == SipMessage::failure && is_joining(dialog)) dialog.set_role(Dialog::REPLACED);
   if (event.request.previous_legs().empty()) return;
   dialog.mutable_legs()->Swap(event.request.mutable_previous_legs());
-  if (dialog.is_connected()) connect_dialog(dialog, kRestoredClaims);
+  if (dialog.is_connected()) connect_dialog(dialog, kRestoredLegs);
 }
 
 void CallSession::replace_dialogs(Dialog& dialog, bool has_success_response) {
@@ -24,7 +24,7 @@ void CallSession::replace_dialogs(Dialog& dialog, bool has_success_response) {
   }
   dialog.set_role(Dialog::CURRENT);
   if (is_accepted(dialog)) call_.clear_is_ringing();
-  connect_dialog(dialog, kNewClaims);
+  connect_dialog(dialog, kNewLegs);
 }
 
 bool CallSession::end_dialogs(const DialogEnding& ending) {
@@ -49,15 +49,16 @@ bool CallSession::end_dialogs(const DialogEnding& ending) {
   };
   const auto early = ending.restores_early_dialog && !has_accepted_dialog() ? find_dialog(Dialog::EARLY) : std::nullopt;
   if (const auto confirmed = find_dialog(Dialog::CONFIRMED)) {
-    connect_dialog(*confirmed->dialog, kRestoredClaims);
-  } else if (early) {
-    connect_dialog(*early->dialog, kUnconfirmedClaims);
+    connect_dialog(*confirmed->dialog, kRestoredLegs);
   } else {
     // If only a joining dialog remains, its failure may never be reported.
     const bool awaits_replacement = !dialogs_.has_dialog(is_current);
     may_have_ended_ = may_have_ended_ || awaits_replacement;
     disconnect_leg(*call_.mutable_legs(1));
     if (dialogs_.get_caller_index() == 1 || awaits_replacement) disconnect_leg(*call_.mutable_legs(0));
+    call_.clear_candidate_legs();
+    // It may have ended without a delete, and its endpoint may belong to another call's unconnected fork by now.
+    if (early) set_candidate_legs(call_, early->dialog->legs());
   }
   return false;
 }

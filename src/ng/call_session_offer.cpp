@@ -1,7 +1,6 @@
 // The part of CallSession that applies offers.
 #include "api/call_validation.hpp"
 #include "ng/call_session.hpp"
-#include "ng/endpoint_claims.hpp"
 #include "ng/negotiation.hpp"
 
 namespace pomona::ng {
@@ -31,7 +30,7 @@ Result<ForwardedMedia> CallSession::record_offer(const SdpEvent& sdp) {
     std::ranges::fill(*call_.mutable_legs(), make_unanswered_leg(offer));
     disconnect_leg(*call_.mutable_legs(1 - sender_index));
     const bool is_losing_fork = has_accepted_dialog() && !event.is_final;
-    if (!offer.is_new() || is_losing_fork) claims_[sender_index] = kUnconfirmedClaims[sender_index];
+    if (!offer.is_new() || is_losing_fork) claims_[sender_index] = control::EndpointClaim::wait;
   } else if ((event.is_in_dialog || is_joining(*event.sender.dialog)) && !sdp::is_disabled(offer.media())) {
     // A proxy can still reject the offer, but not the 2xx that answers it.
     offered_call_ = call_;

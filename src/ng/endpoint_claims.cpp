@@ -1,31 +1,45 @@
 #include "ng/endpoint_claims.hpp"
 
+#include "ng/request_list.hpp"
+
 namespace pomona::ng {
 
-using control::EndpointClaim;
-
-control::EndpointClaims select_answer_claims(const SipEvent& event, bool is_first_answer) {
+LegOrigins select_answer_origins(const SipEvent& event, bool is_first_answer) {
   // An acceptance or a completed re-offer shows that the dialog is alive, but not that its endpoints are the newest.
   const bool completes_reoffer = is_first_answer && event.is_in_dialog;
-  control::EndpointClaims claims = event.accepts_dialog || completes_reoffer ? kAcceptedClaims : kRestoredClaims;
+  LegOrigins origins = event.accepts_dialog || completes_reoffer ? kAcceptedLegs : kRestoredLegs;
   const int answerer_index = event.sender.from_index;
-  if (is_first_answer && event.request.offer().is_new()) claims[1 - answerer_index] = EndpointClaim::if_changed_or_free;
+  if (is_first_answer && event.request.offer().is_new()) origins[1 - answerer_index] = LegOrigin::new_sdp;
   if (event.is_new || (completes_reoffer && event.is_identified)) {
-    claims[answerer_index] =
-        is_answered(*event.sender.dialog) ? EndpointClaim::if_changed_or_free : EndpointClaim::always;
+    origins[answerer_index] = is_answered(*event.sender.dialog) ? LegOrigin::new_sdp : LegOrigin::new_endpoint;
   }
-  return claims;
+  return origins;
 }
 
 // A side that holds with address 0.0.0.0 may use its port for another call, so its resume signals the port anew.
-void apply_zero_address(proto::Party& party, const proto::Media& media, EndpointClaim& claim) {
+void apply_zero_address(proto::Party& party, const proto::Media& media, LegOrigin& origin) {
   const bool has_zero_address = media.endpoint().address() == 0;
   if (has_zero_address) {
-    claim = EndpointClaim::if_changed_and_free;
-  } else if (party.has_zero_address() && claim == EndpointClaim::if_changed_or_free) {
-    claim = EndpointClaim::always;
+    origin = LegOrigin::unchanged;
+  } else if (party.has_zero_address() && origin == LegOrigin::new_sdp) {
+    origin = LegOrigin::new_endpoint;
   }
   party.set_has_zero_address(has_zero_address);
+}
+
+const proto::Media* find_pending_offer(const proto::Dialog& dialog, int index) {
+  using proto::Request;
+  const proto::OfferTransaction& transaction = dialog.parties(index).transaction();
+  const proto::Media* offer =
+      transaction.state() == proto::OfferTransaction::PENDING ? &transaction.offer().media() : nullptr;
+  for (const Request& request : dialog.requests()) {
+    const Request::Phase phase = request.phase();
+    const bool is_pending =
+        phase == Request::OFFERED || phase == Request::LATE_OFFERED || phase == Request::LATE_ACCEPTED;
+    const bool is_own = std::cmp_equal(request.sender_index(), index) != has_late_offer(request);
+    if (is_pending && is_own && !request.is_first_invite()) offer = &request.offer().media();
+  }
+  return offer;
 }
 
 }  // namespace pomona::ng

@@ -63,9 +63,7 @@ std::vector<std::uint64_t> SignalingHistory::list_accepted_invite_keys(std::stri
   return keys;
 }
 
-std::uint64_t compute_call_key(std::string_view call_id, std::string_view via_branch) {
-  return hash_fields({call_id, via_branch});
-}
+std::uint64_t compute_call_key(std::string_view call_id) { return hash_fields({call_id, ""}); }
 
 std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view first_tag, std::string_view second_tag) {
   return hash_fields({call_id, std::min(first_tag, second_tag), std::max(first_tag, second_tag)});
@@ -82,10 +80,6 @@ std::uint64_t compute_invite_key(std::string_view call_id, const DialogKeys& key
 
 std::uint64_t compute_accepted_invite_key(std::string_view call_id, std::string_view from_tag, std::uint32_t cseq) {
   return hash_fields({call_id}) ^ hash_invite(from_tag, cseq);
-}
-
-std::uint64_t compute_unknown_call_key(std::string_view call_id, std::string_view via_branch) {
-  return hash_fields({call_id, via_branch, ""});
 }
 
 }  // namespace pomona::ng

@@ -41,8 +41,6 @@ class Transaction {
   // These two return the tombstone keys that rule out the creation of the call, or 0.
   std::uint64_t get_dialog_key() const;
   std::uint64_t get_early_dialog_key() const;
-  // A delete that overtakes this offer leaves one of these keys. They are 0 if no delete can identify the offer.
-  std::array<std::uint64_t, 2> list_predecessor_keys() const;
   Step delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys);
   Step handle_write(const control::Response& response);
   Reply make_description_reply(const control::CallRecord& record);
