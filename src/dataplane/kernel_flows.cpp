@@ -65,6 +65,13 @@ void KernelFlows::finish_poll(const PollResult& result) {
     lend_legs(reclaimed_slots_);
     if (result.waiting_frame_count == 0) lend_legs(holding_slots_);
   }
+  // These stay reclaimed, and the next poll may release the frames that they have begun to hold.
+  std::erase_if(reclaimed_slots_, [&](LegSlot slot) {
+    const Leg* const leg = table_.peek_leg(slot);
+    if (leg == nullptr || leg->held_frames.is_empty()) return false;
+    holding_slots_.push_back(slot);
+    return true;
+  });
   release_frames(result);
   store_if_changed(state_.poll_time_ns, port::to_kernel_time(context_.shared.read_clock()));
   store_if_changed(state_.waiting_frame_count, result.waiting_frame_count);
@@ -109,6 +116,10 @@ void KernelFlows::prefetch_leg(const Leg& leg) const {
   prefetch_line(&leg.inbound);
   prefetch_line(&leg.held_frames);
   prefetch_bytes(&entries_[to_underlying(*leg.slot)], sizeof(port::KernelLeg));
+}
+
+bool KernelFlows::has_overtaken_frames(const Leg& leg, port::Direction direction) const {
+  return port::has_overtaken_frames(std::atomic_ref(entries_[to_underlying(*leg.slot)].ownership), direction);
 }
 
 void KernelFlows::reclaim_leg_for_poll(Leg& leg) {

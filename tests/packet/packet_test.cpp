@@ -98,6 +98,15 @@ TEST(UdpFrame, AcceptsChecksumZero) {
   EXPECT_TRUE(parse_udp_frame(frame));
 }
 
+TEST(UdpFrame, AcceptsTheChecksumThatASenderLeavesForOffload) {
+  Frame frame = build_host_frame(kEthernet);
+  // 0xc612 + 0x000a + 0xc612 + 0x0101 for the addresses, 17 for the protocol and 180 for the length.
+  store_big_endian<std::uint16_t>(&frame[40], 0x8df5);
+  EXPECT_TRUE(parse_udp_frame(frame));
+  ++frame[41];
+  EXPECT_EQ(get_error_name(parse_udp_frame(frame)), "invalid_udp_checksum");
+}
+
 TEST(Arp, CarriesTheEpochInAMinimumSizeFrame) {
   EXPECT_EQ(build_announcement(kEthernet, 0x01020304),
             decode_hex("020000000001 020000000002 0806 0001 0800 06 04 0001 020000000002 c6120101 000000000000 c6120101"
@@ -165,14 +174,35 @@ TEST(Rtcp, MarkedPacketOfPayloadType95IsRtp) {
   EXPECT_FALSE(is_rtcp(decode_hex("80df")));
 }
 
-TEST(Rtcp, ValidatesEveryPacket) {
+TEST(Rtcp, RequiresAValidFirstPacket) {
   const auto parse_hex = [](const std::string& text) { return get_error_name(parse_rtcp(decode_hex(text))); };
   EXPECT_EQ(parse_hex(""), "truncated_rtcp");
   EXPECT_EQ(parse_hex("80c90002 00000001"), "truncated_rtcp");
   EXPECT_EQ(parse_hex("81c90001 00000001"), "truncated_rtcp");
   EXPECT_EQ(parse_hex("80c80001 00000001"), "truncated_rtcp");
-  EXPECT_EQ(parse_hex("80c90001 00000001 00000000"), "invalid_rtcp_header");
-  EXPECT_EQ(parse_hex("a0cc0001 00000005"), "invalid_rtcp_padding");
+  EXPECT_EQ(parse_hex("00000000 80c90001 00000001"), "invalid_rtcp_header");
+}
+
+std::vector<std::size_t> list_body_sizes(const std::string& text) {
+  const Frame bytes = decode_hex(text);
+  const RtcpCompound compound = parse_rtcp(bytes).value();
+  std::vector<std::size_t> sizes;
+  for (const RtcpPacket packet : compound) sizes.push_back(packet.body.size());
+  return sizes;
+}
+
+TEST(Rtcp, IgnoresAPaddingBitWithoutPossiblePadding) {
+  using Sizes = std::vector<std::size_t>;
+  EXPECT_EQ(list_body_sizes("80c90001 00000001 a1ca0002 00000001 01014100"), (Sizes{4, 8}));
+  EXPECT_EQ(list_body_sizes("a0cc0001 00000005"), Sizes{4});
+  // The last byte of the report could be a padding size, but the report needs it.
+  EXPECT_EQ(list_body_sizes("a0c90001 00000004 a1ca0003 00000001 01014100 00000004"), (Sizes{4, 8}));
+}
+
+TEST(Rtcp, KeepsThePacketsBeforeAMalformedOne) {
+  for (const char* const rest : {"00", "00000000", "81ca0009 00000001", "81c90001 00000001 80cb0000"}) {
+    EXPECT_EQ(list_body_sizes(std::string("80c90001 00000001 ") + rest), std::vector<std::size_t>{4}) << rest;
+  }
 }
 
 TEST(Tunnel, HasTheDocumentedLayout) {
