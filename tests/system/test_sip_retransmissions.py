@@ -101,6 +101,19 @@ def test_reinvite_that_crosses_the_bye_creates_no_call(cluster: Cluster) -> None
     assert caller.call_id not in [call["id"] for call in cluster.call_api("GET", "/v1/calls")["calls"]]
 
 
+@pytest.mark.parametrize("number", [1, 2**32 - 1])
+def test_response_may_omit_the_leading_zeros_of_its_cseq(cluster: Cluster, number: int) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    send_message = caller.send_message
+    caller.sequence_number = number - 1
+    caller.send_message = lambda lines, sdp: send_message([line.replace("CSeq: ", "CSeq: 00") for line in lines], sdp)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    callee.request.text = callee.request.text.replace("CSeq: 00", "CSeq: ")
+    accept_invite(caller, callee)
+    check_audio(caller, callee)
+
+
 def test_final_response_that_outlives_its_transaction_is_rewritten(cluster: Cluster) -> None:
     calls = []
     for offer in (None, ""):
