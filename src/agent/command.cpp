@@ -1,11 +1,7 @@
 #include "agent/command.hpp"
 
-#include <systemd/sd-daemon.h>
-
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/signal_set.hpp>
-
 #include "agent/agent.hpp"
+#include "engine/daemon.hpp"
 #include "port/descriptor.hpp"
 #include "witness/server.hpp"
 
@@ -23,39 +19,18 @@ void reserve_descriptors(std::uint32_t capacity) {
   }
 }
 
-void reload_config(const std::filesystem::path& config_path, const ClusterSecret& secret, engine::Runtime& runtime) {
-  const Result<Config> config = config::read_file(config_path, read_config);
-  const Result<> result = config.and_then([&](const Config& value) { return secret.check_rotation(value.secret); });
-  if (!result) return spdlog::error("event=reload_failed reason={:?}", result.error());
-  secret.rotate_to(config->secret);
-  runtime.set_groups(config->engine.groups);
-  spdlog::info("event=groups_reloaded group_count={} {}", config->engine.groups.size(), format_secret_ids(secret));
-}
-
 void run_agent(const std::string& config_path) {
   const Config config = get_value_or_throw(config::read_file(config_path, read_config));
   reserve_descriptors(config.engine.capacity);
   const net::LoggingScope logging(config.log_level);
   net::EventLoop loop;
-  boost::asio::signal_set signals(loop.get_context(), SIGHUP, SIGINT, SIGTERM);
+  engine::Daemon daemon(loop);
   std::optional<witness::Server> witness_server;
   if (config.witness_server) witness_server.emplace(*config.witness_server, config.secret);
   Agent agent(loop, config);
-
-  bool is_leaving = false;
-  const std::function<void(boost::system::error_code, int)> handle_signal = [&](auto error, int signal_number) {
-    if (error) return;
-    signals.async_wait(handle_signal);
-    if (signal_number == SIGHUP) return reload_config(config_path, config.secret, agent.get_runtime());
-    if (std::exchange(is_leaving, true)) return loop.stop();
-    spdlog::info("event=leaving");
-    agent.get_runtime().leave_pool([&] { loop.stop(); });
-  };
-  signals.async_wait(handle_signal);
   spdlog::info("event=started engine={:?} capacity={} kernel_forwarding={}", config.engine.name, config.engine.capacity,
                agent.has_kernel_forwarding());
-  sd_notify(0, "READY=1");
-  loop.run();
+  daemon.run_until_stopped(agent.get_runtime(), config.secret, engine::bind_reloader(config_path, read_config));
 }
 
 }  // namespace

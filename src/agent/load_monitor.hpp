@@ -2,11 +2,14 @@
 
 #include <optional>
 
-#include "agent/capacity_estimator.hpp"
 #include "common/address.hpp"
+#include "engine/capacity_estimator.hpp"
 #include "net/event_loop.hpp"
 
 namespace pomona::agent {
+
+using engine::CapacityEstimator;
+using engine::LoadSample;
 
 // Reads the CPU-time clock of a thread or process.
 class CpuMeter {

@@ -1,16 +1,10 @@
 #include "agent/redundancy.hpp"
 
 #include "agent/payload_mapping.hpp"
+#include "audio/redundancy.hpp"
 #include "packet/rtp.hpp"
 
 namespace pomona::agent {
-namespace {
-
-constexpr std::size_t kBlockHeaderSize = 4;
-constexpr std::uint8_t kFollowingBlockBit = 0x80;
-constexpr std::uint16_t kBlockSizeMask = 0x3ff;
-
-}  // namespace
 
 PayloadTypes list_unwrapped_types(const CallRequest& request, std::size_t sender_index) {
   const Codecs& sent_codecs = request.parties[sender_index].sent_codecs;
@@ -34,19 +28,13 @@ std::optional<std::vector<std::uint8_t>> unwrap_redundancy(Bytes packet, const P
   if (types.empty()) return std::nullopt;
   auto rtp = packet::parse_rtp(packet);
   if (!rtp || !types.contains(rtp->header.payload_type)) return std::nullopt;
-  Bytes payload = rtp->payload;
-  std::size_t redundant_size = 0;
-  for (; payload.size() > kBlockHeaderSize && (payload[0] & kFollowingBlockBit) != 0;
-       payload = payload.subspan(kBlockHeaderSize)) {
-    redundant_size += packet::load_big_endian<std::uint16_t>(&payload[2]) & kBlockSizeMask;
-  }
-  if (payload.size() <= redundant_size || (payload[0] & kFollowingBlockBit) != 0) return std::nullopt;
-  rtp->header.payload_type = payload[0];
+  const std::optional<packet::RtpPacket> primary = audio::find_primary_block(*rtp);
+  if (!primary) return std::nullopt;
   std::vector<std::uint8_t> result(packet::kRtpHeaderSize);
-  packet::write_rtp_header(result.data(), rtp->header);
+  packet::write_rtp_header(result.data(), primary->header);
   // The marker and a payload type from 64 to 95 would make it RTCP.
   if (has_rtcp_type(result.data()) != 0) return std::nullopt;
-  std::ranges::copy(payload.subspan(1 + redundant_size), std::back_inserter(result));
+  std::ranges::copy(primary->payload, std::back_inserter(result));
   return result;
 }
 

@@ -1,4 +1,5 @@
-// The interface between this library and the engine that links it. Every call is made on the media thread.
+// The interface between this library and the engine that links it. Every call is made on the media thread
+// of that Application.
 #pragma once
 
 #include <array>

@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/address.hpp"
 #include "common/time.hpp"
 #include "proto/call.pb.h"
+#include "proto/capabilities.pb.h"
 
 namespace pomona::engine {
 
@@ -21,6 +23,8 @@ struct Config {
   // In cost units, for all groups together.
   std::uint32_t capacity = 0;
   std::string failure_domain;
+  // Unset if the engine cannot list them. The relays then offer it every call.
+  std::optional<proto::Capabilities> capabilities;
   GroupTable groups;
   // The engine offers quota to at most this many groups, and is connected to at most kExtraGroupCount more. It
   // exceeds the limit if a group would otherwise have fewer than two engines.

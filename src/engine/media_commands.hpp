@@ -22,7 +22,7 @@ struct RaiseEpoch {
 
 // Creates or updates a session.
 struct SetSession {
-  std::unique_ptr<const SessionDescription> description;
+  std::shared_ptr<const SessionDescription> description;
 };
 
 struct DeleteSession {

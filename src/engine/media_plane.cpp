@@ -20,8 +20,10 @@ void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
 bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   now_ = now;
   const std::span<const Datagram> datagrams = transport.receive_datagrams();
+  synchronize_shard(now);
   prefetch_sessions(datagrams);
-  const bool is_healthy = application_.is_healthy(now);
+  const bool is_healthy =
+      application_.is_healthy(now) && (shards_ == nullptr || shard_index_ != 0 || shards_->are_all_running(now));
   for (const Datagram& datagram : datagrams) {
     const auto tunnel = packet::parse_tunnel(datagram.payload);
     if (!tunnel && net::parse_link_id(to_string_view(datagram.payload))) {
@@ -37,13 +39,26 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
     if (group == nullptr) {
       ++drops_.unknown_group;
     } else if (tunnel->header.type == TunnelType::probe) {
-      answer_probe(*group, transport, datagram, now);
+      if (shard_index_ == 0) answer_probe(*group, transport, datagram, now);
     } else if (accept_media(*group, *tunnel, datagram.source.address, now) && is_healthy) {
       ++group->consumed_packet_count;
     }
   }
   deliver_packets(now);
   return !datagrams.empty();
+}
+
+void MediaPlane::synchronize_shard(TimePoint now) {
+  if (shards_ == nullptr) return;
+  shards_->record_progress(shard_index_, now);
+  if (shard_index_ == 0) return;
+  shards_->read_routes(shard_index_, route_version_, [&](const ShardSet::Route& route) {
+    Group& group = groups_[route.group];
+    group.id = route.group;
+    group.epoch = std::max(group.epoch, route.epoch);
+    group.return_path = {.transport = route.transport, .peer = route.peer, .expiry_time = route.expiry_time};
+    publish_group_state(group, now);
+  });
 }
 
 // A session gets one packet per ptime, so its table entry is rarely in the cache. GCC deletes calls to a function whose
@@ -94,6 +109,8 @@ void MediaPlane::answer_probe(Group& group, Transport& transport, const Datagram
 
 void MediaPlane::publish_group_state(const Group& group, TimePoint now) {
   const ReturnPath& path = group.return_path;
+  if (shards_ != nullptr && shard_index_ == 0)
+    shards_->write_route({group.id, group.epoch, path.transport, path.peer, path.expiry_time});
   application_.handle_group_state({group.id, group.epoch, path.peer.address, path.expiry_time}, now);
 }
 
@@ -146,6 +163,7 @@ std::uint8_t* MediaPlane::allocate_packet(const packet::TunnelHeader& header, st
 
 void MediaPlane::handle_tick(TimePoint now) {
   now_ = now;
+  synchronize_shard(now);
   // Expire first, so that a thread that resumes after a long pause does not deliver old packets.
   for (auto& [id, group] : groups_) drops_.unknown_session += group.hold_buffer.expire_packets(now);
   for (std::size_t count = 0; count < kMaxCommandsPerTick && !pending_commands_.empty(); ++count) {

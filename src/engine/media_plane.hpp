@@ -12,6 +12,7 @@
 #include "engine/hold_buffer.hpp"
 #include "engine/link_mailbox.hpp"
 #include "engine/media_commands.hpp"
+#include "engine/shard_set.hpp"
 #include "engine/transport.hpp"
 
 namespace pomona::engine {
@@ -35,6 +36,12 @@ class MediaPlane final : public MediaOutput {
   static constexpr Duration kResumeDelay = 50ms;
 
   MediaPlane(Ipv4Address media_address, const ClusterSecret& secret, Application& application);
+
+  // Makes this plane one of `shards`, which must outlive it. Call it before any other function.
+  void join_shards(ShardSet& shards, std::size_t shard_index) {
+    shards_ = &shards;
+    shard_index_ = shard_index;
+  }
 
   // Queues `commands` for handle_tick.
   void submit_commands(std::vector<MediaCommand> commands);
@@ -84,6 +91,8 @@ class MediaPlane final : public MediaOutput {
     HoldBuffer hold_buffer;
   };
 
+  // Records this shard's progress, and adopts what the probes have told the first shard.
+  void synchronize_shard(TimePoint now);
   void prefetch_sessions(std::span<const Datagram> datagrams);
   Group* find_attached_group(GroupId id);
   void answer_probe(Group& group, Transport& transport, const Datagram& datagram, TimePoint now);
@@ -102,6 +111,10 @@ class MediaPlane final : public MediaOutput {
   Ipv4Address media_address_;
   Authenticator probe_key_;
   Application& application_;
+  // Null in an engine with one media thread.
+  ShardSet* shards_ = nullptr;
+  std::size_t shard_index_ = 0;
+  std::uint64_t route_version_ = 0;
   std::map<GroupId, Group> groups_;
   // Of the running receive_packets or handle_tick.
   TimePoint now_;

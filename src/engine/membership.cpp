@@ -45,6 +45,7 @@ Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id
   registration_.set_media_address(to_underlying(config.media_address));
   registration_.set_capacity(config.capacity);
   registration_.set_failure_domain(config.failure_domain);
+  if (config.capabilities) *registration_.mutable_capabilities() = *config.capabilities;
   effects.media_commands.push_back({group, AttachGroup{incarnation}});
 }
 

@@ -12,13 +12,18 @@ Config bind_application(Config config, const Application& application) {
   return config;
 }
 
+std::vector<Shard> make_shard_list(Shard shard) {
+  std::vector<Shard> shards;
+  shards.push_back(std::move(shard));
+  return shards;
+}
+
 }  // namespace
 
-Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOptions& options,
-                 std::vector<std::unique_ptr<Transport>> transports, Application& application)
-    : control_plane_(bind_application(config, application), generate_random_integer()),
-      media_plane_(config.media_address, options.secret, application),
-      media_loop_(media_plane_, std::move(transports), options.tick_interval),
+Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOptions& options, std::vector<Shard> shards)
+    : control_plane_(bind_application(config, shards.at(0).application), generate_random_integer()),
+      shard_set_(shards.size()),
+      router_(shards.size()),
       links_(control_plane_, config.media_address, options.secret, *this),
       connections_(loop, {.secret = options.secret, .purpose = kEngineTransportPurpose},
                    {.handle_open = [this](auto connection, auto dialer) { handle_open(connection, *dialer); },
@@ -37,20 +42,55 @@ Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOption
         link_poll_time_ = TimePoint::max();
         poll_links();
       }) {
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    for (const auto& transport : shards[index].transports) shard_set_.add_transport(index, *transport);
+    MediaThread& thread = media_threads_.emplace_back(config, options, std::move(shards[index]));
+    if (shards.size() > 1) thread.plane.join_shards(shard_set_, index);
+  }
   timer_.schedule_every(ControlPlane::kTickInterval);
   handle_tick();
-  media_thread_ =
-      std::jthread([this, &loop, runs_loop = options.runs_loop_on_media_thread](const std::stop_token& stop_token) {
-        media_loop_.run_ticks(
-            stop_token,
-            [&] {
-              signal_datagrams(loop);
-              if (runs_loop) loop.run_ready_handlers(0s);
-            },
-            [&](std::vector<SessionResult> results) {
-              loop.post_task(std::bind_front(&Runtime::handle_results, this, std::move(results)));
-            });
+  threads_.reserve(shards.size());
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    threads_.emplace_back([=, this, &loop, runs_loop = options.runs_loop_on_media_thread](
+                              const std::stop_token& token) { run_media_thread(token, index, loop, runs_loop); });
+  }
+}
+
+Runtime::Runtime(net::EventLoop& loop, const Config& config, const RuntimeOptions& options,
+                 std::vector<std::unique_ptr<Transport>> transports, Application& application)
+    : Runtime(loop, config, options, make_shard_list({std::move(transports), application})) {}
+
+void Runtime::run_media_thread(const std::stop_token& stop_token, std::size_t index, net::EventLoop& loop,
+                               bool runs_loop) {
+  media_threads_[index].loop.run_ticks(
+      stop_token,
+      [&] {
+        if (index != 0) return;
+        signal_datagrams(loop);
+        if (runs_loop) loop.run_ready_handlers(0s);
+      },
+      [&](std::vector<SessionResult> results) {
+        loop.post_task(std::bind_front(&Runtime::handle_results, this, std::move(results)));
       });
+}
+
+void Runtime::submit_commands(std::vector<MediaCommand>& commands) {
+  if (media_threads_.size() == 1) return media_threads_.front().loop.submit_commands(commands);
+  for (const MediaCommand& command : commands) {
+    router_.route_command(command, [this](std::size_t index, MediaCommand routed_command) {
+      media_threads_[index].commands.push_back(std::move(routed_command));
+    });
+  }
+  commands.clear();
+  for (MediaThread& thread : media_threads_) {
+    if (!thread.commands.empty()) thread.loop.submit_commands(thread.commands);
+  }
+}
+
+std::size_t Runtime::get_queued_command_count() {
+  std::size_t count = 0;
+  for (MediaThread& thread : media_threads_) count = std::max(count, thread.loop.get_queued_command_count());
+  return count;
 }
 
 void Runtime::set_groups(GroupTable groups) {
@@ -93,7 +133,7 @@ void Runtime::handle_tick() {
 }
 
 void Runtime::signal_datagrams(net::EventLoop& loop) {
-  auto& datagrams = media_plane_.get_link_mailbox().incoming;
+  auto& datagrams = get_link_mailbox().incoming;
   if (datagrams.write_available() == LinkMailbox::kCapacity || has_datagram_task_.exchange(true)) return;
   loop.post_task([this, &datagrams] {
     has_datagram_task_ = false;

@@ -16,13 +16,15 @@ constexpr std::size_t kMaxSocketsPerCall = 16;
 
 }  // namespace
 
-SocketSet::Socket::Socket(SocketSet& set, Endpoint local, Handler handler, bool shares_port)
-    : socket_(kSocketBufferSize), handler_(std::move(handler)) {
+void mark_as_voice(const port::DatagramSocket& socket) {
   const int type_of_service = packet::kDscpExpeditedForwarding << 2;
   port::check_system_call(
-      setsockopt(socket_.get_descriptor(), IPPROTO_IP, IP_TOS, &type_of_service, sizeof(type_of_service)),
-      "set IP_TOS");
-  if (shares_port) socket_.enable_port_reuse();
+      setsockopt(socket.get_descriptor(), IPPROTO_IP, IP_TOS, &type_of_service, sizeof(type_of_service)), "set IP_TOS");
+}
+
+SocketSet::Socket::Socket(SocketSet& set, Endpoint local, Handler handler)
+    : socket_(kSocketBufferSize), handler_(std::move(handler)) {
+  mark_as_voice(socket_);
   socket_.bind_to(local);
   port::add_to_epoll(set.epoll_, socket_.get_descriptor(), this);
 }

@@ -6,6 +6,9 @@
 
 namespace pomona::engine {
 
+// Sets DSCP EF for what `socket` sends. Throws std::system_error.
+void mark_as_voice(const port::DatagramSocket& socket);
+
 // Kernel UDP sockets for media, which one thread reads without blocking.
 class SocketSet {
  public:
@@ -16,7 +19,7 @@ class SocketSet {
   class Socket {
    public:
     // Port 0 in `local` selects a free port. Throws std::system_error.
-    Socket(SocketSet& set, Endpoint local, Handler handler, bool shares_port = false);
+    Socket(SocketSet& set, Endpoint local, Handler handler);
 
     // From now on, sending or receiving calls `handle_refusal` once an ICMP error shows that `remote` is closed. It
     // must not destroy a socket. Throws std::system_error.

@@ -19,8 +19,14 @@ class MockRelay {
     TimePoint time;
   };
 
-  explicit MockRelay(net::EventLoop& loop)
-      : socket_(sockets_, {endpoint_.address, kFirstTunnelPort}, std::bind_front(&MockRelay::handle_datagram, this)),
+  // The engine gets the same host part in 127.128.0.0/10.
+  explicit MockRelay(net::EventLoop& loop, Endpoint endpoint = allocate_loopback_endpoint())
+      : MockRelay(loop, endpoint, endpoint.address + (1 << 22)) {}
+
+  MockRelay(net::EventLoop& loop, Endpoint endpoint, Ipv4Address engine_address)
+      : endpoint_(endpoint),
+        engine_address_(engine_address),
+        socket_(sockets_, {endpoint_.address, kFirstTunnelPort}, std::bind_front(&MockRelay::handle_datagram, this)),
         connections_(loop, {kEngineSecret, kEngineTransportPurpose},
                      {[](auto, auto) {}, std::bind_front(&MockRelay::handle_message, this), [](auto, auto) {}}),
         timer_(loop, [this] { probe_engine(); }) {
@@ -39,6 +45,10 @@ class MockRelay {
         slot *= kSteeringBucketCount;
       }
     }
+    send_unchanged_message(message);
+  }
+
+  void send_unchanged_message(const proto::RelayMessage& message) {
     connections_.send_message(connection_, to_bytes(message.SerializeAsString()));
   }
 
@@ -110,9 +120,8 @@ class MockRelay {
     }
   }
 
-  Endpoint endpoint_ = allocate_loopback_endpoint();
-  // The same host part in 127.128.0.0/10.
-  Ipv4Address engine_address_ = endpoint_.address + (1 << 22);
+  Endpoint endpoint_;
+  Ipv4Address engine_address_;
   Authenticator probe_key_{kEngineSecret, packet::kProbeKeyPurpose};
   engine::SocketSet sockets_;
   engine::SocketSet::Socket socket_;

@@ -28,6 +28,29 @@ TEST(SocketTransport, DeliversProbesAndCanariesAheadOfMediaThatOverflowsItsBuffe
   EXPECT_TRUE(transport.take_overflow_flag());
 }
 
+TEST(SocketTransport, EachShardGetsTheDatagramsOfItsPortsWholeAndInOrder) {
+  const Ipv4Address address = allocate_loopback_endpoint().address;
+  engine::SocketTransport sender(address + (1 << 22));
+  std::array shards{engine::SocketTransport(address, {0, 2, false}), engine::SocketTransport(address, {1, 2, true})};
+  std::array<std::vector<Buffer>, 2> expected;
+  // Runs of one size, which the kernel segments and coalesces, and more datagrams than a batch has.
+  for (std::size_t index = 0; index < 400; ++index) {
+    const Buffer& payload = expected[index % 2].emplace_back(100 + index / 150, index);
+    std::ranges::copy(payload,
+                      sender.allocate_datagram({address}, get_tunnel_port(LegSlot(1 + index % 2)), payload.size()));
+  }
+  sender.transmit_datagrams();
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    std::vector<Buffer> received;
+    for (const TimePoint deadline = Clock::now() + 10s;
+         received.size() < expected[index].size() && Clock::now() < deadline;) {
+      for (const engine::Datagram& datagram : shards[index].receive_datagrams())
+        received.emplace_back(datagram.payload.begin(), datagram.payload.end());
+    }
+    EXPECT_EQ(received, expected[index]);
+  }
+}
+
 TEST(SocketTransport, DoesNotShareItsPortsWithAnotherEngine) {
   const Ipv4Address address = allocate_loopback_endpoint().address;
   const engine::SocketTransport transport(address);

@@ -1,8 +1,8 @@
-#include "agent/capacity_estimator.hpp"
+#include "engine/capacity_estimator.hpp"
 
 #include <gtest/gtest.h>
 
-namespace pomona::agent {
+namespace pomona::engine {
 namespace {
 
 std::uint32_t estimate_capacity(const LoadSample& sample) {
@@ -35,4 +35,4 @@ TEST(CapacityEstimator, IgnoresNoiseAndRecoversAtOnce) {
 }
 
 }  // namespace
-}  // namespace pomona::agent
+}  // namespace pomona::engine

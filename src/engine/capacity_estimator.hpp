@@ -5,18 +5,18 @@
 #include <cmath>
 #include <cstdint>
 
-namespace pomona::agent {
+namespace pomona::engine {
 
 struct LoadSample {
   // In cost units.
   std::uint32_t load = 0;
   // Of the busiest resource that forwarding needs, from 0 to 1.
   double utilization = 0;
-  // Packets queue in the engine or the agent, whatever the cause.
+  // Packets queue in the engine, whatever the cause.
   bool is_delayed = false;
 };
 
-// Estimates how much load the engine and the agent can forward, by extrapolating from the present load.
+// Estimates how much load an engine can forward, by extrapolating from the present load.
 class CapacityEstimator {
  public:
   explicit CapacityEstimator(std::uint32_t max_capacity) : max_capacity_(max_capacity) {
@@ -59,4 +59,4 @@ class CapacityEstimator {
   std::size_t sample_count_ = 0;
 };
 
-}  // namespace pomona::agent
+}  // namespace pomona::engine

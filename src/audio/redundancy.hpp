@@ -1,0 +1,26 @@
+// Redundant audio (RFC 2198).
+#pragma once
+
+#include <optional>
+
+#include "packet/rtp.hpp"
+
+namespace pomona::audio {
+
+// Returns the packet that the primary block of `rtp` would have been alone, or nothing if `rtp` is malformed.
+inline std::optional<packet::RtpPacket> find_primary_block(packet::RtpPacket rtp) {
+  constexpr std::size_t kBlockHeaderSize = 4;
+  constexpr std::uint8_t kFollowingBlockBit = 0x80;
+  constexpr std::uint16_t kBlockSizeMask = 0x3ff;
+  Bytes payload = rtp.payload;
+  std::size_t redundant_size = 0;
+  for (; payload.size() > kBlockHeaderSize && (payload[0] & kFollowingBlockBit) != 0;
+       payload = payload.subspan(kBlockHeaderSize)) {
+    redundant_size += packet::load_big_endian<std::uint16_t>(&payload[2]) & kBlockSizeMask;
+  }
+  if (payload.size() <= redundant_size || (payload[0] & kFollowingBlockBit) != 0) return std::nullopt;
+  rtp.header.payload_type = payload[0];
+  return packet::RtpPacket{rtp.header, payload.subspan(1 + redundant_size)};
+}
+
+}  // namespace pomona::audio
