@@ -14,7 +14,7 @@ FUZZ_SECONDS ?= 600
   debian-kernel-test sanitize-address sanitize-thread fuzz demo package install lint format
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-lab
+	cmake --build $(BUILD_DIRECTORY) --target pomona pomona-engine pomona-lab
 
 dependencies:
 	@tools/install-packages tools/packages/build.txt

@@ -1,4 +1,4 @@
-# Bash completion for pomona and pomona-lab. It reads the output of --help, so it follows the installed program.
+# Bash completion for Pomona's programs. It reads the output of --help, so it follows the installed program.
 _pomona_complete() {
   local command=("$1") word help subcommands index=1
   while :; do
@@ -19,4 +19,4 @@ _pomona_complete() {
     mapfile -t COMPREPLY < <(compgen -W "$subcommands" -- "$2")
   fi
 }
-complete -o default -F _pomona_complete pomona pomona-lab
+complete -o default -F _pomona_complete pomona pomona-engine pomona-lab

@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "tests/agent/agent_rig.hpp"
-#include "tests/lab_engine/audio_signals.hpp"
+#include "tests/audio/audio_signals.hpp"
 
 namespace pomona::test {
 namespace {

@@ -1,1 +1,1 @@
-pomona_add_library(lab_engine pomona_audio pomona_engine pomona_sdp lab_node lab_segment lab_traffic)
+pomona_add_library(lab_engine pomona_service pomona_sdp lab_node lab_segment lab_traffic)

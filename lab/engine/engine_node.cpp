@@ -52,7 +52,13 @@ class EngineNode final : public Node {
   EngineNode(const ClusterPlan& plan, const EnginePlan& node, const engine::RuntimeOptions& options)
       : records_(plan.get_record_path(node)),
         // A restarted engine must not repeat its SSRCs, so the scenario's seed is not used.
-        engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory(),
+        engine_({node.index,
+                 std::random_device()(),
+                 plan.get_prompt_directory(),
+                 {.directory = plan.get_recording_directory(),
+                  .runtime_directory = plan.get_runtime_directory(node),
+                  .ring_capacity = 2 << 20},
+                 node.media_address,
                  plan.scenario.cluster.engine_batch_ms * 1ms},
                 records_),
         ports_(open_node_ports(plan, node)),
@@ -81,7 +87,6 @@ class EngineNode final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> make_engine_node(const ClusterPlan& plan, std::uint32_t index) {
-  std::filesystem::create_directories(plan.get_recording_directory());
   const EnginePlan& node = plan.engines.at(index);
   const engine::RuntimeOptions options = make_runtime_options(plan, node);
   // Engines that share cores run briefly, and one that waits in a run queue is declared down. See journal/fleet.md.

@@ -20,15 +20,17 @@ std::optional<CallProfile> find_load_profile(const proto::Call& call) {
 }  // namespace
 
 ReferenceEngine::ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records)
-    : random_(config.seed),
-      batch_schedule_(config.batch_interval),
+    : batch_schedule_(config.batch_interval),
       prompts_(config.prompt_directory, disk_thread_),
-      audio_resources_{disk_thread_, prompts_, config.recording_directory},
+      recorder_(config.recorder),
+      audio_sessions_({codecs_, prompts_, recorder_.get_writer(0), load_account_, config.media_address}),
       traffic_(config.engine_index, config.seed, records, [this](const packet::TunnelHeader& header, std::size_t size) {
         return output_->allocate_packet(header, size);
       }) {}
 
-bool ReferenceEngine::can_refuse(const proto::Call& call) const { return !find_load_profile(call); }
+bool ReferenceEngine::can_refuse(const proto::Call& call) const {
+  return !find_load_profile(call) && audio_sessions_.can_refuse(call);
+}
 
 void ReferenceEngine::start_session(engine::SessionIndex index, const engine::SessionDescription& description,
                                     TimePoint now) {
@@ -39,7 +41,7 @@ void ReferenceEngine::start_session(engine::SessionIndex index, const engine::Se
     sessions_[index].load =
         traffic_.open_session(*profile, group, pin_token, std::span(leg_slots).first(leg_count), to_lab_time(now));
   } else {
-    audio_calls_.try_emplace(index, audio_resources_, random_());
+    audio_sessions_.start_session(index, description, now);
   }
   ++session_count_;
   update_session(index, description, now);
@@ -49,13 +51,16 @@ void ReferenceEngine::update_session(engine::SessionIndex index, const engine::S
                                      TimePoint now) {
   Session& session = sessions_[index];
   cost_in_use_ += std::uint64_t{description.call.cost()} - std::exchange(session.cost, description.call.cost());
-  if (!session.is_load_call()) audio_calls_.at(index).set_description(description, now);
+  if (!session.is_load_call()) audio_sessions_.update_session(index, description, now);
 }
 
 void ReferenceEngine::stop_session(engine::SessionIndex index, TimePoint now) {
   const Session session = std::exchange(sessions_[index], {});
-  if (session.is_load_call()) traffic_.close_session(session.load, to_lab_time(now));
-  audio_calls_.erase(index);
+  if (session.is_load_call()) {
+    traffic_.close_session(session.load, to_lab_time(now));
+  } else {
+    audio_sessions_.stop_session(index, now);
+  }
   cost_in_use_ -= session.cost;
   --session_count_;
 }
@@ -74,7 +79,7 @@ void ReferenceEngine::handle_packets(std::span<const engine::MediaPacket> packet
     if (tunnel.header.leg_index < session.load.leg_count) {
       traffic_.receive_packet(session.load, tunnel, lab_time);
     } else if (!session.is_load_call()) {
-      audio_calls_.at(index).handle_packet(tunnel, now, output);
+      audio_sessions_.handle_packets({&packet, 1}, now, output);
     }
   });
   received_packet_count_ += packets.size();
@@ -91,7 +96,7 @@ void ReferenceEngine::handle_tick(TimePoint now, engine::MediaOutput& output) {
   for (int batch = 0; batch < kMaxSendBatchesPerTick; ++batch) {
     if (traffic_.send_due_packets(lab_time) > lab_time) break;
   }
-  for (auto& [index, call] : audio_calls_) call.handle_tick(now, output);
+  audio_sessions_.handle_tick(now, output);
 }
 
 }  // namespace pomona::lab

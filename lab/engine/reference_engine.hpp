@@ -1,8 +1,9 @@
 #pragma once
 
-#include "lab/engine/audio_call.hpp"
 #include "lab/engine/batch_schedule.hpp"
 #include "lab/traffic/engine_traffic.hpp"
+#include "recording/recorder.hpp"
+#include "service/session_table.hpp"
 
 namespace pomona::lab {
 
@@ -10,11 +11,13 @@ struct ReferenceEngineConfig {
   std::uint32_t engine_index = 0;
   std::uint64_t seed = 0;
   std::filesystem::path prompt_directory;
-  std::filesystem::path recording_directory;
+  recording::RecorderConfig recorder;
+  Ipv4Address media_address{};
   Duration batch_interval{};
 };
 
-// Serves load calls, whose engine_parameters hold a CallProfile, with tagged payloads, and all others with real audio.
+// Serves load calls, whose engine_parameters hold a CallProfile, with tagged payloads, and passes all others to the
+// sessions of pomona-engine.
 class ReferenceEngine final : public engine::Application {
  public:
   ReferenceEngine(const ReferenceEngineConfig& config, RecordStore& records);
@@ -40,23 +43,24 @@ class ReferenceEngine final : public engine::Application {
  private:
   // Aligned so that it lies in one cache line.
   struct alignas(32) Session {
-    // Has no legs for an AudioCall.
+    // Has no legs for a call with real audio.
     LoadSession load;
     std::uint32_t cost = 0;
 
     bool is_load_call() const { return load.leg_count != 0; }
   };
 
-  std::mt19937_64 random_;
   BatchSchedule batch_schedule_;
   audio::DiskThread disk_thread_;
   audio::PromptLibrary prompts_;
-  AudioResources audio_resources_;
+  codec::CodecTable codecs_ = codec::list_standard_codecs();
+  recording::Recorder recorder_;
+  service::LoadAccount load_account_{UINT32_MAX};
+  service::SessionTable audio_sessions_;
   // Valid during handle_tick.
   engine::MediaOutput* output_ = nullptr;
   EngineTraffic traffic_;
   std::vector<Session> sessions_;
-  std::map<engine::SessionIndex, AudioCall> audio_calls_;
 
   std::atomic<bool> is_stalled_ = false;
   std::atomic<std::uint64_t> session_count_ = 0;

@@ -17,8 +17,8 @@ constexpr std::array<std::size_t, kDtmfCodeCount> kKeyIndexes{13, 0, 1, 2, 4, 5,
 // Of each of two sines that have 0 dBm0 together.
 constexpr double kFullAmplitude = 16140;
 
-double get_phase(int frequency, std::int64_t sample_index) {
-  return 2 * std::numbers::pi * static_cast<double>(frequency * sample_index % kSampleRate) / kSampleRate;
+double get_phase(int frequency, std::int64_t sample_index, int sample_rate = kSampleRate) {
+  return 2 * std::numbers::pi * static_cast<double>(frequency * sample_index % sample_rate) / sample_rate;
 }
 
 // Returns the energy of the strongest of `frequencies` in `block`.
@@ -35,13 +35,15 @@ double measure_peak_energy(std::span<const std::int16_t> block, std::span<const 
 
 }  // namespace
 
-Samples generate_dtmf(std::uint8_t code, std::uint8_t volume, std::int64_t start, std::int64_t sample_count) {
+Samples generate_dtmf(std::uint8_t code, std::uint8_t volume, std::int64_t start, std::int64_t sample_count,
+                      int sample_rate) {
   const std::size_t key_index = kKeyIndexes.at(code);
   const double amplitude = kFullAmplitude * std::pow(10, volume / -20.0);
   Samples samples(sample_count);
   for (std::int64_t index = start; std::int16_t & sample : samples) {
-    sample = static_cast<std::int16_t>(amplitude * (std::sin(get_phase(kRowFrequencies[key_index / 4], index)) +
-                                                    std::sin(get_phase(kColumnFrequencies[key_index % 4], index))));
+    sample = static_cast<std::int16_t>(amplitude *
+                                       (std::sin(get_phase(kRowFrequencies[key_index / 4], index, sample_rate)) +
+                                        std::sin(get_phase(kColumnFrequencies[key_index % 4], index, sample_rate))));
     ++index;
   }
   return samples;

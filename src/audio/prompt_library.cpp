@@ -37,6 +37,7 @@ PromptLibrary::PromptLibrary(const std::filesystem::path& directory, DiskThread&
 }
 
 std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
   std::shared_ptr<Prompt> prompt = prompts_[name].lock();
   if (prompt && (!prompt->is_ready || now - prompt->request_time < kRefreshInterval)) return prompt;
   std::erase_if(prompts_, [](const auto& entry) { return entry.second.expired(); });

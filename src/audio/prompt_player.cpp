@@ -58,6 +58,14 @@ std::optional<PromptPlayer::Frame> PromptPlayer::take_due_frame(std::size_t samp
   return frame;
 }
 
+TimePoint PromptPlayer::get_due_time() const {
+  if (prompt_ && prompt_->is_ready &&
+      (!prompt_->file || (!is_looping_ && std::cmp_greater_equal(position_, (*prompt_->file)->get_sample_count())))) {
+    return TimePoint::max();
+  }
+  return start_time_ + SampleDuration(position_);
+}
+
 std::optional<Result<>> PromptPlayer::poll_status(TimePoint now) {
   if (prompt_ && !prompt_->is_ready) return std::nullopt;
   if (!prompt_ || prompt_->file) return Result<>{};

@@ -26,6 +26,9 @@ class PromptPlayer {
   std::optional<Result<>> poll_status(TimePoint now);
   // Returns the time of the first sample. It is final once a frame has been taken.
   TimePoint get_start_time() const { return start_time_; }
+  // Returns when the next frame is due. That is in the past while its samples are being loaded, and TimePoint::max()
+  // once the prompt has ended or failed.
+  TimePoint get_due_time() const;
 
  private:
   PromptLibrary* library_;

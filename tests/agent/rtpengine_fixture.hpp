@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/agent/agent_rig.hpp"
-#include "tests/lab_engine/audio_signals.hpp"
+#include "tests/audio/audio_signals.hpp"
 
 namespace pomona::test {
 

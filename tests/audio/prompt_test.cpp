@@ -5,7 +5,7 @@
 #include <future>
 
 #include "audio/prompt_player.hpp"
-#include "tests/lab_engine/audio_signals.hpp"
+#include "tests/audio/audio_signals.hpp"
 #include "tests/support/loopback.hpp"
 #include "tests/support/temporary_directory.hpp"
 

@@ -1,0 +1,57 @@
+#include <CLI/CLI.hpp>
+
+#include "engine/daemon.hpp"
+#include "native/media_engine.hpp"
+
+namespace pomona::native {
+namespace {
+
+void run_engine(const Config& config, const std::string& config_path) {
+  const net::LoggingScope logging(config.log_level);
+  net::EventLoop loop;
+  engine::Daemon daemon(loop);
+  MediaEngine media_engine(loop, config);
+  spdlog::info("event=started engine={:?} capacity={} threads={} codecs={}", config.engine.name, config.engine.capacity,
+               config.thread_count, fmt::join(config.engine.capabilities->codecs(), ","));
+  daemon.run_until_stopped(media_engine.get_runtime(), config.secret, engine::bind_reloader(config_path, read_config));
+}
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Pomona's media engine: bridges, transcodes, records and plays prompts", "pomona-engine");
+  app.set_version_flag("--version", "pomona-engine " POMONA_VERSION);
+  std::string config_path = "/etc/pomona/engine.toml";
+  app.add_option("-c,--config", config_path, "Configuration file")->capture_default_str();
+  CLI::App* const check = app.add_subcommand("check-config", "Report every mistake in a configuration file");
+  CLI::App* const finish =
+      app.add_subcommand("finish-recordings", "Write the packets that a killed engine had buffered");
+  for (CLI::App* command : {check, finish})
+    command->add_option("file,-c,--config", config_path, "Configuration file")->capture_default_str();
+  app.require_subcommand(0, 1);
+  CLI11_PARSE(app, argc, argv);
+
+  const Config config = get_value_or_throw(config::read_file(config_path, read_config));
+  if (check->parsed()) {
+    fmt::print("{}: valid engine configuration\n", config_path);
+  } else if (finish->parsed()) {
+    const net::LoggingScope logging(config.log_level);
+    recording::finish_recordings(config.recorder);
+  } else {
+    run_engine(config, config_path);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace pomona::native
+
+// jemalloc's options. By default it returns free pages to the kernel on the allocating thread, which delays media.
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+
+int main(int argc, char** argv) {
+  try {
+    return pomona::native::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

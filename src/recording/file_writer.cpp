@@ -1,0 +1,193 @@
+#include "recording/file_writer.hpp"
+
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/uio.h>
+
+#include "audio/recording_space.hpp"
+#include "port/descriptor.hpp"
+
+namespace pomona::recording {
+namespace {
+
+// Consecutive writes to one file.
+struct WriteRun {
+  std::uint64_t offset = 0;
+  std::vector<iovec> pieces;
+};
+
+using WriteRuns = absl::flat_hash_map<std::string_view, WriteRun>;
+
+iovec to_piece(Bytes bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
+
+WriteRuns collect_runs(const WriteRing& ring, std::uint64_t end) {
+  WriteRuns runs;
+  ring.visit_writes(end, [&](const FileWrite& write) {
+    runs.try_emplace(write.name, WriteRun{write.offset}).first->second.pieces.push_back(to_piece(write.bytes));
+  });
+  return runs;
+}
+
+// A file is open only meanwhile, so the number of recordings needs no descriptor limit. After a failure, the file ends
+// with a whole piece.
+Result<> write_run(const std::filesystem::path& path, const WriteRun& run, int flags) {
+  const auto make_write_error = [&](std::string_view reason) {
+    return make_error("service.record: cannot write in {}: {}", path.parent_path().string(), reason);
+  };
+  const port::Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666));
+  if (file.get() < 0) return make_write_error(std::generic_category().message(errno));
+  auto offset = static_cast<off_t>(run.offset);
+  if (lseek(file.get(), 0, SEEK_END) < offset) return make_write_error("the file lacks earlier data");
+  for (std::span pieces = run.pieces; !pieces.empty();) {
+    ssize_t size = pwritev(file.get(), pieces.data(), std::min<std::size_t>(pieces.size(), IOV_MAX), offset);
+    const int error = size < 0 ? errno : ENOSPC;
+    const off_t first_offset = offset;
+    for (; !pieces.empty() && std::cmp_greater_equal(size, pieces.front().iov_len); pieces = pieces.subspan(1)) {
+      size -= pieces.front().iov_len;
+      offset += pieces.front().iov_len;
+    }
+    if (offset > first_offset) continue;
+    std::ignore = ftruncate(file.get(), offset);
+    return make_write_error(std::generic_category().message(error));
+  }
+  return {};
+}
+
+}  // namespace
+
+void finish_ring(WriteRing& ring, const std::filesystem::path& directory) {
+  const std::uint64_t end = ring.get_end();
+  for (const auto& [name, run] : collect_runs(ring, end)) {
+    const std::filesystem::path path = directory / std::filesystem::path(name).filename();
+    if (const Result<> result = write_run(path, run, run.offset == 0 ? O_CREAT : 0)) {
+      spdlog::info("event=recording_finished path={:?}", path.string());
+    } else {
+      spdlog::error("event=recording_unfinished path={:?} reason={:?}", path.string(), result.error());
+    }
+  }
+  ring.remove_writes(end);
+}
+
+FileWriter::FileWriter(std::filesystem::path directory, const std::filesystem::path& ring_path,
+                       std::size_t ring_capacity, std::vector<std::unique_ptr<WriteRing>> old_rings)
+    : directory_(std::move(directory)),
+      ring_(ring_path, ring_capacity),
+      thread_(std::bind_front(&FileWriter::run_thread, this), std::move(old_rings)) {}
+
+std::shared_ptr<FileWriter::File> FileWriter::create_file(std::string name, Bytes header, TimePoint now) {
+  auto file = std::make_shared<File>();
+  file->name_ = std::move(name);
+  file->header_.assign(header.begin(), header.end());
+  file->request_time_ = now;
+  {
+    const std::scoped_lock lock(mutex_);
+    // The ring bounds `requested_files_` too, because each file takes some of it.
+    if (ring_.get_size() > ring_.get_capacity() * 3 / 4) {
+      file->error_ = "service.record: the recording disk is too slow, and its buffer is full";
+      return file;
+    }
+    requested_files_.push_back(file);
+  }
+  condition_.notify_one();
+  append_bytes(*file, header.size(), [&](std::uint8_t* output) { std::ranges::copy(header, output); });
+  return file;
+}
+
+void FileWriter::append_bytes(File& file, std::size_t size, absl::FunctionRef<void(std::uint8_t*)> fill_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (file.error_) return;
+  if (!ring_.append_write(file.name_, file.size_, size, fill_bytes))
+    return set_error(file, "service.record: the recording disk is too slow, and its buffer has overflowed");
+  file.size_ += size;
+}
+
+FileWriter::FileStatus FileWriter::get_status(const File& file, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  FileStatus status{file.is_created_, file.error_.has_value()};
+  if (file.error_) {
+    status.result = tl::make_unexpected(*file.error_);
+  } else if (ring_.get_size() > ring_.get_capacity() / 2) {
+    status.result = make_error("service.record: the recording disk is too slow, and its buffer is half full");
+  } else if (file.is_created_) {
+    status.result = space_status_;
+  } else if (now >= file.request_time_ + kCreationTimeout) {
+    status.result = make_error("service.record: the recording disk has not answered for {} ms", kCreationTimeout / 1ms);
+  }
+  return status;
+}
+
+void FileWriter::set_error(File& file, std::string reason) {
+  if (file.error_) return;
+  spdlog::error("event=recording_failed file={:?} reason={:?}", file.name_, reason);
+  file.error_ = std::move(reason);
+}
+
+void FileWriter::run_thread(const std::stop_token& stop_token, std::vector<std::unique_ptr<WriteRing>> old_rings) {
+  pthread_setname_np(pthread_self(), "recorder");
+  for (; !old_rings.empty(); old_rings.pop_back()) finish_ring(*old_rings.back(), directory_);
+  for (TimePoint write_time = Clock::now(); !stop_token.stop_requested();) {
+    {
+      std::unique_lock lock(mutex_);
+      const bool is_idle = created_files_.empty() && ring_.get_size() == 0;
+      condition_.wait_until(lock, stop_token, is_idle ? Clock::now() + 1h : write_time,
+                            [this] { return !requested_files_.empty(); });
+    }
+    create_requested_files();
+    if (Clock::now() < write_time) continue;
+    write_time = Clock::now() + kWriteInterval;
+    write_files();
+  }
+  write_files();
+}
+
+void FileWriter::create_requested_files() {
+  std::vector<std::shared_ptr<File>> files;
+  {
+    const std::scoped_lock lock(mutex_);
+    files.swap(requested_files_);
+  }
+  if (files.empty()) return;
+  const Result<> space_status = audio::check_recording_space(directory_, created_files_.size() + files.size());
+  for (const std::shared_ptr<File>& file : files) {
+    const Result<> result = space_status.and_then([&] {
+      return write_run(directory_ / file->name_, {0, {to_piece(file->header_)}}, O_CREAT | O_EXCL);
+    });
+    if (result) created_files_.emplace(file->name_, file);
+    const std::scoped_lock lock(mutex_);
+    space_status_ = space_status;
+    file->is_created_ = result.has_value();
+    if (!result) set_error(*file, result.error());
+  }
+}
+
+void FileWriter::write_files() {
+  // A file that has been released by now has no write after `end`.
+  std::vector<std::string> released_names;
+  for (const auto& [name, file] : created_files_) {
+    if (file.expired()) released_names.push_back(name);
+  }
+  std::atomic_thread_fence(std::memory_order_acquire);
+  // Each file of these writes was requested before, so it is created before them.
+  const std::uint64_t end = ring_.get_end();
+  for (const auto& [name, run] : collect_runs(ring_, end)) {
+    create_requested_files();
+    const auto entry = created_files_.find(name);
+    if (entry == created_files_.end()) continue;
+    const Result<> result = write_run(directory_ / name, run, 0);
+    if (result) continue;
+    if (const std::shared_ptr<File> file = created_files_.extract(entry).mapped().lock()) {
+      const std::scoped_lock lock(mutex_);
+      set_error(*file, result.error());
+    } else {
+      spdlog::error("event=recording_unfinished file={:?} reason={:?}", name, result.error());
+    }
+  }
+  ring_.remove_writes(end);
+  for (const std::string& name : released_names) created_files_.erase(name);
+  Result<> space_status = audio::check_recording_space(directory_, created_files_.size());
+  const std::scoped_lock lock(mutex_);
+  space_status_ = std::move(space_status);
+}
+
+}  // namespace pomona::recording

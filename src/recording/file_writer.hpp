@@ -1,0 +1,79 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <optional>
+#include <thread>
+
+#include "common/result.hpp"
+#include "common/time.hpp"
+#include "recording/write_ring.hpp"
+
+namespace pomona::recording {
+
+// Performs the writes of a ring that an earlier process has left, and empties it. Waits for the disk.
+void finish_ring(WriteRing& ring, const std::filesystem::path& directory);
+
+// Appends to files without waiting for their disk: data enters a WriteRing, which a thread empties. All functions may
+// be called from several threads at once.
+class FileWriter {
+ public:
+  // A longer interval gathers more packets per system call, and needs a larger ring.
+  static constexpr Duration kWriteInterval = 100ms;
+  // A setup waits no longer for its file.
+  static constexpr Duration kCreationTimeout = 500ms;
+
+  // The mutex guards what can change.
+  class File {
+   public:
+    const std::string& get_name() const { return name_; }
+
+   private:
+    friend FileWriter;
+
+    std::string name_;
+    std::vector<std::uint8_t> header_;
+    TimePoint request_time_;
+    std::uint64_t size_ = 0;
+    bool is_created_ = false;
+    std::optional<std::string> error_;
+  };
+
+  struct FileStatus {
+    bool is_created = false;
+    // Appended data is lost from now on, and the file ends with the last whole piece before.
+    bool has_failed = false;
+    // Unset while the file is being created. It is also an error while data is not lost yet, but soon would be.
+    std::optional<Result<>> result;
+  };
+
+  // The thread first finishes `old_rings`. Throws std::system_error.
+  FileWriter(std::filesystem::path directory, const std::filesystem::path& ring_path, std::size_t ring_capacity,
+             std::vector<std::unique_ptr<WriteRing>> old_rings);
+
+  // `name` must be new. Data can be appended at once, and is written even if the result is released before that.
+  std::shared_ptr<File> create_file(std::string name, Bytes header, TimePoint now);
+  // `fill_bytes` must write `size` bytes.
+  void append_bytes(File& file, std::size_t size, absl::FunctionRef<void(std::uint8_t*)> fill_bytes);
+  FileStatus get_status(const File& file, TimePoint now);
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+ private:
+  void run_thread(const std::stop_token& stop_token, std::vector<std::unique_ptr<WriteRing>> old_rings);
+  void create_requested_files();
+  void write_files();
+  // Requires `mutex_`.
+  static void set_error(File& file, std::string reason);
+
+  std::filesystem::path directory_;
+  WriteRing ring_;
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::vector<std::shared_ptr<File>> requested_files_;
+  Result<> space_status_;
+  // Only the thread uses it.
+  std::map<std::string, std::weak_ptr<File>, std::less<>> created_files_;
+  std::jthread thread_;
+};
+
+}  // namespace pomona::recording

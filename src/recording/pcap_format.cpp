@@ -1,0 +1,87 @@
+#include "recording/pcap_format.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "common/payload_formats.hpp"
+#include "common/time.hpp"
+#include "engine/file_names.hpp"
+#include "packet/udp.hpp"
+
+namespace pomona::recording {
+namespace {
+
+// Both are in the writer's byte order, which the magic number shows.
+struct FileHeader {
+  std::uint32_t magic = 0xa1b2c3d4;
+  std::uint16_t major_version = 2;
+  std::uint16_t minor_version = 4;
+  std::array<std::uint32_t, 2> reserved{};
+  std::uint32_t max_packet_size = UINT16_MAX;
+  // LINKTYPE_RAW.
+  std::uint32_t link_type = 101;
+};
+
+struct RecordHeader {
+  std::uint32_t seconds;
+  std::uint32_t microseconds;
+  std::uint32_t captured_size;
+  std::uint32_t original_size;
+};
+
+// An announcement omits the attributes beyond it, so that it stays a valid UDP datagram.
+constexpr std::size_t kMaxAnnouncementSize = 16 << 10;
+
+// A client's text must not add lines to the SDP.
+std::string_view cut_at_line_end(std::string_view text) { return text.substr(0, text.find_first_of("\r\n")); }
+
+}  // namespace
+
+Bytes get_pcap_header() {
+  static constexpr FileHeader kHeader;
+  return {reinterpret_cast<const std::uint8_t*>(&kHeader), sizeof(kHeader)};
+}
+
+std::size_t get_record_size(std::size_t udp_payload_size) {
+  return sizeof(RecordHeader) + packet::kIpv4HeaderSize + packet::kUdpHeaderSize + udp_payload_size;
+}
+
+void write_record(std::uint8_t* output, std::chrono::system_clock::time_point time, Endpoint source,
+                  Endpoint destination, Bytes udp_payload) {
+  const auto size = static_cast<std::uint32_t>(get_record_size(udp_payload.size()) - sizeof(RecordHeader));
+  const RecordHeader header{static_cast<std::uint32_t>(time.time_since_epoch() / 1s),
+                            static_cast<std::uint32_t>(time.time_since_epoch() % 1s / 1us), size, size};
+  std::memcpy(output, &header, sizeof(header));
+  output = packet::write_ipv4_header(output + sizeof(header), {source.address, destination.address},
+                                     size - packet::kIpv4HeaderSize);
+  std::ranges::copy(udp_payload, packet::write_udp_header(output, source.port, destination.port, udp_payload.size()));
+}
+
+std::string make_announcement(const proto::Call& call, const proto::Leg& leg, Endpoint destination) {
+  std::string payload_types;
+  std::string attributes;
+  for (const PayloadFormat& format : PayloadFormats(leg, LegDirection::from_sbc)) {
+    std::string lines =
+        fmt::format("a=rtpmap:{} {}/{}{}\r\n", format.payload_type, cut_at_line_end(format.name), format.clock_rate,
+                    format.channel_count > 0 ? fmt::format("/{}", format.channel_count) : "");
+    if (!format.format_parameters.empty())
+      lines += fmt::format("a=fmtp:{} {}\r\n", format.payload_type, cut_at_line_end(format.format_parameters));
+    if (attributes.size() + lines.size() > kMaxAnnouncementSize) continue;
+    payload_types += fmt::format(" {}", format.payload_type);
+    attributes += lines;
+  }
+  const std::string_view metadata = cut_at_line_end(call.service().engine_parameters()).substr(0, kMaxAnnouncementSize);
+  // Version 1, no authentication, a message identifier and the source address.
+  std::array<std::uint8_t, 8> header{0x20};
+  packet::store_big_endian(&header[2],
+                           static_cast<std::uint16_t>(std::hash<std::string>()(attributes) ^ destination.port));
+  packet::store_big_endian(&header[4], destination.address);
+  return fmt::format(
+      "{0}application/sdp{1}v=0\r\no=- {2} 0 IN IP4 {3}\r\ns={4}\r\n{7}c=IN IP4 {3}\r\nt=0 0\r\n"
+      "m=audio {2} RTP/AVP{5}\r\n{6}",
+      to_string_view(header), '\0', destination.port, to_string(destination.address), engine::encode_call_id(call.id()),
+      payload_types, attributes, metadata.empty() ? "" : fmt::format("i={}\r\n", metadata));
+}
+
+}  // namespace pomona::recording

@@ -1,0 +1,27 @@
+// The content of a recording: a pcap file of IPv4 packets.
+#pragma once
+
+#include <chrono>
+
+#include "common/address.hpp"
+#include "common/bytes.hpp"
+#include "proto/call.pb.h"
+
+namespace pomona::recording {
+
+// The destination of the announcements.
+inline constexpr std::uint16_t kSapPort = 9875;
+
+Bytes get_pcap_header();
+
+std::size_t get_record_size(std::size_t udp_payload_size);
+// Writes get_record_size(udp_payload.size()) bytes.
+void write_record(std::uint8_t* output, std::chrono::system_clock::time_point time, Endpoint source,
+                  Endpoint destination, Bytes udp_payload);
+
+// Returns a SAP packet (RFC 2974) whose SDP declares the formats that `leg` sends to `destination`. With it, a reader
+// such as Wireshark knows the packets as RTP, and the codec of a dynamic payload type. Its s= line has the call's
+// identifier, and its i= line the engine_parameters.
+std::string make_announcement(const proto::Call& call, const proto::Leg& leg, Endpoint destination);
+
+}  // namespace pomona::recording

@@ -1,0 +1,72 @@
+#include "recording/recording.hpp"
+
+#include <fmt/chrono.h>
+
+#include "common/endpoint_proto.hpp"
+#include "engine/file_names.hpp"
+#include "recording/pcap_format.hpp"
+
+namespace pomona::recording {
+namespace {
+
+constexpr std::uint16_t get_rtp_port(std::size_t leg_index) { return 5004 + 2 * leg_index; }
+
+}  // namespace
+
+Recording::Recording(FileWriter& writer, Ipv4Address local_address, const engine::SessionDescription& description,
+                     TimePoint now)
+    : writer_(writer),
+      local_address_(local_address),
+      call_id_(description.call.id()),
+      pin_token_(description.address.pin_token) {
+  start_file(now);
+}
+
+void Recording::set_call(const proto::Call& call) {
+  for (int index = 0; index < call.legs_size(); ++index) {
+    Leg& leg = legs_[index];
+    leg.remote = to_endpoint(call.legs(index).remote());
+    std::string announcement = make_announcement(call, call.legs(index), {local_address_, get_rtp_port(index)});
+    if (std::exchange(leg.announcement, announcement) != announcement) append_announcement(leg);
+  }
+}
+
+void Recording::append_packet(const packet::TunnelPacket& tunnel) {
+  const int port_offset = tunnel.header.type == packet::TunnelType::rtcp ? 1 : 0;
+  const Endpoint remote = legs_[tunnel.header.leg_index].remote;
+  append_record({remote.address, static_cast<std::uint16_t>(remote.port + port_offset)},
+                get_rtp_port(tunnel.header.leg_index) + port_offset, tunnel.payload);
+}
+
+Recording::Status Recording::poll_status(TimePoint now) {
+  FileWriter::FileStatus file_status = writer_.get_status(*file_, now);
+  if (file_status.result) result_ = std::move(file_status.result);
+  Status status{file_status.is_created ? (writer_.get_directory() / file_->get_name()).string() : "", result_};
+  if (file_status.has_failed && now >= retry_time_) start_file(now);
+  return status;
+}
+
+void Recording::start_file(TimePoint now) {
+  const Duration time = std::chrono::system_clock::now().time_since_epoch();
+  file_ =
+      writer_.create_file(fmt::format("{}.{:%Y%m%dT%H%M%S}.{:06}Z.{:016x}.pcap", engine::encode_call_id(call_id_),
+                                      fmt::gmtime(std::time_t{time / 1s}), time % 1s / 1us, to_underlying(pin_token_)),
+                          get_pcap_header(), now);
+  retry_time_ = now + kRetryInterval;
+  for (const Leg& leg : legs_) {
+    if (!leg.announcement.empty()) append_announcement(leg);
+  }
+}
+
+void Recording::append_announcement(const Leg& leg) {
+  append_record({local_address_, kSapPort}, kSapPort, to_bytes(leg.announcement));
+}
+
+void Recording::append_record(Endpoint source, std::uint16_t destination_port, Bytes payload) {
+  const auto time = std::chrono::system_clock::now();
+  writer_.append_bytes(*file_, get_record_size(payload.size()), [&](std::uint8_t* output) {
+    write_record(output, time, source, {local_address_, destination_port}, payload);
+  });
+}
+
+}  // namespace pomona::recording

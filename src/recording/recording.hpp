@@ -1,0 +1,52 @@
+#pragma once
+
+#include "engine/application.hpp"
+#include "recording/file_writer.hpp"
+
+namespace pomona::recording {
+
+// What the legs of one session send, in a pcap file.
+class Recording {
+ public:
+  static constexpr Duration kRetryInterval = 1s;
+
+  struct Status {
+    // Empty until the current file exists.
+    std::string path;
+    // Unset while the first file is being created.
+    std::optional<Result<>> result;
+  };
+
+  // Packets are recorded as sent to `local_address`, and to a port that shows their leg.
+  Recording(FileWriter& writer, Ipv4Address local_address, const engine::SessionDescription& description,
+            TimePoint now);
+
+  // Must precede the first packet.
+  void set_call(const proto::Call& call);
+  // Once it returns, the packet outlasts the process, unless the recording has failed.
+  void append_packet(const packet::TunnelPacket& tunnel);
+  // Replaces a file that has failed, at most once per kRetryInterval.
+  Status poll_status(TimePoint now);
+
+ private:
+  struct Leg {
+    Endpoint remote;
+    std::string announcement;
+  };
+
+  void start_file(TimePoint now);
+  void append_announcement(const Leg& leg);
+  void append_record(Endpoint source, std::uint16_t destination_port, Bytes payload);
+
+  std::shared_ptr<FileWriter::File> file_;
+  FileWriter& writer_;
+  Ipv4Address local_address_;
+  std::array<Leg, kMaxLegCount> legs_;
+  std::string call_id_;
+  PinToken pin_token_;
+  TimePoint retry_time_;
+  // Of the latest file whose result is known.
+  std::optional<Result<>> result_;
+};
+
+}  // namespace pomona::recording

@@ -1,0 +1,1 @@
+pomona_add_library(pomona_service pomona_codec pomona_recording)

@@ -1,0 +1,145 @@
+#include "service/session.hpp"
+
+#include <cmath>
+
+namespace pomona::service {
+namespace {
+
+// A client waits for the first status of a call.
+constexpr Duration kPendingStatusInterval = 2ms;
+constexpr Duration kStatusInterval = 250ms;
+// In the units of CodecType::cost.
+constexpr double kBridgeCost = 1;
+
+// Returns nothing if the leg's packets go nowhere.
+std::optional<std::size_t> find_destination(const proto::Call& call, std::size_t leg_index) {
+  if (call.service().type() == proto::Service::TYPE_ECHO) return leg_index;
+  if (call.service().type() == proto::Service::TYPE_BRIDGE && call.legs_size() == 2) return 1 - leg_index;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call) {
+  double cost = kBridgeCost;
+  for (int index = 0; index < call.legs_size(); ++index) {
+    Result<> result;
+    if (const std::optional<std::size_t> destination = find_destination(call, index)) {
+      const RouteTable routes(codecs, call.legs(index), call.legs(*destination));
+      result = routes.check_voice_routes();
+      cost += routes.get_cost();
+    } else if (call.service().type() == proto::Service::TYPE_PROMPT) {
+      result = create_prompt_packetizer(codecs, call.legs(index), cost).map([](const auto&) {});
+    }
+    if (!result) return tl::make_unexpected(result.error());
+  }
+  return Load{call.cost(), std::max<std::uint64_t>(call.cost(), std::lround(cost))};
+}
+
+void Session::set_description(const engine::SessionDescription& description, TimePoint now) {
+  const proto::Call& call = description.call;
+  address_ = description.address;
+  is_bridge_ = call.service().type() == proto::Service::TYPE_BRIDGE;
+  load_ = check_call(resources_.codecs, call);
+  if (!call.service().record()) {
+    recording_.reset();
+  } else if (!recording_ && load_) {
+    recording_ =
+        std::make_unique<recording::Recording>(resources_.file_writer, resources_.media_address, description, now);
+  }
+  if (recording_) recording_->set_call(call);
+  for (std::size_t index = 0; index < legs_.size(); ++index) set_leg(description, index, now);
+  reporter_.set_description(description);
+  status_time_ = now;
+}
+
+void Session::set_leg(const engine::SessionDescription& description, std::size_t index, TimePoint now) {
+  const proto::Call& call = description.call;
+  auto& [forwarder, prompt] = legs_[index];
+  const bool has_leg = std::cmp_less(index, call.legs_size());
+  if (const std::optional<std::size_t> destination = find_destination(call, index); has_leg && destination) {
+    if (!forwarder) forwarder.emplace(start_time_);
+    forwarder->set_legs(resources_.codecs, call.legs(index), call.legs(*destination));
+  } else {
+    forwarder.reset();
+  }
+  if (has_leg && call.service().type() == proto::Service::TYPE_PROMPT) {
+    if (!prompt || !prompt->is_playing(call.service()))
+      prompt = std::make_unique<PromptSender>(resources_.prompts, description, now);
+    prompt->set_leg(resources_.codecs, call.legs(index));
+  } else {
+    prompt.reset();
+  }
+}
+
+TimePoint Session::handle_packet(const packet::TunnelPacket& tunnel, TimePoint now, engine::MediaOutput& output) {
+  if (recording_) recording_->append_packet(tunnel);
+  std::optional<Forwarder>& forwarder = legs_[tunnel.header.leg_index].forwarder;
+  if (!forwarder) return TimePoint::max();
+  const bool had_failed = forwarder->has_failed();
+  forwarder->handle_packet(tunnel, now, get_forwarder_output(tunnel.header.leg_index, output));
+  if (forwarder->has_failed() == had_failed) [[likely]] {
+    return forwarder->get_deadline();
+  }
+  return status_time_ = now;
+}
+
+TimePoint Session::handle_timer(TimePoint now, engine::MediaOutput& output) {
+  TimePoint deadline = TimePoint::max();
+  for (std::size_t index = 0; index < legs_.size(); ++index) {
+    auto& [forwarder, prompt] = legs_[index];
+    if (forwarder) {
+      forwarder->handle_timer(now, get_forwarder_output(index, output));
+      deadline = std::min(deadline, forwarder->get_deadline());
+    } else if (prompt) {
+      const bool had_started = prompt->get_start_time().has_value();
+      deadline = std::min(deadline, prompt->send_due_packets(now, {output, address_, index}));
+      if (prompt->get_start_time().has_value() != had_started) status_time_ = now;
+    }
+  }
+  if (now >= status_time_) report_status(now, output);
+  return std::min(deadline, status_time_);
+}
+
+void Session::report_status(TimePoint now, engine::MediaOutput& output) {
+  const std::optional<Result<>> status = poll_status(now);
+  const bool has_files = recording_ || std::ranges::any_of(legs_, [](const Leg& leg) { return leg.prompt != nullptr; });
+  status_time_ = !status                 ? now + kPendingStatusInterval
+                 : !*status || has_files ? now + kStatusInterval
+                                         : TimePoint::max();
+  if (status) reporter_.report_status(*status, now, output);
+}
+
+std::optional<Result<>> Session::poll_status(TimePoint now) {
+  std::optional<Result<>> status = account_load();
+  // The first error counts, and before that any pending result.
+  const auto merge_status = [&](std::optional<Result<>> other) {
+    if ((!status || *status) && (!other || !*other)) status = std::move(other);
+  };
+  for (const auto& [forwarder, prompt] : legs_) {
+    if (forwarder) merge_status(forwarder->get_status());
+    if (!prompt) continue;
+    merge_status(prompt->poll_status(now));
+    if (const std::optional<TimePoint> time = prompt->get_start_time()) reporter_.set_prompt_start_time(*time);
+  }
+  if (recording_) {
+    auto [path, result] = recording_->poll_status(now);
+    if (!path.empty()) reporter_.add_recording(path);
+    merge_status(std::move(result));
+  }
+  return status;
+}
+
+// A call that does not fit is served all the same, until the relay has moved it or refused its setup.
+Result<> Session::account_load() {
+  if (!load_) return tl::make_unexpected(load_.error());
+  LoadAccount& account = resources_.load_account;
+  if (*load_ != accounted_load_ && !account.try_replace_load(accounted_load_, *load_)) {
+    return make_error("the engine is full: the call's codecs cost {}, and {} of its capacity of {} are in use",
+                      load_->work, account.get_load().work, account.get_capacity());
+  }
+  accounted_load_ = *load_;
+  return {};
+}
+
+}  // namespace pomona::service

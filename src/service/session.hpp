@@ -1,0 +1,76 @@
+#pragma once
+
+#include "common/prefetch.hpp"
+#include "engine/result_reporter.hpp"
+#include "recording/recording.hpp"
+#include "service/forwarder.hpp"
+#include "service/load_account.hpp"
+#include "service/prompt_sender.hpp"
+
+namespace pomona::service {
+
+// What the sessions of a media thread use. Only `file_writer` is that thread's own.
+struct Resources {
+  const codec::CodecTable& codecs;
+  audio::PromptLibrary& prompts;
+  recording::FileWriter& file_writer;
+  LoadAccount& load_account;
+  Ipv4Address media_address{};
+};
+
+// Returns the load of `call`, or why `codecs` cannot serve it.
+Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call);
+
+// One call: an echo, a bridge or a prompt, with or without a recording.
+//
+// All behavior follows from the latest SessionDescription and the packets, and no command is a message to the session.
+// So a re-pin needs nothing but the call's rule.
+class Session {
+ public:
+  // `resources` must outlive this object.
+  Session(const Resources& resources, TimePoint now) : resources_(resources), start_time_(now) {}
+  Session(const Session&) = delete;
+  ~Session() { resources_.load_account.try_replace_load(accounted_load_, {}); }
+
+  // Must precede the other functions. handle_timer is then due at once.
+  void set_description(const engine::SessionDescription& description, TimePoint now);
+  // Both return when handle_timer is due, or TimePoint::max(). For a packet, an earlier result may still apply.
+  TimePoint handle_packet(const packet::TunnelPacket& tunnel, TimePoint now, engine::MediaOutput& output);
+  TimePoint handle_timer(TimePoint now, engine::MediaOutput& output);
+
+  // A session gets one packet per ptime, so it is rarely in the cache.
+  [[gnu::always_inline]] void prefetch_leg(std::size_t leg_index) const {
+    prefetch_line(this);
+    prefetch_line(&legs_[leg_index]);
+    prefetch_line(reinterpret_cast<const char*>(&legs_[leg_index]) + 64);
+  }
+
+ private:
+  struct Leg {
+    // At most one is set.
+    std::optional<Forwarder> forwarder;
+    std::unique_ptr<PromptSender> prompt;
+  };
+
+  void set_leg(const engine::SessionDescription& description, std::size_t index, TimePoint now);
+  LegOutput get_forwarder_output(std::size_t leg_index, engine::MediaOutput& output) const {
+    return {output, address_, is_bridge_ ? 1 - leg_index : leg_index};
+  }
+  // Returns nothing while a file is being opened.
+  std::optional<Result<>> poll_status(TimePoint now);
+  Result<> account_load();
+  void report_status(TimePoint now, engine::MediaOutput& output);
+
+  engine::SessionAddress address_;
+  bool is_bridge_ = false;
+  std::unique_ptr<recording::Recording> recording_;
+  std::array<Leg, kMaxLegCount> legs_;
+  const Resources& resources_;
+  TimePoint start_time_;
+  Result<Load> load_;
+  Load accounted_load_;
+  TimePoint status_time_;
+  engine::ResultReporter reporter_;
+};
+
+}  // namespace pomona::service
