@@ -473,21 +473,22 @@ std::optional<rules::Pin> CallService::admit_call(const rules::CallDescription& 
   if (call.cost > allowance_.cost || allowance_.placement_version != table_.get_placement_version() ||
       state_.get_time() >= allowance_.expiry_time) {
     // Like an emergency call, a call in progress may use the reserve.
-    if (!renew_allowance(call.cost, /*may_use_reserve=*/rule != nullptr || call.is_emergency)) return std::nullopt;
+    if (!renew_allowance(call, /*may_use_reserve=*/rule != nullptr || call.is_emergency)) return std::nullopt;
   }
   allowance_.cost -= call.cost;
   return rules::Pin{allowance_.engine, tokens_.generate_pin_token()};
 }
 
-bool CallService::renew_allowance(std::uint32_t cost, bool may_use_reserve) {
+bool CallService::renew_allowance(const rules::CallDescription& call, bool may_use_reserve) {
+  const std::uint32_t cost = call.cost;
   placement::CapacityPlan plan(table_.get_engines());
   const std::uint64_t admissible_count =
       get_admissible_cost(table_, plan, config_.reserve_policy, cost) / std::max(cost, 1U);
   if (admissible_count == 0 && !may_use_reserve) return false;
   const auto assign_calls = [&](Responsiveness minimum) {
-    return plan.assign_calls(cost, std::max<std::uint64_t>(admissible_count, 1), [&](EngineIndex engine) {
-      return links_.get_responsiveness(table_.get_engine(engine)) >= minimum;
-    });
+    return plan.assign_calls(
+        call.serialized, cost, std::max<std::uint64_t>(admissible_count, 1),
+        [&](EngineIndex engine) { return links_.get_responsiveness(table_.get_engine(engine)) >= minimum; });
   };
   auto allocation = assign_calls(Responsiveness::prompt);
   // After a takeover every engine is unconfirmed for a round trip, which must not refuse a call that may not wait.

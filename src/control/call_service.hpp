@@ -57,7 +57,7 @@ class CallService {
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns false if a call of `cost` cannot be admitted.
-  bool renew_allowance(std::uint32_t cost, bool may_use_reserve);
+  bool renew_allowance(const rules::CallDescription& call, bool may_use_reserve);
   PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
                            Fingerprint fingerprint);
   // `rollback` is set if `request` undoes the last update.

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <string_view>
 
+#include "placement/codec_requirements.hpp"
+
 namespace pomona::placement {
 namespace {
 
@@ -92,6 +94,7 @@ std::uint32_t compute_max_useful_quota(std::span<const rules::Engine> engines, R
 }
 
 CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
+  if (have_mixed_codecs(engines)) mixed_engines_ = engines;
   for (const rules::Engine& engine : engines) {
     const std::uint32_t quota = engine.record.quota();
     if (!engine.accepts_calls()) {
@@ -128,6 +131,18 @@ std::optional<Allocation> CapacityPlan::assign_calls(std::uint32_t cost, std::ui
   return Allocation{best->engine, call_count};
 }
 
+std::optional<Allocation> CapacityPlan::assign_calls(const rules::SerializedCall& call, std::uint32_t cost,
+                                                     std::uint64_t max_call_count,
+                                                     absl::FunctionRef<bool(EngineIndex)> is_eligible) {
+  if (mixed_engines_.empty()) return assign_calls(cost, max_call_count, is_eligible);
+  proto::Call parsed_call;
+  parsed_call.ParseFromArray(call.get_bytes().data(), static_cast<int>(call.get_bytes().size()));
+  const std::optional<Allocation> allocation = assign_calls(cost, 1, [&](EngineIndex index) {
+    return is_eligible(index) && has_required_codecs(mixed_engines_[to_underlying(index)].record, parsed_call);
+  });
+  return allocation ? allocation : assign_calls(cost, 1, is_eligible);
+}
+
 std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan,
                              absl::FunctionRef<bool(EngineIndex)> is_preferred) {
   std::vector<std::pair<std::uint64_t, const rules::Rule*>> ranked_calls;
@@ -142,8 +157,10 @@ std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, Capacity
   moves.reserve(calls.size());
   for (auto call = ranked_calls.begin(); call != ranked_calls.end();) {
     const auto rank_end = std::ranges::upper_bound(call, ranked_calls.end(), call->first, std::greater<>(), get_rank);
-    std::optional<Allocation> allocation = plan.assign_calls(call->second->cost, rank_end - call, is_preferred);
-    if (!allocation) allocation = plan.assign_calls(call->second->cost, rank_end - call);
+    const rules::Rule& rule = *call->second;
+    std::optional<Allocation> allocation = plan.assign_calls(rule.call, rule.cost, rank_end - call, is_preferred);
+    if (!allocation)
+      allocation = plan.assign_calls(rule.call, rule.cost, rank_end - call, [](EngineIndex) { return true; });
     for (const auto end = allocation ? call + allocation->call_count : rank_end; call != end; ++call) {
       moves.push_back({call->second, allocation ? std::optional(allocation->engine) : std::nullopt});
     }

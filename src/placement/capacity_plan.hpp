@@ -38,6 +38,7 @@ struct Allocation {
 // The free capacity of the engines that accept calls, from which one or many calls are assigned.
 class CapacityPlan {
  public:
+  // `engines` must outlive a plan that is given a SerializedCall.
   explicit CapacityPlan(std::span<const rules::Engine> engines);
 
   // Assigns 1 to `max_call_count` calls of `cost` to the least utilized engine that has room for one. Several calls get
@@ -47,6 +48,11 @@ class CapacityPlan {
   }
   // Chooses only among the engines for which `is_eligible` returns true.
   std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count,
+                                         absl::FunctionRef<bool(EngineIndex)> is_eligible);
+  // The same for `call` and others of its cost. If the engines differ in their codecs, it assigns only `call`, and
+  // prefers the engines that have its codecs. Any other would refuse it, and so give its client the reason.
+  std::optional<Allocation> assign_calls(const rules::SerializedCall& call, std::uint32_t cost,
+                                         std::uint64_t max_call_count,
                                          absl::FunctionRef<bool(EngineIndex)> is_eligible);
 
   // Includes load above a lowered quota, which the engine still carries.
@@ -65,6 +71,8 @@ class CapacityPlan {
   };
 
   absl::InlinedVector<Candidate, 64> candidates_;
+  // Empty unless they differ in their codecs.
+  std::span<const rules::Engine> mixed_engines_;
   std::uint64_t total_quota_ = 0;
   std::uint64_t free_cost_ = 0;
   std::uint64_t displaced_cost_ = 0;

@@ -50,10 +50,11 @@ void ScriptedGroupTest::start_relay(std::size_t index) {
   }
 }
 
-void ScriptedGroupTest::start_engine(std::size_t index) {
+void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Capabilities> capabilities) {
   engine::Config config{.name = std::to_string(index),
                         .media_address = get_engine_address(index),
                         .capacity = 10,
+                        .capabilities = std::move(capabilities),
                         .can_refuse = [](const proto::Call& call) { return call.service().record(); }};
   for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
     config.groups[GroupId{0}].push_back(get_relay_address(relay).endpoint);

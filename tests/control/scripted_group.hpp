@@ -78,7 +78,7 @@ class ScriptedGroupTest : public testing::Test {
 
   // Both replace the previous process.
   void start_relay(std::size_t index);
-  void start_engine(std::size_t index);
+  void start_engine(std::size_t index, std::optional<proto::Capabilities> capabilities = {});
   // The relays that are neither `standbys` nor `joining_relay` receive nothing.
   void set_standbys(const std::vector<std::size_t>& standbys, std::optional<std::size_t> joining_relay = {});
   void start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys = {});

@@ -1,0 +1,15 @@
+// Which engines have the codecs that a call needs.
+#pragma once
+
+#include "rules/rule.hpp"
+
+namespace pomona::placement {
+
+// Returns whether the engines that accept calls have registered different codecs.
+bool have_mixed_codecs(std::span<const rules::Engine> engines);
+
+// Returns whether an engine can encode the prompt of `call`, or get one voice codec of each leg to its receiver. An
+// engine that has registered no capabilities may be able to serve any call.
+bool has_required_codecs(const proto::EngineRecord& engine, const proto::Call& call);
+
+}  // namespace pomona::placement
