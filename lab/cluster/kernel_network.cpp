@@ -97,7 +97,7 @@ void enter_bridge_namespace(const ClusterPlan& plan) {
   }
   if (!plan.settings.client_interface_name.empty())
     add_bridge_port(plan, plan.settings.client_interface_name, make_mac_address(kClientAddress), 1);
-  if (plan.scenario.cluster.engine_type != EngineType::rtpengine) return suppress_engine_broadcasts(plan);
+  if (plan.scenario.cluster.engine_type == EngineType::reference) return suppress_engine_broadcasts(plan);
   for (const EnginePlan& engine : plan.engines) configure_agent_interface(plan, engine);
 }
 

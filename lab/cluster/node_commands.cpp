@@ -13,7 +13,7 @@ namespace {
 
 using pomona::to_string;
 
-// Both programs are installed in the same directory.
+// All programs are installed in the same directory.
 std::string get_program_path(std::string_view name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
@@ -151,20 +151,44 @@ CommandLine prepare_rtpengine_command(const ClusterPlan& plan, const EnginePlan&
           "--recording-dir=" + recording_directory.string()};
 }
 
-std::string format_agent_config(const ClusterPlan& plan, const EnginePlan& engine) {
-  const Endpoint endpoint = get_rtpengine_endpoint(engine);
-  std::string text = fmt::format(
-      "name = {:?}\nmedia_address = {:?}\ncapacity = {}\nsecret_file = \"cluster.secret\"\nlocal_address = {:?}\n",
-      engine.name, to_string(engine.media_address), engine.capacity, to_string(endpoint.address));
-  text += fmt::format("prompt_directory = {:?}\n", plan.get_prompt_directory().filename().string());
+// `keys` are further keys of the root table.
+std::string format_engine_config(const ClusterPlan& plan, const EnginePlan& engine, std::string_view keys) {
+  std::string text = fmt::format("name = {:?}\nmedia_address = {:?}\ncapacity = {}\nprompt_directory = {:?}\n{}",
+                                 engine.name, to_string(engine.media_address), engine.capacity,
+                                 plan.get_prompt_directory().filename().string(), keys);
   for (const std::uint32_t group : engine.groups) {
     std::vector<std::string> relays;
     for (const RelayPlan& relay : plan.groups[group].relays)
       relays.push_back(to_string(plan.get_route(engine, relay.engine_endpoint)));
     text += fmt::format("\n[[groups]]\nid = {}\nrelays = {}\n", group, relays);
   }
-  return text + fmt::format("\n[rtpengine]\nng = {:?}\nrecording_directory = {:?}\n", to_string(endpoint),
-                            (plan.get_recording_directory() / engine.name).string());
+  return text;
+}
+
+std::string format_agent_config(const ClusterPlan& plan, const EnginePlan& engine) {
+  const Endpoint endpoint = get_rtpengine_endpoint(engine);
+  const std::string keys =
+      fmt::format("secret_file = \"cluster.secret\"\nlocal_address = {:?}\n", to_string(endpoint.address));
+  return format_engine_config(plan, engine, keys) +
+         fmt::format("\n[rtpengine]\nng = {:?}\nrecording_directory = {:?}\n", to_string(endpoint),
+                     (plan.get_recording_directory() / engine.name).string());
+}
+
+// On the bridge it uses kernel sockets. The scenario's costs alone decide its load.
+CommandLine prepare_native_engine_command(const ClusterPlan& plan, const EnginePlan& engine) {
+  std::string text = format_engine_config(
+      plan, engine,
+      fmt::format("secret_file = \"cluster.secret\"\nruntime_directory = {:?}\nrecording_directory = {:?}\n"
+                  "threads = {}\nrecording_buffer_mib = 4\ncodec_cost_scale = 0\n",
+                  plan.get_runtime_directory(engine).string(), plan.get_recording_directory().string(),
+                  engine.thread_count));
+  for (const std::uint32_t group : engine.groups) {
+    if (!plan.uses_bridge())
+      text += fmt::format("\n[[ports]]\n{}\n", format_port_keys(plan, engine, plan.groups[group]));
+  }
+  const std::filesystem::path config_path = plan.state_directory / (engine.name + ".toml");
+  write_private_file(config_path, text);
+  return {get_program_path("pomona-engine"), "--config", config_path};
 }
 
 CommandLine prepare_product_command(const ClusterPlan& plan, const NodePlan& node, const std::string& subcommand,
@@ -224,6 +248,7 @@ std::vector<CommandLine> prepare_node(const ClusterPlan& plan, const NodePlan& n
   }
   if (!serves_lab_commands(plan, node)) {
     const EnginePlan& engine = plan.engines[node.index];
+    if (plan.scenario.cluster.engine_type == EngineType::native) return {prepare_native_engine_command(plan, engine)};
     return {prepare_product_command(plan, node, "agent", format_agent_config(plan, engine)),
             prepare_rtpengine_command(plan, engine)};
   }

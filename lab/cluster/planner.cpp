@@ -254,6 +254,9 @@ class Planner {
     engine.capacity = size_.engine_capacity[index];
     const double total_capacity = std::accumulate(size_.engine_capacity.begin(), size_.engine_capacity.end(), 0.0);
     engine.thread_count = count_threads(kEngineBudget, engine.capacity / total_capacity);
+    // On a real host it has several threads.
+    if (size_.engine_type == EngineType::native && plan_.settings.is_interactive)
+      engine.thread_count = std::max(engine.thread_count, 2U);
   }
 
   ClusterPlan& plan_;
@@ -274,6 +277,8 @@ Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::file
       (!settings.is_interactive || settings.network != NetworkType::xdp || scenario.traffic.calls > 0)) {
     return make_error("cluster.engine_type: \"rtpengine\" needs `up`, --network xdp and traffic.calls = 0");
   }
+  if (scenario.cluster.engine_type == EngineType::native && (!settings.is_interactive || scenario.traffic.calls > 0))
+    return make_error("cluster.engine_type: \"native\" needs `up` and traffic.calls = 0");
   scenario.seed = settings.seed;
   draw_fault_times(scenario);
   scale_scenario(scenario, settings.scale);

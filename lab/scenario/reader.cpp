@@ -49,7 +49,8 @@ ClusterSize read_cluster(const Table& table) {
   cluster.guard = table.get_boolean("guard", cluster.guard);
   cluster.relay_config = table.get_string("relay_config", "");
   cluster.engine_type = table.get_choice<EngineType>(
-      "engine_type", cluster.engine_type, {{"reference", EngineType::reference}, {"rtpengine", EngineType::rtpengine}});
+      "engine_type", cluster.engine_type,
+      {{"reference", EngineType::reference}, {"rtpengine", EngineType::rtpengine}, {"native", EngineType::native}});
 
   if (table.contains("engine_capacity")) {
     cluster.engine_capacity = table.get_integers<std::uint32_t>("engine_capacity", {1, 10'000'000});

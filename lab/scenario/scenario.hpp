@@ -14,7 +14,7 @@ namespace pomona::lab {
 enum class HoldTimeDistribution : std::uint8_t { lognormal, exponential };
 enum class EndpointReuse : std::uint8_t { lifo, fifo };
 enum class Priority : std::uint8_t { normal, emergency };
-enum class EngineType : std::uint8_t { reference, rtpengine };
+enum class EngineType : std::uint8_t { reference, rtpengine, native };
 
 struct ClusterSize {
   std::uint32_t groups = 1;

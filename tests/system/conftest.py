@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 from kamailio import make_rtpengine_scenario
-from lab import IDLE_SCENARIO, Cluster, run_lab
+from lab import IDLE_SCENARIO, NATIVE_SCENARIO, Cluster, run_lab
 
 
 def require_root(feature: str) -> None:
@@ -63,14 +63,14 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
         yield start_lab
 
 
-@pytest.fixture(scope="module", params=["reference", "rtpengine"])
+@pytest.fixture(scope="module", params=["native", "rtpengine"])
 def shared_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """Provides one lab with a client namespace to all tests of a module, once for each engine type."""
     with manage_clusters(tmp_path_factory.mktemp(request.param)) as start_lab:
         if request.param == "rtpengine":
             yield start_lab(make_rtpengine_scenario(3, 300), network="xdp", has_client=True)
         else:
-            yield start_lab(has_client=True)
+            yield start_lab(NATIVE_SCENARIO, network="xdp", has_client=True)
 
 
 @pytest.fixture

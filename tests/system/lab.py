@@ -18,6 +18,7 @@ POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
 
 # A cluster with no traffic of its own.
 IDLE_SCENARIO = "[cluster]\nengines = 3\nengine_capacity = 300\nborder_controllers = 1\n[traffic]\ncalls = 0\n"
+NATIVE_SCENARIO = IDLE_SCENARIO.replace("[cluster]", "[cluster]\nengine_type = 'native'")
 
 
 def run_lab(*arguments: str | Path, timeout_s: float = 180) -> subprocess.CompletedProcess[str]:

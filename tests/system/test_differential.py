@@ -199,10 +199,9 @@ def plain_ng_address(shared_cluster: Cluster) -> Iterator[str]:
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
 def test_delivers_everything_that_rtpengine_does(shared_cluster: Cluster, plain_ng_address: str, seed: int,
-                                                 request: pytest.FixtureRequest, tmp_path: Path) -> None:
+                                                 tmp_path: Path) -> None:
     wait_until_recovered(shared_cluster)
-    has_rtpengine = request.node.callspec.params["shared_cluster"] == "rtpengine"
-    codecs = [PCMU, PCMA, G722, OPUS] if has_rtpengine else [PCMU, PCMA]
+    codecs = [PCMU, PCMA, G722, OPUS]
     plans = [generate_call(seed * CALL_COUNT + index, codecs, DURATION_S) for index in range(CALL_COUNT)]
     calls, schedules, streams = [], {}, []
     for plan in plans:

@@ -1,4 +1,4 @@
-"""Refusals, prompts, recordings and transcoding, with the reference engine and with rtpengine behind the agent."""
+"""Refusals, prompts, recordings and transcoding, with pomona-engine and with rtpengine behind the agent."""
 
 import array
 import os
@@ -6,7 +6,6 @@ import signal
 import struct
 import subprocess
 import uuid
-import wave
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import pairwise
@@ -66,27 +65,21 @@ def fill_recording_disk(cluster: Cluster) -> Iterator[None]:
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
-def test_client_gets_the_reason_for_a_call_that_no_engine_can_serve(
-        cluster: Cluster, request: pytest.FixtureRequest) -> None:
+def test_client_gets_the_reason_for_a_call_that_no_engine_can_serve(cluster: Cluster) -> None:
     call_count = cluster.get_status()["call_count"]
     (Path(cluster.description["prompt_directory"]) / "text.wav").write_text("This is not audio.")
     for name, reason in {"missing.wav": "no such file", "text.wav": "Format not recognised"}.items():
         with pytest.raises(AssertionError, match=f"{name}.*{reason}"):
             create_call(cluster, {"type": "prompt", "prompt": name}, "PCMU")
-    if request.node.callspec.params["shared_cluster"] == "reference":
-        for codecs in (("PCMU", "AMR-WB"), ("AMR-WB", "PCMU")):
-            with pytest.raises(AssertionError, match="cannot transcode.*AMR-WB"):
-                create_call(cluster, {"type": "bridge"}, *codecs)
-    else:
-        # rtpengine encodes every codec of the HTTP API, but only decodes iLBC.
-        ilbc = Format(96, "iLBC")
-        for offered_formats, flag, answered_format in (([PCMU, ilbc], "codec-accept-PCMU", ilbc),
-                                                       ([ilbc], "codec-transcode-PCMU", PCMU)):
-            call = NgCall(cluster)
-            call.send_sdp("offer", "ab", describe_formats(*offered_formats), flag)
-            with pytest.raises(AssertionError, match="(?i)cannot transcode.*iLBC"):
-                call.send_sdp("answer", "ab", describe_formats(answered_format))
-            call.send_command("delete", {"from-tag": "a"})
+    # Both engines encode every codec of the HTTP API, but not iLBC.
+    ilbc = Format(96, "iLBC")
+    for offered_formats, flag, answered_format in (([PCMU, ilbc], "codec-accept-PCMU", ilbc),
+                                                   ([ilbc], "codec-transcode-PCMU", PCMU)):
+        call = NgCall(cluster)
+        call.send_sdp("offer", "ab", describe_formats(*offered_formats), flag)
+        with pytest.raises(AssertionError, match="(?i)cannot transcode.*iLBC"):
+            call.send_sdp("answer", "ab", describe_formats(answered_format))
+        call.send_command("delete", {"from-tag": "a"})
     with fill_recording_disk(cluster), pytest.raises(AssertionError, match="the recording disk is full"):
         create_call(cluster, {"type": "echo", "record": True}, "PCMU")
     assert cluster.get_status()["call_count"] == call_count
@@ -110,16 +103,14 @@ def test_plays_stereo_48_khz_prompt_at_once(cluster: Cluster, duration_s: int, i
 
 
 def count_recorded_packets(path: str) -> int:
-    """Returns 0 if the file cannot be read to its end."""
-    if path.endswith(".wav"):
-        with wave.open(path) as file:
-            return len(file.readframes(file.getnframes())) // 320
+    """Returns 0 if the file cannot be read to its end. pomona-engine's announcements of formats do not count."""
     with suppress(subprocess.CalledProcessError):
-        return int(subprocess.check_output(["capinfos", "-Trc", path]).split()[-1])
+        return len(subprocess.check_output(["tcpdump", "-qnr", path, "not port 9875"]).splitlines())
     return 0
 
 
-def test_recording_parts_are_readable_and_named_in_order_after_crashes(cluster: Cluster) -> None:
+def test_recording_parts_are_readable_and_named_in_order_after_crashes(
+        cluster: Cluster, request: pytest.FixtureRequest) -> None:
     call, (endpoint,) = create_call(cluster, {"type": "echo", "record": True}, "PCMU")
     received = exchange_packets({endpoint: make_audio(2000)}, [
         (0.8, lambda: cluster.apply_fault("restart", call["engine"].replace("-", ":"), "--duration-s", "0.3")),
@@ -132,10 +123,11 @@ def test_recording_parts_are_readable_and_named_in_order_after_crashes(cluster: 
     cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
     wait_until(lambda: all(map(count_recorded_packets, paths)), "every part is readable")
     # rtpengine buffers 4 KiB, which is 19 packets and the one that the buffer's start divides.
-    assert sum(map(count_recorded_packets, paths)) >= len(received) - (20 if paths[0].endswith(".pcap") else 1)
+    max_lost_count = 20 if request.node.callspec.params["shared_cluster"] == "rtpengine" else 0
+    wait_until(lambda: sum(map(count_recorded_packets, paths)) >= len(received) - max_lost_count,
+               "the parts have the packets that were forwarded")
 
 
-@with_rtpengine
 def test_transcoded_call_resumes_with_the_others_after_a_relay_crash(cluster: Cluster) -> None:
     (_, plain), (_, transcoded) = (create_call(cluster, {"type": "bridge"}, "PCMU", name) for name in ("PCMU", "opus"))
     received = exchange_packets(

@@ -80,7 +80,6 @@ def test_answerer_chooses_the_amr_payload_layout(shared_cluster: Cluster) -> Non
     assert list_audio(received) == [(AMR_WB.payload_type, packet.payload) for packet in source.packets]
 
 
-@pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
 def test_transcoded_amr_has_the_answerers_payload_layout(shared_cluster: Cluster) -> None:
     if "AMR-WB: fully supported" not in subprocess.check_output(["rtpengine", "--codecs"], text=True):
         pytest.skip("rtpengine needs libavcodec-extra to encode AMR-WB")

@@ -54,7 +54,7 @@ def check_capture(capture_path: Path, expected_ssrc: int) -> None:
         assert 0 < (int(current[3]) - int(previous[3])) % 2**32 < SAMPLE_RATE
 
 
-@pytest.mark.parametrize("network, engine_type", [("segment", "reference"), ("xdp", "reference"), ("xdp", "rtpengine")])
+@pytest.mark.parametrize("network, engine_type", [("segment", "native"), ("xdp", "reference"), ("xdp", "rtpengine")])
 def test_prompt_resumes_after_relay_and_engine_crash(
         tmp_path: Path, network: str, engine_type: str, start_cluster: Callable[..., Cluster],
         start_process: Callable[..., subprocess.Popen[str]]) -> None:

@@ -1,4 +1,4 @@
-"""Sends the irregular streams and digits of real endpoints through the reference engine and through rtpengine."""
+"""Sends the irregular streams and digits of real endpoints through pomona-engine and through rtpengine."""
 
 import itertools
 import re
@@ -187,7 +187,6 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
         assert re.fullmatch(pattern, decode_digits(received[call], EVENTS.payload_type))
 
 
-@pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
 def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
     wait_until_redundant(shared_cluster)
     call, source = NgCall(shared_cluster), RtpSource()

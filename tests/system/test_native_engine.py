@@ -1,0 +1,78 @@
+"""pomona-engine as a process, and the promises that it keeps where rtpengine does not."""
+
+import os
+import signal
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+import test_engine_known_issues as rtpengine_issues
+from lab import BIN_DIRECTORY, Cluster, get_process_state, wait_until
+from rtp import Format, RtpSource, exchange_packets
+from test_engines import count_recorded_packets, create_call, make_audio
+
+POMONA_ENGINE = BIN_DIRECTORY / "pomona-engine"
+with_native_engine = pytest.mark.parametrize("shared_cluster", ["native"], indirect=True)
+cluster, recording_volume = rtpengine_issues.cluster, rtpengine_issues.recording_volume
+
+
+def find_engine_pid(lab: Cluster, name: str) -> int:
+    return int(subprocess.check_output(["pgrep", "--full", f"pomona-engine --config {lab.state_directory}/{name}.toml"]))
+
+
+def test_only_the_engine_links_the_gpl_library() -> None:
+    for program in "pomona", "pomona-lab":
+        assert "bcg729" not in subprocess.check_output(["ldd", BIN_DIRECTORY / program], text=True)
+
+
+def test_check_config_names_each_mistake(tmp_path: Path) -> None:
+    example = (Path(__file__).parents[2] / "packaging/examples/engine.toml").read_text()
+    (tmp_path / "cluster.secret").write_text("a secret of enough characters")
+    (path := tmp_path / "engine.toml").write_text(example)
+    assert "valid engine configuration" in subprocess.check_output([POMONA_ENGINE, "check-config", path], text=True)
+    path.write_text(f"threads = 0\n{example}")
+    result = subprocess.run([POMONA_ENGINE, "check-config", path], capture_output=True, text=True)
+    assert result.returncode == 1 and result.stderr.startswith(f"{path}:1: threads: ")
+
+
+@with_native_engine
+def test_drain_costs_a_transcoded_stream_at_most_one_packet(cluster: Cluster) -> None:
+    rtpengine_issues.test_drain_costs_a_transcoded_stream_at_most_one_packet(cluster, delay_s=0.1)
+
+
+@with_native_engine
+def test_tshark_finds_every_forwarded_packet_of_a_killed_engine(cluster: Cluster) -> None:
+    call, (caller, callee) = create_call(cluster, {"type": "bridge", "record": True}, "PCMU", "opus")
+    opus = RtpSource()
+    opus.add_audio(Format(111, "opus", 48000), 600, b"\xf8\xff\xfe")
+    pid = find_engine_pid(cluster, call["engine"])
+    received = exchange_packets({caller: make_audio(600), callee: opus.packets}, linger_s=0.03)
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: get_process_state(pid) == "Z", "the engine has ended")
+    subprocess.run([POMONA_ENGINE, "finish-recordings", cluster.state_directory / f"{call['engine']}.toml"], check=True)
+    path = cluster.call_api("GET", f"/v1/calls/{call['id']}")["recordings"][0]["path"]
+    cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
+    cluster.apply_fault("restart", call["engine"].replace("-", ":"))
+    summaries = subprocess.check_output(["tshark", "-r", path, "-Tfields", "-e", "_ws.col.Info", "-Y", "rtp"], text=True)
+    counts = Counter(line.split(",")[0] for line in summaries.splitlines())
+    assert counts["PT=ITU-T G.711 PCMU"] >= len(received[callee]) > 20 and counts["PT=opus"] >= len(received[caller]) > 20
+
+
+@with_native_engine
+def test_sigterm_moves_the_calls_and_completes_the_recordings(cluster: Cluster) -> None:
+    call, (endpoint,) = create_call(cluster, {"type": "echo", "record": True}, "PCMU")
+    pid = find_engine_pid(cluster, call["engine"])
+    received = exchange_packets({endpoint: make_audio(800)}, [(0.3, lambda: os.kill(pid, signal.SIGTERM))])[endpoint]
+    wait_until(lambda: get_process_state(pid) == "Z", "the engine has ended")
+    paths = [part["path"] for part in cluster.call_api("GET", f"/v1/calls/{call['id']}")["recordings"]]
+    cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
+    cluster.apply_fault("restart", call["engine"].replace("-", ":"))
+    assert len(paths) == 2 and len(received) >= 39
+    wait_until(lambda: sum(map(count_recorded_packets, paths)) >= len(received), "the parts have every packet")
+
+
+@with_native_engine
+def test_stalled_recording_disk_does_not_interrupt_calls(cluster: Cluster, recording_volume: Path) -> None:
+    rtpengine_issues.test_stalled_recording_disk_does_not_interrupt_unrecorded_calls(cluster, recording_volume)
