@@ -25,6 +25,7 @@ struct Options {
   std::string speech_path;
   std::string codec_name = "PCMU";
   std::uint32_t call_count = 0;
+  std::uint32_t port_count = 8;
   std::uint32_t duration_s = 3;
   bool is_recorded = false;
   bool is_rtpengine = false;
@@ -81,7 +82,9 @@ class Load {
   static void print_line(std::string_view line) { std::cout << line << std::endl; }
 
   // The ports of the first two buckets are left out, because the first is the MockRelay's.
-  static LegSlot get_slot(std::uint32_t leg_number) { return LegSlot{leg_number / 62 * 64 + leg_number % 62 + 2}; }
+  LegSlot get_slot(std::uint32_t leg_number) const {
+    return LegSlot{leg_number / options_.port_count * kSteeringBucketCount + leg_number % options_.port_count + 2};
+  }
 
   void open_party_sockets() {
     std::uint16_t local_port = 0;
@@ -103,8 +106,8 @@ class Load {
                               count_packet(tunnel.header.leg_index, tunnel.payload);
                             });
     }
-    if (!test::run_until(loop_, [&] { return relay_->last_progress_time != TimePoint{}; }))
-      throw std::runtime_error("the engine answers no probe");
+    if (!test::run_until(loop_, [&] { return relay_->offer.quota() != 0; }))
+      throw std::runtime_error("the engine has not registered");
     print_line("registered");
     std::cin.get();
     for (std::uint32_t index = 0; index < options_.call_count; ++index) {
@@ -138,8 +141,8 @@ class Load {
                                       .slot = get_slot(leg_number),
                                       .pin_token = PinToken{leg_number / 2 + 1}};
     // As from a relay, the source port is that of the leg, and the destination port that of the call's first leg.
-    sockets_[leg_number % 62].send_datagram({engine_address_, get_tunnel_port(get_slot(leg_number & ~1U))},
-                                            test::make_tunnel_packet(header, rtp));
+    sockets_[leg_number % options_.port_count].send_datagram(
+        {engine_address_, get_tunnel_port(get_slot(leg_number & ~1U))}, test::make_tunnel_packet(header, rtp));
   }
 
   // Each millisecond has a twentieth of the legs, drawn at random so that their ports are in no order.
@@ -183,6 +186,7 @@ int main(int argc, char** argv) try {
   app.add_option("--speech", options.speech_path, "An audio file")->required();
   app.add_option("--codec", options.codec_name, "Of the second leg; the first has PCMU");
   app.add_option("--calls", options.call_count)->required();
+  app.add_option("--ports", options.port_count, "Tunnel ports, an even number")->check(CLI::Range(2, 62));
   app.add_option("--duration-s", options.duration_s);
   app.add_flag("--record", options.is_recorded);
   app.add_flag("--rtpengine", options.is_rtpengine);

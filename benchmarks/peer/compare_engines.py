@@ -13,7 +13,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from compare import MEASURED_CPU, confine_to_cpu, read_busy_seconds, read_resident_kib
+from compare import MEASURED_CPU, confine_to_cpu, read_resident_kib
 from deployments import (BIN_DIRECTORY, CLIENT_ADDRESS, NG_ENDPOINT, VIRTUAL_ADDRESS, Host, run_command,
                          start_bridge_and_client, start_rtpengine_node)
 
@@ -63,6 +63,11 @@ WORKS = {
 }
 
 
+def read_cpu_seconds(*pids: int) -> float:
+    paths = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/schedstat")]
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+
 def extract_speech(directory: Path) -> Path:
     payloads = run_command("tshark", "-r", SPEECH_CAPTURE, "-o", "rtp.heuristic_rtp:TRUE", "-Tfields", "-ertp.payload")
     subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "alaw", "-ar", "8000", "-i", "-", directory / "speech.wav"],
@@ -93,13 +98,13 @@ def create_rtpengine_calls(client: Host, work: Work) -> str:
     return "".join(f"{FIRST_CLIENT_PORT + 2 * index} {ports[index ^ 1]}\n" for index in range(len(commands)))
 
 
-def measure_engine(is_native: bool, work: Work, speech_path: Path) -> str:
+def measure_engine(is_native: bool, work: Work, speech_path: Path, port_count: int) -> str:
     call_count = work.native_call_count if is_native else work.rtpengine_call_count
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="engines-")))
         bridge, client = start_bridge_and_client(stack, directory)
         node = bridge.attach_host("engine", VIRTUAL_ADDRESS)
-        node.get_interface("eth0").poll_on_cpus({MEASURED_CPU})
+        poll_thread_id = node.get_interface("eth0").poll_on_cpus({MEASURED_CPU})
         bridge.get_interface("port-engine").poll_on_cpus(os.sched_getaffinity(0))
         if is_native:
             runtime_directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
@@ -111,7 +116,8 @@ def measure_engine(is_native: bool, work: Work, speech_path: Path) -> str:
         load = stack.enter_context(subprocess.Popen(
             ["ip", "netns", "exec", client.namespace, str(BIN_DIRECTORY / "engine_load"), f"--speech={speech_path}",
              f"--local-address={CLIENT_ADDRESS}", f"--engine-address={VIRTUAL_ADDRESS}", f"--codec={work.codec}",
-             f"--calls={call_count}", *["--record"] * work.is_recorded, *["--rtpengine"] * (not is_native)],
+             f"--calls={call_count}", f"--ports={port_count}", *["--record"] * work.is_recorded,
+             *["--rtpengine"] * (not is_native)],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         assert load.stdin is not None and load.stdout is not None
         if is_native:
@@ -121,9 +127,9 @@ def measure_engine(is_native: bool, work: Work, speech_path: Path) -> str:
         load.stdin.write("\n" if is_native else create_rtpengine_calls(client, work))
         load.stdin.close()
         load.stdout.readline()
-        start_time, start_busy_s = time.monotonic(), read_busy_seconds(MEASURED_CPU)
+        start_time, start_cpu_s = time.monotonic(), read_cpu_seconds(pid, poll_thread_id)
         result = json.loads(load.stdout.readline())
-        utilization = (read_busy_seconds(MEASURED_CPU) - start_busy_s) / (time.monotonic() - start_time)
+        utilization = (read_cpu_seconds(pid, poll_thread_id) - start_cpu_s) / (time.monotonic() - start_time)
         call_kib = (read_resident_kib(pid) - initial_kib) / call_count
     return (f"calls_per_core={call_count / utilization:.0f} utilization={utilization:.2f} kib_per_call={call_kib:.1f} "
             f"delivered={result['received_count'] / result['sent_count']:.3f} codec_us={result['codec_us']}")
@@ -133,6 +139,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("works", nargs="*", default=list(WORKS), metavar="WORK", help=f"of {', '.join(WORKS)}")
     parser.add_argument("--repeat", type=int, default=3)
+    parser.add_argument("--ports", type=int, default=8, help="tunnel ports; each of N threads has 64 / N")
     parser.add_argument("--native-only", action="store_true")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {MEASURED_CPU})
@@ -140,7 +147,7 @@ def main() -> None:
         speech_path = extract_speech(Path(directory))
         for name in arguments.works * arguments.repeat:
             for is_native in (True,) if arguments.native_only else (True, False):
-                result = measure_engine(is_native, WORKS[name], speech_path)
+                result = measure_engine(is_native, WORKS[name], speech_path, arguments.ports)
                 print(f"{name:9}{'pomona-engine' if is_native else 'rtpengine':14}{result}", flush=True)
 
 

@@ -55,10 +55,10 @@ class Interface:
         run_command("nsenter", f"--net={self.namespace_path}", "unshare", "--mount", "sh", "-ec",
                     f"mount -t sysfs sysfs /sys; cd /sys/class/net/{self.name}; {script}")
 
-    def poll_on_cpus(self, cpus: set[int]) -> None:
+    def poll_on_cpus(self, cpus: set[int]) -> int:
         """Makes `cpus` run the receive path, XDP included, as if they had the moderated interrupt of a NIC.
 
-        Call it for both ends of a veth, because an end with TSO bypasses its peer's polling.
+        Call it for both ends of a veth, because an end with TSO bypasses its peer's polling. Returns the polling thread.
         """
         def list_poll_threads() -> set[str]:
             return set(subprocess.run(["pgrep", "^napi/"], stdout=subprocess.PIPE, text=True).stdout.split())
@@ -68,6 +68,7 @@ class Interface:
                         f"echo {POLL_INTERVAL_NS} >gro_flush_timeout; echo 2 >napi_defer_hard_irqs")
         thread_id, = list_poll_threads() - other_threads
         os.sched_setaffinity(int(thread_id), cpus)
+        return int(thread_id)
 
 
 @dataclass

@@ -1,6 +1,5 @@
 #include "recording/file_writer.hpp"
 
-#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
@@ -61,7 +60,7 @@ void finish_ring(WriteRing& ring, const std::filesystem::path& directory) {
   for (const auto& [name, run] : collect_runs(ring, end)) {
     const std::filesystem::path path = directory / std::filesystem::path(name).filename();
     if (const Result<> result = write_run(path, run, run.offset == 0 ? O_CREAT : 0)) {
-      spdlog::info("event=recording_finished path={:?}", path.string());
+      spdlog::debug("event=recording_finished path={:?}", path.string());
     } else {
       spdlog::error("event=recording_unfinished path={:?} reason={:?}", path.string(), result.error());
     }
@@ -100,6 +99,7 @@ void FileWriter::append_bytes(File& file, std::size_t size, absl::FunctionRef<vo
   if (!ring_.append_write(file.name_, file.size_, size, fill_bytes))
     return set_error(file, "service.record: the recording disk is too slow, and its buffer has overflowed");
   file.size_ += size;
+  if (has_backlog()) condition_.notify_one();
 }
 
 FileWriter::FileStatus FileWriter::get_status(const File& file, TimePoint now) {
@@ -131,10 +131,10 @@ void FileWriter::run_thread(const std::stop_token& stop_token, std::vector<std::
       std::unique_lock lock(mutex_);
       const bool is_idle = created_files_.empty() && ring_.get_size() == 0;
       condition_.wait_until(lock, stop_token, is_idle ? Clock::now() + 1h : write_time,
-                            [this] { return !requested_files_.empty(); });
+                            [this] { return !requested_files_.empty() || has_backlog(); });
     }
     create_requested_files();
-    if (Clock::now() < write_time) continue;
+    if (Clock::now() < write_time && !has_backlog()) continue;
     write_time = Clock::now() + kWriteInterval;
     write_files();
   }

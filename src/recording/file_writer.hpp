@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <condition_variable>
-#include <map>
 #include <optional>
 #include <thread>
 
@@ -18,8 +19,8 @@ void finish_ring(WriteRing& ring, const std::filesystem::path& directory);
 // be called from several threads at once.
 class FileWriter {
  public:
-  // A longer interval gathers more packets per system call, and needs a larger ring.
-  static constexpr Duration kWriteInterval = 100ms;
+  // A longer interval gathers more packets per system call. The thread writes earlier if a quarter of the ring is full.
+  static constexpr Duration kWriteInterval = 250ms;
   // A setup waits no longer for its file.
   static constexpr Duration kCreationTimeout = 500ms;
 
@@ -59,9 +60,14 @@ class FileWriter {
   const std::filesystem::path& get_directory() const { return directory_; }
 
  private:
+  struct NameHash : std::hash<std::string_view> {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  };
+
   void run_thread(const std::stop_token& stop_token, std::vector<std::unique_ptr<WriteRing>> old_rings);
   void create_requested_files();
   void write_files();
+  bool has_backlog() const { return ring_.get_size() > ring_.get_capacity() / 4; }
   // Requires `mutex_`.
   static void set_error(File& file, std::string reason);
 
@@ -72,7 +78,7 @@ class FileWriter {
   std::vector<std::shared_ptr<File>> requested_files_;
   Result<> space_status_;
   // Only the thread uses it.
-  std::map<std::string, std::weak_ptr<File>, std::less<>> created_files_;
+  absl::flat_hash_map<std::string, std::weak_ptr<File>, NameHash, std::equal_to<>> created_files_;
   std::jthread thread_;
 };
 
