@@ -49,13 +49,15 @@ std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint>
   std::string legs;
   for (const Endpoint& endpoint : endpoints) {
     legs += fmt::format(R"({}{{"remote":"{}","codec":"{}","ptime_ms":{}{}}})", legs.empty() ? "" : ",",
-                        pomona::to_string(endpoint), sdp::kCodecs[profile.codec_index].name, profile.ptime_ms,
+                        pomona::to_string(endpoint),
+                        sdp::kCodecs[get_leg_profile(profile, legs.empty() ? 0 : 1).codec_index].name, profile.ptime_ms,
                         format_codec_lists(profile));
   }
   return fmt::format(
-      R"({{"legs":[{}],"service":{{"type":"{}","engine_parameters":"{}"}},"cost":{},"priority":"{}","request_order":{}}})",
-      legs, endpoints.size() == 1 ? "echo" : "bridge", format_call_profile(profile), profile.cost,
-      call.is_emergency ? "emergency" : "normal", request_order);
+      R"({{"legs":[{}],"service":{{"type":"{}","engine_parameters":"{}"{}}},"cost":{},"priority":"{}","request_order":{}}})",
+      legs, endpoints.size() == 1 ? "echo" : "bridge",
+      profile.is_forwarded ? "forwarded" : format_call_profile(profile), profile.is_recorded ? R"(,"record":true)" : "",
+      profile.cost, call.is_emergency ? "emergency" : "normal", request_order);
 }
 
 std::optional<CallAnswer> parse_call_answer(std::string_view body) try {

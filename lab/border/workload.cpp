@@ -67,8 +67,11 @@ PlannedCall Workload::draw_call(TimePoint wrap_origin, std::optional<double> mea
        .dtmf_per_minute = static_cast<float>(mix.dtmf_per_minute),
        .source_changes_per_minute = static_cast<float>(mix.source_changes_per_minute),
        .wrap_origin_ms = mix.start_near_wrap ? wrap_origin.time_since_epoch() / 1ms + 1 : 0,
-       .irregularities = mix.irregularities},
+       .irregularities = mix.irregularities,
+       .is_forwarded = plan_.scenario.cluster.engine_type == EngineType::native,
+       .is_recorded = mix.record},
       mix.priority == Priority::emergency};
+  if (!mix.peer_codec.empty()) call.profile.peer_codec_index = sdp::find_codec(mix.peer_codec) - sdp::kCodecs.data();
   if (mean_hold_time_s) {
     call.hold_time = from_seconds(std::min(draw_hold_time_s(*mean_hold_time_s, is_residual), kMaxDrawnTimeS));
   }

@@ -7,6 +7,7 @@
 #include "lab/cluster/kernel_network.hpp"
 #include "lab/cluster/planner.hpp"
 #include "lab/cluster/state_directory.hpp"
+#include "lab/node/scheduling.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -179,9 +180,10 @@ CommandLine prepare_native_engine_command(const ClusterPlan& plan, const EngineP
   std::string text = format_engine_config(
       plan, engine,
       fmt::format("secret_file = \"cluster.secret\"\nruntime_directory = {:?}\nrecording_directory = {:?}\n"
-                  "threads = {}\nrecording_buffer_mib = 4\ncodec_cost_scale = 0\n",
-                  plan.get_runtime_directory(engine).string(), plan.get_recording_directory().string(),
-                  engine.thread_count));
+                  "threads = {}\nrecording_buffer_mib = 8\ncodec_cost_scale = 0\nsession_log = {}\n"
+                  "tick_interval_us = {}\n",
+                  plan.get_runtime_directory(engine).string(), (plan.get_recording_directory() / engine.name).string(),
+                  engine.thread_count, !plan.settings.is_interactive, select_tick_interval(plan, engine) / 1us));
   for (const std::uint32_t group : engine.groups) {
     if (!plan.uses_bridge())
       text += fmt::format("\n[[ports]]\n{}\n", format_port_keys(plan, engine, plan.groups[group]));

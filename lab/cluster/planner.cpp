@@ -277,8 +277,13 @@ Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::file
       (!settings.is_interactive || settings.network != NetworkType::xdp || scenario.traffic.calls > 0)) {
     return make_error("cluster.engine_type: \"rtpengine\" needs `up`, --network xdp and traffic.calls = 0");
   }
-  if (scenario.cluster.engine_type == EngineType::native && (!settings.is_interactive || scenario.traffic.calls > 0))
-    return make_error("cluster.engine_type: \"native\" needs `up` and traffic.calls = 0");
+  const bool is_native = scenario.cluster.engine_type == EngineType::native;
+  // The verdict reads the engines' files.
+  if (is_native && !settings.is_interactive && settings.hosts.size() > 1)
+    return make_error("cluster.engine_type: with `run`, \"native\" needs one machine");
+  if (!is_native && std::ranges::any_of(scenario.traffic.mix,
+                                        [](const TrafficMix& mix) { return mix.record || !mix.peer_codec.empty(); }))
+    return make_error("traffic.mix: record and peer_codec need cluster.engine_type = \"native\"");
   scenario.seed = settings.seed;
   draw_fault_times(scenario);
   scale_scenario(scenario, settings.scale);

@@ -23,14 +23,12 @@ engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
   return config;
 }
 
-// Wake-ups cost a lightly loaded engine more than its packets do. So the engines of one machine together wake about
-// 1,000 times per second and core, within the limits below.
 engine::RuntimeOptions make_runtime_options(const ClusterPlan& plan, const EnginePlan& node) {
   const auto engine_count = std::ranges::count(plan.engines, node.host_index, &EnginePlan::host_index);
   const std::int64_t core_count = plan.settings.core_count;
-  const auto interval = std::clamp<Duration>(1000us * engine_count / core_count, 1ms, 5ms);
   return {.secret = plan.settings.cluster_secret,
-          .tick_interval = std::max<Duration>(interval, plan.scenario.cluster.engine_batch_ms * 100us),
+          .tick_interval =
+              std::max<Duration>(select_tick_interval(plan, node), plan.scenario.cluster.engine_batch_ms * 100us),
           .runs_loop_on_media_thread = engine_count > 2 * core_count};
 }
 

@@ -33,6 +33,22 @@ struct UnlistedPeriod {
   TimePoint end_time = TimePoint::max();
 };
 
+// A line of pomona-engine's session log, and the line that ends it.
+struct EngineSession {
+  const NodePlan* engine = nullptr;
+  std::uint32_t call_number = 0;
+  std::uint32_t cost = 0;
+  TimePoint start_time;
+  TimePoint end_time = TimePoint::max();
+};
+
+struct RecordingFile {
+  std::uint32_t call_number = 0;
+  bool is_whole = true;
+  // The stream and packet index in the tag of each audio packet.
+  std::vector<std::pair<std::uint32_t, std::uint16_t>> packets;
+};
+
 struct RunLog {
   TimePoint start_time;
   TimePoint end_time;
@@ -40,6 +56,8 @@ struct RunLog {
   std::vector<AppliedFault> faults;
   std::vector<NodeRecords> records;
   std::vector<UnlistedPeriod> unlisted_periods;
+  std::vector<EngineSession> sessions;
+  std::vector<RecordingFile> recordings;
 };
 
 }  // namespace pomona::lab

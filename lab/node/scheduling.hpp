@@ -2,7 +2,10 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <cstdint>
+
+#include "lab/node/plan.hpp"
 
 namespace pomona::lab {
 
@@ -12,6 +15,13 @@ inline void request_real_time_scheduling(std::uint32_t core_count) {
   constexpr std::uint32_t kMinCoreCount = 8;
   const sched_param parameters{.sched_priority = 1};
   if (core_count >= kMinCoreCount) ::sched_setscheduler(0, SCHED_RR, &parameters);
+}
+
+// Wake-ups cost a lightly loaded engine more than its packets do. So the engines of one machine together wake about
+// 1,000 times per second and core, within the limits below.
+inline Duration select_tick_interval(const ClusterPlan& plan, const EnginePlan& engine) {
+  const auto engine_count = std::ranges::count(plan.engines, engine.host_index, &EnginePlan::host_index);
+  return std::clamp<Duration>(1000us * engine_count / std::int64_t{plan.settings.core_count}, 1ms, 5ms);
 }
 
 }  // namespace pomona::lab

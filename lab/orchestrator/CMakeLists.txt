@@ -1,4 +1,4 @@
-pomona_add_library(lab_orchestrator lab_cluster lab_verdict)
+pomona_add_library(lab_orchestrator lab_cluster lab_verdict pomona_service)
 
 set(style_path ${PROJECT_SOURCE_DIR}/src/api/page_style.css)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${style_path} report_page.html report_page.js)

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "lab/cluster/node_commands.hpp"
+#include "lab/orchestrator/engine_files.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -215,6 +216,7 @@ RunResult Orchestrator::finish_run() {
     });
   });
   result.log.records = collect_records();
+  if (plan_.scenario.cluster.engine_type == EngineType::native) read_engine_files(plan_, result.log);
   result.log.faults.resize(fault_order_.size());
   for (std::size_t position = 0; position < fault_order_.size(); ++position)
     result.log.faults[fault_order_[position]] = injector_.get_faults()[position];

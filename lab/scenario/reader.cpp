@@ -100,6 +100,12 @@ TrafficMix read_mix(const Table& table) {
   read_key(table, "source_changes_per_minute", mix.source_changes_per_minute, kPerMinuteRange);
   mix.start_near_wrap = table.get_boolean("start_near_wrap", mix.start_near_wrap);
   mix.irregularities = read_irregularities(table, mix);
+  mix.record = table.get_boolean("record", mix.record);
+  if (std::string name = table.get_parsed("peer_codec", mix.codec, parse_codec); name != mix.codec) {
+    mix.peer_codec = std::move(name);
+    if (mix.legs != 2 || mix.ptime_ms != sdp::kDefaultPtimeMs || mix.irregularities != Irregularities{})
+      table.report_error("peer_codec", "needs legs = 2, ptime_ms = 20 and a regular stream");
+  }
   return mix;
 }
 

@@ -67,6 +67,9 @@ struct TrafficMix {
   double weight = 1;
   // PCMU, PCMA, G722, G729, AMR-WB or opus.
   std::string codec = "PCMU";
+  // Of the second leg. Empty: `codec`.
+  std::string peer_codec;
+  bool record = false;
   std::uint32_t ptime_ms = 20;
   std::uint32_t legs = 1;
   std::uint32_t cost = 1;

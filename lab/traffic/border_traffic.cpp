@@ -26,9 +26,9 @@ BorderTraffic::BorderTraffic(const VirtualEndpointSpace& local_endpoints, std::u
       endpoints_(local_endpoints.get_slot_count()) {}
 
 void BorderTraffic::prepare_leg(LegSlot slot, const CallProfile& profile, std::uint32_t leg_index) {
-  endpoints_[to_underlying(slot)].prepared_leg =
-      &legs_.create_leg(profile, make_stream_id(profile.call, leg_index, Direction::to_engine),
-                        {.local = local_endpoints_.get_endpoint(slot)});
+  endpoints_[to_underlying(slot)].prepared_leg = &legs_.create_leg(
+      get_leg_profile(profile, leg_index), make_stream_id(profile.call, leg_index, Direction::to_engine),
+      {.local = local_endpoints_.get_endpoint(slot)});
 }
 
 void BorderTraffic::cancel_leg(LegSlot slot) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "common/time.hpp"
 #include "lab/scenario/scenario.hpp"
@@ -29,6 +30,11 @@ struct CallProfile {
   // If not 0, a lab time: a source's counters wrap 1 to 35 s after it, or after the source starts if that is later.
   std::int64_t wrap_origin_ms = 0;
   Irregularities irregularities;
+  // The engine forwards the SBCs' streams instead of checking them and generating its own, and is not told the profile.
+  bool is_forwarded = false;
+  // These two need `is_forwarded`. The index is that of the second leg's codec, if that differs.
+  bool is_recorded = false;
+  std::optional<std::uint8_t> peer_codec_index;
 
   Duration get_ptime() const { return std::chrono::milliseconds(ptime_ms); }
   Duration get_interval() const { return std::chrono::microseconds(interval_us); }
@@ -38,6 +44,24 @@ struct CallProfile {
   Duration get_max_hold_time() const;
   bool operator==(const CallProfile&) const = default;
 };
+
+// Returns `profile` with the codec of the leg as `codec_index`.
+inline CallProfile get_leg_profile(CallProfile profile, std::uint32_t leg_index) {
+  if (leg_index == 1 && profile.peer_codec_index)
+    profile.peer_codec_index = std::exchange(profile.codec_index, *profile.peer_codec_index);
+  return profile;
+}
+
+// Returns the other part of a forwarded stream: what an SBC receives of `stream`, or what an SBC sends as `stream`.
+constexpr StreamId get_forwarded_stream(const CallProfile& profile, StreamId stream) {
+  return StreamId{to_underlying(get_reverse_stream(stream)) ^ (profile.leg_count - 1) << 1};
+}
+
+// Returns the stream whose sender generates the packets of `stream`.
+constexpr StreamId get_source_stream(const CallProfile& profile, StreamId stream) {
+  return profile.is_forwarded && get_direction(stream) == Direction::to_border ? get_forwarded_stream(profile, stream)
+                                                                               : stream;
+}
 
 struct AudioFormat {
   std::uint16_t payload_size = 0;

@@ -54,8 +54,9 @@ void EngineTraffic::receive_packet(const LoadSession& session, const packet::Tun
 void EngineTraffic::receive_unmatched_packet(const packet::TunnelPacket& packet, TimePoint now) {
   if (packet.header.type != packet::TunnelType::rtp) return;
   const auto rtp = packet::parse_rtp(packet.payload);
-  if (!rtp || rtp->payload.size() < kPayloadTagSize) return;
-  legs_->get_recorder().record_anomaly({Anomaly::unmatched_packet, read_payload_tag(rtp->payload, now).stream, now});
+  if (!rtp || !has_payload_tag(packet.payload, *rtp)) return;
+  legs_->get_recorder().record_anomaly(
+      {Anomaly::unmatched_packet, read_packet_tag(packet.payload, *rtp, now).stream, now});
 }
 
 TimePoint EngineTraffic::send_due_packets(TimePoint now) { return legs_->send_due_packets(now); }

@@ -14,11 +14,12 @@ void record_impaired_frame(RecordWriter& writer, Bytes frame, ImpairmentEffect e
   // The version fields of the tunnel header and of RTP never coincide.
   const auto tunnel = packet::parse_tunnel(udp->payload);
   if (tunnel ? tunnel->header.type != packet::TunnelType::rtp : packet::is_rtcp(udp->payload)) return;
-  const auto rtp = packet::parse_rtp(tunnel ? tunnel->payload : udp->payload);
+  const Bytes bytes = tunnel ? tunnel->payload : udp->payload;
+  const auto rtp = packet::parse_rtp(bytes);
   if (!rtp) return;
-  const bool is_audio = rtp->payload.size() >= kPayloadTagSize;
+  const bool is_audio = has_payload_tag(bytes, *rtp);
   writer.append_record(ImpairmentRecord{.time = now,
-                                        .tag = is_audio ? read_payload_tag(rtp->payload, now) : PayloadTag{},
+                                        .tag = is_audio ? read_packet_tag(bytes, *rtp, now) : PayloadTag{},
                                         .ssrc = rtp->header.ssrc,
                                         .sequence_number = rtp->header.sequence_number,
                                         .effect = effect,

@@ -1,4 +1,5 @@
-// The tag in the last bytes of every generated audio payload. It fits in one 10 ms frame of G.729.
+// The tag in the last bytes of every generated audio payload. It fits in one 10 ms frame of G.729. A transcoder keeps
+// only the CSRC list of a packet, so in a transcoded call the tag ends that list.
 #pragma once
 
 #include <boost/endian/conversion.hpp>
@@ -6,6 +7,7 @@
 #include "common/bytes.hpp"
 #include "common/identifiers.hpp"
 #include "common/time.hpp"
+#include "packet/rtp.hpp"
 
 namespace pomona::lab {
 
@@ -61,6 +63,21 @@ inline PayloadTag read_payload_tag(Bytes payload, TimePoint now) {
           .sender = static_cast<std::uint16_t>(word >> 30 & 0x3ff),
           .packet_index = boost::endian::load_little_u16(input + 8),
           .send_time = TimePoint{Duration{(now_units - age_units) << kSendTimeShift}}};
+}
+
+// The number of CSRCs that hold a tag.
+inline constexpr std::uint8_t kTagCsrcCount = 3;
+
+// In these functions, `rtp` is `bytes`, parsed.
+inline bool has_csrc_tag(Bytes bytes) { return (bytes[0] & 0x0f) == kTagCsrcCount; }
+
+inline bool has_payload_tag(Bytes bytes, const packet::RtpPacket& rtp) {
+  return rtp.payload.size() >= kPayloadTagSize || has_csrc_tag(bytes);
+}
+
+inline PayloadTag read_packet_tag(Bytes bytes, const packet::RtpPacket& rtp, TimePoint now) {
+  return read_payload_tag(
+      has_csrc_tag(bytes) ? bytes.first(packet::kRtpHeaderSize + kTagCsrcCount * sizeof(Ssrc)) : rtp.payload, now);
 }
 
 }  // namespace pomona::lab

@@ -57,10 +57,12 @@ std::optional<Digit> find_sent_digit(const StreamSchedule& schedule, packet::Tel
 
 StreamChecker::StreamChecker(const CallProfile& profile, StreamId stream)
     : stream_(stream),
+      source_stream_(get_source_stream(profile, stream)),
       interval_us_(profile.interval_us),
       format_(get_audio_format(profile, get_direction(stream))),
       is_full_rate_(profile.is_full_rate()),
-      is_regular_(profile.is_regular()) {}
+      is_regular_(profile.is_regular()),
+      is_transcoded_(profile.peer_codec_index.has_value()) {}
 
 void StreamChecker::check_ssrc(Ssrc ssrc, TimePoint now, EvidenceRecorder& recorder) {
   if (has_ssrc_ && ssrc != ssrc_) [[unlikely]] {
@@ -101,14 +103,18 @@ inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, cons
                                                               const ReceivedPacket& packet, const CallProfile& profile,
                                                               EvidenceRecorder& recorder) {
   const TimePoint now = packet.arrival_time;
-  const PayloadTag tag = read_payload_tag(rtp.payload, now);
-  if (tag.stream != stream_) [[unlikely]] {
+  const PayloadTag tag = read_packet_tag(packet.bytes, rtp, now);
+  if (tag.stream != source_stream_) [[unlikely]] {
     return recorder.record_anomaly(
-        {Anomaly::wrong_stream, stream_, now, to_underlying(stream_), to_underlying(tag.stream)});
+        {Anomaly::wrong_stream, stream_, now, to_underlying(source_stream_), to_underlying(tag.stream)});
   }
   if (!is_regular_) format_ = get_audio_format(profile, get_direction(stream_), tag.packet_index);
-  if (rtp.payload.size() != format_.payload_size || rtp.header.payload_type != format_.payload_type ||
-      !has_intact_fill(rtp.payload)) [[unlikely]] {
+  // The encoders of the dynamic payload types choose their own bit rates.
+  const bool has_expected_size =
+      rtp.payload.size() == format_.payload_size ||
+      (is_transcoded_ && format_.payload_type >= sdp::kFirstDynamicPayloadType && !rtp.payload.empty());
+  if (!has_expected_size || rtp.header.payload_type != format_.payload_type ||
+      (!is_transcoded_ && !has_intact_fill(rtp.payload))) [[unlikely]] {
     return recorder.record_anomaly({Anomaly::corrupted_packet, stream_, now});
   }
   ++recorder.get_sample(now).latency_counts[get_latency_bucket(now - tag.send_time)];
@@ -133,7 +139,7 @@ void StreamChecker::check_packet(const ReceivedPacket& packet, const CallProfile
   ++recorder.get_sample(packet.arrival_time).received_packet_count;
   if (packet.is_rtcp) return check_rtcp(packet, recorder);
   const auto rtp = packet::parse_rtp(packet.bytes);
-  if (rtp && rtp->payload.size() >= kPayloadTagSize) [[likely]] {
+  if (rtp && has_payload_tag(packet.bytes, *rtp)) [[likely]] {
     check_audio(*rtp, packet, profile, recorder);
   } else if (rtp && rtp->header.payload_type == get_event_payload_type(profile, get_direction(stream_)) &&
              rtp->payload.size() == packet::kTelephoneEventSize) {

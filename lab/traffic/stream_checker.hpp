@@ -48,6 +48,8 @@ class StreamChecker {
   // An audio packet in order reads only this first group, which fits in a cache line.
   Reception last_;
   StreamId stream_{};
+  // The one in its tags.
+  StreamId source_stream_{};
   std::uint32_t interval_us_ = 0;
   Ssrc ssrc_{};
   std::uint32_t timestamp_ = 0;
@@ -59,6 +61,7 @@ class StreamChecker {
   bool has_sequence_number_ = false;
   bool is_full_rate_ = false;
   bool is_regular_ = true;
+  bool is_transcoded_ = false;
   bool has_unrecorded_loss_ = false;
 
   Reception first_;

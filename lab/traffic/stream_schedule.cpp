@@ -23,7 +23,7 @@ Duration scale_duration(Duration duration, double factor) {
 }  // namespace
 
 StreamSchedule::StreamSchedule(const CallProfile& profile, StreamId stream)
-    : seed_(std::uint64_t{profile.seed} << 32 | to_underlying(stream)),
+    : seed_(std::uint64_t{profile.seed} << 32 | to_underlying(get_source_stream(profile, stream))),
       interval_(profile.get_interval()),
       digit_probability_(profile.dtmf_per_minute / static_cast<double>(1min / kDigitPeriod)),
       digit_packet_count_(std::max(kToneDurationMs / profile.ptime_ms, 1U) - 1 + kDigitEndPacketCount),

@@ -28,6 +28,7 @@ StreamSender::StreamSender(const CallProfile& profile, StreamId stream)
     : interval_us_(profile.interval_us),
       stream_(stream),
       format_(get_audio_format(profile, get_direction(stream))),
+      is_transcoded_(profile.peer_codec_index.has_value()),
       profile_(profile) {}
 
 void StreamSender::start_stream(TimePoint now, SenderContext& context) {
@@ -113,8 +114,10 @@ StreamSender::AudioPacket StreamSender::take_audio_packet(TimePoint media_time) 
 
 void StreamSender::send_audio(const AudioPacket& audio, TimePoint now, const LegRoute& route,
                               SenderContext& context) const {
-  if (std::uint8_t* output =
-          context.allocate_packet(route, false, packet::kRtpHeaderSize + audio.format.payload_size)) {
+  if (is_transcoded_) [[unlikely]] {
+    send_decodable_audio(audio, now, route, context);
+  } else if (std::uint8_t* output =
+                 context.allocate_packet(route, false, packet::kRtpHeaderSize + audio.format.payload_size)) {
     output = packet::write_rtp_header(
         output, {audio.marker, audio.format.payload_type, audio.sequence_number, audio.timestamp, ssrc_});
     const std::size_t fill_size = audio.format.payload_size - kPayloadTagSize;
@@ -122,6 +125,24 @@ void StreamSender::send_audio(const AudioPacket& audio, TimePoint now, const Leg
     write_payload_tag(output + fill_size, {stream_, context.sender, audio.packet_index, now});
   }
   ++context.recorder.get_sample(now).sent_packet_count;
+}
+
+// Any bytes are valid G.711, G.722 and G.729. The other codecs need a header for 20 ms.
+void StreamSender::send_decodable_audio(const AudioPacket& audio, TimePoint now, const LegRoute& route,
+                                        SenderContext& context) const {
+  constexpr std::size_t kHeaderSize = packet::kRtpHeaderSize + kTagCsrcCount * sizeof(Ssrc);
+  const std::string_view name = sdp::kCodecs[profile_.codec_index].name;
+  // AMR-WB is in the bandwidth-efficient layout, at 23.85 kbit/s. Opus is wideband SILK.
+  const std::string_view prefix = name == "AMR-WB" ? "\xf4\x55" : name == "opus" ? "H" : "";
+  const std::size_t payload_size = audio.format.payload_size - (name == "AMR-WB" ? 1 : 0);
+  std::uint8_t* const output = context.allocate_packet(route, false, kHeaderSize + payload_size);
+  if (output == nullptr) return;
+  std::memset(output, kPayloadFillByte, kHeaderSize + payload_size);
+  packet::write_rtp_header(output,
+                           {audio.marker, audio.format.payload_type, audio.sequence_number, audio.timestamp, ssrc_});
+  output[0] |= kTagCsrcCount;
+  write_payload_tag(output + kHeaderSize - kPayloadTagSize, {stream_, context.sender, audio.packet_index, now});
+  std::ranges::copy(prefix, output + kHeaderSize);
 }
 
 // Sends the held packets, unless they are to wait for the next one. They wait only if it follows without a pause.
@@ -190,8 +211,10 @@ void StreamSender::send_digit_packet(const StreamSchedule& schedule, TimePoint n
   digit_time_ += ptime;
   if (digit_packet_index_ < schedule.get_digit_packet_count()) return;
   // Late media need not arrive.
-  if (end_time_ == kNever)
-    context.recorder.record_digit({stream_, context.sender, /*is_sent=*/true, digit->start_time, now});
+  if (end_time_ == kNever) {
+    context.recorder.record_digit({profile_.is_forwarded ? get_forwarded_stream(profile_, stream_) : stream_,
+                                   context.sender, /*is_sent=*/true, digit->start_time, now});
+  }
   schedule_digit(schedule, digit->start_time + 1ns);
 }
 
@@ -244,7 +267,8 @@ void StreamSender::start_source(TimePoint media_time, SenderContext& context) {
     sequence_number_ = -1 - std::lround(static_cast<float>(interval_count) * (1 - profile_.silence_fraction));
     timestamp_offset_ -= get_timestamp(wrap_time);
   }
-  if (get_direction(stream_) == Direction::to_border && profile_.source_changes_per_minute > 0) {
+  if ((get_direction(stream_) == Direction::to_border || profile_.is_forwarded) &&
+      profile_.source_changes_per_minute > 0) {
     const double minutes = std::exponential_distribution<>(profile_.source_changes_per_minute)(context.generator);
     source_change_time_ = media_time + std::chrono::duration_cast<Duration>(std::min(minutes, 1e6) * 1min);
   }

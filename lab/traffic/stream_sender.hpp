@@ -63,6 +63,8 @@ class StreamSender {
                             SenderContext& context);
   AudioPacket take_audio_packet(TimePoint media_time);
   void send_audio(const AudioPacket& audio, TimePoint now, const LegRoute& route, SenderContext& context) const;
+  void send_decodable_audio(const AudioPacket& audio, TimePoint now, const LegRoute& route,
+                            SenderContext& context) const;
   void update_held_packets(TimePoint now, const LegRoute& route, SenderContext& context);
   void send_held_packets(TimePoint now, const LegRoute& route, SenderContext& context);
   void advance_clock(TimePoint media_time);
@@ -83,6 +85,7 @@ class StreamSender {
   std::uint16_t packet_index_ = 0;
   AudioFormat format_;
   bool marker_ = true;
+  bool is_transcoded_ = false;
 
   std::uint8_t digit_packet_index_ = 0;
   std::uint32_t digit_count_ = 0;

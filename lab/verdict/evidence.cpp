@@ -93,6 +93,7 @@ bool CallEvidence::has_session_on(std::uint32_t engine_index) const {
 Evidence::Evidence(const RunLog& log) : processes(log.records.size()) {
   for (std::size_t index = 0; index < processes.size(); ++index)
     load_process(log, log.records[index], processes[index]);
+  load_sessions(log);
   std::ranges::sort(calls, {}, get_number);
   std::ranges::sort(legs, {},
                     [](const LegEvidence& leg) { return std::pair(leg.received_stream, leg.lifetime.start); });
@@ -154,6 +155,14 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
       index.emplace_back(make_packet_key(record.ssrc, record.sequence_number), record.time);
     }
   });
+}
+
+void Evidence::load_sessions(const RunLog& log) {
+  for (const auto& [engine, call_number, cost, start_time, end_time] : log.sessions) {
+    const ProcessEvidence& process = engine_processes_.try_emplace(engine, ProcessEvidence{engine}).first->second;
+    legs.push_back({&process, make_stream_id(CallNumber{call_number}, 0, Direction::to_engine), cost,
+                    TimeRange{start_time, std::min(end_time, find_kill_time(log, engine, start_time))}});
+  }
 }
 
 const CallEvidence* Evidence::find_call(CallNumber number) const {

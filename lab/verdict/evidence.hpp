@@ -105,6 +105,10 @@ class Evidence {
 
   void load_process(const RunLog& log, const NodeRecords& records, ProcessEvidence& process);
 
+  void load_sessions(const RunLog& log);
+
+  // Of the engines that keep a session log instead of records.
+  std::map<const NodePlan*, ProcessEvidence> engine_processes_;
   std::vector<GapEvidence> gaps_;
   PacketIndex injected_losses_;
   // By stream and send time.

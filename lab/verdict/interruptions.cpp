@@ -1,5 +1,7 @@
 #include "lab/verdict/interruptions.hpp"
 
+#include <ranges>
+
 namespace pomona::lab {
 namespace {
 
@@ -17,9 +19,10 @@ class StreamAnalyzer {
         call_(call),
         windows_(windows),
         stream_(stream),
+        source_stream_(get_source_stream(call.profile, stream)),
         schedule_(call.profile, stream),
         interval_(call.profile.get_interval()),
-        senders_(call.find_receivers(get_reverse_stream(stream))),
+        senders_(call.find_receivers(get_reverse_stream(source_stream_))),
         range_{std::max(call.response_time, log.start_time), std::min(call.get_lifetime().end, log.end_time)} {}
 
   std::vector<Interruption> analyze_stream() && {
@@ -81,7 +84,8 @@ class StreamAnalyzer {
     interruption.packet_range = {previous.has_arrived() ? previous.send_time : range_.start,
                                  next.has_arrived() ? next.send_time : range_.end};
     if (previous_sender != nullptr && next_sender != nullptr) {
-      interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch;
+      interruption.changes_path |= previous_sender != next_sender || previous.epoch != next.epoch ||
+                                   is_forwarded_across_repin({previous.send_time, next.arrival_time});
       interruption.has_stale_sender = next_sender < previous_sender && !is_injected(next, 0, next.send_time);
     }
     if (next_sender == nullptr || next.send_time > range_.end) {
@@ -106,6 +110,13 @@ class StreamAnalyzer {
       add_delay(previous, next, timestamp_excess, interruption);
     }
     store_interruption(std::move(interruption));
+  }
+
+  // The tags of a forwarded stream do not name its engine.
+  bool is_forwarded_across_repin(TimeRange range) const {
+    return call_.profile.is_forwarded &&
+           std::ranges::any_of(call_.find_sessions() | std::views::drop(1),
+                               [&](const LegEvidence& session) { return range.contains(session.lifetime.start); });
   }
 
   // Returns whether a session started after `previous`, and within kMaxUnaffectedGap of the first of `loss_times`.
@@ -164,7 +175,7 @@ class StreamAnalyzer {
       const bool may_be_overtaken = index_offset == -1 && get_direction(stream_) == Direction::to_engine &&
                                     call_.profile.irregularities.reorder_fraction > 0;
       if (!may_be_overtaken) interruption.gap += interval_;
-      if (!evidence_.has_arrived_late(make_tag(next, index_offset, *send_time)))
+      if (!evidence_.has_arrived_late(make_tag(stream_, next, index_offset, *send_time)))
         interruption.loss_times.push_back(*send_time);
     }
   }
@@ -175,7 +186,7 @@ class StreamAnalyzer {
     TimePoint start_time = call_.response_time;
     if (sender != nullptr) {
       start_time = find_due_time(*sender, previous.send_time);
-    } else if (get_direction(stream_) == Direction::to_engine) {
+    } else if (get_direction(source_stream_) == Direction::to_engine) {
       start_time = senders_.empty() ? kNever : senders_.front().first_send_time;
     }
     if (start_time >= end_time) return;
@@ -189,7 +200,8 @@ class StreamAnalyzer {
       if (measure_stalls({time, time + 1ms}) > Duration{}) continue;
       // The packet may be from a later session, of which none has arrived.
       if ((sender != nullptr && is_injected(previous, ++index_offset, time)) ||
-          evidence_.is_loss_injected(stream_, {time - kSendTimeResolution, time + call_.profile.get_ptime() / 2})) {
+          evidence_.is_loss_injected(source_stream_,
+                                     {time - kSendTimeResolution, time + call_.profile.get_ptime() / 2})) {
         gap -= interval_;
       } else {
         interruption.loss_times.push_back(time);
@@ -246,12 +258,12 @@ class StreamAnalyzer {
 
   Duration measure_audio(TimeRange range) const { return range.get_overlap(range) - schedule_.measure_silence(range); }
 
-  PayloadTag make_tag(const Reception& reference, int index_offset, TimePoint time) const {
-    return {stream_, reference.sender, static_cast<std::uint16_t>(reference.packet_index + index_offset), time};
+  static PayloadTag make_tag(StreamId stream, const Reception& reference, int index_offset, TimePoint time) {
+    return {stream, reference.sender, static_cast<std::uint16_t>(reference.packet_index + index_offset), time};
   }
 
   bool is_injected(const Reception& reference, int index_offset, TimePoint time) const {
-    return evidence_.is_loss_injected(make_tag(reference, index_offset, time));
+    return evidence_.is_loss_injected(make_tag(source_stream_, reference, index_offset, time));
   }
 
   const RunLog& log_;
@@ -259,6 +271,7 @@ class StreamAnalyzer {
   const CallEvidence& call_;
   std::span<const FaultWindow> windows_;
   StreamId stream_;
+  StreamId source_stream_;
   StreamSchedule schedule_;
   Duration interval_;
   // By start time.

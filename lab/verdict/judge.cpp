@@ -31,6 +31,7 @@ Report judge_run(const ClusterPlan& plan, const RunLog& log) {
   judge_standbys(judgment);
   const std::uint64_t lost_packet_count = judge_streams(judgment);
   judge_digits(judgment);
+  judge_recordings(judgment);
   measure_load(judgment, lost_packet_count + judge_unrecorded_gaps(judgment));
   Report& report = judgment.report;
   const auto [dropped_count, reordered_count, duplicated_count, overtaken_count] = evidence.impaired_packet_counts;

@@ -56,6 +56,8 @@ void judge_standbys(Judgment& judgment);
 std::uint64_t judge_streams(Judgment& judgment);
 // Digits that were shortened or lost. Call it after judge_streams.
 void judge_digits(Judgment& judgment);
+// What the engines recorded.
+void judge_recordings(Judgment& judgment);
 // The gaps that exist only as totals. Returns the number of packets lost in them.
 std::uint64_t judge_unrecorded_gaps(Judgment& judgment);
 // Rates, latencies and whether the load was generated.

@@ -26,6 +26,7 @@ struct Violations {
   std::uint64_t dtmf_violations = 0;
   std::uint64_t wrong_responses = 0;
   std::uint64_t late_standbys = 0;
+  std::uint64_t recording_violations = 0;
 
   bool operator==(const Violations&) const = default;
 };
@@ -33,7 +34,7 @@ BOOST_DESCRIBE_STRUCT(Violations, (),
                       (lost_calls, wrong_engine_packets, misdelivered_packets, stale_epoch_packets, ssrc_changes,
                        sequence_violations, timestamp_violations, signaling_messages, capacity_overruns,
                        recovery_deadline_misses, unaffected_stream_gaps, unjustified_refusals, unanswered_requests,
-                       corrupted_packets, dtmf_violations, wrong_responses, late_standbys))
+                       corrupted_packets, dtmf_violations, wrong_responses, late_standbys, recording_violations))
 
 struct ViolationExample {
   // The name of a member of Violations.
@@ -83,6 +84,7 @@ struct MediaReport {
   std::uint64_t unrecorded_gaps = 0;
   std::uint64_t sent_digits = 0;
   std::uint64_t received_digits = 0;
+  std::uint64_t recorded_packets = 0;
   ImpairmentReport impaired_packets;
 };
 

@@ -246,6 +246,8 @@ std::uint64_t judge_streams(Judgment& judgment) {
     StreamJudge judge(judgment, call);
     for (std::uint32_t leg_index = 0; leg_index < call.profile.leg_count; ++leg_index) {
       for (const Direction direction : {Direction::to_engine, Direction::to_border}) {
+        // A forwarded stream is judged where it ends.
+        if (direction == Direction::to_engine && call.profile.is_forwarded) continue;
         lost_packet_count += judge.judge_stream(make_stream_id(call.profile.call, leg_index, direction));
       }
     }

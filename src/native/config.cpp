@@ -42,6 +42,7 @@ Config read_config(const config::Table& root) {
     result.engine.capabilities->add_codecs(std::string(type.name));
   }
 
+  result.logs_sessions = root.get_boolean("session_log", result.logs_sessions);
   recording::RecorderConfig& recorder = result.recorder;
   recorder.directory = read_path(root, "recording_directory", "/var/lib/pomona-engine/recordings");
   recorder.runtime_directory = read_path(root, "runtime_directory", "/run/pomona-engine");

@@ -18,6 +18,7 @@ struct Config {
   codec::CodecTable codecs;
   std::filesystem::path prompt_directory;
   recording::RecorderConfig recorder;
+  bool logs_sessions = false;
   // Empty for kernel sockets.
   std::vector<port::PortConfig> ports;
 };

@@ -41,9 +41,9 @@ std::vector<engine::Shard> MediaEngine::create_shards(const Config& config) {
       transports.push_back(std::make_unique<engine::SocketTransport>(
           address, engine::SocketOptions{index, config.thread_count, /*uses_receive_offload=*/true}));
     }
-    shards.push_back(
-        {std::move(transports), session_tables_.emplace_back(service::Resources{
-                                    codecs_, prompts_, recorder_.get_writer(index), load_account_, address})});
+    shards.push_back({std::move(transports),
+                      session_tables_.emplace_back(service::Resources{codecs_, prompts_, recorder_.get_writer(index),
+                                                                      load_account_, address, config.logs_sessions})});
   }
   return shards;
 }

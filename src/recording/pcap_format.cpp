@@ -58,6 +58,18 @@ void write_record(std::uint8_t* output, std::chrono::system_clock::time_point ti
   std::ranges::copy(udp_payload, packet::write_udp_header(output, source.port, destination.port, udp_payload.size()));
 }
 
+bool visit_packets(Bytes file, absl::FunctionRef<void(Bytes)> visit_packet) {
+  if (!to_string_view(file).starts_with(to_string_view(get_pcap_header()))) return false;
+  RecordHeader header{};
+  for (file = file.subspan(sizeof(FileHeader)); file.size() >= sizeof(header);
+       file = file.subspan(sizeof(header) + header.captured_size)) {
+    std::memcpy(&header, file.data(), sizeof(header));
+    if (header.captured_size > file.size() - sizeof(header)) return false;
+    visit_packet(file.subspan(sizeof(header), header.captured_size));
+  }
+  return file.empty();
+}
+
 std::string make_announcement(const proto::Call& call, const proto::Leg& leg, Endpoint destination) {
   std::string payload_types;
   std::string attributes;

@@ -1,6 +1,8 @@
 // The content of a recording: a pcap file of IPv4 packets.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <chrono>
 
 #include "common/address.hpp"
@@ -18,6 +20,9 @@ std::size_t get_record_size(std::size_t udp_payload_size);
 // Writes get_record_size(udp_payload.size()) bytes.
 void write_record(std::uint8_t* output, std::chrono::system_clock::time_point time, Endpoint source,
                   Endpoint destination, Bytes udp_payload);
+
+// Visits the IPv4 packets of a file that this host has written. Returns false if it is malformed or truncated.
+bool visit_packets(Bytes file, absl::FunctionRef<void(Bytes)> visit_packet);
 
 // Returns a SAP packet (RFC 2974) whose SDP declares the formats that `leg` sends to `destination`. With it, a reader
 // such as Wireshark knows the packets as RTP, and the codec of a dynamic payload type. Its s= line has the call's

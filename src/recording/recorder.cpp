@@ -19,7 +19,8 @@ port::Descriptor lock_directory(const std::filesystem::path& directory) {
   return descriptor;
 }
 
-// Removes the empty ones.
+}  // namespace
+
 std::vector<std::unique_ptr<WriteRing>> open_old_rings(const std::filesystem::path& directory) {
   std::vector<std::unique_ptr<WriteRing>> rings;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
@@ -28,8 +29,6 @@ std::vector<std::unique_ptr<WriteRing>> open_old_rings(const std::filesystem::pa
   std::erase_if(rings, [](const auto& ring) { return ring->get_size() == 0; });
   return rings;
 }
-
-}  // namespace
 
 void finish_recordings(const RecorderConfig& config) {
   const port::Descriptor lock = lock_directory(config.runtime_directory);

@@ -16,6 +16,9 @@ struct RecorderConfig {
   std::size_t ring_capacity = 32 << 20;
 };
 
+// Returns the rings in `directory` that are not empty, and removes the others. No running process may have them.
+std::vector<std::unique_ptr<WriteRing>> open_old_rings(const std::filesystem::path& directory);
+
 // Writes what a killed process has left in its rings, and waits for the disk. Throws std::runtime_error.
 void finish_recordings(const RecorderConfig& config);
 

@@ -16,6 +16,9 @@ struct Resources {
   recording::FileWriter& file_writer;
   LoadAccount& load_account;
   Ipv4Address media_address{};
+  // Writes a SessionLog, which shows which calls the engine served and when. Off by default because the file grows
+  // without limit. The lab sets it to judge a run. See journal/native-engine.md.
+  bool logs_sessions = false;
 };
 
 // Returns the load of `call`, or why `codecs` cannot serve it.

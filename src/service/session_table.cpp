@@ -22,6 +22,12 @@ void SessionTable::start_session(engine::SessionIndex index, const engine::Sessi
   if (index >= entries_.size()) entries_.resize(index + 1);
   entries_[index].session = std::make_unique<Session>(resources_, now);
   update_session(index, description, now);
+  if (log_) log_->record_start(index, description.call);
+}
+
+void SessionTable::stop_session(engine::SessionIndex index, TimePoint /*now*/) {
+  entries_[index] = {};
+  if (log_) log_->record_stop(index);
 }
 
 void SessionTable::update_session(engine::SessionIndex index, const engine::SessionDescription& description,

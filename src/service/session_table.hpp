@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "service/session.hpp"
+#include "service/session_log.hpp"
 
 namespace pomona::service {
 
@@ -10,13 +11,15 @@ namespace pomona::service {
 class SessionTable final : public engine::Application {
  public:
   // What `resources` refers to must outlive this object.
-  explicit SessionTable(const Resources& resources) : resources_(resources) {}
+  explicit SessionTable(const Resources& resources) : resources_(resources) {
+    if (resources.logs_sessions) log_.emplace(resources.file_writer);
+  }
 
   bool can_refuse(const proto::Call& call) const override;
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
                       TimePoint now) override;
-  void stop_session(engine::SessionIndex index, TimePoint /*now*/) override { entries_[index] = {}; }
+  void stop_session(engine::SessionIndex index, TimePoint now) override;
   void handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
                       engine::MediaOutput& output) override;
   void handle_tick(TimePoint now, engine::MediaOutput& output) override;
@@ -39,6 +42,7 @@ class SessionTable final : public engine::Application {
   void measure_utilization(TimePoint now);
 
   Resources resources_;
+  std::optional<SessionLog> log_;
   std::vector<Entry> entries_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   TimePoint measurement_time_;

@@ -18,14 +18,10 @@ using testing::SizeIs;
 std::vector<std::pair<int, std::string>> read_pcap(const std::filesystem::path& path) {
   const std::string content = get_value_or_throw(config::load_file(path));
   std::vector<std::pair<int, std::string>> packets;
-  for (Bytes bytes = to_bytes(content).subspan(recording::get_pcap_header().size()); bytes.size() >= 16;) {
-    std::uint32_t size = 0;
-    std::memcpy(&size, &bytes[8], sizeof(size));
-    if (bytes.size() < 16 + size) break;
-    const packet::UdpDatagram datagram = packet::parse_udp(packet::parse_ipv4(bytes.subspan(16, size)).value()).value();
+  recording::visit_packets(to_bytes(content), [&](Bytes bytes) {
+    const packet::UdpDatagram datagram = packet::parse_udp(packet::parse_ipv4(bytes).value()).value();
     packets.emplace_back(datagram.destination.port, to_string_view(datagram.payload));
-    bytes = bytes.subspan(16 + size);
-  }
+  });
   return packets;
 }
 

@@ -1,5 +1,6 @@
 """pomona-engine as a process, and the promises that it keeps where rtpengine does not."""
 
+import json
 import os
 import signal
 import subprocess
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import test_engine_known_issues as rtpengine_issues
-from lab import BIN_DIRECTORY, Cluster, get_process_state, wait_until
+from lab import BIN_DIRECTORY, Cluster, get_process_state, run_lab, wait_until
 from rtp import Format, RtpSource, exchange_packets
 from test_engines import count_recorded_packets, create_call, make_audio
 
@@ -76,3 +77,19 @@ def test_sigterm_moves_the_calls_and_completes_the_recordings(cluster: Cluster) 
 @with_native_engine
 def test_stalled_recording_disk_does_not_interrupt_calls(cluster: Cluster, recording_volume: Path) -> None:
     rtpengine_issues.test_stalled_recording_disk_does_not_interrupt_unrecorded_calls(cluster, recording_volume)
+
+
+def test_lab_checks_transcoded_and_recorded_calls_through_two_crashes(tmp_path: Path) -> None:
+    mixes = ["record = true\nsource_changes_per_minute = 10", "peer_codec = 'PCMA'", "peer_codec = 'G722'\nrecord = true",
+             "peer_codec = 'opus'\nsilence_fraction = 0.4"]
+    (scenario_path := tmp_path / "scenario.toml").write_text(
+        "duration_s = 4\n[cluster]\nengine_type = 'native'\nengines = 3\nengine_capacity = 1000\nborder_controllers = 1\n"
+        "[traffic]\ncalls = 600\nsetups_per_s = 50\npacket_rate_scale = 0.02\nfull_rate_calls = 40\n"
+        + "".join(f"[[traffic.mix]]\nlegs = 2\ndtmf_per_minute = 5\n{keys}\n" for keys in mixes)
+        + "[[faults]]\nat_s = 1\ntarget = 'engine:0'\n[[faults]]\nat_s = 2.5\ntarget = 'active'\n"
+        "[expect]\nrefusal_windows_s = [[2.5, 3]]\n")
+    result = run_lab("run", scenario_path, "--report", tmp_path / "report.json")
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["media"]["recorded_packets"] > 2000 and report["media"]["received_digits"] > 100
+    assert report["faults"][0]["affected_streams"] > 200 and report["faults"][0]["lost_packets"] > 0
