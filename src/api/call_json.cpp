@@ -21,7 +21,6 @@ namespace json = boost::json;
 
 constexpr std::size_t kMaxJsonDepth = 8;
 constexpr std::size_t kMaxPromptLength = 255;
-constexpr std::size_t kMaxEngineParametersLength = 1024;
 constexpr std::size_t kMaxFormatCount = 32;
 constexpr std::size_t kMaxCodecNameLength = 32;
 constexpr std::size_t kMaxFormatParametersLength = 256;
@@ -197,6 +196,8 @@ void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, jso
                             {"lost_packet_count", statistics->lost_packet_count},
                             {"jitter_ms", statistics->jitter_ms},
                             {"sent_packet_count", statistics->sent_packet_count}};
+    if (statistics->wrong_source)
+      object["statistics"].as_object()["wrong_source"] = to_string(*statistics->wrong_source);
   }
 }
 

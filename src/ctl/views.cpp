@@ -112,7 +112,8 @@ std::string format_status(const json::value& status) {
                                             {"Standbys", "/standbys"},
                                             {"Unhealthy standbys", "/unhealthy_standbys"},
                                             {"Joining", "/joining"},
-                                            {"etcd reachable", "/arbiter_reachable"},
+                                            {"Feature level", "/feature_level"},
+                                            {"Disk error", "/disk_error"},
                                             {"Quorum", "/quorum/has_quorum"},
                                             {"Spare voters", "/quorum/tolerated_voter_failures"},
                                             {"Survives loss of", std::bind_front(list_failures, true)},
@@ -187,7 +188,8 @@ std::string format_call(const json::value& call) {
                                        {"RECEIVED", "/statistics/received_packet_count"},
                                        {"LOST", "/statistics/lost_packet_count"},
                                        {"LOSS", compute_loss},
-                                       {"JITTER_MS", "/statistics/jitter_ms"}});
+                                       {"JITTER_MS", "/statistics/jitter_ms"},
+                                       {"WRONG_SOURCE", "/statistics/wrong_source"}});
 }
 
 std::string format_groups(const json::value& response) {
