@@ -65,7 +65,7 @@ void Converter::release_input(TimePoint now, const LegOutput& output) {
   });
 }
 
-std::uint32_t Converter::scale_timestamp(Ssrc ssrc, std::uint32_t timestamp) const {
+std::uint32_t Converter::scale_timestamp(Ssrc ssrc, std::uint32_t timestamp) {
   const Source* const source = sequencer_.find_source(ssrc);
   return source != nullptr ? scale_timestamp(*source, timestamp) : timestamp;
 }
@@ -158,14 +158,15 @@ void Converter::process_tone(const Input& input, const packet::TelephoneEvent& e
   }
   // Likewise, a takeover may have lost a packet of the tone, and the engine cannot tell.
   if (std::exchange(tone_.epoch, input.epoch) != input.epoch && tone_.position > kMaxIgnoredTone) tone_.is_open = false;
-  if (!tone_.is_open) return;
+  Source* const source = sequencer_.find_source(tone_.ssrc);
+  if (!tone_.is_open || source == nullptr) return;
   tone_.event_time = input.now;
   tone_.is_open = !event.is_end;
   const int sample_rate = packetizer->get_sample_rate();
   const std::int64_t start = count_ticks(std::max(tone_.position, duration - kMaxPacketDuration), sample_rate);
   const std::int64_t sample_count = count_ticks(duration, sample_rate) - start;
   if (sample_count > 0 && !is_over_budget(input.now)) {
-    append_samples(input, *packetizer, audio::generate_dtmf(event.code, event.volume, start, sample_count, sample_rate),
+    append_samples({*source, input.rtp, input.epoch, input.now, input.output}, *packetizer, audio::generate_dtmf(event.code, event.volume, start, sample_count, sample_rate),
                    tone_.timestamp + packetizer->to_ticks(start), false);
     audio_end_->is_tone = true;
     tone_.position = duration;
@@ -181,7 +182,7 @@ void Converter::start_tone(const Input& input, std::uint32_t timestamp, Packetiz
   std::uint32_t pause_timestamp = timestamp - packetizer.to_ticks(pause.size());
   if (overlaps_sent_audio(input.source.ssrc, pause_timestamp)) pause_timestamp = audio_end_->timestamp;
   if (!pause.empty()) append_samples(input, packetizer, pause, pause_timestamp, false);
-  tone_ = {.timestamp = pause_timestamp + packetizer.to_ticks(pause.size()), .epoch = input.epoch, .is_open = true};
+  tone_ = {.ssrc = input.source.ssrc, .timestamp = pause_timestamp + packetizer.to_ticks(pause.size()), .epoch = input.epoch, .is_open = true};
 }
 
 bool Converter::overlaps_sent_audio(Ssrc ssrc, std::uint32_t timestamp) const {

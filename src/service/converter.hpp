@@ -33,7 +33,7 @@ class Converter {
   void handle_timer(TimePoint now, const LegOutput& output);
 
   // Returns `timestamp` as the current codec's packets of `ssrc` would have it.
-  std::uint32_t scale_timestamp(Ssrc ssrc, std::uint32_t timestamp) const;
+  std::uint32_t scale_timestamp(Ssrc ssrc, std::uint32_t timestamp);
 
  private:
   // One input packet, with all that its processing needs.
@@ -46,6 +46,8 @@ class Converter {
   };
 
   struct Tone {
+    // It stays with the source of its first event.
+    Ssrc ssrc{};
     // On the clock of the output.
     std::uint32_t timestamp = 0;
     // How much of it has been generated.

@@ -31,6 +31,10 @@ class DigitTracker {
     if (has_key(previous_)) return {Age::previous_digit, previous_->start_timestamp, previous_->count_ticks(event)};
     if (is_next_segment(header, event)) {
       current_->segment_timestamp = header.timestamp;
+    } else if (is_moved_digit(header, event, now)) {
+      previous_ = current_;
+      current_->ssrc = header.ssrc;
+      current_->start_timestamp = current_->segment_timestamp = header.timestamp;
     } else if (!has_key(current_)) {
       age = Age::new_digit;
       previous_ = std::exchange(current_, Digit{header.ssrc, event.code, header.timestamp, header.timestamp, now});
@@ -40,12 +44,16 @@ class DigitTracker {
         previous_.reset();
     }
     current_->has_ended |= event.is_end;
+    current_->duration = event.duration;
+    current_->packet_time = now;
     return {age, current_->start_timestamp, current_->count_ticks(event)};
   }
 
  private:
   // A digit that starts again after this long is a sender's replay.
   static constexpr Duration kMinReplayInterval = 200ms;
+  // RFC 4733 recommends 50 ms.
+  static constexpr Duration kMaxPacketInterval = 80ms;
   // Senders start the next segment at most one packet before the duration field is full.
   static constexpr std::uint32_t kMinSegmentDuration = 56000;
 
@@ -56,6 +64,9 @@ class DigitTracker {
     std::uint32_t segment_timestamp;
     TimePoint start_time;
     bool has_ended = false;
+    // Of its last packet.
+    std::uint16_t duration = 0;
+    TimePoint packet_time;
 
     std::int64_t count_ticks(const packet::TelephoneEvent& event) const {
       return std::int64_t{segment_timestamp - start_timestamp} + event.duration;
@@ -67,6 +78,12 @@ class DigitTracker {
     const std::uint32_t distance = header.timestamp - current_->segment_timestamp;
     return header.ssrc == current_->ssrc && event.code == current_->code && distance >= kMinSegmentDuration &&
            distance <= UINT16_MAX + 1;
+  }
+
+  // The sender's source can change within a digit. A second key press would follow a longer pause, and be shorter.
+  bool is_moved_digit(const packet::RtpHeader& header, const packet::TelephoneEvent& event, TimePoint now) const {
+    return current_ && !current_->has_ended && !header.marker && header.ssrc != current_->ssrc &&
+           event.code == current_->code && event.duration >= current_->duration && now < current_->packet_time + kMaxPacketInterval;
   }
 
   std::optional<Digit> current_;

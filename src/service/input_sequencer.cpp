@@ -1,6 +1,7 @@
 #include "service/input_sequencer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace pomona::service {
 namespace {
@@ -23,6 +24,8 @@ bool is_late(const Source& source, const packet::RtpHeader& header, int step, Ti
   constexpr int kMaxStepWithAnyClock = 16;
   constexpr int kMinFrameTickCount = 40;
   constexpr int kMaxTickCount = 48000;
+  // The stream goes on where it was, so the last packet was a stray one.
+  if (std::cmp_greater(source.skipped_count, kMaxWaitingPacketCount) && -step >= source.skipped_count) return false;
   const std::int64_t lag = static_cast<std::int32_t>(source.timestamp - header.timestamp);
   return step >= -kMaxMisorder && now < source.arrival_time + kMaxLateness &&
          (step >= -kMaxStepWithAnyClock || (lag >= 0 && lag <= kMaxTickCount && lag % kMinFrameTickCount == 0));
@@ -65,7 +68,7 @@ void InputSequencer::release_packets(TimePoint now, Receiver receive_packet) {
   while (!waiting_packets_.empty()) deliver_first_waiting_packet(now, receive_packet);
 }
 
-const Source* InputSequencer::find_source(Ssrc ssrc) const {
+Source* InputSequencer::find_source(Ssrc ssrc) {
   const auto source =
       std::ranges::find_if(sources_, [ssrc](const auto& entry) { return entry && entry->ssrc == ssrc; });
   return source != sources_.end() ? &**source : nullptr;
@@ -74,8 +77,9 @@ const Source* InputSequencer::find_source(Ssrc ssrc) const {
 void InputSequencer::deliver_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch epoch, TimePoint now,
                                     Receiver receive_packet) {
   Source& source = *sources_[source_index_];
-  if (const int step = count_steps(source, rtp.header.sequence_number); step > 0 && step < kMaxDropout)
-    source.next_output_number += step;
+  const int step = count_steps(source, rtp.header.sequence_number);
+  source.skipped_count = step > 0 && step < kMaxDropout ? step : 0;
+  source.next_output_number += source.skipped_count;
   source.next_input_number = rtp.header.sequence_number + 1;
   source.timestamp += static_cast<std::int32_t>(rtp.header.timestamp - source.timestamp);
   source.arrival_time = now;

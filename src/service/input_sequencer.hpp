@@ -20,6 +20,8 @@ struct Source {
   // Of the last packet, extended beyond 32 bits.
   std::uint64_t timestamp = 0;
   TimePoint arrival_time;
+  // How many sequence numbers the last packet has skipped.
+  int skipped_count = 0;
 
   // Returns `input` on another clock. Until the input's clock wraps, this depends on nothing but the arguments.
   std::uint32_t scale_timestamp(std::uint32_t input, std::uint32_t input_clock_rate,
@@ -46,7 +48,7 @@ class InputSequencer {
   // Gives up on the missing packets.
   void release_packets(TimePoint now, Receiver receive_packet);
   // Returns nullptr for an SSRC that is not one of the last two.
-  const Source* find_source(Ssrc ssrc) const;
+  Source* find_source(Ssrc ssrc);
 
  private:
   struct WaitingPacket {

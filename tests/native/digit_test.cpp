@@ -126,6 +126,18 @@ TEST_F(DigitTest, ToneReplacesAudioThatAccompaniesItsEvents) {
   EXPECT_EQ(detect_digits(make_format("PCMU"), list_rtp()), "5");
 }
 
+TEST_F(DigitTest, ToneContinuesIfTheSsrcChangesWithinItsDigit) {
+  start_tone_bridge();
+  send_digit(7, 200ms, 8000, [&](Duration elapsed) {
+    if (elapsed != 100ms) return;
+    ssrc = Ssrc{78};
+    timestamp += 123456;
+    sequence_number += 7000;
+  });
+  EXPECT_THAT(list_steps(list_rtp(), &RtpHeader::timestamp), testing::AllOf(SizeIs(9), Each(160)));
+  EXPECT_EQ(detect_digits(make_format("PCMU"), list_rtp()), "7");
+}
+
 TEST_F(DigitTest, AudioResumesAfterAToneWhoseEndIsLost) {
   start_tone_bridge();
   send_event(5, 480, true, false);

@@ -186,6 +186,15 @@ TEST_F(ForwardingTest, TranscoderFollowsRestartedCounters) {
   EXPECT_THAT(list_steps(list_rtp(), &RtpHeader::sequence_number), testing::AllOf(SizeIs(19), Each(1)));
 }
 
+TEST_F(ForwardingTest, StrayPacketFarAheadCostsNoAudio) {
+  start_bridge(make_leg("PCMU"), make_leg("G722"));
+  send_sine(make_format("PCMU"), 100ms);
+  send_bytes(make_rtp({false, 0, static_cast<std::uint16_t>(sequence_number + 50), timestamp + 8000, ssrc}, Buffer(160)));
+  advance_time(15ms);
+  send_sine(make_format("PCMU"), 100ms);
+  EXPECT_THAT(list_rtp(), SizeIs(11));
+}
+
 TEST_F(ForwardingTest, UpdateWithTheSameFormatsKeepsTheCodecState) {
   const auto transcode_sine = [&](bool has_update) {
     start_bridge(make_leg("PCMU"), make_leg("G722", 30));

@@ -213,6 +213,8 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     crash_line = machines["host-0"].run_script("journalctl --quiet -o short-unix -u pomona-relay --grep status=9/KILL")
     check_capture(machines["admin"], crash_time=float(crash_line.split()[0]))
     check_open_ports(machines)
+    machines["host-1"].run_script("systemctl reload pomona-engine; ls /run/pomona-engine/*.ring\n"
+                                  "runuser --user pomona -- test -w /var/lib/pomona-engine/recordings")
     machines["host-1"].run_script("test -s /var/lib/pomona-relay/group-0-relay-1.voter")
     machines["witness-1"].run_script("test -s /var/lib/pomona-witness/group-0-witness-1.voter")
 

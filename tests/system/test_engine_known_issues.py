@@ -12,9 +12,8 @@ import pytest
 
 from known_issues import check_promise, known_issue
 from lab import Cluster, wait_until
-from ng_client import NgCall, describe_formats, parse_formats
-from rtp import Format, RtpSource, exchange_packets
-from test_engines import PCMU, count_recorded_packets, create_call, find_rtpengine_pid, make_audio, with_rtpengine
+from rtp import exchange_packets
+from test_engines import count_recorded_packets, create_call, find_rtpengine_pid, make_audio, with_rtpengine
 from test_operations import run_ctl
 
 pytestmark = with_rtpengine
@@ -81,24 +80,6 @@ def test_recording_has_all_forwarded_audio_after_rtpengine_crashes(cluster: Clus
     wait_until(lambda: count_recorded_packets(path), "the recording is readable")
     recorded_count = count_recorded_packets(path)
     check_promise(recorded_count >= forwarded_count, f"{recorded_count} of {forwarded_count} packets were recorded")
-
-
-@known_issue("only one codec per leg must be transcodable")
-def test_negotiated_secondary_codec_reaches_the_other_leg(cluster: Cluster) -> None:
-    evs, pcma = Format(96, "EVS", 16000), Format(8, "PCMA")
-    call = NgCall(cluster)
-    call.send_sdp("offer", "ab", describe_formats(PCMU, evs), "codec-accept-PCMU codec-transcode-PCMA")
-    assert parse_formats(call.send_sdp("answer", "ab", describe_formats(pcma, evs))) == [PCMU]
-    caller, callee = call.parties.values()
-    packet_counts = []
-    # 33 bytes are one EVS frame at 13.2 kbit/s.
-    for audio, payload in (pcma, b"\xaa" * 160), (evs, bytes(33)):
-        source = RtpSource()
-        source.add_audio(audio, 400, payload)
-        packet_counts.append(len(exchange_packets({callee: source.packets, caller: []}, linger_s=0.5)[caller]))
-    call.send_command("delete", {"from-tag": "a"})
-    assert packet_counts[0] > 0
-    check_promise(packet_counts[1] >= 19, f"{packet_counts[1]} of 20 EVS packets arrived")
 
 
 @pytest.fixture

@@ -106,6 +106,20 @@ def test_transcoded_amr_has_the_answerers_payload_layout(shared_cluster: Cluster
         assert len(exchange_streams(call, RtpSource(), RtpSource(packets=encoded))[0]) >= len(encoded) - 1
 
 
+def test_negotiated_secondary_codec_reaches_the_other_leg(shared_cluster: Cluster) -> None:
+    """The caller is limited to PCMU, so the callee is offered only what an engine can transcode to that."""
+    call = NgCall(shared_cluster)
+    offer = describe_formats(PCMU, Format(96, "EVS", 16000), OPUS)
+    offered = parse_formats(call.send_sdp("offer", "ab", offer, "codec-accept-PCMU codec-transcode-PCMA"))
+    assert {entry.name for entry in offered} == {"PCMU", "opus", "PCMA"}
+    assert parse_formats(call.send_sdp("answer", "ab", describe_formats(PCMA, OPUS))) == [PCMU]
+    for audio, payload in (PCMA, b"\xaa" * 160), (OPUS, OPUS_PAYLOAD):
+        source = RtpSource(ssrc=audio.payload_type)
+        source.add_audio(audio, 400, payload)
+        received = exchange_streams(call, RtpSource(), source)[0]
+        assert len(received) >= 19 and {packet.payload_type for packet in received} == {PCMU.payload_type}
+
+
 def test_sender_switches_between_codecs_with_different_clock_rates(shared_cluster: Cluster) -> None:
     call = connect_call(shared_cluster, [OPUS, PCMU], [PCMU, OPUS])
     source = RtpSource()
