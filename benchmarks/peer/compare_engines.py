@@ -82,8 +82,9 @@ def create_rtpengine_calls(client: Host, work: Work) -> str:
         is_answer = index % 2 == 1
         sdp = (f"v=0\r\no=- 1 1 IN IP4 {CLIENT_ADDRESS}\r\ns=-\r\nc=IN IP4 {CLIENT_ADDRESS}\r\nt=0 0\r\n"
                f"m=audio {FIRST_CLIENT_PORT + 2 * index} RTP/AVP {work.format_lines if is_answer else 0}\r\n")
-        command = {"command": "answer" if is_answer else "offer", "call-id": f"call-{index // 2}", "from-tag": "a",
-                   "sdp": sdp, "flags": ["record-call"] * work.is_recorded}
+        command: dict[str, object] = {
+            "command": "answer" if is_answer else "offer", "call-id": f"call-{index // 2}", "from-tag": "a",
+            "sdp": sdp, "flags": ["record-call"] * work.is_recorded}
         if is_answer:
             command["to-tag"] = "b"
         elif work.codec != "PCMU":

@@ -58,7 +58,7 @@ class Interface:
     def poll_on_cpus(self, cpus: set[int]) -> int:
         """Makes `cpus` run the receive path, XDP included, as if they had the moderated interrupt of a NIC.
 
-        Call it for both ends of a veth, because an end with TSO bypasses its peer's polling. Returns the polling thread.
+        Call it for both ends of a veth, because an end with TSO bypasses its peer's polling. Returns the thread.
         """
         def list_poll_threads() -> set[str]:
             return set(subprocess.run(["pgrep", "^napi/"], stdout=subprocess.PIPE, text=True).stdout.split())

@@ -166,7 +166,8 @@ void Converter::process_tone(const Input& input, const packet::TelephoneEvent& e
   const std::int64_t start = count_ticks(std::max(tone_.position, duration - kMaxPacketDuration), sample_rate);
   const std::int64_t sample_count = count_ticks(duration, sample_rate) - start;
   if (sample_count > 0 && !is_over_budget(input.now)) {
-    append_samples({*source, input.rtp, input.epoch, input.now, input.output}, *packetizer, audio::generate_dtmf(event.code, event.volume, start, sample_count, sample_rate),
+    append_samples({*source, input.rtp, input.epoch, input.now, input.output}, *packetizer,
+                   audio::generate_dtmf(event.code, event.volume, start, sample_count, sample_rate),
                    tone_.timestamp + packetizer->to_ticks(start), false);
     audio_end_->is_tone = true;
     tone_.position = duration;
@@ -182,7 +183,10 @@ void Converter::start_tone(const Input& input, std::uint32_t timestamp, Packetiz
   std::uint32_t pause_timestamp = timestamp - packetizer.to_ticks(pause.size());
   if (overlaps_sent_audio(input.source.ssrc, pause_timestamp)) pause_timestamp = audio_end_->timestamp;
   if (!pause.empty()) append_samples(input, packetizer, pause, pause_timestamp, false);
-  tone_ = {.ssrc = input.source.ssrc, .timestamp = pause_timestamp + packetizer.to_ticks(pause.size()), .epoch = input.epoch, .is_open = true};
+  tone_ = {.ssrc = input.source.ssrc,
+           .timestamp = pause_timestamp + packetizer.to_ticks(pause.size()),
+           .epoch = input.epoch,
+           .is_open = true};
 }
 
 bool Converter::overlaps_sent_audio(Ssrc ssrc, std::uint32_t timestamp) const {

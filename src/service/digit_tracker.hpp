@@ -83,7 +83,8 @@ class DigitTracker {
   // The sender's source can change within a digit. A second key press would follow a longer pause, and be shorter.
   bool is_moved_digit(const packet::RtpHeader& header, const packet::TelephoneEvent& event, TimePoint now) const {
     return current_ && !current_->has_ended && !header.marker && header.ssrc != current_->ssrc &&
-           event.code == current_->code && event.duration >= current_->duration && now < current_->packet_time + kMaxPacketInterval;
+           event.code == current_->code && event.duration >= current_->duration &&
+           now < current_->packet_time + kMaxPacketInterval;
   }
 
   std::optional<Digit> current_;

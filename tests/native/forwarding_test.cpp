@@ -189,7 +189,8 @@ TEST_F(ForwardingTest, TranscoderFollowsRestartedCounters) {
 TEST_F(ForwardingTest, StrayPacketFarAheadCostsNoAudio) {
   start_bridge(make_leg("PCMU"), make_leg("G722"));
   send_sine(make_format("PCMU"), 100ms);
-  send_bytes(make_rtp({false, 0, static_cast<std::uint16_t>(sequence_number + 50), timestamp + 8000, ssrc}, Buffer(160)));
+  send_bytes(
+      make_rtp({false, 0, static_cast<std::uint16_t>(sequence_number + 50), timestamp + 8000, ssrc}, Buffer(160)));
   advance_time(15ms);
   send_sine(make_format("PCMU"), 100ms);
   EXPECT_THAT(list_rtp(), SizeIs(11));

@@ -20,7 +20,8 @@ cluster, recording_volume = rtpengine_issues.cluster, rtpengine_issues.recording
 
 
 def find_engine_pid(lab: Cluster, name: str) -> int:
-    return int(subprocess.check_output(["pgrep", "--full", f"pomona-engine --config {lab.state_directory}/{name}.toml"]))
+    command_line = f"pomona-engine --config {lab.state_directory}/{name}.toml"
+    return int(subprocess.check_output(["pgrep", "--full", command_line]))
 
 
 def test_only_the_engine_links_the_gpl_library() -> None:
@@ -56,9 +57,11 @@ def test_tshark_finds_every_forwarded_packet_of_a_killed_engine(cluster: Cluster
     path = cluster.call_api("GET", f"/v1/calls/{call['id']}")["recordings"][0]["path"]
     cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
     cluster.apply_fault("restart", call["engine"].replace("-", ":"))
-    summaries = subprocess.check_output(["tshark", "-r", path, "-Tfields", "-e", "_ws.col.Info", "-Y", "rtp"], text=True)
+    summaries = subprocess.check_output(["tshark", "-r", path, "-Tfields", "-e", "_ws.col.Info", "-Y", "rtp"],
+                                        text=True)
     counts = Counter(line.split(",")[0] for line in summaries.splitlines())
-    assert counts["PT=ITU-T G.711 PCMU"] >= len(received[callee]) > 20 and counts["PT=opus"] >= len(received[caller]) > 20
+    assert counts["PT=ITU-T G.711 PCMU"] >= len(received[callee]) > 20
+    assert counts["PT=opus"] >= len(received[caller]) > 20
 
 
 @with_native_engine
@@ -80,10 +83,12 @@ def test_stalled_recording_disk_does_not_interrupt_calls(cluster: Cluster, recor
 
 
 def test_lab_checks_transcoded_and_recorded_calls_through_two_crashes(tmp_path: Path) -> None:
-    mixes = ["record = true\nsource_changes_per_minute = 10", "peer_codec = 'PCMA'", "peer_codec = 'G722'\nrecord = true",
+    mixes = ["record = true\nsource_changes_per_minute = 10", "peer_codec = 'PCMA'",
+             "peer_codec = 'G722'\nrecord = true",
              "peer_codec = 'opus'\nsilence_fraction = 0.4"]
     (scenario_path := tmp_path / "scenario.toml").write_text(
-        "duration_s = 4\n[cluster]\nengine_type = 'native'\nengines = 3\nengine_capacity = 1000\nborder_controllers = 1\n"
+        "duration_s = 4\n[cluster]\nengine_type = 'native'\nengines = 3\nengine_capacity = 1000\n"
+        "border_controllers = 1\n"
         "[traffic]\ncalls = 600\nsetups_per_s = 50\npacket_rate_scale = 0.02\nfull_rate_calls = 40\n"
         + "".join(f"[[traffic.mix]]\nlegs = 2\ndtmf_per_minute = 5\n{keys}\n" for keys in mixes)
         + "[[faults]]\nat_s = 1\ntarget = 'engine:0'\n[[faults]]\nat_s = 2.5\ntarget = 'active'\n"
