@@ -20,6 +20,12 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
   return source;
 }
 
+std::optional<OutputView> Stream::find_output(const Context& context) {
+  enter_epoch(context);
+  if (!mapping_) return std::nullopt;
+  return OutputView{mapping_->initial_sequence, hot_.highest_sequence, get_clock_rate()};
+}
+
 // Starts counting after the packet with `sequence`, unless this relay already counts.
 void Stream::inherit_octet_count(std::uint32_t sequence) {
   if (local_.lacks_octet_count) hot_.octet_count = mapping_->get_max_octet_count(sequence);

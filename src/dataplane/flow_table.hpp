@@ -3,9 +3,11 @@
 
 #include <utility>
 
+#include "continuity/receiver_report.hpp"
 #include "continuity/reception_statistics.hpp"
 #include "continuity/rtcp_translator.hpp"
 #include "dataplane/neighbor_table.hpp"
+#include "port/xdp_layout.hpp"
 
 namespace pomona::dataplane {
 
@@ -63,13 +65,14 @@ struct alignas(kCacheLineSize) Leg {
   bool is_proposal_queued : 1 = false;
   // A packet has arrived from the present `remote`, as of the last record_activity(). A standby assumes so.
   bool has_heard_remote : 1 = false;
+  std::uint32_t swept_sent_packet_count = 0;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;
   // Engine frames that the stream holds, and SBC frames that wait for a re-pin.
   FrameList held_frames;
   std::optional<continuity::ShortTime> release_time;
   std::uint32_t idle_timeout_s = 0;
-  std::uint32_t swept_sent_packet_count = 0;
+  continuity::ReceiverReport receiver_report;
   TimePoint activity_time;
 
   // Returns false if `payload_type`, from the SBC, is that of an event.
@@ -98,6 +101,8 @@ class LegLender {
   virtual void reclaim_leg_for_poll(Leg& leg) = 0;
   virtual void lend_leg(Leg& leg) = 0;
   virtual void prefetch_leg(const Leg& leg) const = 0;
+  // For a reclaimed leg. Returns whether the kernel has forwarded a later packet than one that the worker still has.
+  virtual bool has_overtaken_frames(const Leg& leg, port::Direction direction) const = 0;
 };
 
 // Slots are allocated first-in first-out, so in time all are used. Legs are therefore stored densely, behind an index
@@ -143,6 +148,10 @@ class FlowTable {
     if (is_lent) lender_->lend_leg(leg);
   }
 
+  bool has_overtaken_frames(const Leg& leg, port::Direction direction) const {
+    return lender_ != nullptr && lender_->has_overtaken_frames(leg, direction);
+  }
+
   void prefetch_kernel_copy(const Leg& leg) const {
     if (lender_ != nullptr && leg.slot) lender_->prefetch_leg(leg);
   }
@@ -184,6 +193,7 @@ class LegSweep {
         const Leg& next = entries[index_ + kLookAheadCount];
         prefetch_bytes(&next.stream, continuity::Stream::kReportSize);
         prefetch_line(&next.slot);
+        prefetch_line(&next.inbound);
         table.prefetch_kernel_copy(entries[index_ + kLookAheadCount / 2]);
       }
       if (entries[index_].slot) table.visit_leg(entries[index_], visit_leg);

@@ -84,8 +84,7 @@ def test_stalled_recording_disk_does_not_interrupt_calls(cluster: Cluster, recor
 
 def test_lab_checks_transcoded_and_recorded_calls_through_two_crashes(tmp_path: Path) -> None:
     mixes = ["record = true\nsource_changes_per_minute = 10", "peer_codec = 'PCMA'",
-             "peer_codec = 'G722'\nrecord = true",
-             "peer_codec = 'opus'\nsilence_fraction = 0.4"]
+             "peer_codec = 'G722'\nrecord = true", "peer_codec = 'opus'\nsilence_fraction = 0.4"]
     (scenario_path := tmp_path / "scenario.toml").write_text(
         "duration_s = 4\n[cluster]\nengine_type = 'native'\nengines = 3\nengine_capacity = 1000\n"
         "border_controllers = 1\n"
