@@ -69,8 +69,10 @@ def shared_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.Temp
     with manage_clusters(tmp_path_factory.mktemp(request.param)) as start_lab:
         if request.param == "rtpengine":
             yield start_lab(make_rtpengine_scenario(3, 300), network="xdp", has_client=True)
-        else:
+        elif request.param == "native":
             yield start_lab(NATIVE_SCENARIO, network="xdp", has_client=True)
+        else:
+            yield start_lab(has_client=True)
 
 
 @pytest.fixture
