@@ -14,7 +14,7 @@ namespace pomona::lab {
 enum class HoldTimeDistribution : std::uint8_t { lognormal, exponential };
 enum class EndpointReuse : std::uint8_t { lifo, fifo };
 enum class Priority : std::uint8_t { normal, emergency };
-enum class EngineType : std::uint8_t { reference, rtpengine };
+enum class EngineType : std::uint8_t { reference, rtpengine, native };
 
 struct ClusterSize {
   std::uint32_t groups = 1;
@@ -66,6 +66,9 @@ struct TrafficMix {
   double weight = 1;
   // PCMU, PCMA, G722, G729, AMR-WB or opus.
   std::string codec = "PCMU";
+  // Of the second leg. Empty: `codec`.
+  std::string peer_codec;
+  bool record = false;
   std::uint32_t ptime_ms = 20;
   std::uint32_t legs = 1;
   std::uint32_t cost = 1;

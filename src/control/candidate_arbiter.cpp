@@ -75,6 +75,8 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   const rules::RuleTable& table = state.get_table();
   const rules::Rule* rule = find_reported_rule(table, report.slot, report.ssrc);
   if (rule == nullptr || may_be_stale(state, *rule)) return std::nullopt;
+  // A revert would undo the swap, and restore the wrong version.
+  if (table.find_undo_record(rule->get_first_slot()) != nullptr) return std::nullopt;
   const int index = report.slot == rule->get_first_slot() ? 0 : 1;
   dataplane::SetLeg current;
   set_candidates(*rule, index, current);

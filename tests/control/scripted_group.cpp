@@ -55,10 +55,11 @@ void ScriptedGroupTest::start_relay(std::size_t index) {
   }
 }
 
-void ScriptedGroupTest::start_engine(std::size_t index) {
+void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Capabilities> capabilities) {
   engine::Config config{.name = std::to_string(index),
                         .media_address = get_engine_address(index),
                         .capacity = 10,
+                        .capabilities = std::move(capabilities),
                         .can_refuse = [](const proto::Call& call) { return call.service().record(); }};
   for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
     config.groups[GroupId{0}].push_back(get_relay_address(relay).endpoint);
@@ -85,6 +86,7 @@ void ScriptedGroupTest::connect_engine(std::size_t engine, std::size_t relay) {
 void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
                                      std::optional<std::size_t> joining_relay) {
   ++assignment_.version;
+  assignment_.feature_level = feature_level;
   for (std::size_t index = 0; index < kNodeCount; ++index) {
     failover::Assignment assignment = assignment_;
     assignment.role = std::ranges::count(standbys, index) > 0 ? failover::Role::standby : failover::Role::joining;

@@ -17,6 +17,9 @@ struct Expectations {
   bool forbids_refusals = false;
 };
 
+// Returns whether the relay names the lack of any working engine as the cause of the refusal `response`.
+bool names_engine_outage(const control::Response& response);
+
 class Checker {
  public:
   explicit Checker(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -81,6 +84,8 @@ class Checker {
     control::LegRecord record;
     // From the first response that states it, or from the first packet.
     std::optional<Ssrc> ssrc;
+    // Of the last packet, if that preceded the acknowledgment.
+    std::optional<Ssrc> early_ssrc;
     Stream to_border;
     Stream to_engine;
     ContinuityChecker continuity;
