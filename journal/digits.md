@@ -46,7 +46,7 @@ stalls of up to 700 ms, changes of SSRC, re-pins and takeovers. The table counts
 |---|---|---|---|---|---|
 | Release 0.2.0 | 252 | | | | |
 | Keys alone: another key with a marker is always a new digit | 116, before formatting | 2,372 | 922 | 76 | 677 |
-| Keys, an alias, and a wait for undecided packets (chosen) | 207 | 3 | 34 | 15 | 117 |
+| Keys, an alias, and a wait for undecided packets (chosen) | 208 | 3 | 34 | 15 | 118 |
 
 Keys alone is what an RFC 4733 receiver does, and it is much shorter. But the relay joins sources that the receiver would have kept apart, so a digit that is split
 over two SSRCs was heard twice whenever its first part was late. A doubled digit is a wrong answer, so the shorter file lost.

@@ -31,7 +31,20 @@ That left 0 or 1 old packets per run. A trace of every packet that was behind it
 - At a handover, the overloaded predecessor passed its overtaken frames on. It now drops them. Its other frames can still be overtaken by those that reach the successor directly, so the successor
   never takes a packet from a peer's MAC for a restart if both of its counters are behind.
 
-RESULTS
+**Result.** No old packet in eight runs. Between 135,000 and 195,000 packets arrived per run, but the machine's load differed from that of the first runs.
+
+**What it does not explain.** `pocatel_full_rate` with `--network xdp`, scaled by 0.08 to 0.16 to overload three cores, had no step back and no stale epoch in four runs before and three after the change. Two counters remain:
+
+| Counter | Before | After | What the examples were |
+|---|---|---|---|
+| `timestamp_violations` | 118 / 2 / 80 / 15 | 0 / 0 / 66 | Forward steps that differ from the elapsed time by a little over 500 ms |
+| `wrong_engine_packets` | 0 / 437 / 29 / 27 | 230 / 573 / 5 | Nearly all a stream at two engines. In the five traced, a packet that was 1.5 s late reached the call's new engine, and the checker compares send times |
+
+The whole path then took up to 1.8 s, more than one relay keeps a frame, so the lab's feeders probably hold most of it. That was not measured. The steps back after a merge
+in `fleet.toml` have another cause, because that scenario runs on the segment, where nothing overtakes a worker.
+
+**Wrong guess.** The role change that releases all held frames also had to take each leg back from the kernel. I assumed that an entry with a pending proposal has a slot. A cleared one has none,
+and the worker crashed; the simulation found it in seconds, but I ran that only after the merge.
 
 **Tests.** `KernelForwardingTest.DropsAudioThatItHasOvertakenHoweverOldThatIs`, `StillSendsADigitThatItHasOvertaken`, `PassesNoAudioThatItHasOvertakenToTheSuccessor`,
 `KeepsALegWithTheWorkerWhileItsReleasedFramesWait`, `FencingTest.OldAudioFromTheQueueOfThePreviousActiveIsNoRestart`,
