@@ -64,7 +64,12 @@ def end_dialog(sender: Phone, receiver: Phone) -> None:
     sender.receive_response(200, "BYE")
 
 
+def has_call(cluster: Cluster, call_id: str) -> bool:
+    """Asks the active. The call count in a standby's status lags."""
+    return call_id in [call["id"] for call in cluster.call_api("GET", "/v1/calls?limit=1000")["calls"]]
+
+
 def end_call(cluster: Cluster, sender: Phone, receiver: Phone) -> None:
-    call_count = cluster.get_status()["call_count"]
+    assert has_call(cluster, sender.call_id)
     end_dialog(sender, receiver)
-    wait_until(lambda: cluster.get_status()["call_count"] == call_count - 1, "the relay has deleted the call")
+    wait_until(lambda: not has_call(cluster, sender.call_id), "the relay has deleted the call")

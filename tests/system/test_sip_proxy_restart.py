@@ -10,7 +10,7 @@ import pytest
 from kamailio import manage_kamailio
 from lab import Cluster, open_socket, wait_until
 from phone import Message, Phone
-from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
+from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 from sip_outages import send_during_relay_outage
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
@@ -77,11 +77,11 @@ def test_failure_of_one_fork_keeps_the_offer_for_the_other(cluster, restart_prox
 
 def test_call_that_fails_after_the_restart_is_deleted(cluster, restart_proxy):
     caller, callee = start_ringing(cluster)
-    call_count = cluster.get_status()["call_count"]
+    assert has_call(cluster, caller.call_id)
     restart_proxy()
     callee.send_response(486)
     caller.receive_response(486)
-    wait_until(lambda: cluster.get_status()["call_count"] < call_count, "the ACK has deleted the call", timeout_s=1)
+    wait_until(lambda: not has_call(cluster, caller.call_id), "the ACK has deleted the call", timeout_s=1)
 
 
 def test_final_response_without_sdp_connects_its_own_fork(cluster, restart_proxy):

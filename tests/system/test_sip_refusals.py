@@ -9,7 +9,7 @@ import pytest
 from kamailio import run_kamailio
 from lab import Cluster
 from phone import Phone
-from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
+from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
 
@@ -40,7 +40,7 @@ def check_call_ends(cluster: Cluster, *phones: Phone) -> None:
     for phone in phones:
         phone.receive_request("BYE")
         phone.send_response(200)
-    assert phones[0].call_id not in [call["id"] for call in cluster.call_api("GET", "/v1/calls")["calls"]]
+    assert not has_call(cluster, phones[0].call_id)
 
 
 def test_refused_answer_in_a_final_response(cluster: Cluster) -> None:

@@ -11,7 +11,7 @@ from kamailio import run_kamailio
 from lab import Cluster
 from phone import BOUNDARY, Phone
 from rtp import RtpEndpoint
-from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
+from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
 # Kamailio's tm module keeps a completed transaction for 5 s.
@@ -98,7 +98,7 @@ def test_reinvite_that_crosses_the_bye_creates_no_call(cluster: Cluster) -> None
     end_call(cluster, caller, callee)
     callee.send_request("INVITE", callee.make_sdp())
     callee.receive_response(488)
-    assert caller.call_id not in [call["id"] for call in cluster.call_api("GET", "/v1/calls")["calls"]]
+    assert not has_call(cluster, caller.call_id)
 
 
 @pytest.mark.parametrize("number", [1, 2**32 - 1])
