@@ -370,7 +370,8 @@ TEST_F(XdpRelayProcessTest, InterfaceAdmitsTheVirtualMacOnlyWhileARelayUsesIt) {
   start_relay(1, 2);
   wait_for_active(1);
   EXPECT_TRUE(has_promiscuity(0, 0));
-  EXPECT_TRUE(has_promiscuity(1, 1));
+  // Once on request, and once because veth has no filter for the test MAC.
+  EXPECT_TRUE(has_promiscuity(1, 2));
   EXPECT_TRUE(wait_for_log(1, "event=second_mac_accepted"));
   relays[1].process.reset();
   EXPECT_TRUE(has_promiscuity(1, 0));
