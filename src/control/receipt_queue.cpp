@@ -191,8 +191,10 @@ bool ReceiptQueue::try_release_response(CallResponse& response) {
   if (response.revision == 0 || rule->pin != response.pin) {
     CallRecord& call = pending.response.calls.front();
     response.pin = rule->pin;
-    response.revision = rule->get_revision();
     std::string engine_name = rule->pin.is_set() ? table_.get_engine(rule->pin.engine).record.name() : "";
+    // An accepted change does not wait for the anchors that have followed it, which reach the engine with a delay.
+    const bool is_accepted = pending.is_write && !pending.waits_for_acceptance && engine_name == call.engine_name;
+    response.revision = is_accepted ? rule->signaling_revision : rule->get_revision();
     if (engine_name != call.engine_name) call.engine_error.reset();
     call.engine_name = std::move(engine_name);
   }

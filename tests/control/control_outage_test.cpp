@@ -59,7 +59,8 @@ TEST_F(ControlOutageTest, LinksResumeAfterAPauseOfEachRelayAndAMediaOutage) {
 // A link can only start over TCP, on the control network.
 TEST_F(ControlOutageTest, RelayThatRestartsJoinsWithinASecondOfItsEnd) {
   start_outage(6s);
-  environment.checker.set_expectations({.max_gap = 40ms, .forbids_loss = true});
+  // The limit for any crash of a standby: a new source's audio waits for the eviction.
+  environment.checker.set_expectations({.max_gap = 100ms, .forbids_loss = true});
   faults.restart_host(cluster.list_standby_hosts().at(0), 200ms);
   scheduler.advance_time(7s);
   environment.checker.check_running_gaps();
