@@ -48,4 +48,25 @@ instrumented, so the fuzzer is blind inside them. Random frames therefore went d
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks/peer/compare_engines.py` gives each engine one core, with the veth's polling thread on it, and enough calls to keep it about half busy. Calls per core
+are the calls divided by that utilization, so they are extrapolated. [engine.md](../docs/engine.md#capacity) has two runs of every codec. The host's load average was 80 to 140 on 32 cores,
+and the same binary varied by up to 50%. No run on a quiet host, or with more than one media thread, has been measured.
+
+| Work | Calls, ours and rtpengine's | Ratio of calls per core, two runs | Codec time for 20 ms, both directions |
+|---|---|---|---|
+| Bridge | 1,000 and 300 | 5.3, 5.5 | |
+| Recorded | 1,000 and 250 | 3.6, 4.0 | |
+| PCMA | 1,000 and 150 | 10.4, 9.5 | 1 µs |
+| G.722 | 300 and 80 | 4.6, 6.4 | 9 to 14 µs |
+| G.729 | 100 and 60 | 1.3, 1.6 | 60 to 87 µs |
+| Opus | 80 and 16 | 4.5, 5.5 | 68 to 87 µs |
+| AMR | 70 and 40 | 1.5, 1.7 | 78 to 109 µs |
+| AMR-WB | 32 and 24 | 1.4, 1.4 | 211 to 251 µs |
+
+- With G.729, AMR and AMR-WB, both engines call the same libraries, which take much of the time.
+- The runs with 1,000 calls delivered only 91 to 98% of the packets. The counters of two further bridge runs put all of that loss in the veth's transmit ring, before
+  the engine's host, and none in a socket. Those three rows are too high by that fraction.
+- The default of 8 tunnel ports is one thread's share in an engine with 8. With 62 ports on one thread, batches are smaller: a bridge gave 1,380 to 1,530 calls per core.
+- The first runs for AMR-WB were invalid. The load generator had sent its sessions before the engine had registered.
+
+The default capacity was 1,500 per thread, which the slower run of recorded calls missed. At 1,200 and the codecs' costs, each row's slower run is at most 85% busy.

@@ -9,7 +9,7 @@ namespace pomona::native {
 namespace {
 
 // Plain bridges. See "Capacity" in docs/engine.md.
-constexpr std::uint32_t kCapacityPerThread = 1500;
+constexpr std::uint32_t kCapacityPerThread = 1200;
 
 std::filesystem::path read_path(const config::Table& table, std::string_view key, const char* default_path) {
   const std::filesystem::path path = table.get_path(key);

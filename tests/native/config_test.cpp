@@ -19,7 +19,7 @@ Result<native::Config> read_example(std::string_view keys = "") {
 
 TEST(EngineConfig, ExampleNeedsNoCapacityAndRegistersItsCodecs) {
   const native::Config config = get_value_or_throw(read_example("threads = 1"));
-  EXPECT_EQ(config.engine.capacity, 1500U);
+  EXPECT_EQ(config.engine.capacity, 1200U);
   EXPECT_THAT(config.engine.capabilities->codecs(),
               testing::IsSupersetOf({"PCMU", "PCMA", "G722", "opus", "AMR", "AMR-WB"}));
   EXPECT_EQ(config.recorder.runtime_directory, "/run/pomona-engine");
