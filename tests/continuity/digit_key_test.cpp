@@ -29,6 +29,7 @@ TEST_F(DigitKeyTest, ReorderedBacklogDoublesNoDigit) {
   for (const int late_index : {0, 1}) {
     const StreamTime start_time = context.now + 20ms;
     std::vector<TestPacket> packets;
+    packets.reserve(12);
     for (int index = 0; index < 12; ++index) packets.push_back(source.make_event(kCode, start_time, index));
     for (int index = 0; index <= 2; ++index) {
       advance_time(20ms);
