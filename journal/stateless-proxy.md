@@ -50,3 +50,10 @@ The review expected 140 lines. The file has 222 with its comments, of which the 
 - One call in 295 was silent after a re-INVITE whose 183 had an answer. The test's callee sent no 491 if the proxy had already refused a copy of that request, so the relay never learned
   of the failure. I corrected that and it has not recurred, but I had no trace to prove the cause. The load now writes one for each harmed call.
 - Beside a second cluster on the same three cores, the test's own process stalled for over 10 s and 58 calls timed out. That run says nothing about the script.
+
+## A late offer that was declined after an outage
+
+Once in about 20 runs of `test_first_final_response_while_all_relays_are_silent`, the script's `expect-refusal` succeeded just as the relays resumed, and a good call got port 0.
+The reply's cause was not logged, and about 1,500 further commands at such a resume, 144 of them through Kamailio, did not repeat it. By reading, there is one way: a setup that has waited out its timeout gets
+`no_capacity` while the engines are up but have not answered yet, and the read that then looks for an outage asked only whether they are up. It now asks what admission asks
+(`EngineOutageTest.EnginesThatAreUpButUnconfirmedAreAnOutageForANewCall`). An outage that ends between those two steps still looks like a full group.

@@ -547,6 +547,13 @@ Response CallService::describe_new_call(const GetCall& request) const {
   if (blocks_setups(state_, request.is_emergency)) return make_missing_engine_refusal();
   const auto has_quota = [](const rules::Engine& engine) { return engine.record.is_up() && engine.record.quota() > 0; };
   if (has_media_outage_ || std::ranges::none_of(table_.get_engines(), has_quota)) return make_media_outage_refusal();
+  // After a takeover or a pause of this relay, the engines are up but take no call until they have answered again.
+  const auto is_unconfirmed = [&](const rules::Engine& engine) {
+    return engine.accepts_calls() && links_.get_responsiveness(engine) == Responsiveness::unconfirmed;
+  };
+  if (std::ranges::any_of(table_.get_engines(), is_unconfirmed)) {
+    return make_failure(Outcome::overloaded, "an engine has yet to answer this relay");
+  }
   return make_not_found(request.id);
 }
 

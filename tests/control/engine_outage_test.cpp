@@ -22,6 +22,22 @@ class EngineOutageTest : public ScriptedGroupTest {
   }
 };
 
+// ng takes a setup's refusal for permanent if this read finds no outage, and the proxy then ends the call.
+TEST_F(EngineOutageTest, EnginesThatAreUpButUnconfirmedAreAnOutageForANewCall) {
+  const auto read_new_call = [&] {
+    return execute_request(GetCall{.id = "new", .is_speculative = true, .precedes_setup = true}).outcome;
+  };
+  for (const auto& engine : engines) engine->reads_messages = false;
+  get_active().is_running = false;
+  start_epoch(1, /*needs_merge=*/false, {2});
+  wait_until_serving();
+  ASSERT_TRUE(std::ranges::all_of(get_active().controller.get_status().engines, &EngineStatus::is_up));
+  EXPECT_TRUE(is_refusal(read_new_call()));
+  for (const auto& engine : engines) engine->reads_messages = true;
+  advance_time(1s);
+  EXPECT_EQ(read_new_call(), Outcome::not_found);
+}
+
 TEST_F(EngineOutageTest, OnlyATeardownWithADrainWaitsForTheFence) {
   replace_active_without_probe_replies();
   const RequestId without_drain = submit_request(DeleteCall{"a", Fingerprint{8}, /*waits_for_drain=*/false});

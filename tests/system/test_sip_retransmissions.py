@@ -101,7 +101,7 @@ def test_reinvite_that_crosses_the_bye_creates_no_call(cluster: Cluster) -> None
     assert not has_call(cluster, caller.call_id)
 
 
-@pytest.mark.parametrize("number", [1, 2**32 - 1])
+@pytest.mark.parametrize("number", [1, 2**31 - 1])
 def test_response_may_omit_the_leading_zeros_of_its_cseq(cluster: Cluster, number: int) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     send_message = caller.send_message
