@@ -189,7 +189,7 @@ def test_digits_between_different_clock_rates(cluster: Cluster) -> None:
 def test_answer_that_no_engine_can_transcode_is_refused_and_undone(cluster: Cluster) -> None:
     call = NgCall(cluster)
     call.send_sdp("offer", "ab", "0", "codec-transcode-G729")
-    with pytest.raises(AssertionError, match="the reference engine cannot transcode PCMU to G729"):
+    with pytest.raises(AssertionError, match="the engine cannot transcode PCMU to G729"):
         call.send_sdp("answer", "ab", "18")
     call.send_sdp("answer", "ab", "0")
     call.check_audio("ab")
