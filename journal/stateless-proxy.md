@@ -45,6 +45,7 @@ The review expected 140 lines. The file has 222 with its comments, of which the 
 | Release 0.2.0 | 5%, 10% | 12 | 229 | 12: ten got port 0, and two a BYE |
 | This one, same seed | 5%, 10% | 12 | 253 | 0 |
 | This one, two other seeds | 12%, 40% | 48 | 316 | 0 |
+| This one, 40 concurrent calls | 8%, 25% | 90 | 1,971 | 0 |
 
 - Its first version lost ng requests with nftables' `drop`. That fails `writev` with `EPERM`, so each loss was a failed command and no retransmission. Requests now go to the discard port, and a fifth as many still fail that way.
 - One call in 295 was silent after a re-INVITE whose 183 had an answer. The test's callee sent no 491 if the proxy had already refused a copy of that request, so the relay never learned

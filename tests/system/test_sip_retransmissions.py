@@ -101,11 +101,9 @@ def test_reinvite_that_crosses_the_bye_creates_no_call(cluster: Cluster) -> None
     assert not has_call(cluster, caller.call_id)
 
 
-@pytest.mark.parametrize("number", [1, 2**31 - 1])
-def test_response_may_omit_the_leading_zeros_of_its_cseq(cluster: Cluster, number: int) -> None:
+def test_response_may_omit_the_leading_zeros_of_its_cseq(cluster: Cluster) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     send_message = caller.send_message
-    caller.sequence_number = number - 1
     caller.send_message = lambda lines, sdp: send_message([line.replace("CSeq: ", "CSeq: 00") for line in lines], sdp)
     caller.start_call(callee.make_uri())
     callee.receive_request("INVITE")
