@@ -1,5 +1,7 @@
 #include "dataplane/kernel_flows.hpp"
 
+#include <thread>
+
 #include "port/xdp_layout.hpp"
 
 namespace pomona::dataplane {
@@ -7,6 +9,10 @@ namespace {
 
 // The permission is renewed in these steps, because each store takes its cache line from every CPU that forwards.
 using PermissionStep = std::chrono::duration<std::int64_t, std::centi>;
+
+// A frame that the XDP program forwards leaves only when the driver's poll ends, which nothing reports. This exceeds
+// a poll of 64 frames on a CPU that is not preempted.
+constexpr Duration kKernelTransmitDelay = 500us;
 
 template <typename Value>
 void store_if_changed(Value& destination, std::type_identity_t<Value> value) {
@@ -61,6 +67,7 @@ void KernelFlows::refresh_due_legs() {
 }
 
 void KernelFlows::finish_poll(const PollResult& result) {
+  has_waited_for_kernel_ = false;
   if (!result.has_unsent_frames) {
     lend_legs(reclaimed_slots_);
     if (result.waiting_frame_count == 0) lend_legs(holding_slots_);
@@ -124,7 +131,19 @@ bool KernelFlows::has_overtaken_frames(const Leg& leg, port::Direction direction
 
 void KernelFlows::reclaim_leg_for_poll(Leg& leg) {
   reclaim_leg(leg);
+  wait_for_kernel_transmission(entries_[to_underlying(*leg.slot)]);
   (leg.held_frames.is_empty() ? reclaimed_slots_ : holding_slots_).push_back(*leg.slot);
+}
+
+// Keeps the worker's part of a burst behind the kernel's. A worker that is already behind does not wait.
+void KernelFlows::wait_for_kernel_transmission(const port::KernelLeg& entry) {
+  const continuity::ShortTime audio_time = continuity::StreamTime{entry.stream.audio_time};
+  if (has_waited_for_kernel_ || !context_.role.is_active || abs(context_.stream_context.now - audio_time) > 1ms ||
+      context_.shared.port.get_queue(context_.worker_index).get_batch_age() > 1ms) {
+    return;
+  }
+  has_waited_for_kernel_ = true;
+  std::this_thread::sleep_for(kKernelTransmitDelay);
 }
 
 void KernelFlows::lend_legs(std::vector<LegSlot>& slots) {

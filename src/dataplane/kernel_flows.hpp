@@ -55,6 +55,7 @@ class KernelFlows final : LegLender {
   void lend_leg(Leg& leg) override;
   void prefetch_leg(const Leg& leg) const override;
   bool has_overtaken_frames(const Leg& leg, port::Direction direction) const override;
+  void wait_for_kernel_transmission(const port::KernelLeg& entry);
   void lend_legs(std::vector<LegSlot>& slots);
   void update_switchover(bool is_handing_over, TimePoint stall_time);
   void import_leg(Leg& leg, const port::KernelLeg& entry);
@@ -72,6 +73,8 @@ class KernelFlows final : LegLender {
   std::vector<LegSlot> reclaimed_slots_;
   // Of reclaimed legs that had held frames. Those may now be in the backlog, where no pending count covers them.
   std::vector<LegSlot> holding_slots_;
+  // In the current poll.
+  bool has_waited_for_kernel_ = false;
   std::deque<Checkpoint> checkpoints_;
   LegSweep standby_sweep_{500ms, context_.now};
 };

@@ -191,6 +191,23 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
         assert re.fullmatch(pattern, decode_digits(received[call], EVENTS.payload_type))
 
 
+@pytest.mark.parametrize("shared_cluster", ["native"], indirect=True)
+def test_worker_does_not_overtake_the_kernel_within_a_burst(shared_cluster):
+    wait_until_redundant(shared_cluster)
+    schedules = {}
+    for call_index in range(20):
+        source = RtpSource(time_s=call_index * 0.003)
+        for index in range(150):
+            # Comfort noise ends every second burst of three, and needs the worker.
+            source.add_packet(13 if index % 6 == 2 else PCMU.payload_type, b"\xff" * 160)
+            source.timestamp += 160
+            source.time_s += (index % 3 == 2) * 3 * PTIME_S
+        schedules[connect_call(NgCall(shared_cluster))] = source.packets
+    steps = [step for packets in send_to_callees(schedules).values() for step, _, _ in list_steps(packets)]
+    # A CPU that is preempted within a driver's poll can still delay the kernel's frame.
+    assert len(steps) > 2900 and sum(step >= 2**15 for step in steps) <= 1
+
+
 def test_fragmented_audio_arrives_whole(shared_cluster):
     wait_until_redundant(shared_cluster)
     schedules = {}
