@@ -48,6 +48,17 @@ TEST_F(EngineHealthTest, LeaseLapseFailsNoEngineIfAnotherOnesRepliesAreDelayed) 
   EXPECT_EQ(count_failures(), 0);
 }
 
+// The other voters are too few to replace it.
+TEST_F(EngineHealthTest, ActiveThatWasCutOffFailsNoEngineOnItsReturn) {
+  start_calls(3);
+  const HostIndex host = cluster.get_active_host();
+  pause_witnesses(600ms);
+  for (const Plane plane : {Plane::control, Plane::media}) faults.isolate_host(host, plane, 600ms);
+  scheduler.advance_time(1s);
+  ASSERT_EQ(cluster.get_active_host(), host);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+}
+
 class ManyEnginesTest : public ClusterTest {
  protected:
   ManyEnginesTest() : ClusterTest({.engine_capacities = std::vector<std::uint32_t>(100, 10)}) {}
