@@ -164,6 +164,8 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
   std::size_t demand_count = 0;
+  // Without the lease this relay may be the one that is cut off, so a missing answer says nothing about an engine.
+  const bool has_lease = active_epoch_ && effects_.has_lease(*active_epoch_);
   const std::uint32_t max_useful_quota =
       placement::compute_max_useful_quota(state_.get_table().get_engines(), config_.reserve_policy);
   for (auto& [connection, link] : links_) {
@@ -177,7 +179,7 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
       }
     }
     request_inventory(link.registration.incarnation());
-    if (link.silence) *link.silence += probe_interval;
+    if (link.silence && has_lease) *link.silence += probe_interval;
     if (link.receipt_delay) *link.receipt_delay += probe_interval;
     if (link.receipt_delay >= kDemandRepeatInterval) {
       link.receipt_delay.reset();
