@@ -11,7 +11,7 @@
 
 **Cost.** Those calls are not reaped while the gateway is down, nor if it falls silent that long within each idle timeout.
 
-**Not fixed.** No relay sees an outage beyond the gateway, or of an on-link SBC's link: `HandoverTest.KnownIssueOutageOfThePathToTheSbcReapsItsCalls`.
+**Fixed later.** No relay saw an outage beyond the gateway, or of an on-link SBC's link, until it [probed the SBCs](../sbc-probes.md).
 
 An attempt restarted the idle timers while no leg at all received media. That kept the call in this test, but failed `ReportsALegOnlyAfterItsIdleTimeout`: the last calls of a group,
 or all calls of its only SBC after a crash, were never reaped, and kept sending to its ports. It would also miss the outage of one SBC among several. A fix needs a probe that the SBC itself answers.

@@ -10,7 +10,9 @@
 
 **Cost.** Drains end in order, so one slow SBC delays the responses to other teardowns too, by at most 1.5 s.
 
-**Still open.** ARP shows no delay beyond the gateway, above 1 s, or since the last refresh, which is up to 10 s old. No timer can bound the delay of a packet
+**Fixed later.** [ICMP echo](../sbc-probes.md) measures the delay beyond the gateway.
+
+**Limit.** No probe shows the delay of an SBC that ignores it, or one above 1 s, or since the last refresh, which is up to 10 s old. No timer can bound the delay of a packet
 that has already left; only the SBC can rule this out, by resting its ports or checking the source.
 
-**Tests.** `ArpTest.ReportsTheDelayOfASlowReply`, `EndpointReuseTest.DrainOutlastsTheMeasuredDelayOfItsSbc` and `KnownIssueDrainIgnoresDelayBeyondTheGateway`.
+**Tests.** `ArpTest.ReportsTheDelayOfASlowReply`, `EndpointReuseTest.DrainOutlastsTheMeasuredDelayOfItsSbc` and `DrainIncludesDelayBeyondTheGatewayOnlyIfTheSbcAnswersProbes`.

@@ -199,7 +199,8 @@ struct ProbeReply {
 };
 
 // Reported by the active at least once per kIdleReportInterval for each leg whose SBC side has sent nothing for
-// idle_timeout_s. Becoming active, and a SetLeg that changes `remote` or idle_timeout_s, restart the timer.
+// idle_timeout_s. Becoming active, and a SetLeg that changes `remote` or idle_timeout_s, restart the timer. So does an
+// outage of the SBC, up to the hold timeout.
 struct LegIdle {
   LegSlot slot{};
   Ssrc ssrc{};
@@ -235,7 +236,8 @@ struct OrphanPacket {
   Ipv4Address source{};
 };
 
-// A next hop has answered an ARP request, which took at least `round_trip_time`. It does not wake the control thread.
+// A next hop or an SBC has answered a probe, which took at least `round_trip_time`. It does not wake the control
+// thread.
 struct NextHopDelay {
   Ipv4Address address{};
   bool is_gateway = false;

@@ -60,6 +60,9 @@ struct DataplaneConfig {
   // The media link counts as down when no ARP request or probe has been answered for this long.
   Duration media_link_timeout = 120ms;
 
+  // While its SBC is unreachable, a leg is idle only after this long.
+  Duration hold_timeout = 3600s;
+
   MacAddress get_virtual_mac() const { return derive_mac_address(0x56, endpoint_space.first_address); }
   // The address with which this relay proves that its port accepts a second MAC.
   MacAddress get_test_mac() const { return derive_mac_address(0x54, media_address); }

@@ -25,6 +25,7 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.remote_payload_types = command.remote_payload_types;
   if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
   if (!has_same_remote) leg.has_heard_remote = !context_.role.is_active;
+  sbcs_.replace_address(leg.inbound.remote_address, remote.address);
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
                  .remote_address = remote.address,
@@ -91,6 +92,7 @@ void LegManager::clear_leg(LegSlot slot) {
   release_next_hops(*leg);
   pool_.drop_frames(leg->held_frames, DropReason::unknown_leg);
   sources_.remove_leg(slot);
+  sbcs_.replace_address(leg->inbound.remote_address, {});
   table_.remove_leg(*leg);
 }
 
@@ -228,7 +230,12 @@ void LegManager::sweep_leg(Leg& leg) {
   leg.record_activity(context_.now);
   TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
   if (is_behind_gateway(leg)) silence_start_time = std::max(silence_start_time, gateway_outage_time_);
-  const TimePoint expiry_time = silence_start_time + std::chrono::seconds{leg.idle_timeout_s};
+  const std::chrono::seconds idle_timeout{leg.idle_timeout_s};
+  TimePoint expiry_time = silence_start_time + idle_timeout;
+  if (context_.now < expiry_time) return;
+  const TimePoint outage_time = sbcs_.get_outage_time(leg.inbound.remote_address);
+  expiry_time =
+      std::max(expiry_time, std::min(outage_time + idle_timeout, silence_start_time + context_.config.hold_timeout));
   if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
     // Unlike the statistics, a mapping survives a takeover.
     const bool has_received = leg.inbound.statistics.packet_count > 0 || leg.stream.has_mapping();

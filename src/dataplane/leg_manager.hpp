@@ -3,6 +3,7 @@
 
 #include <queue>
 
+#include "dataplane/sbc_monitor.hpp"
 #include "dataplane/source_monitor.hpp"
 
 namespace pomona::dataplane {
@@ -10,8 +11,9 @@ namespace pomona::dataplane {
 class LegManager {
  public:
   // Frames that a leg no longer holds go to the front of `backlog`.
-  LegManager(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, FramePool& pool, FrameList& backlog)
-      : context_(context), table_(table), neighbors_(neighbors), pool_(pool), backlog_(backlog) {
+  LegManager(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, SbcMonitor& sbcs, FramePool& pool,
+             FrameList& backlog)
+      : context_(context), table_(table), neighbors_(neighbors), sbcs_(sbcs), pool_(pool), backlog_(backlog) {
     proposal_slots_.reserve(context.config.endpoint_space.get_slot_count());
   }
 
@@ -61,6 +63,7 @@ class LegManager {
   WorkerContext& context_;
   FlowTable& table_;
   NeighborTable& neighbors_;
+  SbcMonitor& sbcs_;
   FramePool& pool_;
   FrameList& backlog_;
   SourceMonitor sources_{context_};

@@ -76,10 +76,12 @@ NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, Frame
 // A reply does not name its request. But requests stop at the first reply, so the last reply gives the exact time.
 void NeighborTable::report_reply_delay(Ipv4Address sender, TimePoint min_arrival_time) {
   const RecentArpRequest request = get_recent_request(context_, sender);
-  const Duration delay = (get_time_ms(min_arrival_time) - request.time_ms) * 1ms;
-  if (request.address == sender && delay >= kMinReportedDelay && delay <= kMaxReportedDelay &&
-      context_.has_bulk_event_space()) {
-    context_.queue_event(NextHopDelay{sender, sender == context_.config.gateway, delay});
+  if (request.address == sender) report_delay(sender, (get_time_ms(min_arrival_time) - request.time_ms) * 1ms);
+}
+
+void NeighborTable::report_delay(Ipv4Address address, Duration delay) {
+  if (delay >= kMinReportedDelay && delay <= kMaxReportedDelay && context_.has_bulk_event_space()) {
+    context_.queue_event(NextHopDelay{address, address == context_.config.gateway, delay});
   }
 }
 

@@ -65,6 +65,8 @@ class NeighborTable {
   NeighborIndex learn_binding(const NeighborBinding& binding, FrameList& backlog);
   // Called for each ARP reply to this relay. `min_arrival_time` keeps a stall of this worker out of the delay.
   void report_reply_delay(Ipv4Address sender, TimePoint min_arrival_time);
+  // Tells the control thread of a round trip to `address` that is slow enough to matter.
+  void report_delay(Ipv4Address address, Duration delay);
   // Sends the requests that are due, for a bounded number of entries.
   void refresh_neighbors();
   void send_request(const Neighbor& neighbor, const MacAddress& destination);

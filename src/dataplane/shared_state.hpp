@@ -33,7 +33,8 @@ struct WorkerChannel {
 
   boost::lockfree::spsc_queue<Command> commands{kCommandCapacity};
   boost::lockfree::spsc_queue<Event> events{kEventCapacity};
-  // From worker 0, which receives all ARP. A binding that does not fit is requested again.
+  // From worker 0, which receives all ARP and echo replies. The latter have no MAC. A binding that does not fit is
+  // requested again.
   boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};
   // The control thread has commands that did not fit, and needs a wake-up when there is space.
   std::atomic<bool> has_command_backlog = false;

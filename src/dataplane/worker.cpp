@@ -34,6 +34,7 @@ Duration Worker::poll_queues() {
 
   const bool has_applied_commands = apply_commands();
   channel.bindings.consume_all([&](const NeighborBinding& binding) {
+    sbcs_.record_reply(binding.address);
     const NeighborIndex index = neighbors_.learn_binding(binding, backlog_);
     if (kernel_flows_) kernel_flows_->update_neighbor(index);
   });
@@ -180,6 +181,7 @@ void Worker::run_timers(bool is_forwarding) {
   positions_.send_due_messages(is_forwarding);
   pool_.expire_frames(returned_frames_, DropReason::not_active);
   neighbors_.refresh_neighbors();
+  sbcs_.send_due_probes();
   link_monitor_.check_link();
   receive_queue_monitor_.check_queues();
   if (!kernel_flows_) return;

@@ -95,7 +95,8 @@ class Worker {
   ControlSocket control_socket_{context_, transmitter_, neighbors_};
   VoteSocket vote_socket_{context_, transmitter_, neighbors_};
   FlowTable table_{context_.config.endpoint_space.get_slot_count()};
-  LegManager legs_{context_, table_, neighbors_, pool_, backlog_};
+  SbcMonitor sbcs_{context_, transmitter_, neighbors_};
+  LegManager legs_{context_, table_, neighbors_, sbcs_, pool_, backlog_};
   // Empty unless the port forwards in the kernel.
   std::optional<KernelFlows> kernel_flows_;
   PositionExchange positions_{context_, table_, neighbors_, transmitter_};

@@ -109,6 +109,7 @@ std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
     context_.count_drop(to_drop_reason(ipv4.error()));
     return false;
   }
+  if (context_.is_first_worker() && sbcs_.handle_echo_reply(*ipv4, link_monitor_.get_empty_queue_time())) return false;
   const auto udp = packet::parse_udp(*ipv4);
   if (!udp) {
     dispatch_non_udp_packet(frame, udp.error());

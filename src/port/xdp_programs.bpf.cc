@@ -82,7 +82,7 @@ template <Direction Path>
 }  // namespace
 
 // Forwards steady RTP, moves other UDP for the port's addresses to the owning queue by the rule of steering.hpp, and
-// copies ARP to queue 0. The kernel's stack receives every frame that is not forwarded or moved.
+// copies ARP and echo replies to queue 0. The kernel's stack receives every frame that is not forwarded or moved.
 extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
   const void* const frame_end = get_frame_end(context);
   const auto* const ethernet = reinterpret_cast<ethhdr*>(get_frame(context));
@@ -100,9 +100,17 @@ extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
 
   const auto* const ipv4 = reinterpret_cast<const iphdr*>(payload);
   if (ether_type != ETH_P_IP || ipv4 + 1 > frame_end) return XDP_PASS;
-  if (ipv4->protocol != IPPROTO_UDP || !is_local_address(swap_bytes(ipv4->daddr))) return XDP_PASS;
+  if (!is_local_address(swap_bytes(ipv4->daddr))) return XDP_PASS;
+  const uint8_t* const ipv4_payload = payload + ipv4->ihl * 4;
+  if (ipv4->protocol != IPPROTO_UDP) {
+    constexpr uint8_t kEchoReplyType = 0;
+    if (ipv4->protocol == IPPROTO_ICMP && ipv4_payload + 1 <= frame_end && *ipv4_payload == kEchoReplyType) {
+      copy_to_queue(context, 0, FrameClass::other);
+    }
+    return XDP_PASS;
+  }
 
-  const auto* const udp = reinterpret_cast<const udphdr*>(payload + ipv4->ihl * 4);
+  const auto* const udp = reinterpret_cast<const udphdr*>(ipv4_payload);
   const bool has_port = (swap_bytes(ipv4->frag_off) & kFragmentMask) == 0 && udp + 1 <= frame_end;
   const uint32_t port = has_port ? swap_bytes(udp->dest) : 0;
   const uint32_t queue_index = port / 2 % kBucketCount % queue_count;

@@ -299,6 +299,7 @@ RelayConfig read_relay_config(const Table& root) {
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
+  config.dataplane.hold_timeout = config.control.hold_timeout;
   // An ng request can wait for the drain interval on the previous active, and again once forwarded to the successor.
   config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;

@@ -120,10 +120,13 @@ TEST_F(EndpointReuseTest, DrainOutlastsTheMeasuredDelayOfItsSbc) {
   EXPECT_LT(measure_teardown("c"), 130ms);
 }
 
-TEST_F(EndpointReuseTest, KnownIssueDrainIgnoresDelayBeyondTheGateway) {
+// SbcMonitorTest shows that the data plane reports the round trip to an SBC beyond the gateway.
+TEST_F(EndpointReuseTest, DrainIncludesDelayBeyondTheGatewayOnlyIfTheSbcAnswersProbes) {
   constexpr Duration kTransitTime = 200ms;
   get_active().events.emplace_back(dataplane::NextHopDelay{Ipv4Address{1}, true, 20ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_teardown("a"), kTransitTime), "kTransitTime");
+  EXPECT_THAT(measure_teardown("a"), testing::AllOf(testing::Ge(100ms), testing::Lt(kTransitTime)));
+  get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress, false, kTransitTime + 20ms});
+  EXPECT_GT(measure_teardown("b"), kTransitTime);
 }
 
 }  // namespace

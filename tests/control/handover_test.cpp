@@ -88,7 +88,7 @@ TEST_F(SilentGatewayTest, ActiveStaysWhileNoRelayReachesTheEngines) {
   }
 }
 
-// Nothing probes the SBCs, so a fault beyond the engines and the gateway goes unnoticed.
+// Only the paths to the engines and the gateway decide a handover.
 TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
   const HostIndex border_host = environment.topology.get_border_host(0);
   faults.cut_link({Plane::media, active, border_host}, 3s);
@@ -97,12 +97,14 @@ TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
 }
 
-// The SBC keeps sending, but a relay cannot tell that from calls whose teardowns were lost.
-TEST_F(HandoverTest, KnownIssueOutageOfThePathToTheSbcReapsItsCalls) {
+TEST_F(HandoverTest, CallsSurviveAnOutageOfThePathToTheirSbc) {
   const Duration duration = control::Config{}.idle_timeout + 3s;
   faults.isolate_host(environment.topology.get_border_host(0), Plane::media, duration);
   scheduler.advance_time(duration - 100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().call_count, 1U), "call_count");
+  EXPECT_EQ(get_status().call_count, 1U);
+  const std::uint64_t packet_count = environment.checker.get_packet_count();
+  scheduler.advance_time(1s);
+  EXPECT_GT(environment.checker.get_packet_count(), packet_count + 50);
 }
 
 TEST_F(HandoverTest, ActiveDoesNotReportServingWhileNoPacketArrives) {

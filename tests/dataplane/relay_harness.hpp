@@ -4,6 +4,7 @@
 #include "dataplane/dataplane.hpp"
 #include "dataplane/link_monitor.hpp"
 #include "dataplane/position_exchange.hpp"
+#include "packet/icmp.hpp"
 #include "packet/probe.hpp"
 #include "tests/dataplane/test_network.hpp"
 #include "tests/support/memory_port.hpp"
@@ -25,6 +26,12 @@ struct SentArp {
   MacAddress source{};
 };
 
+struct SentEcho {
+  packet::Ipv4Header header;
+  packet::Echo echo;
+  TimePoint time;
+};
+
 // What a relay has transmitted, by kind.
 struct SentFrames {
   std::vector<SentDatagram> to_remote;
@@ -36,6 +43,7 @@ struct SentFrames {
   // ARP whose sender is a virtual IP.
   std::vector<SentArp> claims;
   std::vector<SentArp> own_arp;
+  std::vector<SentEcho> echoes;
 };
 
 class RelayHarness {
@@ -164,7 +172,9 @@ class RelayHarness {
         udp && is_position_port(udp->header.source.port) && udp->header.source.address == kRelay.address)
       return;
     if (ethernet.header.destination == kPeer.mac) return sent.to_peer.push_back(frame);
-    if (packet::parse_ipv4(ethernet.payload).value().header.is_fragment()) return sent.fragments.push_back(frame);
+    const packet::Ipv4Packet ipv4 = packet::parse_ipv4(ethernet.payload).value();
+    if (ipv4.header.is_fragment()) return sent.fragments.push_back(frame);
+    if (const auto echo = packet::parse_echo(ipv4)) return sent.echoes.push_back({ipv4.header, *echo, now});
     const auto [header, payload] = packet::parse_udp_frame(frame).value();
     const SentDatagram datagram{header, {payload.begin(), payload.end()}, frame};
     if (header.destination.address != kEngine.address) return sent.to_remote.push_back(datagram);

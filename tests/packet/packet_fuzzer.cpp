@@ -1,5 +1,6 @@
 // Runs every parser on the input, and checks that each result lies inside it.
 #include "packet/arp.hpp"
+#include "packet/icmp.hpp"
 #include "packet/probe.hpp"
 #include "packet/rtcp.hpp"
 #include "packet/rtp.hpp"
@@ -27,6 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const RtcpPacket packet : *compound) check_bounds(packet.body);
   }
   if (const auto arp = parse_arp(input)) has_authentic_epoch(*arp, key);
+  parse_echo({{.protocol = IpProtocol::icmp}, input});
   parse_telephone_event(input);
   parse_probe(input, {}, key);
   parse_probe_reply(input, {}, key);

@@ -1,0 +1,158 @@
+#include "dataplane/sbc_monitor.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/dataplane/relay_harness.hpp"
+
+namespace pomona::dataplane {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr Host kGateway = make_host(254);
+constexpr Ipv4Address kRoutedAddress{0xc6130001};
+constexpr Duration kIdleTimeout = 20s;
+constexpr Duration kHoldTimeout = 60s;
+
+DataplaneConfig make_routed_config() {
+  DataplaneConfig config = make_config();
+  config.on_link_prefix = {kRelay.address, 16};
+  config.gateway = kGateway.address;
+  config.hold_timeout = kHoldTimeout;
+  return config;
+}
+
+class SbcMonitorTest : public testing::Test, protected RelayHarness {
+ protected:
+  SbcMonitorTest() : RelayHarness(make_routed_config()) {
+    hosts.push_back(kGateway);
+    leg.remote.address = kRoutedAddress;
+    leg.idle_timeout_s = kIdleTimeout / 1s;
+    activate_relay();
+  }
+
+  static Frame make_echo_reply(std::uint32_t token, Ipv4Address source = kRoutedAddress) {
+    Frame frame(packet::kEthernetHeaderSize + packet::kIpv4HeaderSize + packet::kEchoSize);
+    std::uint8_t* output =
+        packet::write_ethernet_header(frame.data(), {kRelay.mac, kGateway.mac}, packet::EtherType::ipv4);
+    output = packet::write_ipv4_header(
+        output, {.source = source, .destination = kRelay.address, .protocol = packet::IpProtocol::icmp},
+        packet::kEchoSize);
+    packet::write_echo(output, {packet::Echo::Type::reply, token});
+    return frame;
+  }
+
+  // The leg's SBC answers both kinds of probe if `is_reachable`.
+  void run_sbc(Duration duration, bool is_reachable, Duration round_trip_time = {}) {
+    hosts = {kPeer, kEngine, kGateway};
+    if (is_reachable) hosts.push_back(kBorder);
+    for (const TimePoint end_time = now + duration; now < end_time; advance_time(5ms)) {
+      for (; answered_count_ < sent.echoes.size() && sent.echoes[answered_count_].time + round_trip_time <= now;
+           ++answered_count_) {
+        if (is_reachable) receive_frame(make_echo_reply(sent.echoes[answered_count_].echo.token));
+      }
+    }
+  }
+
+  bool is_idle() const { return !get_events<LegIdle>().empty(); }
+
+  SetLeg leg = make_leg(1);
+
+ private:
+  std::size_t answered_count_ = 0;
+};
+
+// The parameter is the SBC's address.
+class SbcOutageTest : public SbcMonitorTest, public testing::WithParamInterface<Ipv4Address> {
+ protected:
+  SbcOutageTest() {
+    leg.remote.address = GetParam();
+    submit_command(leg);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Addresses, SbcOutageTest, testing::Values(kBorder.address, kRoutedAddress),
+                         [](const auto& address) { return address.param == kRoutedAddress ? "Routed" : "OnLink"; });
+
+TEST_P(SbcOutageTest, LegOfAnSbcThatAnswersIsIdleAfterItsTimeout) {
+  run_sbc(kIdleTimeout + kIdleReportInterval, true);
+  EXPECT_TRUE(is_idle());
+}
+
+TEST_P(SbcOutageTest, IdleTimerRestartsWhenTheSbcAnswersAgain) {
+  run_sbc(1s, true);
+  run_sbc(25s, false);
+  run_sbc(kIdleTimeout - 1s, true);
+  EXPECT_FALSE(is_idle());
+  run_sbc(kSbcTimeout, true);
+  EXPECT_TRUE(is_idle());
+}
+
+TEST_P(SbcOutageTest, LegOfAnSbcThatNeverReturnsIsIdleAfterTheHoldTimeout) {
+  run_sbc(1s, true);
+  run_sbc(kHoldTimeout - 2s, false);
+  EXPECT_FALSE(is_idle());
+  run_sbc(1s + kIdleReportInterval, false);
+  EXPECT_TRUE(is_idle());
+}
+
+// Its outage is identical to calls whose teardowns were lost.
+TEST_P(SbcOutageTest, LegOfAnSbcThatHasNeverAnsweredIsIdleAfterItsTimeout) {
+  submit_command(ClearLeg{leg.slot});
+  leg.remote.address = GetParam() + 1;
+  submit_command(leg);
+  run_sbc(kIdleTimeout + kIdleReportInterval, false);
+  EXPECT_TRUE(is_idle());
+}
+
+TEST_P(SbcOutageTest, StandbyKnowsAfterItsTakeoverThatTheSbcHasAnswered) {
+  submit_command(SetRole{false, kEpoch});
+  run_sbc(11s, true);
+  activate_relay(Epoch{to_underlying(kEpoch) + 2});
+  run_sbc(2 * kIdleTimeout, false);
+  EXPECT_FALSE(is_idle());
+}
+
+TEST_F(SbcMonitorTest, ReportsTheRoundTripToAnSbcBeyondTheGateway) {
+  submit_command(leg);
+  run_sbc(1s, true, 200ms);
+  const NextHopDelay report = get_events<NextHopDelay>().at(0);
+  EXPECT_EQ(report.address, kRoutedAddress);
+  EXPECT_FALSE(report.is_gateway);
+  EXPECT_NEAR(report.round_trip_time / 1.0ms, 200, 10);
+}
+
+TEST_F(SbcMonitorTest, IgnoresAReplyThatAnswersNoProbe) {
+  submit_command(leg);
+  advance_time(200ms);
+  const std::uint32_t token = sent.echoes.at(0).echo.token;
+  Frame corrupt_reply = make_echo_reply(token);
+  corrupt_reply.back() ^= 1;
+  for (const Frame& frame : {make_echo_reply(token + 100'000), make_echo_reply(token - 100'000),
+                             make_echo_reply(token, kBorder.address), corrupt_reply}) {
+    receive_frame(frame);
+  }
+  EXPECT_THAT(get_events<NextHopDelay>(), IsEmpty());
+  run_sbc(kIdleTimeout + kIdleReportInterval, false);
+  EXPECT_TRUE(is_idle());
+}
+
+TEST_F(SbcMonitorTest, OneProbeServesAllWorkersAndProbesEndWithTheLastLeg) {
+  for (leg.slot = LegSlot{0}; leg.slot < LegSlot{8}; leg.slot = LegSlot{to_underlying(leg.slot) + 1})
+    submit_command(leg);
+  submit_command(make_leg(8));
+  run_sbc(1s, true);
+  const std::size_t initial_count = sent.echoes.size();
+  run_sbc(18s, true);
+  EXPECT_EQ(sent.echoes.size() - initial_count, 4U);
+  for (const SentEcho& probe : sent.echoes) {
+    EXPECT_EQ(probe.header.source, kRelay.address);
+    EXPECT_EQ(probe.header.destination, kRoutedAddress);
+  }
+  submit_command(ClearAll{});
+  run_sbc(20s, true);
+  EXPECT_EQ(sent.echoes.size() - initial_count, 4U);
+}
+
+}  // namespace
+}  // namespace pomona::dataplane
