@@ -13,9 +13,10 @@ class ControlSocket {
   ControlSocket(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
       : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
 
-  // Both take any packet for a virtual IP, and drop those that are not for a control port.
+  // Takes any datagram for a virtual IP, and drops it unless it is for a control port.
   void receive_datagram(const packet::UdpDatagram& datagram);
-  void receive_fragment(const packet::Ipv4Packet& fragment);
+  // Returns nullptr unless a fragment with `header` may be part of a request. No other host can displace those.
+  Reassembler* find_reassembler(const packet::Ipv4Header& header);
 
   void queue_datagram(ControlDatagram datagram);
   // Sends the queued datagrams whose next hop is resolved, if `may_transmit`, and drops what has waited too long.
@@ -30,7 +31,7 @@ class ControlSocket {
   };
 
   void update_sources();
-  bool admit_source(Ipv4Address source);
+  bool is_allowed_source(Ipv4Address source);
   void send_ipv4(Fencing fencing, const MacAddress& next_hop, const packet::Ipv4Packet& packet);
   void send_udp(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination,
                 std::string_view payload);
@@ -38,7 +39,7 @@ class ControlSocket {
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
-  Reassembler reassembler_{context_};
+  Reassembler reassembler_{context_, {kMaxDatagramSize, 64, 500ms}};
   std::vector<Ipv4Prefix> sources_;
   std::uint32_t source_version_ = 0;
   std::vector<NeighborIndex> source_next_hops_;

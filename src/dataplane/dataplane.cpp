@@ -192,7 +192,11 @@ TimePoint Dataplane::get_progress_time() const {
   return earliest;
 }
 
-bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up; }
+bool Dataplane::is_media_link_up() const { return state_->shared.is_media_link_up && has_carrier(); }
+
+void Dataplane::set_carrier(bool has_carrier) { state_->shared.has_carrier = has_carrier; }
+
+bool Dataplane::has_carrier() const { return state_->shared.has_carrier; }
 
 bool Dataplane::is_cut_off_by_gateway() const {
   const SharedState& shared = state_->shared;
@@ -202,6 +206,8 @@ bool Dataplane::is_cut_off_by_gateway() const {
 }
 
 SecondMacState Dataplane::get_second_mac_state() const { return state_->shared.second_mac_state; }
+
+bool Dataplane::announces_own_mac() const { return state_->shared.announces_own_mac; }
 
 const MediaPaths& Dataplane::get_media_paths() const { return state_->shared.media_paths; }
 

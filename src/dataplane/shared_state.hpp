@@ -26,6 +26,12 @@ struct alignas(8) RecentArpRequest {
   std::uint32_t time_ms = 0;
 };
 
+// A datagram that arrived in fragments, as one frame.
+struct ReassembledFrame {
+  std::vector<std::uint8_t> bytes;
+  TimePoint arrival_time;
+};
+
 struct WorkerChannel {
   static constexpr std::size_t kCommandCapacity = 8192;
   static constexpr std::size_t kEventCapacity = 8192;
@@ -36,6 +42,8 @@ struct WorkerChannel {
   // From worker 0, which receives all ARP and echo replies. The latter have no MAC. A binding that does not fit is
   // requested again.
   boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};
+  // From worker 0, which receives all fragments.
+  boost::lockfree::spsc_queue<ReassembledFrame> reassembled_frames{1024};
   // The control thread has commands that did not fit, and needs a wake-up when there is space.
   std::atomic<bool> has_command_backlog = false;
   // The worker's consecutive echo requests that no peer has answered, although peers have answered other workers.
@@ -61,8 +69,11 @@ struct SharedState {
   alignas(kCacheLineSize) TransmitPermission permission;
   std::atomic<bool> is_control_wake_pending = false;
   std::atomic<bool> is_media_link_up = true;
+  std::atomic<bool> has_carrier = true;
   std::atomic<bool> has_blocked_receive_queue = false;
   std::atomic<SecondMacState> second_mac_state = SecondMacState::untested;
+  // The virtual IPs resolve to the active's own MAC instead of the virtual one. A standby follows the announcements.
+  std::atomic<bool> announces_own_mac = false;
   std::atomic<std::uint32_t> echo_reply_count = 0;
   // Indexed by address, modulo the size.
   std::array<std::atomic<RecentArpRequest>, 1021> recent_arp_requests{};

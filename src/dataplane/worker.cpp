@@ -48,6 +48,7 @@ Duration Worker::poll_queues() {
 
   repin_hold_.release_due_frames();
   replay_backlog(disposition);
+  receive_reassembled_frames(disposition);
   receive_frames(disposition);
 
   vote_socket_.send_datagrams();
@@ -172,6 +173,7 @@ void Worker::begin_forwarding() {
 void Worker::run_timers(bool is_forwarding) {
   next_timer_time_ = context_.now + kTimerInterval;
   if (is_forwarding) {
+    virtual_mac_monitor_.check_virtual_mac();
     transmitter_.update_templates();
     announcer_.send_due_announcements();
     legs_.sweep_legs();
@@ -180,6 +182,7 @@ void Worker::run_timers(bool is_forwarding) {
   }
   positions_.send_due_messages(is_forwarding);
   pool_.expire_frames(returned_frames_, DropReason::not_active);
+  media_reassembler_.expire_datagrams();
   neighbors_.refresh_neighbors();
   sbcs_.send_due_probes();
   link_monitor_.check_link();
