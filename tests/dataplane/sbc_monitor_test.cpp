@@ -1,6 +1,7 @@
 #include "dataplane/sbc_monitor.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/dataplane/relay_harness.hpp"
 
@@ -111,6 +112,14 @@ TEST_P(SbcOutageTest, StandbyKnowsAfterItsTakeoverThatTheSbcHasAnswered) {
   activate_relay(Epoch{to_underlying(kEpoch) + 2});
   run_sbc(2 * kIdleTimeout, false);
   EXPECT_FALSE(is_idle());
+}
+
+TEST_F(SbcMonitorTest, KnownIssueShortIdleTimeoutExpiresBeforeAnOutageIsNoticed) {
+  leg.idle_timeout_s = 5;
+  submit_command(leg);
+  run_sbc(1s, true);
+  run_sbc(10s, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_idle()), "is_idle");
 }
 
 TEST_F(SbcMonitorTest, ReportsTheRoundTripToAnSbcBeyondTheGateway) {
