@@ -93,7 +93,6 @@ def test_answerer_chooses_the_amr_payload_layout(shared_cluster: Cluster) -> Non
     assert list_audio(received) == [(AMR_WB.payload_type, packet.payload) for packet in source.packets]
 
 
-@pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
 def test_transcoded_amr_has_the_answerers_payload_layout(shared_cluster: Cluster) -> None:
     if "AMR-WB: fully supported" not in subprocess.check_output(["rtpengine", "--codecs"], text=True):
         pytest.skip("rtpengine needs libavcodec-extra to encode AMR-WB")
@@ -105,6 +104,20 @@ def test_transcoded_amr_has_the_answerers_payload_layout(shared_cluster: Cluster
         encoded = exchange_streams(call, source, RtpSource())[1]
         assert {packet.payload[0] == 0xF0 for packet in encoded} == {is_aligned}
         assert len(exchange_streams(call, RtpSource(), RtpSource(packets=encoded))[0]) >= len(encoded) - 1
+
+
+def test_negotiated_secondary_codec_reaches_the_other_leg(shared_cluster: Cluster) -> None:
+    """The caller is limited to PCMU, so the callee is offered only what an engine can transcode to that."""
+    call = NgCall(shared_cluster)
+    offer = describe_formats(PCMU, Format(96, "EVS", 16000), OPUS)
+    offered = parse_formats(call.send_sdp("offer", "ab", offer, "codec-accept-PCMU codec-transcode-PCMA"))
+    assert {entry.name for entry in offered} == {"PCMU", "opus", "PCMA"}
+    assert parse_formats(call.send_sdp("answer", "ab", describe_formats(PCMA, OPUS))) == [PCMU]
+    for audio, payload in (PCMA, b"\xaa" * 160), (OPUS, OPUS_PAYLOAD):
+        source = RtpSource(ssrc=audio.payload_type)
+        source.add_audio(audio, 400, payload)
+        received = exchange_streams(call, RtpSource(), source)[0]
+        assert len(received) >= 19 and {packet.payload_type for packet in received} == {PCMU.payload_type}
 
 
 def test_sender_switches_between_codecs_with_different_clock_rates(shared_cluster: Cluster) -> None:
