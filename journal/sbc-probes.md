@@ -28,5 +28,6 @@ These were decided by argument. [docs/media.md](../docs/media.md#sbc-probes) has
 
 - An SBC that answers no probe has neither protection, and a relay that started during an outage takes the SBC for such a one.
 - The calls of a crashed SBC hold their capacity until it has answered again for an idle timeout, or for the hold timeout.
+- An address on the link counts as having answered only from the first ARP packet after its first leg. If it was already resolved, that can take 10 s.
 - An outage is noticed after 13 s, so a shorter idle timeout does not wait for it.
 - The probes are too slow to decide a handover: `ActiveThatAloneCannotReachTheSbcsStays` is open.
