@@ -62,10 +62,16 @@ A replaced dialog is stored as an early one, so a relay of the last release take
 | The new party stayed detached | Its 2xx repeated its 183, so it claimed its port as a possible copy |
 | A script that gained the keys while a call rang never saw that call accepted | An UPDATE came before the first response with keys, and only dialogs without records were adopted |
 | A copy of a failed fork's 183 took another call's port, and a copy of its UPDATE looked like a transfer | A copy of the INVITE had made the fork's tag reusable. The first 40 seeds missed these |
+| A copy of a failed INVITE created its call again | Only the caller's ACK tells that copy from the next target's INVITE, and it was not recorded |
 
 One more failure was the test's. I first blamed a fork's failure that the script with flags does not report, and reporting it changed
 nothing. The cause was a copy of the first INVITE after a 183, which without keys looks like the same INVITE sent to the next target.
 A stateful proxy absorbs that copy. The script with keys gets it.
+
+## Cost
+
+`front_end_benchmark --benchmark_filter=ng_calls/256`, without the keys, alternately, on 3 cores of a machine at load 70: the front end took 69, 93 and 79 us per call
+in the last release, and 67, 68 and 81 us now. The difference is within the noise.
 
 ## Limits without the keys
 

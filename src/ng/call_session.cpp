@@ -46,7 +46,7 @@ const proto::Offer& CallSession::get_answered_offer(const Command& command) cons
 }
 
 std::vector<std::uint64_t> CallSession::list_dialog_keys() const {
-  std::vector<std::uint64_t> keys = history_.list_accepted_invite_keys(call_.id());
+  std::vector<std::uint64_t> keys = history_.list_invite_keys(call_.id());
   const auto add_key = [&](const std::string& first_tag, const std::string& second_tag) {
     if (!first_tag.empty() && !second_tag.empty())
       keys.push_back(compute_dialog_key(call_.id(), first_tag, second_tag));

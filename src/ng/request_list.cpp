@@ -25,6 +25,13 @@ bool has_failed(const Request& request) {
   return request.phase() == Request::FAILED || request.phase() == Request::LATE_FAILED;
 }
 
+void supersede_request(Request& request) {
+  request.set_phase(get_transition(request.phase(), SipMessage::later_answer).next_phase);
+  request.clear_previous_legs();
+  // Another fork may still answer the first INVITE.
+  if (is_completed(request) && !request.is_first_invite()) request.clear_offer();
+}
+
 // An open request outlives any number of later ones that the other side rejects.
 void forget_request(proto::Dialog& dialog) {
   auto& requests = *dialog.mutable_requests();
@@ -52,6 +59,12 @@ Request* find_acknowledged_invite(DialogMatch match, std::uint32_t cseq) {
 Request& add_request(DialogMatch match, Request request) {
   if (match.dialog->requests_size() >= kMaxRequestCount) forget_request(*match.dialog);
   request.set_sender_index(match.from_index);
+  // Its sender has given up on its failed requests, whose offers would otherwise fill the call's state.
+  for (Request& earlier : *match.dialog->mutable_requests()) {
+    if (!has_failed(earlier) || earlier.sender_index() != request.sender_index() || earlier.cseq() > request.cseq())
+      continue;
+    supersede_request(earlier);
+  }
   return *match.dialog->add_requests() = std::move(request);
 }
 
@@ -76,10 +89,7 @@ void supersede_requests(proto::Dialog& dialog, const Request& answered) {
   for (proto::Party& party : *dialog.mutable_parties()) party.clear_transaction();
   for (Request& request : *dialog.mutable_requests()) {
     if (&request == &answered) return;
-    request.set_phase(get_transition(request.phase(), SipMessage::later_answer).next_phase);
-    request.clear_previous_legs();
-    // Another fork may still answer the first INVITE.
-    if (is_completed(request) && !request.is_first_invite()) request.clear_offer();
+    supersede_request(request);
   }
 }
 

@@ -57,7 +57,15 @@ bool SignalingHistory::has_accepted_invite(std::string_view from_tag, std::uint3
   return std::ranges::count(state_.accepted_invite_hashes(), hash_invite(from_tag, cseq)) > 0;
 }
 
-std::vector<std::uint64_t> SignalingHistory::list_accepted_invite_keys(std::string_view call_id) const {
+bool SignalingHistory::add_acknowledged_invite(const DialogKeys& keys, std::uint32_t cseq) {
+  return add_hash(*state_.mutable_accepted_invite_hashes(), ~hash_fork(keys, cseq));
+}
+
+bool SignalingHistory::has_acknowledged_invite(const DialogKeys& keys, std::uint32_t cseq) const {
+  return std::ranges::count(state_.accepted_invite_hashes(), ~hash_fork(keys, cseq)) > 0;
+}
+
+std::vector<std::uint64_t> SignalingHistory::list_invite_keys(std::string_view call_id) const {
   std::vector<std::uint64_t> keys;
   for (const std::uint64_t hash : state_.accepted_invite_hashes()) keys.push_back(hash_fields({call_id}) ^ hash);
   return keys;
@@ -76,6 +84,10 @@ std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKey
 
 std::uint64_t compute_invite_key(std::string_view call_id, const DialogKeys& keys, std::uint32_t cseq) {
   return hash_fields({call_id}) ^ hash_fork(keys, cseq);
+}
+
+std::uint64_t compute_acknowledged_invite_key(std::string_view call_id, const DialogKeys& keys, std::uint32_t cseq) {
+  return hash_fields({call_id}) ^ ~hash_fork(keys, cseq);
 }
 
 std::uint64_t compute_accepted_invite_key(std::string_view call_id, std::string_view from_tag, std::uint32_t cseq) {

@@ -22,11 +22,14 @@ class SignalingHistory {
   bool has_request(std::string_view via_branch) const;
   bool has_any_request() const { return !state_.request_hashes().empty(); }
 
-  // These are about first INVITEs with a 2xx, which outlive their dialogs.
+  // These are about first INVITEs with a 2xx or an acknowledged failure, which outlive their dialogs.
   void add_accepted_invite(const DialogKeys& keys, std::uint32_t cseq);
   bool has_accepted_invite(std::string_view from_tag, std::uint32_t cseq) const;
-  // Returns their compute_invite_key() and compute_accepted_invite_key().
-  std::vector<std::uint64_t> list_accepted_invite_keys(std::string_view call_id) const;
+  // Returns false if it was recorded before.
+  bool add_acknowledged_invite(const DialogKeys& keys, std::uint32_t cseq);
+  bool has_acknowledged_invite(const DialogKeys& keys, std::uint32_t cseq) const;
+  // Returns their tombstone keys.
+  std::vector<std::uint64_t> list_invite_keys(std::string_view call_id) const;
 
  private:
   proto::SignalingState& state_;
@@ -40,6 +43,8 @@ std::uint64_t compute_dialog_key(std::string_view call_id, std::string_view firs
 std::uint64_t compute_early_dialog_key(std::string_view call_id, const DialogKeys& keys);
 // Of a first INVITE that has failed or ended. The to-tag of `keys` does not count.
 std::uint64_t compute_invite_key(std::string_view call_id, const DialogKeys& keys, std::uint32_t cseq);
+// Of one whose failure the caller has acknowledged, so that the proxy tries no further target.
+std::uint64_t compute_acknowledged_invite_key(std::string_view call_id, const DialogKeys& keys, std::uint32_t cseq);
 // Of a first INVITE that had a 2xx, whichever via-branch its copy has.
 std::uint64_t compute_accepted_invite_key(std::string_view call_id, std::string_view from_tag, std::uint32_t cseq);
 

@@ -205,6 +205,7 @@ class SipEventReader {
   Result<DialogMatch> select_fork() {
     if (method_ != Method::invite || message_ != SipMessage::request)
       return make_error("to-tag: required string is missing");
+    if (history_.has_acknowledged_invite(keys_, cseq_)) return make_ended_error(keys_);
     const auto source = find_source();
     if (source && has_own_branch(*source) && (source->get_to_party().tag().empty() || is_established(call_)))
       return *source;
@@ -346,7 +347,9 @@ class SipEventReader {
   SipEvent read_failure() {
     const auto existing = find_dialog();
     const auto match = existing && find_own_request(*existing) != nullptr ? existing : find_source();
-    if (!match) return {};
+    if (!match)
+      return {.needs_write =
+                  method_ == Method::ack && has_invite_failed() && history_.add_acknowledged_invite(keys_, cseq_)};
     Request& request = *find_request(*match, cseq_);
     if (request.is_first_invite()) return read_failed_invite();
     // The ACK of a 2xx has a via-branch of its own.
@@ -372,6 +375,7 @@ class SipEventReader {
         ending.dialogs.push_back(&dialog);
       }
     }
+    if (method_ == Method::ack && !ending.dialogs.empty()) history_.add_acknowledged_invite(keys_, cseq_);
     if (is_whole) return {.ending = ending};
     // Other forks may still accept the INVITE.
     if (const auto match = find_dialog()) {

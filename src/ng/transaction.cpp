@@ -206,6 +206,8 @@ std::uint64_t Transaction::get_dialog_key() const {
 
 std::uint64_t Transaction::get_early_dialog_key() const {
   const DialogKeys& keys = command_.keys;
+  if (command_.has_sip_keys() && command_.is_initial_offer())
+    return compute_acknowledged_invite_key(command_.call_id, keys, *command_.sip.cseq);
   if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
   if (command_.sip.method == SipKeys::Method::invite && command_.sip.is_response) {
     return compute_invite_key(command_.call_id, command_.get_header_keys(), *command_.sip.cseq);
@@ -228,6 +230,8 @@ Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_
     if (command_.sip.method == SipKeys::Method::ack || command_.keys.to_tag.empty()) {
       keys.push_back(compute_invite_key(command_.call_id, command_.keys, *command_.sip.cseq));
     }
+    if (command_.sip.method == SipKeys::Method::ack)
+      keys.push_back(compute_acknowledged_invite_key(command_.call_id, command_.keys, *command_.sip.cseq));
     return request;
   }
   if (const std::uint64_t key = get_dialog_key(); key != 0 && std::ranges::count(keys, key) == 0) keys.push_back(key);

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <random>
+#include <ranges>
 
 #include "tests/ng/sip_proxy.hpp"
 
@@ -45,6 +47,8 @@ struct Call {
   enum class State : std::uint8_t { ringing, established, ended } state = State::ringing;
   SipMessage invite;
   std::vector<Party> forks;
+  // By the fork's tag, if the call has forked before the proxy.
+  std::map<std::string, std::string> via_branches;
   std::vector<std::string> answered_tags;
   // The ports of the parties in a re-INVITE's early answer.
   std::optional<std::array<std::uint32_t, 2>> early_ports;
@@ -161,7 +165,8 @@ class RandomSipFlow {
   void send_message(const SipMessage& sip, Party* receiver = nullptr, bool is_offer = false) {
     disturb_signaling();
     const SipMessage& invite = get_call().invite;
-    const bool is_first_invite = sip.method == "INVITE" && sip.keys.via_branch == invite.keys.via_branch;
+    const bool is_first_invite =
+        sip.method == "INVITE" && sip.keys.from_tag == invite.keys.from_tag && sip.cseq == invite.cseq;
     const auto reply = deliver_message(copies_.emplace_back(call_index_, sip, is_offer, is_first_invite));
     if (sip.sdp.empty()) return;
     const std::string sdp = Proxy::get_sdp(reply);
@@ -204,8 +209,28 @@ class RandomSipFlow {
       call.forks.push_back(make_party());
     call.invite = make_request("INVITE", caller, "", is_chosen(3) ? "" : caller.format_sdp());
     send_message(call.invite, call.forks.data(), /*is_offer=*/true);
-    for (Party& fork : call.forks) fork.destination = call.forks[0].destination;
+    const bool is_forked_upstream = script_ == Script::sip_keys && is_chosen(2);
+    for (Party& fork : call.forks | std::views::drop(1)) {
+      fork.destination = call.forks[0].destination;
+      if (!is_forked_upstream) continue;
+      call.via_branches[fork.tag] = make_name("via");
+      send_message(get_invite(fork), &fork, /*is_offer=*/true);
+    }
     return call_index_;
+  }
+
+  SipMessage get_invite(const Party& fork) {
+    SipMessage invite = get_call().invite;
+    if (get_call().via_branches.contains(fork.tag)) invite.keys.via_branch = get_call().via_branches[fork.tag];
+    return invite;
+  }
+
+  // The caller gets the failure of a fork only if that is the last of its INVITE.
+  void fail_fork(const Party& fork, int status_code, bool is_last) {
+    const SipMessage response = get_invite(fork).make_response(status_code, "", fork.tag);
+    send_message(response);
+    if (is_last || !get_call().via_branches.empty()) send_message(response.make_ack());
+    free_ports_.push_back(fork.port);
   }
 
   void send_first_response(Party& fork, int status_code) {
@@ -214,7 +239,7 @@ class RandomSipFlow {
     const bool is_answered = std::ranges::count(call.answered_tags, fork.tag) > 0;
     const bool is_offer = call.invite.sdp.empty();
     const SipMessage response =
-        call.invite.make_response(status_code, is_answered && is_chosen(2) ? "" : fork.format_sdp(), fork.tag);
+        get_invite(fork).make_response(status_code, is_answered && is_chosen(2) ? "" : fork.format_sdp(), fork.tag);
     send_message(response, &caller, is_offer);
     const std::string answer = is_offer && !is_answered ? caller.format_sdp() : "";
     send_message(status_code == 200 ? response.make_ack(answer) : make_request("PRACK", caller, fork.tag, answer),
@@ -228,9 +253,13 @@ class RandomSipFlow {
     Party& fork = call.forks.back();
     if (script_ == Script::manage || is_chosen(3)) return accept_call();
     if (call.forks.size() > 1 && is_chosen(4)) {
-      send_message(call.invite.make_response(486, "", fork.tag));
-      free_ports_.push_back(fork.port);
+      fail_fork(fork, 486, /*is_last=*/false);
       return call.forks.pop_back();
+    }
+    if (call.forks.size() == 1 && script_ == Script::sip_keys && call_index_ >= upgrade_call_count_ && is_chosen(4)) {
+      fail_fork(fork, 486, /*is_last=*/true);
+      call.state = Call::State::ended;
+      return free_ports_.push_back(call.parties[0].port);
     }
     if (std::ranges::count(call.answered_tags, fork.tag) == 0) return send_first_response(fork, 183);
     // The caller's port serves all forks.
@@ -253,10 +282,7 @@ class RandomSipFlow {
     call.parties[1] = call.forks.back();
     call.forks.pop_back();
     call.state = Call::State::established;
-    for (const Party& fork : call.forks) {
-      send_message(call.invite.make_response(487, "", fork.tag));
-      free_ports_.push_back(fork.port);
-    }
+    for (const Party& fork : call.forks) fail_fork(fork, 487, /*is_last=*/false);
   }
 
   void advance_established_call() {

@@ -201,12 +201,13 @@ TEST_F(SipKeys, OpenInviteOutlivesManyRejectedUpdates) {
   const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
   forward(reinvite);
   for (std::uint32_t cseq = 3; cseq < 200; ++cseq) {
-    forward(make_request("UPDATE", cseq, make_sdp(4004)));
+    const std::string large_sdp = make_sdp(4004, "0\na=fmtp:0 " + std::string(3000, 'x'));
+    ASSERT_EQ(find_leg(get_sdp(forward(make_request("UPDATE", cseq, large_sdp)))), 1);
     forward(make_request("UPDATE", cseq).make_response(500));
   }
   forward(reinvite.make_response(200, make_sdp(5000)));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5000));
-  EXPECT_LT(backend.get_call(call_id).signaling_state().size(), 1500U);
+  EXPECT_LT(backend.get_call(call_id).signaling_state().size(), 4000U);
 }
 
 TEST_F(SipKeys, FinalResponseAfterAnUpdateMovesItsSenderOnlyWithANewSdp) {
