@@ -23,14 +23,12 @@ engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
   return config;
 }
 
-// Wake-ups cost a lightly loaded engine more than its packets do. So the engines of one machine together wake about
-// 1,000 times per second and core, within the limits below.
 engine::RuntimeOptions make_runtime_options(const ClusterPlan& plan, const EnginePlan& node) {
   const auto engine_count = std::ranges::count(plan.engines, node.host_index, &EnginePlan::host_index);
   const std::int64_t core_count = plan.settings.core_count;
-  const auto interval = std::clamp<Duration>(1000us * engine_count / core_count, 1ms, 5ms);
   return {.secret = plan.settings.cluster_secret,
-          .tick_interval = std::max<Duration>(interval, plan.scenario.cluster.engine_batch_ms * 100us),
+          .tick_interval =
+              std::max<Duration>(select_tick_interval(plan, node), plan.scenario.cluster.engine_batch_ms * 100us),
           .runs_loop_on_media_thread = engine_count > 2 * core_count};
 }
 
@@ -52,7 +50,13 @@ class EngineNode final : public Node {
   EngineNode(const ClusterPlan& plan, const EnginePlan& node, const engine::RuntimeOptions& options)
       : records_(plan.get_record_path(node)),
         // A restarted engine must not repeat its SSRCs, so the scenario's seed is not used.
-        engine_({node.index, std::random_device()(), plan.get_prompt_directory(), plan.get_recording_directory(),
+        engine_({node.index,
+                 std::random_device()(),
+                 plan.get_prompt_directory(),
+                 {.directory = plan.get_recording_directory(),
+                  .runtime_directory = plan.get_runtime_directory(node),
+                  .ring_capacity = 2 << 20},
+                 node.media_address,
                  plan.scenario.cluster.engine_batch_ms * 1ms},
                 records_),
         ports_(open_node_ports(plan, node)),
@@ -81,7 +85,6 @@ class EngineNode final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> make_engine_node(const ClusterPlan& plan, std::uint32_t index) {
-  std::filesystem::create_directories(plan.get_recording_directory());
   const EnginePlan& node = plan.engines.at(index);
   const engine::RuntimeOptions options = make_runtime_options(plan, node);
   // Engines that share cores run briefly, and one that waits in a run queue is declared down. See journal/fleet.md.

@@ -9,7 +9,7 @@ import pytest
 from kamailio import run_kamailio
 from lab import Cluster
 from phone import Phone
-from sip_calls import accept_invite, check_audio, connect_call, end_call, send_reinvite, start_forked_call
+from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
 
@@ -40,7 +40,7 @@ def check_call_ends(cluster: Cluster, *phones: Phone) -> None:
     for phone in phones:
         phone.receive_request("BYE")
         phone.send_response(200)
-    assert phones[0].call_id not in [call["id"] for call in cluster.call_api("GET", "/v1/calls")["calls"]]
+    assert not has_call(cluster, phones[0].call_id)
 
 
 def test_refused_answer_in_a_final_response(cluster: Cluster) -> None:
@@ -76,6 +76,33 @@ def test_refused_early_answer_and_a_final_response_without_sdp(cluster: Cluster)
     caller.store_dialog(response, "To")
     caller.send_request("ACK")
     check_call_ends(cluster, caller, callee)
+
+
+def test_late_copy_of_a_refused_early_answer_keeps_the_call(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    refused_sdp = make_refused_sdp(callee)
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    callee.send_response(183, refused_sdp)
+    check_audio(caller, callee)
+    caller.send_request("ACK")
+    callee.receive_request("ACK")
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+def test_ack_that_repeats_the_offer_keeps_the_call(cluster: Cluster) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), offer := caller.make_sdp())
+    callee.receive_request("INVITE")
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", offer)
+    callee.receive_request("ACK")
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
 
 
 def test_refused_late_offer(cluster: Cluster) -> None:

@@ -1,4 +1,4 @@
-"""Sends the irregular streams and digits of real endpoints through the reference engine and through rtpengine."""
+"""Sends the irregular streams and digits of real endpoints through pomona-engine and through rtpengine."""
 
 import itertools
 import json
@@ -247,7 +247,6 @@ def test_statistics_survive_a_switchover_and_a_takeover(shared_cluster):
         "packets": 60, "bytes": 60 * 172, "errors": 0}
 
 
-@pytest.mark.parametrize("shared_cluster", ["rtpengine"], indirect=True)
 def test_talkspurts_that_are_transcoded_to_g722_arrive_whole(shared_cluster):
     wait_until_redundant(shared_cluster)
     call, source = NgCall(shared_cluster), RtpSource()
