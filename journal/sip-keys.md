@@ -63,6 +63,7 @@ A replaced dialog is stored as an early one, so a relay of the last release take
 | A script that gained the keys while a call rang never saw that call accepted | An UPDATE came before the first response with keys, and only dialogs without records were adopted |
 | A copy of a failed fork's 183 took another call's port, and a copy of its UPDATE looked like a transfer | A copy of the INVITE had made the fork's tag reusable. The first 40 seeds missed these |
 | A copy of a failed INVITE created its call again | Only the caller's ACK tells that copy from the next target's INVITE, and it was not recorded |
+| Copies from the early dialog of a failed INVITE looked like a transfer in the call of its retry | Only a new call was checked against the tombstones. Now a new dialog is too |
 
 One more failure was the test's. I first blamed a fork's failure that the script with flags does not report, and reporting it changed
 nothing. The cause was a copy of the first INVITE after a 183, which without keys looks like the same INVITE sent to the next target.

@@ -222,6 +222,9 @@ PendingResponse CallService::execute(const UpdateCall& request) {
     return {.response = make_failure(Outcome::conflict, "request_order: {} is lower than the call's, which is {}",
                                      *call.request_order, rule->request_order)};
   }
+  if (std::ranges::any_of(request.dialog_keys, [this](std::uint64_t key) { return key != 0 && has_tombstone(key); })) {
+    return {.response = make_failure(Outcome::deleted, "this dialog of call {:?} has ended", call.get_id())};
+  }
   if (rule->legs.size() != call.legs.size()) {
     return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
                                      rule->legs.size(), call.legs.size())};

@@ -61,6 +61,9 @@ struct UpdateCall {
   bool waits_for_drain = true;
   // A description that a later update may apply. The request fails if the call could not have its endpoints.
   std::shared_ptr<const rules::CallDescription> offered_call;
+  // Of a dialog that the update adds, which an earlier call with this identifier may have had. See
+  // CreateCall::dialog_key.
+  std::array<std::uint64_t, 2> dialog_keys{};
 };
 
 // Without a fingerprint, leaves a tombstone for `id` even if the call is unknown (Outcome::not_found).

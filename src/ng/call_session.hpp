@@ -39,6 +39,8 @@ class CallSession {
   // The call with the endpoint of the re-offer that has just been applied, if there is one.
   const std::optional<proto::Call>& get_offered_call() const { return offered_call_; }
   control::EndpointClaims get_endpoint_claims() const { return claims_; }
+  // Whether the command's SDP is known to be of a dialog that has had no answer in this call.
+  bool adds_party() const { return adds_party_; }
   // Since the Unix epoch.
   std::chrono::seconds get_creation_time() const { return std::chrono::seconds(state_.creation_time_s()); }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
@@ -101,6 +103,7 @@ class CallSession {
   SignalingHistory history_{state_};
   control::EndpointClaims claims_{};
   std::optional<proto::Call> offered_call_;
+  bool adds_party_ = false;
   // The command is a delete that keeps the call, although it may have been meant to end it.
   bool may_have_ended_ = false;
   Duration age_{};

@@ -179,6 +179,7 @@ Reply Transaction::make_refused_reply(std::string_view cause) const {
 
 Transaction::Step Transaction::write_call(CallSession&& session, const control::CallRecord* record) {
   const control::EndpointClaims claims = session.get_endpoint_claims();
+  const auto dialog_keys = session.adds_party() ? list_new_party_keys() : std::array<std::uint64_t, 2>{};
   std::shared_ptr<const rules::CallDescription> offered_call;
   if (const auto& offered = session.get_offered_call())
     offered_call = std::make_shared<rules::CallDescription>(*offered);
@@ -191,8 +192,8 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
     return control::CreateCall{*call, fingerprint_, get_dialog_key(), get_early_dialog_key(),
                                compute_call_key(command_.call_id)};
   }
-  return control::UpdateCall{*call,          record->version,        claims, write_fingerprint_,
-                             kWaitsForDrain, std::move(offered_call)};
+  return control::UpdateCall{*call,          record->version,         claims,     write_fingerprint_,
+                             kWaitsForDrain, std::move(offered_call), dialog_keys};
 }
 
 std::uint64_t Transaction::get_dialog_key() const {
@@ -202,6 +203,13 @@ std::uint64_t Transaction::get_dialog_key() const {
   }
   if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
   return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
+}
+
+std::array<std::uint64_t, 2> Transaction::list_new_party_keys() const {
+  if (command_.sip.method != SipKeys::Method::invite) return {get_dialog_key(), get_early_dialog_key()};
+  // The proxy may have sent a failed INVITE to its next target, which has created the call again.
+  return {get_dialog_key(),
+          compute_acknowledged_invite_key(command_.call_id, command_.get_header_keys(), *command_.sip.cseq)};
 }
 
 std::uint64_t Transaction::get_early_dialog_key() const {

@@ -41,6 +41,8 @@ class Transaction {
   // These two return the tombstone keys that rule out the creation of the call, or 0.
   std::uint64_t get_dialog_key() const;
   std::uint64_t get_early_dialog_key() const;
+  // Likewise, for a new dialog of an existing call.
+  std::array<std::uint64_t, 2> list_new_party_keys() const;
   Step delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys);
   Step handle_write(const control::Response& response);
   Reply make_description_reply(const control::CallRecord& record);

@@ -182,6 +182,17 @@ TEST_F(SipKeys, RetryMayGetTheTagOfAFailedInvite) {
   }
 }
 
+TEST_F(SipKeys, CopiesFromTheEarlyDialogOfAFailedInviteAreNoTransfer) {
+  const SipMessage update = make_request("UPDATE", 7, make_sdp(6000), "c", "a");
+  const SipMessage answer = update.make_response(200, make_sdp(4000));
+  const SipMessage retry = make_request("INVITE", 2, make_sdp(4000), "a", "");
+  for (const SipMessage& message : {invite_, invite_.make_response(183, make_sdp(6000), "c"), update, answer,
+                                    invite_.make_response(302, "", "c").make_ack(), retry,
+                                    retry.make_response(200, make_sdp(5000), "b"), update, answer})
+    forward(message);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(SipKeys, SuccessWinsOverTheTimeoutOfTheProxy) {
   for (const std::string& final_sdp : {make_sdp(5002), std::string()}) {
     call_id += 'x';
