@@ -125,7 +125,8 @@ Result<CommandResult> CallSession::apply_command(const Command& command, const s
   proto::Dialog* dialog = event->sender.dialog;
   CommandResult result{.warning = event->warning};
   if (description != nullptr) {
-    adds_party_ = !is_answered(*dialog) && (command.has_sip_keys() || is_joining(*dialog));
+    adds_party_ = !is_answered(*dialog) && event->message != SipMessage::acknowledgment &&
+                  (command.has_sip_keys() || is_joining(*dialog));
     Result<ForwardedMedia> forwarded = apply_description(action, {*event, *description, command.options, !is_complete});
     if (!forwarded) return tl::make_unexpected(forwarded.error());
     result.forwarded = std::move(*forwarded);

@@ -39,7 +39,7 @@ class CallSession {
   // The call with the endpoint of the re-offer that has just been applied, if there is one.
   const std::optional<proto::Call>& get_offered_call() const { return offered_call_; }
   control::EndpointClaims get_endpoint_claims() const { return claims_; }
-  // Whether the command's SDP is known to be of a dialog that has had no answer in this call.
+  // Whether the command's SDP is known to be the first of its dialog, or may replace that.
   bool adds_party() const { return adds_party_; }
   // Since the Unix epoch.
   std::chrono::seconds get_creation_time() const { return std::chrono::seconds(state_.creation_time_s()); }
