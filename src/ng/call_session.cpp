@@ -46,7 +46,7 @@ const proto::Offer& CallSession::get_answered_offer(const Command& command) cons
 }
 
 std::vector<std::uint64_t> CallSession::list_dialog_keys() const {
-  std::vector<std::uint64_t> keys = history_.list_accepted_invite_keys(call_.id());
+  std::vector<std::uint64_t> keys = history_.list_invite_keys(call_.id());
   const auto add_key = [&](const std::string& first_tag, const std::string& second_tag) {
     if (!first_tag.empty() && !second_tag.empty())
       keys.push_back(compute_dialog_key(call_.id(), first_tag, second_tag));
@@ -125,6 +125,8 @@ Result<CommandResult> CallSession::apply_command(const Command& command, const s
   proto::Dialog* dialog = event->sender.dialog;
   CommandResult result{.warning = event->warning};
   if (description != nullptr) {
+    adds_party_ = !is_answered(*dialog) && event->message != SipMessage::acknowledgment &&
+                  (command.has_sip_keys() || is_joining(*dialog));
     Result<ForwardedMedia> forwarded = apply_description(action, {*event, *description, command.options, !is_complete});
     if (!forwarded) return tl::make_unexpected(forwarded.error());
     result.forwarded = std::move(*forwarded);

@@ -182,6 +182,17 @@ TEST_F(SipKeys, RetryMayGetTheTagOfAFailedInvite) {
   }
 }
 
+TEST_F(SipKeys, CopiesFromTheEarlyDialogOfAFailedInviteAreNoTransfer) {
+  const SipMessage update = make_request("UPDATE", 7, make_sdp(6000), "c", "a");
+  const SipMessage answer = update.make_response(200, make_sdp(4000));
+  const SipMessage retry = make_request("INVITE", 2, make_sdp(4000), "a", "");
+  for (const SipMessage& message : {invite_, invite_.make_response(183, make_sdp(6000), "c"), update, answer,
+                                    invite_.make_response(302, "", "c").make_ack(), retry,
+                                    retry.make_response(200, make_sdp(5000), "b"), update, answer})
+    forward(message);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(SipKeys, SuccessWinsOverTheTimeoutOfTheProxy) {
   for (const std::string& final_sdp : {make_sdp(5002), std::string()}) {
     call_id += 'x';
@@ -201,12 +212,13 @@ TEST_F(SipKeys, OpenInviteOutlivesManyRejectedUpdates) {
   const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
   forward(reinvite);
   for (std::uint32_t cseq = 3; cseq < 200; ++cseq) {
-    forward(make_request("UPDATE", cseq, make_sdp(4004)));
+    const std::string large_sdp = make_sdp(4004, "0\na=fmtp:0 " + std::string(3000, 'x'));
+    ASSERT_EQ(find_leg(get_sdp(forward(make_request("UPDATE", cseq, large_sdp)))), 1);
     forward(make_request("UPDATE", cseq).make_response(500));
   }
   forward(reinvite.make_response(200, make_sdp(5000)));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4002, 5000));
-  EXPECT_LT(backend.get_call(call_id).signaling_state().size(), 1500U);
+  EXPECT_LT(backend.get_call(call_id).signaling_state().size(), 4000U);
 }
 
 TEST_F(SipKeys, FinalResponseAfterAnUpdateMovesItsSenderOnlyWithANewSdp) {
