@@ -70,3 +70,13 @@ and the same binary varied by up to 50%. No run on a quiet host, or with more th
 - The first runs for AMR-WB were invalid. The load generator had sent its sessions before the engine had registered.
 
 The default capacity was 1,500 per thread, which the slower run of recorded calls missed. At 1,200 and the codecs' costs, each row's slower run is at most 85% busy.
+
+## What the differential test found on it
+
+Running `test_differential.py` on this engine and on XDP showed two things, both in the relay.
+
+- Once, a worker's packet overtook one that the kernel had just sent. The engine returns a burst back to back, which exposed [that race](bugs/worker-overtakes-the-kernel.md).
+- In 1 of about 25 runs, two equal digits without a pause became one, because the engine's crash lost the first one's end. The relay takes such a start, within 40 ms, for a new engine's
+  restart of the digit; `StreamLimit` tests that bound. 270 trials with simultaneous crashes did not repeat it. With the engine's crash 60 or 100 ms after the relay's, 2 of 60 did.
+  A rule that trusts engines which keep the sender's timestamps could remove it, and has not been built. Excusing the case in the test was therefore rejected: the test reports it as a
+  known issue, and fails for any other difference.

@@ -15,6 +15,7 @@ import pytest
 
 from call_generator import (G722, OPUS, PCMA, PCMU, CallPlan, PartyPlan, decode_frames, generate_call,
                             list_voice_codecs)
+from known_issues import check_promise, known_issue
 from lab import Cluster, wait_until
 from ng_client import NgCall, describe_formats, parse_formats, run_plain_rtpengine
 from rtp import EVENT, Format, Packet, RtpEndpoint, exchange_packets
@@ -33,6 +34,8 @@ MAX_REORDERING_DELAY_S = 0.005
 BURST_DURATION_S = 0.002
 # A transcoder keeps the audio that does not fill a packet. How much that is depends on where its input began.
 MAX_BUFFERED_PACKET_COUNT = 3
+# After a re-pin, an equal digit that follows within this time is taken for the new engine's restart of the first.
+MIN_DIGIT_PAUSE_S = 0.04
 
 # An encoding name, and an audio frame's identifier or a digit's code and volume.
 Content = tuple[str, int]
@@ -131,8 +134,18 @@ def find_excused_packets(sent: dict[int, Packet], outage_s: tuple[float, float])
             *(index for index, packet in sent.items() if outage_s[0] < packet.time_s <= outage_s[1])}
 
 
-def find_stream_violations(packets: list[Packet], formats: list[Format]) -> Iterator[str]:
-    """Checks P4, and that each key press has a timestamp of its own."""
+def list_mergeable_digits(sender: PartyPlan, sent: dict[int, Packet], outage_s: tuple[float, float]) -> Iterator[int]:
+    """Yields each digit that starts in the outage, within MIN_DIGIT_PAUSE_S of the end of one with the same code."""
+    events = [(packet.time_s, content[1]) for index, packet in sent.items()
+              for content in list_contents(sender.packets[index], sender.formats) if content[0] == "digit"]
+    for (previous_time_s, previous), (time_s, digit) in zip(events, events[1:]):
+        if (digit != previous and digit >> 8 == previous >> 8 and time_s - previous_time_s < MIN_DIGIT_PAUSE_S
+                and outage_s[0] < time_s <= outage_s[1]):
+            yield digit
+
+
+def find_stream_violations(packets: list[Packet], formats: list[Format], mergeable_digits: set[int]) -> Iterator[str]:
+    """Checks P4, and that each key press has a timestamp of its own, or shares one as one of `mergeable_digits`."""
     for previous, packet in zip(packets, packets[1:]):
         sequence_step = (packet.sequence_number - previous.sequence_number) % 2**16
         if packet.ssrc != previous.ssrc or not 0 < sequence_step <= MAX_SEQUENCE_STEP:
@@ -143,7 +156,8 @@ def find_stream_violations(packets: list[Packet], formats: list[Format]) -> Iter
         if not 0 < (packet.timestamp - previous.timestamp) % 2**32 < 2**31:
             yield f"the timestamp does not advance at {packet.time_s:.2f} s"
     digits = {(content[1], packet.timestamp) for packet, content in contents if content[0] == "digit"}
-    for values in zip(*digits):
+    timestamps = [timestamp for digit, timestamp in digits if digit not in mergeable_digits]
+    for values in ([digit for digit, _ in digits], timestamps):
         if repeated := [value for value, count in Counter(values).items() if count > 1]:
             yield f"digits are doubled or merged: {repeated}"
 
@@ -152,7 +166,7 @@ def find_differences(plan: CallPlan, sender: PartyPlan, sent: dict[int, Packet],
                      actual: tuple[list[Packet], list[Format]], expected: tuple[list[Packet], list[Format]],
                      totals: Counter[str]) -> Iterator[str]:
     """`actual` and `expected` are the packets and formats of the receivers behind Pomona and rtpengine."""
-    yield from find_stream_violations(*actual)
+    yield from find_stream_violations(*actual, set(list_mergeable_digits(sender, sent, outage_s)))
     excused_indexes = find_excused_packets(sent, outage_s)
     if plan.flags:
         excused_indexes.update(list_buffered_packets(sent))
@@ -197,6 +211,7 @@ def plain_ng_address(shared_cluster: Cluster) -> Iterator[str]:
         yield address
 
 
+@known_issue("a re-pin can merge two equal digits that are less than 40 ms apart", is_race=True)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
 def test_delivers_everything_that_rtpengine_does(shared_cluster: Cluster, plain_ng_address: str, seed: int,
                                                  tmp_path: Path) -> None:
@@ -226,6 +241,7 @@ def test_delivers_everything_that_rtpengine_does(shared_cluster: Cluster, plain_
         call.send_command("delete", {"from-tag": "a", "delete-delay": 0})
 
     outage_s, totals, failures = (FAULT_TIME_S - MAX_TRANSIT_TIME_S, max(outage_ends_s)), Counter(), []
+    merges = []
     for plan, sender, party, *receivers in streams:
         actual, expected = ((received[receiver.endpoint], receiver.received_formats) for receiver in receivers)
         if differences := list(find_differences(plan, sender, schedules[party.endpoint], outage_s, actual, expected,
@@ -235,7 +251,11 @@ def test_delivers_everything_that_rtpengine_does(shared_cluster: Cluster, plain_
                         pomona=actual[0], rtpengine=expected[0])
             failures.append(f"call {plan.seed} {plan.flags!r}, {sender.formats[0].name} from the {role}: "
                             f"{'; '.join(differences)} ({', '.join(sender.history)})")
+        else:
+            # Without `mergeable_digits`, the only further violations are those of the known issue.
+            merges += [f"call {plan.seed}: {violation}" for violation in find_stream_violations(*actual, set())]
     print(f"{len(failures)} streams differ; outside the outage, delivered: {dict(totals)}")
     if failures:
         pytest.fail("\n".join([f"the packets are listed in {tmp_path}", *failures]))
     assert totals["rtpengine digits"] > CALL_COUNT and totals["rtpengine frames"] > 50 * CALL_COUNT
+    check_promise(not merges, "\n".join(merges))
