@@ -46,6 +46,9 @@ Result<> Coordinator::start_switchover(std::optional<RelayId> successor, TimePoi
 
 Result<> Coordinator::recover_group(TimePoint now) {
   state_.advance_time(now);
+  if (election_.is_waiting_for_voters() && state_.now < refusal_time_ + kAbsenceTimeout) {
+    return make_error("another relay is still running, but its heartbeats are refused, from {}", refusal_reason_);
+  }
   return election_.start_recovery();
 }
 

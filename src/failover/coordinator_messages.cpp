@@ -11,6 +11,12 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
     return {};
   if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
     ++counters_.invalid_heartbeat_count;
+    // SBCs can reach the media network, so only a voter's address counts there.
+    const auto is_source = [&](const VoterAddress& voter) { return voter.media == source.endpoint; };
+    if (source.network == Network::control || std::ranges::any_of(state_.config.voters, is_source)) {
+      refusal_time_ = state_.now;
+      refusal_reason_ = fmt::format("{}: {}", to_string(source.endpoint), result.error());
+    }
     return result;
   }
   VoterLink& link = state_.links.at(heartbeat->sender);

@@ -97,6 +97,19 @@ TEST_F(GroupTest, RecoveryFailsWhileAVoterGrantsALease) {
   EXPECT_THAT(trace, HasSubstr("a voter still grants a lease to another relay"));
 }
 
+TEST_F(GroupTest, RecoveryIsRefusedWhileThePeersHeartbeatsAreRefused) {
+  edit_config = [](Config& config) { config.virtual_endpoints.first_port = 8192; };
+  allows_witness_refusals = true;
+  start_node(2);
+  advance_time(2s);
+  const Result<> result = get_coordinator(2).recover_group(get_local_time(2));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error(), HasSubstr("another relay is still running"));
+  for (const int index : {0, 1}) kill_node(index);
+  advance_time(kAbsenceTimeout + 10ms);
+  EXPECT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
+}
+
 TEST_F(GroupTest, RecoveryIsRefusedOnAFullDisk) {
   for (const int index : {0, 2, 3, 4}) kill_node(index);
   disks[1].is_full = true;

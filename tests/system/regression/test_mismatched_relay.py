@@ -17,6 +17,8 @@ def test_recover_on_a_relay_with_another_secret_is_refused():
         assert poll_until(lambda: (cluster.get_status(index) or {}).get("role") == "table_lost", 10)
         exit_status, output = cluster.run_ctl([index], "recover --yes")
         assert exit_status == 1 and "is healthy" in output, output
+        status, body = cluster.send_request(index, "POST", "/v1/recover")
+        assert status == 409 and "cluster secret" in str(body), body
         assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
 
 
