@@ -9,10 +9,18 @@
 
 #include "common/address.hpp"
 #include "common/encoded_mapping.hpp"
+#include "common/payload_type_map.hpp"
 #include "common/payload_type_table.hpp"
 #include "common/time.hpp"
 
 namespace pomona::dataplane {
+
+// The other leg of a direct call, which takes the place of the engine.
+struct PeerLeg {
+  LegSlot slot{};
+  // For the RTP that goes to it.
+  PayloadTypeMap payload_types;
+};
 
 // Creates or changes a leg. A change keeps the leg's mapping and statistics.
 struct SetLeg {
@@ -43,6 +51,8 @@ struct SetLeg {
   std::array<Endpoint, kCandidateCount> candidates{};
   // That of a pending re-offer. Its RTP is forwarded, but nothing is sent to it.
   Endpoint offered_remote;
+  // Set in a direct call. `pin_token` is then the direct token of both legs, and `engine` is ignored.
+  std::optional<PeerLeg> peer;
 };
 
 struct ClearLeg {
