@@ -82,6 +82,8 @@ std::string_view get_event_type_name(control::Event::Type type) {
       return "call_wrong_source";
     case call_failed:
       return "call_failed";
+    case call_ended:
+      return "call_ended";
     case merge:
       return "merge";
     case call_unpinned:

@@ -9,6 +9,7 @@
 
 #include "common/address.hpp"
 #include "common/encoded_mapping.hpp"
+#include "common/leg_quality.hpp"
 #include "common/payload_type_map.hpp"
 #include "common/payload_type_table.hpp"
 #include "common/time.hpp"
@@ -268,6 +269,14 @@ struct LegStatistics {
   std::uint64_t sent_packet_count = 0;
   // That of the last WrongSource, unless the leg's `remote` has sent since.
   std::optional<Endpoint> wrong_source;
+  LegQuality quality;
+};
+
+// What each ClearLeg leaves for Dataplane::take_final_statistics, on standbys too.
+struct FinalLegStatistics {
+  LegSlot slot{};
+  Ssrc ssrc{};
+  LegStatistics statistics;
 };
 
 struct LegStatisticsReply {

@@ -63,6 +63,7 @@ struct Event {
     call_wrong_source,
     call_unpinned,
     call_failed,
+    call_ended,
     merge,
   };
 
@@ -74,6 +75,8 @@ struct Event {
   std::uint64_t call_count = 0;
   // For a takeover or re-pin: from the last sign of life of the failed node to the commit.
   Duration duration{};
+  // For call_ended: the call's record, as JSON.
+  std::string record;
 };
 
 }  // namespace pomona::control

@@ -31,6 +31,7 @@ void log_event(const control::Event& event) {
     case call_wrong_source:
     case call_unpinned:
     case call_failed:
+    case call_ended:
       return spdlog::debug("{} call={:?}", fields, event.subject);
   }
 }
