@@ -19,6 +19,12 @@ bool is_media_for_border(const Topology& topology, std::size_t group, const pack
          udp.header.destination.address == get_host_address(topology.get_border_host(group));
 }
 
+bool is_link_datagram(const Frame& frame) {
+  const auto udp = packet::parse_udp_frame(frame);
+  return udp &&
+         (udp->header.source.port == dataplane::kLinkPort || udp->header.destination.port == dataplane::kLinkPort);
+}
+
 }  // namespace
 
 Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topology)
@@ -37,9 +43,7 @@ void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_de
     return;
   }
   if (topology.is_relay(source) && !admit_relay_frame(source / topology.relay_count, frame, transmit_delay)) return;
-  if (const auto udp = packet::parse_udp_frame(frame); drops_link_datagrams && udp) {
-    if (udp->header.source.port == dataplane::kLinkPort || udp->header.destination.port == dataplane::kLinkPort) return;
-  }
+  if (drops_link_datagrams && is_link_datagram(frame)) return;
   const packet::EthernetHeader ethernet = packet::parse_ethernet(frame).value().header;
   learned_hosts_[ethernet.source] = source;
   const auto destination = learned_hosts_.find(ethernet.destination);
@@ -63,7 +67,9 @@ void Environment::send_heartbeat(Endpoint source, Endpoint destination, const st
     return to_underlying(endpoint.address) - to_underlying(kFirstHostAddress);
   };
   network.send_packet(Plane::control, find_host(source), find_host(destination),
-                      [=, this] { heartbeat_receivers.at(destination)(source, payload); });
+                      [this, source, destination, payload = payload]() mutable {
+                        heartbeat_receivers.at(destination)(source, std::move(payload));
+                      });
 }
 
 void Environment::record_chosen_view(std::size_t group, const failover::View& view) {

@@ -1,6 +1,8 @@
 // What the simulated nodes share: time, the network with its guarded media segment, the disks and the checker.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "guard/epoch_filter.hpp"
 #include "tests/failover/simulated_disk.hpp"
 #include "tests/simulation/checker.hpp"
@@ -36,7 +38,7 @@ class Environment {
   Checker checker{scheduler};
   // By host.
   std::vector<std::function<void(const Frame&)>> frame_receivers;
-  std::map<Endpoint, std::function<void(Endpoint source, const std::string& payload)>> heartbeat_receivers;
+  std::map<Endpoint, std::function<void(Endpoint source, std::string payload)>> heartbeat_receivers;
   // The vote files of each host.
   std::map<HostIndex, std::map<GroupId, failover::SimulatedDisk>> disks;
   // Pairs of a relay and a witness that its configuration omits.
@@ -71,7 +73,7 @@ class Environment {
 
   guard::EpochFilter guard_;
   // The switch's MAC table.
-  std::map<MacAddress, HostIndex> learned_hosts_;
+  absl::flat_hash_map<MacAddress, HostIndex> learned_hosts_;
 };
 
 }  // namespace pomona::simulation

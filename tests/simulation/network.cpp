@@ -13,12 +13,14 @@ constexpr Duration kRetransmissionDelay = 20ms;
 }  // namespace
 
 bool Network::is_reachable(Plane plane, HostIndex source, HostIndex destination) const {
+  if (cuts.empty()) return true;
   return !cuts.contains({plane, source, destination}) && !cuts.contains({plane, source, kAnyHost}) &&
          !cuts.contains({plane, kAnyHost, destination}) && !cuts.contains({plane, kAnyHost, kAnyHost});
 }
 
 Impairment Network::get_impairment(Plane plane, HostIndex source, HostIndex destination) const {
   Impairment impairment;
+  if (impairments.empty() && losses.empty()) return impairment;
   for (const HostIndex host : {destination, source}) {
     if (const auto entry = impairments.find(host); entry != impairments.end()) impairment = entry->second;
   }

@@ -188,11 +188,11 @@ std::vector<std::string> list_episode_names() {
 }
 
 RunResult run_seed(std::uint64_t seed, std::string_view episode_name, RunOptions options) {
-  Scheduler scheduler(seed);
+  Scheduler scheduler(seed, options.prints_trace);
   RunResult result;
   try {
     RandomRun(scheduler, options).run_episodes(episode_name, result);
-  } catch (const Violation& violation) {
+  } catch (const std::exception& violation) {
     result.violation = violation.what();
     scheduler.add_trace("{}", result.violation);
   }

@@ -106,13 +106,14 @@ RelayProcess::RelayProcess(Environment& environment, std::size_t group, std::siz
     wake_workers();
   };
   dataplane_.get_vote_channel().set_wake_function([this] { heartbeat_thread_.wake_thread(); });
-  environment.heartbeat_receivers[get_heartbeat_endpoint(host)] = [this](Endpoint source, const std::string& payload) {
-    heartbeat_thread_.post_task([=, this] {
+  environment.heartbeat_receivers[get_heartbeat_endpoint(host)] = [this](Endpoint source, std::string payload) {
+    heartbeat_thread_.post_task([this, source, payload = std::move(payload)] {
       heartbeat_core_.handle_datagram(to_bytes(payload), {failover::Network::control, source});
     });
   };
-  environment.heartbeat_receivers[get_renewal_endpoint()] = [this](Endpoint, const std::string& payload) {
-    renewal_thread_.post_task([=, this] { heartbeat_core_.handle_renewal_datagram(to_bytes(payload)); });
+  environment.heartbeat_receivers[get_renewal_endpoint()] = [this](Endpoint, std::string payload) {
+    renewal_thread_.post_task(
+        [this, payload = std::move(payload)] { heartbeat_core_.handle_renewal_datagram(to_bytes(payload)); });
   };
 }
 

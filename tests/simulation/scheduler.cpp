@@ -10,16 +10,29 @@ struct ProcessKilled : std::exception {};
 
 }  // namespace
 
+void Scheduler::schedule_task(Duration delay, Task task) {
+  if (free_task_indexes_.empty()) {
+    free_task_indexes_.push_back(tasks_.size());
+    tasks_.emplace_back();
+  }
+  tasks_[free_task_indexes_.back()].swap(task);
+  queue_.push({now_ + delay, ++scheduled_count_, free_task_indexes_.back()});
+  free_task_indexes_.pop_back();
+}
+
 void Scheduler::repeat_task(const std::function<Duration()>& task) {
   schedule_task(task(), [this, task] { repeat_task(task); });
 }
 
 void Scheduler::advance_time(Duration duration) {
   const TimePoint end = now_ + duration;
-  while (!tasks_.empty() && tasks_.begin()->first <= end) {
-    const auto task = tasks_.extract(tasks_.begin());
-    now_ = task.key();
-    task.mapped()();
+  while (!queue_.empty() && queue_.top().time <= end) {
+    const QueueEntry entry = queue_.top();
+    queue_.pop();
+    now_ = entry.time;
+    free_task_indexes_.push_back(entry.task_index);
+    const Task task = std::move(tasks_[entry.task_index]);
+    task();
   }
   now_ = std::max(now_, end);
 }
@@ -29,6 +42,14 @@ bool Scheduler::wait_until(const std::function<bool()>& condition, Duration time
     if (condition()) return true;
   }
   return condition();
+}
+
+void Scheduler::append_trace_line(std::string_view text) {
+  const std::string line = fmt::format("{:10.3f} ms  {}\n", to_milliseconds(now_.time_since_epoch()), text);
+  trace_ += line;
+  if (!prints_trace_) return;
+  fmt::print("{}", line);
+  std::fflush(stdout);
 }
 
 TimePoint Process::read_clock() const {

@@ -6,21 +6,22 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <random>
+#include <queue>
 
-#include "common/time.hpp"
+#include "tests/simulation/random_stream.hpp"
 
 namespace pomona::simulation {
 
 using Task = std::function<void()>;
 
-class Scheduler {
+class Scheduler : public RandomStream {
  public:
-  explicit Scheduler(std::uint64_t seed) : random_(seed) {}
+  // With `prints_trace`, each line of the trace also goes to stdout at once, so that an abort does not lose it.
+  explicit Scheduler(std::uint64_t seed, bool prints_trace = false) : RandomStream(seed), prints_trace_(prints_trace) {}
 
   TimePoint get_time() const { return now_; }
   // Tasks with the same time run in the order scheduled.
-  void schedule_task(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
+  void schedule_task(Duration delay, Task task);
   // Runs `task` now, and again after each delay that it returns.
   void repeat_task(const std::function<Duration()>& task);
   // A task may call it too. The enclosing call then returns no earlier than the nested one.
@@ -28,25 +29,32 @@ class Scheduler {
   // Returns whether `condition` came to hold within `timeout`.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
 
-  std::uint64_t draw_number() { return random_(); }
-  std::size_t draw_index(std::size_t count) { return random_() % count; }
-  bool draw_event(double probability) { return static_cast<double>(draw_index(1'000'000)) < probability * 1e6; }
-  Duration draw_duration(Duration maximum) { return Duration(draw_index(maximum.count() + 1)); }
-  // Every order of magnitude from about maximum / 4096 upward is equally likely.
-  Duration draw_scaled_duration(Duration maximum) { return draw_duration(maximum / (1 << draw_index(13))); }
-
-  // Appends a line to the trace, which is printed when the seed fails.
   template <typename... Arguments>
   void add_trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    trace_ += fmt::format("{:10.3f} ms  {}\n", to_milliseconds(now_.time_since_epoch()),
-                          fmt::format(format, std::forward<Arguments>(arguments)...));
+    append_trace_line(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
   const std::string& get_trace() const { return trace_; }
 
  private:
-  std::mt19937_64 random_;
+  struct QueueEntry {
+    TimePoint time;
+    std::uint32_t order = 0;
+    // In tasks_, which keeps the entries of the heap small.
+    std::uint32_t task_index = 0;
+
+    bool operator>(const QueueEntry& other) const {
+      return time != other.time ? time > other.time : order > other.order;
+    }
+  };
+
+  void append_trace_line(std::string_view text);
+
+  bool prints_trace_;
   TimePoint now_;
-  std::multimap<TimePoint, Task> tasks_;
+  std::priority_queue<QueueEntry, std::vector<QueueEntry>, std::greater<>> queue_;
+  std::uint32_t scheduled_count_ = 0;
+  std::vector<Task> tasks_;
+  std::vector<std::uint32_t> free_task_indexes_;
   std::string trace_;
 };
 
