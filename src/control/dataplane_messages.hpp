@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -15,6 +16,8 @@
 #include "common/time.hpp"
 
 namespace pomona::dataplane {
+
+struct PacketFilter;
 
 // The other leg of a direct call, which takes the place of the engine.
 struct PeerLeg {
@@ -54,6 +57,8 @@ struct SetLeg {
   Endpoint offered_remote;
   // Set in a direct call. `pin_token` is then the direct token of both legs, and `engine` is ignored.
   std::optional<PeerLeg> peer;
+  // Null unless some RTP from the SBC is blocked.
+  std::shared_ptr<const PacketFilter> filter;
 };
 
 struct ClearLeg {

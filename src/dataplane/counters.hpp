@@ -18,7 +18,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(DropReason, std::uint8_t, malformed_frame, bad_che
                               remote_not_receiving, late_or_duplicate, unconfirmed_source, repeated_digit,
                               untranslatable_rtcp, oversized, no_lease, unresolved_neighbor, hold_timeout,
                               hold_overflow, control_source_denied, control_overflow, incomplete_datagram,
-                              transmit_overflow, malformed_mapping, queued_during_stall)
+                              transmit_overflow, malformed_mapping, queued_during_stall, blocked)
 
 inline constexpr std::size_t kDropReasonCount =
     boost::mp11::mp_size<boost::describe::describe_enumerators<DropReason>>::value;

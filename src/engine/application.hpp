@@ -42,6 +42,15 @@ struct SessionDescription {
   std::uint64_t version = 0;
 };
 
+// What the active has yet to record about the playbacks and digits of a session, by their identifiers.
+struct PlaybackProgress {
+  // Those that wait for a start time, each with the sample count of its file or 0.
+  std::vector<std::pair<std::uint64_t, std::uint32_t>> ready_items;
+  std::vector<std::uint64_t> finished_ids;
+
+  bool is_empty() const { return ready_items.empty() && finished_ids.empty(); }
+};
+
 // The application's answer to a SessionDescription, and to all earlier versions of it.
 struct SessionResult {
   SessionAddress address;
@@ -52,6 +61,7 @@ struct SessionResult {
   std::vector<std::string> recording_paths;
   // When the prompt began to play, if that was later than SessionDescription::start_time.
   std::optional<TimePoint> prompt_start_time;
+  PlaybackProgress playback_progress;
 };
 
 // What the library checks and fills in for each packet of a group.

@@ -45,8 +45,10 @@ struct LegDescription {
   PayloadTypeTable remote_payload_types;
   proto::Direction direction = proto::SENDRECV;
   std::uint16_t ptime_ms = 0;
-  bool shares_endpoint = false;
-  bool rtcp_mux = false;
+  bool shares_endpoint : 1 = false;
+  bool rtcp_mux : 1 = false;
+  // Call.controls blocks some of its packets.
+  bool has_blocks : 1 = false;
 };
 
 struct CallDescription {
@@ -60,6 +62,7 @@ struct CallDescription {
   std::uint32_t cost = 0;
   bool is_emergency = false;
   bool is_ringing = false;
+  bool has_controls = false;
   proto::Liveness liveness = proto::LIVENESS_KNOWN;
   std::optional<std::uint64_t> request_order;
   boost::container::static_vector<LegDescription, kMaxLegCount> legs;
