@@ -1,6 +1,7 @@
 #include "agent/session.hpp"
 
 #include "agent/payload_mapping.hpp"
+#include "common/media_controls.hpp"
 #include "common/media_settings.hpp"
 #include "common/virtual_endpoint_space.hpp"
 #include "engine/file_names.hpp"
@@ -288,6 +289,7 @@ void Session::serve_ready_call(TimePoint now) {
   }
   // A recording error tells the relay that the call has audio, so any other error takes precedence.
   std::optional<Result<>> status = prompt_ ? prompt_->player.poll_status(now) : Result<>();
+  if (has_unscheduled_media(description_.call)) status = make_error("the rtpengine agent cannot play media or DTMF");
   for (const CodecMonitor& monitor : codec_monitors_) {
     if (status && *status) status = monitor.get_status(now);
   }

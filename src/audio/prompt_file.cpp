@@ -60,6 +60,15 @@ class CorrectedFile {
   std::vector<std::int64_t> stale_size_offsets_;
 };
 
+// A symbolic link to a file is an entry of its directory. One to a directory outside would expose all files below that.
+bool is_inside_directory(const std::filesystem::path& name, const std::filesystem::path& directory) {
+  if (name.is_absolute() || name.native().find('\0') != std::string::npos || std::ranges::count(name, "..") != 0)
+    return false;
+  std::error_code error;
+  const std::string prefix = weakly_canonical(directory, error) / "";
+  return (weakly_canonical((directory / name).parent_path(), error) / "").native().starts_with(prefix);
+}
+
 }  // namespace
 
 class PromptFile::Decoder {
@@ -117,9 +126,7 @@ class PromptFile::Decoder {
 Result<std::shared_ptr<PromptFile>> PromptFile::open_file(const std::filesystem::path& directory,
                                                           const std::string& name) {
   if (directory.empty()) return make_error("no prompt directory is configured");
-  if (name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
-    return make_error("the name contains '/' or a null character");
-  }
+  if (!is_inside_directory(name, directory)) return make_error("the path is not inside {}", directory.string());
   if (std::error_code error; !is_regular_file(directory / name, error)) {
     return make_error("there is no such file in {}", directory.string());
   }

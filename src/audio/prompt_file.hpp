@@ -16,7 +16,7 @@ class PromptFile {
  public:
   class Decoder;
 
-  // Opens the file `name` in `directory` and decodes its first block. `name` may not name another directory.
+  // Opens the file `name` and decodes its first block. `name` is relative to `directory`, and may not leave it.
   static Result<std::shared_ptr<PromptFile>> open_file(const std::filesystem::path& directory, const std::string& name);
 
   PromptFile(std::unique_ptr<Decoder> decoder, std::size_t sample_count);

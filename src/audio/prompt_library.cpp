@@ -33,10 +33,12 @@ void refresh_files(const std::stop_token& stop_token, PromptCache& cache, std::v
 PromptLibrary::PromptLibrary(const std::filesystem::path& directory, DiskThread& disk_thread)
     : cache_(std::make_shared<PromptCache>(directory)), disk_thread_(disk_thread) {
   if (directory.empty()) return;
+  path_prefix_ = (absolute(directory) / "").lexically_normal();
   preload_thread_ = std::jthread(refresh_files, std::ref(*cache_), cache_->load_largest_files(kMaxPreloadedSize, {}));
 }
 
-std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name, TimePoint now) {
+std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& path, TimePoint now) {
+  const std::string name = path.substr(path.starts_with(path_prefix_) ? path_prefix_.size() : 0);
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<Prompt> prompt = prompts_[name].lock();
   if (prompt && (!prompt->is_ready || now - prompt->request_time < kRefreshInterval)) return prompt;
@@ -49,10 +51,8 @@ std::shared_ptr<const Prompt> PromptLibrary::get_prompt(const std::string& name,
   prompt->is_ready = *prompt->file != nullptr;
   const auto publish_file = [prompt, name](const Result<SharedFile>& file) {
     if (prompt->is_ready) return;
-    prompt->file = file.map_error([&](const std::string& reason) {
-      spdlog::error("event=prompt_failed prompt={:?} reason={:?}", name, reason);
-      return fmt::format("service.prompt: cannot load {:?}: {}", name, reason);
-    });
+    if (!file) spdlog::error("event=prompt_failed prompt={:?} reason={:?}", name, file.error());
+    prompt->file = file;
     prompt->is_ready = true;
   };
   const bool is_queued = disk_thread_.post_task([name, publish_file, cache = cache_, &disk_thread = disk_thread_] {

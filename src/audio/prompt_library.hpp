@@ -21,13 +21,16 @@ class PromptLibrary {
   // Waits until those files are loaded.
   PromptLibrary(const std::filesystem::path& directory, DiskThread& disk_thread);
 
-  // A file is checked for changes at most once per second. Any thread may call it.
-  std::shared_ptr<const Prompt> get_prompt(const std::string& name, TimePoint now);
+  // `path` is relative to the directory, or absolute and inside it. A file is checked for changes at most once per
+  // second. Any thread may call it.
+  std::shared_ptr<const Prompt> get_prompt(const std::string& path, TimePoint now);
 
  private:
   // Shared with the tasks of `disk_thread_`.
   std::shared_ptr<PromptCache> cache_;
   DiskThread& disk_thread_;
+  // The absolute path of the directory, with a final slash.
+  std::string path_prefix_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<Prompt>> prompts_;
   std::jthread preload_thread_;

@@ -7,10 +7,21 @@
 
 namespace pomona::audio {
 
+// Of each block but the primary one, whose header is one byte.
+inline constexpr std::size_t kBlockHeaderSize = 4;
+inline constexpr std::uint8_t kFollowingBlockBit = 0x80;
+
+// Returns whether `predicate` holds for the payload type of any block of `payload`.
+bool has_block(Bytes payload, const auto& predicate) {
+  for (std::size_t offset = 0; offset < payload.size(); offset += kBlockHeaderSize) {
+    if (predicate(payload[offset] & ~kFollowingBlockBit)) return true;
+    if ((payload[offset] & kFollowingBlockBit) == 0) break;
+  }
+  return false;
+}
+
 // Returns the packet that the primary block of `rtp` would have been alone, or nothing if `rtp` is malformed.
 inline std::optional<packet::RtpPacket> find_primary_block(packet::RtpPacket rtp) {
-  constexpr std::size_t kBlockHeaderSize = 4;
-  constexpr std::uint8_t kFollowingBlockBit = 0x80;
   constexpr std::uint16_t kBlockSizeMask = 0x3ff;
   Bytes payload = rtp.payload;
   std::size_t redundant_size = 0;

@@ -36,6 +36,12 @@ class ResultReporter {
     is_due_ = true;
   }
 
+  // Call it before each report_status. Progress that is not empty is reported each time, because a report can be lost.
+  void set_playback_progress(PlaybackProgress progress) {
+    result_.playback_progress = std::move(progress);
+    is_due_ |= !result_.playback_progress.is_empty();
+  }
+
   // Call it when `status` changes, and at least once per kErrorInterval while it is an error.
   void report_status(const Result<>& status, TimePoint now, MediaOutput& output) {
     const bool has_changed = status.has_value() == result_.error.has_value();

@@ -36,7 +36,7 @@ Config read_config(const config::Table& root) {
 
   result.codecs = list_codecs();
   const double cost_scale = root.get_float("codec_cost_scale", 1, {0, 10});
-  result.engine.capabilities.emplace();
+  result.engine.capabilities.emplace().set_plays_media(true);
   for (codec::CodecType& type : result.codecs) {
     type.cost *= cost_scale;
     result.engine.capabilities->add_codecs(std::string(type.name));

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "common/media_controls.hpp"
+
 namespace pomona::service {
 namespace {
 
@@ -29,8 +31,9 @@ Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call
       result = routes.check_voice_routes();
       cost += routes.get_cost();
     } else if (call.service().type() == proto::Service::TYPE_PROMPT) {
-      result = create_prompt_packetizer(codecs, call.legs(index), cost).map([](const auto&) {});
+      result = create_source_packetizer(codecs, call.legs(index), cost).map([](const auto&) {});
     }
+    if (result) result = add_playback_cost(codecs, call.legs(index), get_leg_controls(call, index), cost);
     if (!result) return tl::make_unexpected(result.error());
   }
   return Load{call.cost(), std::max<std::uint64_t>(call.cost(), std::lround(cost))};
@@ -41,8 +44,10 @@ void Session::set_description(const engine::SessionDescription& description, Tim
   address_ = description.address;
   is_bridge_ = call.service().type() == proto::Service::TYPE_BRIDGE;
   load_ = check_call(resources_.codecs, call);
+  plays_media_ = plays_media(call);
+  is_recording_paused_ = !call.service().record();
   if (!call.service().record()) {
-    recording_.reset();
+    if (!call.controls().pauses_recording()) recording_.reset();
   } else if (!recording_ && load_) {
     recording_ =
         std::make_unique<recording::Recording>(resources_.file_writer, resources_.media_address, description, now);
@@ -55,7 +60,7 @@ void Session::set_description(const engine::SessionDescription& description, Tim
 
 void Session::set_leg(const engine::SessionDescription& description, std::size_t index, TimePoint now) {
   const proto::Call& call = description.call;
-  auto& [forwarder, prompt] = legs_[index];
+  auto& [forwarder, prompt, player] = legs_[index];
   const bool has_leg = std::cmp_less(index, call.legs_size());
   if (const std::optional<std::size_t> destination = find_destination(call, index); has_leg && destination) {
     if (!forwarder) forwarder.emplace(start_time_);
@@ -64,38 +69,71 @@ void Session::set_leg(const engine::SessionDescription& description, std::size_t
     forwarder.reset();
   }
   if (has_leg && call.service().type() == proto::Service::TYPE_PROMPT) {
-    if (!prompt || !prompt->is_playing(call.service()))
-      prompt = std::make_unique<PromptSender>(resources_.prompts, description, now);
-    prompt->set_leg(resources_.codecs, call.legs(index));
+    if (!prompt || !prompt->player.has_prompt(call.service())) {
+      prompt = std::make_unique<PromptSender>(
+          PromptSender{{resources_.prompts, call.service(), description.start_time, now}, AudioSource(now)});
+    }
+    prompt->source.set_leg(resources_.codecs, call.legs(index));
   } else {
     prompt.reset();
   }
+  const int leg_index = static_cast<int>(index);
+  if (!is_bridge_ || !forwarder) return player.reset();
+  if (!player && plays_media(get_leg_controls(call, leg_index))) player = std::make_unique<LegPlayer>();
+  if (!player) return;
+  has_player_ = true;
+  player->set_description(resources_.codecs, resources_.prompts, description, leg_index, now);
 }
 
 TimePoint Session::handle_packet(const packet::TunnelPacket& tunnel, TimePoint now, engine::MediaOutput& output) {
-  if (recording_) recording_->append_packet(tunnel);
+  if (recording_ && !is_recording_paused_) recording_->append_packet(tunnel);
   std::optional<Forwarder>& forwarder = legs_[tunnel.header.leg_index].forwarder;
   if (!forwarder) return TimePoint::max();
   const bool had_failed = forwarder->has_failed();
-  forwarder->handle_packet(tunnel, now, get_forwarder_output(tunnel.header.leg_index, output));
+  const LegOutput leg_output = get_forwarder_output(tunnel.header.leg_index, output);
+  if (has_player_) [[unlikely]] {
+    forward_past_player(tunnel, now, leg_output);
+  } else {
+    forwarder->handle_packet(tunnel, now, leg_output);
+  }
   if (forwarder->has_failed() == had_failed) [[likely]] {
     return forwarder->get_deadline();
   }
   return status_time_ = now;
 }
 
-TimePoint Session::handle_timer(TimePoint now, engine::MediaOutput& output) {
+void Session::forward_past_player(packet::TunnelPacket tunnel, TimePoint now, const LegOutput& output) {
+  Forwarder& forwarder = *legs_[tunnel.header.leg_index].forwarder;
+  LegPlayer* const player = legs_[output.leg_index].player.get();
+  std::array<std::uint8_t, engine::kMaxMediaPacketSize> buffer;
+  if (player != nullptr && tunnel.header.type == packet::TunnelType::rtp) {
+    auto rtp = packet::parse_rtp(tunnel.payload);
+    if (!rtp || tunnel.payload.size() > buffer.size() ||
+        !player->admit_peer_packet(rtp->header, forwarder.forwards_events(rtp->header.payload_type), now)) {
+      return;
+    }
+    tunnel.payload = Bytes(buffer.data(), std::ranges::copy(tunnel.payload, buffer.data()).out);
+    packet::rewrite_rtp_header(buffer.data(), rtp->header);
+  }
+  forwarder.handle_packet(tunnel, now, output);
+}
+
+TimePoint Session::handle_timer(Epoch epoch, TimePoint now, engine::MediaOutput& output) {
   TimePoint deadline = TimePoint::max();
   for (std::size_t index = 0; index < legs_.size(); ++index) {
-    auto& [forwarder, prompt] = legs_[index];
+    auto& [forwarder, prompt, player] = legs_[index];
+    const LegOutput own_output{output, address_, index};
     if (forwarder) {
       forwarder->handle_timer(now, get_forwarder_output(index, output));
       deadline = std::min(deadline, forwarder->get_deadline());
     } else if (prompt) {
       const bool had_started = prompt->get_start_time().has_value();
-      deadline = std::min(deadline, prompt->send_due_packets(now, {output, address_, index}));
+      deadline = std::min(deadline, prompt->send_due_packets(now, &own_output));
       if (prompt->get_start_time().has_value() != had_started) status_time_ = now;
     }
+    if (!player) continue;
+    deadline = std::min(deadline, player->send_due_packets(epoch, now, own_output));
+    if (player->has_new_progress(now)) status_time_ = now;
   }
   if (now >= status_time_) report_status(now, output);
   return std::min(deadline, status_time_);
@@ -103,25 +141,29 @@ TimePoint Session::handle_timer(TimePoint now, engine::MediaOutput& output) {
 
 void Session::report_status(TimePoint now, engine::MediaOutput& output) {
   const std::optional<Result<>> status = poll_status(now);
-  const bool has_files = recording_ || std::ranges::any_of(legs_, [](const Leg& leg) { return leg.prompt != nullptr; });
+  const bool needs_polling = recording_ || plays_media_ || std::ranges::any_of(legs_, [](const Leg& leg) { return leg.prompt != nullptr; });
   status_time_ = !status                 ? now + kPendingStatusInterval
-                 : !*status || has_files ? now + kStatusInterval
+                 : !*status || needs_polling ? now + kStatusInterval
                                          : TimePoint::max();
   if (status) reporter_.report_status(*status, now, output);
 }
 
 std::optional<Result<>> Session::poll_status(TimePoint now) {
   std::optional<Result<>> status = account_load();
+  const bool is_admitted = status->has_value();
+  engine::PlaybackProgress progress;
   // The first error counts, and before that any pending result.
   const auto merge_status = [&](std::optional<Result<>> other) {
     if ((!status || *status) && (!other || !*other)) status = std::move(other);
   };
-  for (const auto& [forwarder, prompt] : legs_) {
+  for (const auto& [forwarder, prompt, player] : legs_) {
     if (forwarder) merge_status(forwarder->get_status());
+    if (player) merge_status(player->poll_status(is_admitted, now, progress));
     if (!prompt) continue;
-    merge_status(prompt->poll_status(now));
+    merge_status(prompt->player.poll_status(now));
     if (const std::optional<TimePoint> time = prompt->get_start_time()) reporter_.set_prompt_start_time(*time);
   }
+  reporter_.set_playback_progress(std::move(progress));
   if (recording_) {
     auto [path, result] = recording_->poll_status(now);
     if (!path.empty()) reporter_.add_recording(path);

@@ -4,8 +4,8 @@
 #include "engine/result_reporter.hpp"
 #include "recording/recording.hpp"
 #include "service/forwarder.hpp"
+#include "service/leg_player.hpp"
 #include "service/load_account.hpp"
-#include "service/prompt_sender.hpp"
 
 namespace pomona::service {
 
@@ -24,7 +24,7 @@ struct Resources {
 // Returns the load of `call`, or why `codecs` cannot serve it.
 Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call);
 
-// One call: an echo, a bridge or a prompt, with or without a recording.
+// One call: an echo, a bridge or a prompt, with or without a recording. A bridge may also play files and digits.
 //
 // All behavior follows from the latest SessionDescription and the packets, and no command is a message to the session.
 // So a re-pin needs nothing but the call's rule.
@@ -39,7 +39,9 @@ class Session {
   void set_description(const engine::SessionDescription& description, TimePoint now);
   // Both return when handle_timer is due, or TimePoint::max(). For a packet, an earlier result may still apply.
   TimePoint handle_packet(const packet::TunnelPacket& tunnel, TimePoint now, engine::MediaOutput& output);
-  TimePoint handle_timer(TimePoint now, engine::MediaOutput& output);
+  TimePoint handle_timer(Epoch epoch, TimePoint now, engine::MediaOutput& output);
+
+  GroupId get_group() const { return address_.group; }
 
   // A session gets one packet per ptime, so it is rarely in the cache.
   [[gnu::always_inline]] void prefetch_leg(std::size_t leg_index) const {
@@ -53,9 +55,12 @@ class Session {
     // At most one is set.
     std::optional<Forwarder> forwarder;
     std::unique_ptr<PromptSender> prompt;
+    // From the first playback or digit for this leg on, because it renumbers the peer's packets.
+    std::unique_ptr<LegPlayer> player;
   };
 
   void set_leg(const engine::SessionDescription& description, std::size_t index, TimePoint now);
+  void forward_past_player(packet::TunnelPacket tunnel, TimePoint now, const LegOutput& output);
   LegOutput get_forwarder_output(std::size_t leg_index, engine::MediaOutput& output) const {
     return {output, address_, is_bridge_ ? 1 - leg_index : leg_index};
   }
@@ -66,12 +71,15 @@ class Session {
 
   engine::SessionAddress address_;
   bool is_bridge_ = false;
+  bool has_player_ = false;
+  bool is_recording_paused_ = false;
   std::unique_ptr<recording::Recording> recording_;
   std::array<Leg, kMaxLegCount> legs_;
   const Resources& resources_;
   TimePoint start_time_;
   Result<Load> load_;
   Load accounted_load_;
+  bool plays_media_ = false;
   TimePoint status_time_;
   engine::ResultReporter reporter_;
 };

@@ -1,6 +1,7 @@
 #include "service/session_table.hpp"
 
 #include "common/cpu_time.hpp"
+#include "common/media_controls.hpp"
 #include "common/prefetch.hpp"
 
 namespace pomona::service {
@@ -12,7 +13,7 @@ constexpr Duration kMaxTimerDuration = 2ms;
 }  // namespace
 
 bool SessionTable::can_refuse(const proto::Call& call) const {
-  if (call.service().record() || call.service().type() == proto::Service::TYPE_PROMPT) return true;
+  if (call.service().record() || call.service().type() == proto::Service::TYPE_PROMPT || has_engine_controls(call)) return true;
   const Result<Load> load = check_call(resources_.codecs, call);
   return !load || load->work > load->cost;
 }
@@ -52,7 +53,8 @@ void SessionTable::handle_tick(TimePoint now, engine::MediaOutput& output) {
     Entry& entry = entries_[index];
     if (entry.timer_time != time) continue;
     entry.timer_time = TimePoint::max();
-    schedule_timer(index, std::max(entry.session->handle_timer(now, output), now + 1ns));
+    const Epoch epoch = epochs_[entry.session->get_group()];
+    schedule_timer(index, std::max(entry.session->handle_timer(epoch, now, output), now + 1ns));
   }
   if (now >= measurement_time_ + 1s) measure_utilization(now);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <queue>
 
 #include "service/session.hpp"
@@ -22,6 +24,7 @@ class SessionTable final : public engine::Application {
   void stop_session(engine::SessionIndex index, TimePoint now) override;
   void handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
                       engine::MediaOutput& output) override;
+  void handle_group_state(const engine::GroupState& group, TimePoint /*now*/) override { epochs_[group.id] = group.epoch; }
   void handle_tick(TimePoint now, engine::MediaOutput& output) override;
   bool is_healthy(TimePoint /*now*/) const override { return true; }
 
@@ -44,6 +47,7 @@ class SessionTable final : public engine::Application {
   Resources resources_;
   std::optional<SessionLog> log_;
   std::vector<Entry> entries_;
+  absl::flat_hash_map<GroupId, Epoch> epochs_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   TimePoint measurement_time_;
   Duration cpu_time_{};

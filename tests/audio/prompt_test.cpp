@@ -120,9 +120,9 @@ TEST_F(PromptTest, NamesTheReasonForAnUnusableFile) {
                                      {"text.wav", "Format not recognised"},
                                      {"long.wav", "longer than 70 minutes"},
                                      {"absent.wav", "no such file"},
-                                     {"..", "no such file"},
-                                     {"/outside.wav", "contains '/'"},
-                                     {"../outside.wav", "contains '/'"}}) {
+                                     {"..", "not inside"},
+                                     {"/outside.wav", "not inside"},
+                                     {"../outside.wav", "not inside"}}) {
     const Result<> status = start_player(name).poll_status(now).value();
     ASSERT_FALSE(status) << name;
     EXPECT_THAT(status.error(), testing::AllOf(testing::HasSubstr(name), testing::HasSubstr(reason)));

@@ -1,4 +1,4 @@
-#include "service/prompt_sender.hpp"
+#include "service/audio_source.hpp"
 
 #include "common/random.hpp"
 #include "packet/rtcp.hpp"
@@ -12,7 +12,7 @@ constexpr std::uint32_t kNtpSecondsAtUnixEpoch = 2'208'988'800;
 
 }  // namespace
 
-Result<std::unique_ptr<Packetizer>> create_prompt_packetizer(const codec::CodecTable& codecs, const proto::Leg& leg,
+Result<std::unique_ptr<Packetizer>> create_source_packetizer(const codec::CodecTable& codecs, const proto::Leg& leg,
                                                              double& cost) {
   std::string error;
   for (const PayloadFormat& format : PayloadFormats(leg, LegDirection::to_sbc)) {
@@ -28,38 +28,31 @@ Result<std::unique_ptr<Packetizer>> create_prompt_packetizer(const codec::CodecT
   return leg.has_codec() ? Result<std::unique_ptr<Packetizer>>(tl::unexpect, error) : nullptr;
 }
 
-PromptSender::PromptSender(audio::PromptLibrary& library, const engine::SessionDescription& description, TimePoint now)
-    : player_(library, description.call.service(), description.start_time, now),
-      name_(description.call.service().prompt()),
-      is_looping_(description.call.service().loop()),
-      ssrc_(static_cast<Ssrc>(generate_random_integer())),
-      report_time_(now + kReportInterval / 2) {}
+AudioSource::AudioSource(TimePoint now)
+    : ssrc_(static_cast<Ssrc>(generate_random_integer())), report_time_(now + kReportInterval / 2) {}
 
-void PromptSender::set_leg(const codec::CodecTable& codecs, const proto::Leg& leg) {
+void AudioSource::set_leg(const codec::CodecTable& codecs, const proto::Leg& leg) {
   if (const std::size_t hash = hash_formats(leg, leg); std::exchange(format_hash_, hash) == hash) return;
   double cost = 0;
-  packetizer_ = create_prompt_packetizer(codecs, leg, cost).value_or(nullptr);
+  packetizer_ = create_source_packetizer(codecs, leg, cost).value_or(nullptr);
 }
 
-TimePoint PromptSender::send_due_packets(TimePoint now, const LegOutput& output) {
-  if (!packetizer_) return TimePoint::max();
-  while (const auto frame = player_.take_due_frame(packetizer_->get_packet_sample_count(), now)) {
-    const std::uint32_t timestamp = packetizer_->to_ticks(frame->timestamp);
-    packetizer_->append_samples(frame->samples, timestamp, packet_count_ == 0,
-                                [&](packet::RtpHeader header, Bytes payload, Duration) {
-                                  header.ssrc = ssrc_;
-                                  header.sequence_number = packet_count_++;
-                                  octet_count_ += payload.size();
-                                  output.send_rtp(header, payload);
-                                });
-    if (now < report_time_) continue;
-    report_time_ = now + kReportInterval;
-    send_report(timestamp, output);
-  }
-  return player_.get_due_time();
+void AudioSource::send_frame(std::span<const std::int16_t> samples, std::int64_t position, TimePoint now,
+                             const LegOutput& output) {
+  const std::uint32_t timestamp = packetizer_->to_ticks(position);
+  packetizer_->append_samples(samples, timestamp, packet_count_ == 0,
+                              [&](packet::RtpHeader header, Bytes payload, Duration) {
+                                header.ssrc = ssrc_;
+                                header.sequence_number = packet_count_++;
+                                octet_count_ += payload.size();
+                                output.send_rtp(header, payload);
+                              });
+  if (now < report_time_) return;
+  report_time_ = now + kReportInterval;
+  send_report(timestamp, output);
 }
 
-void PromptSender::send_report(std::uint32_t timestamp, const LegOutput& output) const {
+void AudioSource::send_report(std::uint32_t timestamp, const LegOutput& output) const {
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   // The relay replaces the CNAME, so one character and the end of the chunk suffice.
   constexpr std::uint32_t kNameItem = 0x01'01'70'00;
