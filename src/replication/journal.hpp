@@ -1,0 +1,116 @@
+// Keeps a replica's state across restarts: a snapshot, and the entries since (docs/recovery.md). No I/O and no clock.
+#pragma once
+
+#include "replication/journal_reader.hpp"
+#include "replication/journal_storage.hpp"
+
+namespace pomona::replication {
+
+struct JournalConfig {
+  // What the state is valid for, such as the group's virtual endpoints. A file with another scope is not loaded.
+  std::string scope;
+  // A new snapshot is due once the entries exceed both this size and half of the last snapshot.
+  std::size_t min_compaction_size = std::size_t{2} << 20;
+  // These two bound the share of the thread's time that compaction takes.
+  Duration compaction_interval = 5s;
+  Duration chunk_interval = 2ms;
+};
+
+enum class JournalOrigin : std::uint8_t { none, runtime_file, disk_copy };
+
+struct JournalStatus {
+  // 0 while it is loading. Only an intact runtime file keeps its identifier across a restart.
+  Incarnation id{};
+  JournalOrigin origin = JournalOrigin::none;
+  // Why the load has skipped a file, or a part of one.
+  std::string load_error;
+  // Of the last write or compaction, unless a later one has made up for it.
+  std::string write_error;
+  std::uint64_t file_size = 0;
+  std::uint64_t compaction_count = 0;
+};
+
+class Journal {
+ public:
+  // `storage` outlives the journal. The journal must be destroyed before the state machine that it compacts.
+  explicit Journal(JournalStorage& storage, JournalConfig config = {});
+
+  // Loads a part of the runtime file, or else of the disk copy, and returns whether the load has finished. Until then,
+  // nothing else may use `state` or the functions that write. A call after that starts again, which restores the state
+  // after an incomplete snapshot. `state` ends up complete, and empty if there is no usable file.
+  bool load_records(ReplicaState& state);
+
+  // Writes the changes of the log. Returns the index up to which a restart would find it, which is all that a follower
+  // may confirm. With `is_active`, it removes a file that cannot follow, so the caller may go on from memory.
+  LogIndex write_entries(const ReplicaState& state, bool is_active);
+  // Continues to replace a file that is missing, large or unable to follow. The state machine must reflect exactly
+  // `state.applied_index`. Call write_entries afterwards. Returns the time of the next call, unless the log changes.
+  TimePoint compact_file(const ReplicaState& state, TimePoint now);
+
+  // For a snapshot from another voter. The previous file stays until finish_snapshot. Call begin_snapshot before
+  // StateMachine::reset_state, and append_chunk for each chunk that was restored.
+  void begin_snapshot(EntryId base);
+  void append_chunk(std::string_view chunk);
+  void finish_snapshot();
+
+  // Versions count the changes of the log that write_entries has seen.
+  std::uint64_t get_log_version() const { return log_version_; }
+  std::uint64_t get_written_version() const { return written_version_; }
+  // True if the file lags behind the log because of an error.
+  bool has_failed() const { return written_version_ != log_version_ && !status_.write_error.empty(); }
+  const JournalStatus& get_status() const { return status_; }
+  JournalStorage& get_storage() const { return storage_; }
+
+ private:
+  using File = JournalStorage::File;
+
+  struct FileState {
+    std::uint64_t size = 0;
+    std::uint64_t snapshot_size = 0;
+    // Of the log that the file holds.
+    std::vector<EntryId> term_ends;
+    // A load applies the entries up to this index, so no later record can truncate them.
+    LogIndex applied_index = 0;
+
+    // Returns the index from which records can make the file equal to `log`.
+    std::optional<LogIndex> find_match(const Log& log) const;
+  };
+
+  // Both return whether there is a file to read.
+  bool open_runtime_file();
+  bool open_disk_copy();
+  void add_load_error(std::string_view reason);
+  void finish_load(ReplicaState& state);
+
+  // These three return whether they have succeeded.
+  bool write_log_changes(File file, FileState& file_state, const ReplicaState& state);
+  bool write_buffer(File file, FileState& file_state);
+  bool check_result(const Result<>& result);
+  void append_to_next_file(const JournalRecord& record);
+  void remove_next_file();
+  bool is_file_large() const;
+
+  JournalStorage& storage_;
+  const JournalConfig config_;
+  JournalStatus status_;
+
+  // Exists during a load. Its source is status_.origin.
+  std::optional<JournalReader> reader_;
+  std::uint64_t runtime_file_size_ = 0;
+  std::uint64_t new_id_count_ = 0;
+
+  std::optional<FileState> current_;
+  std::optional<FileState> next_;
+  // Exists while the next file comes from this voter's own state.
+  std::unique_ptr<SnapshotSource> snapshot_;
+  TimePoint chunk_time_ = TimePoint::min();
+  // When the last compaction began.
+  std::optional<TimePoint> compaction_time_;
+  std::string buffer_;
+
+  EntryId log_end_;
+  std::uint64_t log_version_ = 1;
+  std::uint64_t written_version_ = 0;
+};
+
+}  // namespace pomona::replication

@@ -1,0 +1,68 @@
+#include "replication/journal_reader.hpp"
+
+namespace pomona::replication {
+namespace {
+
+constexpr std::size_t kStepSize = 64 << 10;
+// Keeps index arithmetic from wrapping around.
+constexpr LogIndex kMaxSnapshotIndex = LogIndex{1} << 62;
+
+}  // namespace
+
+Result<bool> JournalReader::replay_records(ReplicaState& state) {
+  Result<> result;
+  for (const std::size_t initial_size = unread_records_.size();
+       result && !unread_records_.empty() && initial_size - unread_records_.size() < kStepSize;) {
+    result = extract_journal_record(unread_records_).and_then([&](const JournalRecord& record) {
+      return replay_record(record, state);
+    });
+  }
+  if (has_snapshot()) {
+    state.apply_entries(state.commit_index);
+    state.log.discard_prefix(state.commit_index, state.config.retention_size);
+  } else if (result && unread_records_.empty()) {
+    return make_error("the snapshot is incomplete");
+  }
+  return result.map([&] { return unread_records_.empty(); });
+}
+
+Result<> JournalReader::replay_record(const JournalRecord& record, ReplicaState& state) {
+  using Type = JournalRecord::Type;
+  const LogIndex index = record.id.index;
+  if (record.type == Type::header && stage_ == Stage::header) return read_header(record);
+  if (record.type == Type::snapshot_chunk && stage_ == Stage::snapshot) {
+    snapshot_size_ += record.payload.size();
+    return state.state_machine.restore_chunk(record.payload);
+  }
+  if (record.type == Type::snapshot_begin && stage_ == Stage::snapshot_begin && index <= kMaxSnapshotIndex) {
+    stage_ = Stage::snapshot;
+    state.state_machine.reset_state();
+    state.restart_log(record.id);
+  } else if (record.type == Type::snapshot_end && stage_ == Stage::snapshot) {
+    stage_ = Stage::entries;
+    state.state_machine.finish_restore();
+  } else if (record.type == Type::entry && has_reset_state() && index == state.log.get_last_index() + 1 &&
+             record.commit_index <= index) {
+    state.log.append_entry(record.id.term, std::string(record.payload), state.clock.get_time());
+    state.commit_index = std::max(state.commit_index, record.commit_index);
+  } else if (record.type == Type::truncation && has_reset_state() && index <= state.log.get_last_index() &&
+             index >= std::max(state.applied_index, state.commit_index)) {
+    state.log.truncate_after(index);
+  } else {
+    return make_error("a record of type {} and index {} is out of order", to_underlying(record.type), index);
+  }
+  return {};
+}
+
+Result<> JournalReader::read_header(const JournalRecord& record) {
+  if (record.id.index != kJournalFormatVersion) {
+    throw std::runtime_error(fmt::format("the journal has format version {}, expected {}; a later release wrote it",
+                                         record.id.index, kJournalFormatVersion));
+  }
+  if (record.payload != scope_) return make_error("it is for {:?}, expected {:?}", record.payload, scope_);
+  stage_ = Stage::snapshot_begin;
+  journal_id_ = record.id.term.incarnation;
+  return {};
+}
+
+}  // namespace pomona::replication

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "replication/journal_format.hpp"
+#include "replication/replica_state.hpp"
+
+namespace pomona::replication {
+
+// Replays the records of one journal file into a replica's state. Accepts any bytes.
+class JournalReader {
+ public:
+  // `records` is the file after its preamble, and outlives the reader. So does `scope`, which the header must have.
+  JournalReader(std::string_view records, std::string_view scope) : unread_records_(records), scope_(scope) {}
+
+  // Replays about one snapshot chunk's worth of records, and returns whether the file has ended. An error also ends
+  // it. Throws std::runtime_error for the format of a later release, which this one must not overwrite.
+  Result<bool> replay_records(ReplicaState& state);
+
+  // True once the state is a complete snapshot and a prefix of the entries after it.
+  bool has_snapshot() const { return stage_ == Stage::entries; }
+  // True once the state has been changed.
+  bool has_reset_state() const { return stage_ >= Stage::snapshot; }
+  Incarnation get_journal_id() const { return journal_id_; }
+  std::uint64_t get_snapshot_size() const { return snapshot_size_; }
+
+ private:
+  enum class Stage : std::uint8_t { header, snapshot_begin, snapshot, entries };
+
+  Result<> replay_record(const JournalRecord& record, ReplicaState& state);
+  Result<> read_header(const JournalRecord& record);
+
+  std::string_view unread_records_;
+  std::string_view scope_;
+  Stage stage_ = Stage::header;
+  Incarnation journal_id_{};
+  std::uint64_t snapshot_size_ = 0;
+};
+
+}  // namespace pomona::replication
