@@ -53,6 +53,8 @@ HttpResponse PendingResponse::format_failure(const control::Response& response) 
       return make_unavailable_response("no_ports", message);
     case engine_refused:
       return make_unavailable_response("engine_refused", message);
+    case claim_unavailable:
+      return make_unavailable_response("claim_unavailable", message);
     case overloaded:
       return make_unavailable_response("overloaded", message);
     case ok:

@@ -364,6 +364,10 @@ PendingResponse CallService::execute(const SetEngineDraining& request) {
   return {.response = std::move(response)};
 }
 
+PendingResponse CallService::execute(const DeclareGroupGone& request) {
+  return {.response = make_failure(Outcome::not_found, "group {} is not in the fleet", to_underlying(request.group))};
+}
+
 void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {
   const rules::Rule* rule = table_.find_rule(report.slot);
   if (rule == nullptr || rule->get_leg(report.slot).ssrc != report.ssrc || !rule->get_leg(report.slot).is_unconfirmed) {

@@ -48,6 +48,7 @@ class CallService {
   PendingResponse execute(const GetCall& request) const;
   PendingResponse execute(const ListCalls& request) const;
   PendingResponse execute(const SetEngineDraining& request);
+  PendingResponse execute(const DeclareGroupGone& request);
 
   // Returns the response to `call` if it names an endpoint that it cannot have. `rule` is its present state, if any.
   std::optional<Response> check_endpoints(const rules::CallDescription& call, const rules::Rule* rule) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,6 +26,8 @@ struct Config {
   VirtualEndpointSpace virtual_endpoints;
   // Of this group and of the others.
   std::vector<GroupPrefix> group_prefixes;
+  // The first virtual IP of each group. If it is empty, groups exchange no claims.
+  std::map<GroupId, Ipv4Address> group_addresses;
   // An engine with one of these as its media address fails together with this relay.
   std::vector<Ipv4Address> host_addresses;
 

@@ -103,7 +103,13 @@ struct SetEngineDraining {
   bool is_draining = true;
 };
 
-using Request = std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCalls, SetEngineDraining>;
+// The operator confirms that all hosts of another group are stopped, so its claims end.
+struct DeclareGroupGone {
+  GroupId group{};
+};
+
+using Request =
+    std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCalls, SetEngineDraining, DeclareGroupGone>;
 
 // Under overload these are refused first: no call in progress and no emergency call depends on them.
 inline bool is_ordinary_setup(const Request& request) {
@@ -122,7 +128,7 @@ enum class Outcome : std::uint8_t {
   // The call identifier has a tombstone.
   deleted,
   version_mismatch,
-  // A remote address is outside this group's prefixes. `owner_group` is set if another group has it.
+  // A remote address has no home that this group exchanges claims with. `owner_group` is set if it has another home.
   wrong_group,
   // This relay is not the active; the request may or may not have taken effect. `active_relay` is set if known.
   not_active,
@@ -132,6 +138,8 @@ enum class Outcome : std::uint8_t {
   no_ports,
   // Every engine with capacity has refused the call, and the request has been undone.
   engine_refused,
+  // An endpoint cannot be claimed, because another group does not answer or has another configuration.
+  claim_unavailable,
   overloaded,
 };
 

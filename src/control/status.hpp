@@ -23,6 +23,25 @@ struct EngineStatus {
   std::uint32_t call_count = 0;
 };
 
+// Another group of the fleet, as the active sees it.
+struct GroupStatus {
+  enum class State : std::uint8_t { up, silent, gone };
+
+  GroupId id{};
+  State state{};
+  bool has_same_configuration = false;
+};
+
+struct FleetStatus {
+  // False while this group waits for the others to repeat their claims.
+  bool is_synchronized = true;
+  // The endpoints that this group has claimed, or records as their home.
+  std::uint64_t claim_count = 0;
+  // Legs that send nothing, because their claims have to be granted again.
+  std::uint64_t pending_leg_count = 0;
+  std::vector<GroupStatus> groups;
+};
+
 // Totals since this process started.
 struct Counters {
   std::uint64_t created_call_count = 0;
@@ -48,6 +67,7 @@ struct Status {
   std::uint64_t admissible_cost = 0;
   std::vector<EngineStatus> engines;
   Counters counters;
+  FleetStatus fleet;
 };
 
 struct Event {

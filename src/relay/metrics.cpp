@@ -16,9 +16,10 @@ using prometheus::ClientMetric;
 using prometheus::MetricType;
 using Labels = std::vector<ClientMetric::Label>;
 
-constexpr std::array kOutcomeNames{"ok",          "duplicate",        "not_found",      "invalid",    "conflict",
-                                   "deleted",     "version_mismatch", "wrong_group",    "not_active", "no_standby",
-                                   "no_capacity", "no_ports",         "engine_refused", "overloaded"};
+constexpr std::array kOutcomeNames{
+    "ok",          "duplicate",        "not_found",      "invalid",           "conflict",
+    "deleted",     "version_mismatch", "wrong_group",    "not_active",        "no_standby",
+    "no_capacity", "no_ports",         "engine_refused", "claim_unavailable", "overloaded"};
 static_assert(kOutcomeNames.size() == RequestCounters{}.outcome_counts.size());
 
 class MetricList {

@@ -137,6 +137,10 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return slots_.released_slots.restore_values(command.restore_free_slots());
     case proto::Command::kRestoreTombstones:
       return tombstones_.restore_keys(command.restore_tombstones());
+    case proto::Command::kSetClaim:
+    case proto::Command::kSetFleetState:
+    case proto::Command::kGrantLeg:
+    case proto::Command::kVoidClaims:
     case proto::Command::BODY_NOT_SET:
       // A relay that skipped a command of a later release would confirm a table that it does not have.
       return check_invariant(command.ByteSizeLong() == 0, "the log has only commands that this release knows");
