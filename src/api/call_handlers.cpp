@@ -8,6 +8,7 @@
 #include "api/pending_response.hpp"
 #include "api/status_json.hpp"
 #include "control/requests.hpp"
+#include "rules/rule_table.hpp"
 
 namespace pomona::api {
 namespace {
@@ -46,6 +47,11 @@ struct Patch {
   std::optional<std::uint32_t> expected_version;
   // A write fails if another one came after its read. That may be a copy of this request, so it reads again.
   int remaining_attempt_count = 8;
+
+  std::optional<std::uint64_t> compute_request_id() const {
+    if (!expected_version) return std::nullopt;
+    return rules::compute_tombstone_key(fmt::format("{} {}", *expected_version, body));
+  }
 };
 
 Result<std::optional<std::uint32_t>> parse_if_match(std::string_view text) {
@@ -58,11 +64,25 @@ Result<std::optional<std::uint32_t>> parse_if_match(std::string_view text) {
 
 void start_patch(const std::string& id, Patch patch, PendingResponse pending);
 
+void confirm_patch(const std::string& id, PendingResponse pending) {
+  const HandlerContext& context = pending.get_context();
+  auto handler = [pending = std::move(pending)](const control::Response& result) {
+    if (result.outcome != control::Outcome::ok) return pending.send_failure(result);
+    pending.send_response(format_call_response<format_call>(result));
+  };
+  context.backend.submit_request(control::GetCall{.id = id, .includes_statistics = true},
+                                 context.loop.bind_handler(std::move(handler)));
+}
+
 void apply_patch(Patch patch, const control::Response& current, PendingResponse pending) {
   if (current.outcome != control::Outcome::ok) return pending.send_failure(current);
   const control::CallRecord& record = current.calls.at(0);
-  Result<proto::Call> call = patch_call(parse_description(record), patch.body);
+  proto::Call previous_call = parse_description(record);
+  const bool had_controls = previous_call.has_controls();
+  Result<proto::Call> call = patch_call(std::move(previous_call), patch.body, patch.compute_request_id());
   if (!call) return pending.send_response(make_invalid_response(call.error()));
+  // A read of the statistics shows that the workers have a new block, and has what the engine has reported meanwhile.
+  const bool needs_confirmation = had_controls || call->has_controls();
 
   const std::uint32_t version = control::get_client_version(record.version);
   // A retry whose first attempt took effect succeeds (RFC 9110, section 13.1.1).
@@ -74,20 +94,22 @@ void apply_patch(Patch patch, const control::Response& current, PendingResponse 
       if (result.outcome != control::Outcome::ok) return pending.send_failure(result);
       pending.send_response(format_call_response<format_call>(current));
     };
-    return context.backend.submit_request(control::GetCall{.id = record.id, .waits_for_drain = true},
-                                          context.loop.bind_handler(std::move(handler)));
+    return context.backend.submit_request(
+        control::GetCall{.id = record.id, .includes_statistics = needs_confirmation, .waits_for_drain = true},
+        context.loop.bind_handler(std::move(handler)));
   }
   if (!has_current_version) {
     return pending.send_failure(
         {control::Outcome::version_mismatch,
          fmt::format("If-Match: {} is not the call's version, which is {}", *patch.expected_version, version)});
   }
-  auto handler = [id = record.id, patch = std::move(patch),
+  auto handler = [id = record.id, patch = std::move(patch), needs_confirmation,
                   pending = std::move(pending)](const control::Response& result) mutable {
     if (result.outcome == control::Outcome::version_mismatch && --patch.remaining_attempt_count > 0) {
       return start_patch(id, std::move(patch), std::move(pending));
     }
     if (result.outcome != control::Outcome::ok) return pending.send_failure(result);
+    if (needs_confirmation) return confirm_patch(id, std::move(pending));
     pending.send_response(format_call_response<format_call>(result));
   };
   context.backend.submit_request(control::UpdateCall{*call, record.version},

@@ -6,7 +6,9 @@
 
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
+#include "api/controls_json.hpp"
 #include "api/json_text.hpp"
+#include "api/media_commands.hpp"
 #include "common/text.hpp"
 #include "control/requests.hpp"
 #include "sdp/codecs.hpp"
@@ -85,7 +87,8 @@ sdp::Codecs read_formats(const Field& array) {
 
 void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "format_parameters",
-                     "other_codecs", "sent_codecs", "ptime_ms", "direction", "rtcp_mux", "shares_endpoint"});
+                     "other_codecs", "sent_codecs", "ptime_ms", "direction", "rtcp_mux", "shares_endpoint",
+                     "block_dtmf", "block_media", "playback", "digits"});
   if (is_new) {
     leg.set_ptime_ms(sdp::kDefaultPtimeMs);
     leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
@@ -128,21 +131,22 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   if (const auto field = object.find_member("shares_endpoint")) leg.set_shares_endpoint(field->read_boolean());
 }
 
-void read_service(const Field& object, bool is_new, proto::Service& service) {
-  object.check_keys({"type", "prompt", "loop", "record", "engine_parameters"});
+void read_service(const Field& object, bool is_new, proto::Call& call) {
+  proto::Service& service = *call.mutable_service();
+  object.check_keys({"type", "prompt", "loop", "record", "recording_paused", "engine_parameters"});
   if (const auto field = object.find_member("type", is_new)) {
     service.set_type(static_cast<proto::Service::Type>(field->read_choice(kServiceNames)));
     if (service.type() != proto::Service::TYPE_PROMPT) service.clear_prompt();
   }
   if (const auto field = object.find_member("prompt")) service.set_prompt(field->read_string(kMaxPromptLength));
   if (const auto field = object.find_member("loop")) service.set_loop(field->read_boolean());
-  if (const auto field = object.find_member("record")) service.set_record(field->read_boolean());
+  read_recording(object, call);
   if (const auto field = object.find_member("engine_parameters")) {
     service.set_engine_parameters(field->read_string(kMaxEngineParametersLength));
   }
 }
 
-void read_call(const Field& object, proto::Call& call) {
+void read_call(const Field& object, std::optional<std::uint64_t> request_id, proto::Call& call) {
   const bool is_new = call.legs().empty();
   object.check_keys({"legs", "service", "cost", "priority", "request_order"});
   if (const auto field = object.find_member("legs", is_new)) {
@@ -150,8 +154,9 @@ void read_call(const Field& object, proto::Call& call) {
     for (int index = 0; index < leg_count; ++index) {
       read_leg(field->get_element(index), is_new, is_new ? *call.add_legs() : *call.mutable_legs(index));
     }
+    read_leg_controls(*field, request_id, call);
   }
-  if (const auto field = object.find_member("service", is_new)) read_service(*field, is_new, *call.mutable_service());
+  if (const auto field = object.find_member("service", is_new)) read_service(*field, is_new, call);
   if (const auto field = object.find_member("cost")) call.set_cost(field->read_integer(1, kMaxCost));
   if (const auto field = object.find_member("priority")) call.set_is_emergency(field->read_choice(kPriorityNames) == 1);
   if (const auto field = object.find_member("request_order")) {
@@ -216,13 +221,13 @@ Result<proto::Call> parse_call(std::string_view id, std::string_view body) {
   return patch_call(std::move(call), body);
 }
 
-Result<proto::Call> patch_call(proto::Call call, std::string_view body) {
+Result<proto::Call> patch_call(proto::Call call, std::string_view body, std::optional<std::uint64_t> request_id) {
   std::array<unsigned char, 2048> buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
   const Result<json::value> document = parse_json(skip_byte_order_mark(body), &memory, kMaxJsonDepth);
   if (!document) return make_error("body: {}", document.error());
   std::string error;
-  read_call(Field(*document, error), call);
+  read_call(Field(*document, error), request_id, call);
   if (!error.empty()) return tl::make_unexpected(std::move(error));
   return validate_call(call).map([&] { return std::move(call); });
 }
@@ -245,18 +250,20 @@ json::object format_call(const control::CallRecord& record) {
   object.reserve(16);
   for (int index = 0; index < call.legs_size(); ++index) {
     add_leg_fields(call.legs(index), record.legs[index], object["legs"].get_array()[index].get_object());
+    add_leg_controls(call, index, object["legs"].get_array()[index].get_object());
   }
   object["service"] = {{"type", kServiceNames.at(call.service().type())},
                        {"prompt", call.service().prompt()},
                        {"loop", call.service().loop()},
-                       {"record", call.service().record()},
+                       {"record", is_recording_on(call)},
                        {"engine_parameters", call.service().engine_parameters()}};
+  if (call.controls().pauses_recording()) object["service"].get_object()["recording_paused"] = true;
   object["cost"] = call.cost();
   object["priority"] = kPriorityNames[call.is_emergency() ? 1 : 0];
   if (call.has_request_order()) object["request_order"] = call.request_order();
   object["age_ms"] = record.age / 1ms;
   if (record.engine_error) object["engine_error"] = *record.engine_error;
-  if (call.service().record() || !record.recordings.empty()) {
+  if (is_recording_on(call) || !record.recordings.empty()) {
     json::array& parts = object["recordings"].emplace_array();
     for (const auto& [engine_name, path] : record.recordings)
       parts.push_back({{"engine", engine_name}, {"path", path}});

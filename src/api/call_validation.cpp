@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/media_commands.hpp"
 #include "common/payload_formats.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -81,7 +82,7 @@ Result<> validate_call(const proto::Call& call) {
     return make_error("legs[1].remote: {:?} is also the remote of legs[0], and the legs do not set shares_endpoint",
                       to_string(to_endpoint(call.legs(1).remote())));
   }
-  return {};
+  return validate_controls(call);
 }
 
 }  // namespace pomona::api

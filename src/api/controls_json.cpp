@@ -17,7 +17,8 @@ proto::Playback read_playback(const Field& object) {
     playback.set_repeat_duration_ms(field->read_integer(0, UINT32_MAX));
     if (playback.repeat_duration_ms() != 0) playback.clear_repeat_count();
   }
-  if (const auto field = object.find_member("repeat_count")) playback.set_repeat_count(field->read_integer(0, UINT32_MAX));
+  if (const auto field = object.find_member("repeat_count"))
+    playback.set_repeat_count(field->read_integer(0, UINT32_MAX));
   if (const auto field = object.find_member("start_position_ms")) {
     playback.set_start_sample(kPlaybackSamplesPerMs * field->read_integer(0, UINT32_MAX / kPlaybackSamplesPerMs));
   }

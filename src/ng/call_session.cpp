@@ -2,6 +2,7 @@
 
 #include "api/call_record.hpp"
 #include "api/call_validation.hpp"
+#include "api/media_commands.hpp"
 #include "ng/endpoint_claims.hpp"
 #include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
@@ -201,10 +202,11 @@ proto::Liveness CallSession::get_liveness(bool is_tentative) const {
 }
 
 Result<proto::Call> CallSession::build_call(const Options& options) && {
-  if (options.records) call_.mutable_service()->set_record(*options.records);
+  // The option of a re-INVITE does not end a pause.
+  if (options.records) api::set_recording(call_, *options.records, call_.controls().pauses_recording());
   if (!options.recording_metadata.empty()) state_.set_recording_metadata(options.recording_metadata);
   if (!state_.recording_metadata().empty()) {
-    call_.mutable_service()->set_engine_parameters(call_.service().record() ? state_.recording_metadata() : "");
+    call_.mutable_service()->set_engine_parameters(api::is_recording_on(call_) ? state_.recording_metadata() : "");
   }
   if (options.cost) call_.set_cost(*options.cost);
   if (options.is_emergency) call_.set_is_emergency(true);

@@ -36,6 +36,7 @@ class CallSession {
   // Returns the dialog that the legs belong to, else the newest one, or nullptr if ng did not create the call.
   const proto::Dialog* get_connected_dialog() const;
   const proto::Call& get_call() const { return call_; }
+  proto::Call& get_mutable_call() { return call_; }
   // The call with the endpoint of the re-offer that has just been applied, if there is one.
   const std::optional<proto::Call>& get_offered_call() const { return offered_call_; }
   control::EndpointClaims get_endpoint_claims() const { return claims_; }

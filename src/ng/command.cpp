@@ -20,7 +20,15 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
                                                 {"query", Command::Type::query},
                                                 {"list", Command::Type::list},
                                                 {"start-recording", Command::Type::start_recording},
-                                                {"stop-recording", Command::Type::stop_recording}};
+                                                {"stop-recording", Command::Type::stop_recording},
+                                                {"pause-recording", Command::Type::pause_recording},
+                                                {"play-media", Command::Type::play_media},
+                                                {"stop-media", Command::Type::stop_media},
+                                                {"play-dtmf", Command::Type::play_dtmf},
+                                                {"block-dtmf", Command::Type::block_dtmf},
+                                                {"unblock-dtmf", Command::Type::unblock_dtmf},
+                                                {"block-media", Command::Type::block_media},
+                                                {"unblock-media", Command::Type::unblock_media}};
 
 // Keys that are not options.
 constexpr auto kDescriptiveKeys = std::to_array<std::string_view>(
@@ -61,13 +69,17 @@ const NameTable<Result<> (*)(std::string_view, SipKeys&)> kSipKeyReaders = {
     {"sip-code", read_sip_code},
     {"sip-message-type", read_sip_message_type}};
 
-// A SIP key may also be a flag of the form KEY=VALUE.
+// A SIP key, or one of a media command, may also be a flag of the form KEY=VALUE.
 Result<> read_flag(std::string_view flag, Command& command) {
-  std::string_view value = flag;
-  const auto read_value = flag.find('=') != std::string_view::npos
-                              ? find_value(kSipKeyReaders, normalize_name(take_field(value, '=')))
-                              : std::nullopt;
-  return read_value ? (*read_value)(value, command.sip) : command.options.add_flag(flag);
+  if (flag.find('=') != std::string_view::npos) {
+    std::string_view value = flag;
+    const std::string key = normalize_name(take_field(value, '='));
+    if (const auto read_value = find_value(kSipKeyReaders, key)) return (*read_value)(value, command.sip);
+    const Result<bool> is_read = command.is_media_command() ? command.media.read_key(key, value) : false;
+    if (!is_read || *is_read) return is_read.map([](bool) {});
+  }
+  if (command.is_media_command() && command.media.read_flag(normalize_name(flag))) return {};
+  return command.options.add_flag(flag);
 }
 
 std::string* find_text_field(std::string_view key, Command& command) {
@@ -108,6 +120,11 @@ Result<> read_flags(const std::string& prefix, const json::value& value, Command
 }
 
 Result<> read_member(std::string_view key, const json::value& value, Command& command) {
+  if (command.is_media_command()) {
+    const Result<bool> is_read =
+        command.media.read_key(key, value.is_string() ? std::string(value.get_string()) : json::serialize(value));
+    if (!is_read || *is_read) return is_read.map([](bool) {});
+  }
   if (std::ranges::count(kDescriptiveKeys, key) > 0) return {};
   if (const auto read_value = find_value(kSipKeyReaders, key)) {
     if (value.is_string()) return (*read_value)(value.get_string(), command.sip);
@@ -129,6 +146,7 @@ Result<> read_script_word(std::string_view word, Command& command) {
   std::string_view value = word;
   const std::string key = normalize_name(take_field(value, '='));
   if (key == "rtpp-flags") return make_error("rtpp-flags: the key rtpp-flags cannot be nested");
+  command.media.is_directional |= key == "from-tag";
   // The value of via-branch only tells the proxy which header to read.
   const bool is_member = !value.empty() && key != "via-branch" && key.find('/') == std::string::npos;
   return is_member ? read_member(key, json::value(value), command) : read_flag(word, command);
@@ -136,6 +154,7 @@ Result<> read_script_word(std::string_view word, Command& command) {
 
 // The key "rtpp-flags" holds the flags of a proxy's script, unparsed: words, KEY=VALUE and KEY=[MORE FLAGS].
 Result<> read_script_flags(std::string_view text, Command& command) {
+  command.media.has_script_flags = true;
   std::vector<std::string> prefixes = {""};
   while (!text.empty()) {
     const std::string_view word = text.substr(0, text.find_first_of(" \t\r\n[]"));
@@ -159,6 +178,8 @@ std::optional<std::string_view> find_missing_key(const Command& command) {
   if (command.has_sdp() && command.keys.from_tag.empty()) return "from-tag";
   if (command.type == answer && command.keys.to_tag.empty()) return "to-tag";
   if (command.has_sdp() && command.sdp.empty()) return "sdp";
+  if (command.type == play_media && command.media.file.empty()) return "file";
+  if (command.type == play_dtmf && !command.media.digit_code) return "code";
   if (command.has_sip_keys() && !command.sip.cseq) return "cseq";
   if (command.options.expects_refusal && !command.has_sip_keys()) return "sip-method";
   if (command.has_sdp() && command.has_sip_keys() && command.sip.is_response && !command.sip.status_code)
@@ -187,8 +208,10 @@ Result<Command> parse_command(const json::object& dictionary) {
     if (!result) return tl::make_unexpected(result.error());
   }
   if (const auto key = find_missing_key(command)) return make_error("{}: required string is missing", *key);
-  if (type == Command::Type::start_recording) command.options.records = true;
-  if (type == Command::Type::stop_recording) command.options.records = false;
+  if (type == Command::Type::stop_recording && command.options.asks_for_pause)
+    command.type = Command::Type::pause_recording;
+  if (command.type == Command::Type::start_recording) command.options.records = true;
+  if (command.type == Command::Type::stop_recording) command.options.records = false;
   return command;
 }
 

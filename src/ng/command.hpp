@@ -3,6 +3,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "ng/media_options.hpp"
 #include "ng/options.hpp"
 
 namespace pomona::ng {
@@ -36,7 +37,16 @@ struct Command {
     query,
     list,
     start_recording,
-    stop_recording
+    stop_recording,
+    pause_recording,
+    // The media commands.
+    play_media,
+    stop_media,
+    play_dtmf,
+    block_dtmf,
+    unblock_dtmf,
+    block_media,
+    unblock_media
   };
 
   Type type = Type::ping;
@@ -45,9 +55,12 @@ struct Command {
   SipKeys sip;
   std::string sdp;
   Options options;
+  MediaOptions media;
 
   bool is_initial_offer() const { return type == Type::offer && keys.to_tag.empty(); }
   bool has_sdp() const { return type == Type::offer || type == Type::answer; }
+  bool is_media_command() const { return type >= Type::play_media; }
+  bool is_recording_command() const { return type >= Type::start_recording && type <= Type::pause_recording; }
   bool has_sip_keys() const { return sip.method != SipKeys::Method::absent; }
   // Returns `keys` with the tags of the message's From and To headers, which a proxy's module swaps for some commands.
   DialogKeys get_header_keys() const;

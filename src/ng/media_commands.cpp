@@ -8,7 +8,9 @@ namespace {
 
 using Type = Command::Type;
 
-bool changes_block(Type type) { return type != Type::play_media && type != Type::stop_media && type != Type::play_dtmf; }
+bool changes_block(Type type) {
+  return type != Type::play_media && type != Type::stop_media && type != Type::play_dtmf;
+}
 
 // Returns the index of the party's leg, or nothing if `command` names no single party. The errors are rtpengine's.
 Result<std::optional<int>> select_party(const Command& command, const proto::Dialog& dialog, const proto::Call& call) {
@@ -75,7 +77,8 @@ proto::Digit make_digit(const MediaOptions& options, std::uint64_t id) {
 // Returns the sample of the file that is due at the call's `age`.
 std::uint64_t compute_position(const proto::Playback& playback, Duration age) {
   if (!playback.has_start_time_ms()) return playback.start_sample();
-  const std::uint64_t elapsed_ms = std::max<std::uint64_t>(age / 1ms, playback.start_time_ms()) - playback.start_time_ms();
+  const std::uint64_t elapsed_ms =
+      std::max<std::uint64_t>(age / 1ms, playback.start_time_ms()) - playback.start_time_ms();
   return (playback.start_sample() + kPlaybackSamplesPerMs * elapsed_ms) % std::max(playback.sample_count(), 1U);
 }
 

@@ -60,6 +60,8 @@ struct Options {
   bool keeps_single_codec = false;
   bool supports_load_limit = false;
   bool is_fatal = false;
+  // It turns "stop recording" into "pause recording".
+  bool asks_for_pause = false;
   bool is_emergency = false;
   bool shares_endpoints = false;
   // The first INVITE has no final response yet.

@@ -1,7 +1,9 @@
 #include "ng/transaction.hpp"
 
 #include "api/call_validation.hpp"
+#include "api/media_commands.hpp"
 #include "ng/declined_sdp.hpp"
+#include "ng/media_commands.hpp"
 #include "ng/negotiation.hpp"
 
 namespace pomona::ng {
@@ -58,6 +60,10 @@ Transaction::Step Transaction::repeat_read() {
 
 Transaction::Step Transaction::compute_next_step(const control::Response& response) {
   if (response.outcome == Outcome::not_active) return NoReply{};
+  if (phase_ == Phase::confirming) {
+    if (response.outcome == Outcome::ok) add_playback_duration(command_, response.calls.at(0), *reply_);
+    return std::move(*reply_);
+  }
   if (response.outcome == Outcome::engine_refused) return refuse_description(response.message);
   if (phase_ == Phase::creating && command_.options.expects_refusal &&
       (response.outcome == Outcome::no_capacity || response.outcome == Outcome::no_ports)) {
@@ -89,7 +95,10 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
   if (command_.has_sdp() && !options.refusal) return execute_description(std::move(session), record);
-  if (command_.type == Type::start_recording || command_.type == Type::stop_recording) {
+  if (command_.is_media_command()) return execute_media_command(std::move(session), *record);
+  if (command_.is_recording_command()) {
+    proto::Call& call = session.get_mutable_call();
+    api::set_recording(call, api::is_recording_on(call), /*is_paused=*/command_.type == Type::pause_recording);
     reply_ = make_reply("ok");
     return write_call(std::move(session), record);
   }
@@ -153,6 +162,14 @@ Transaction::Step Transaction::execute_report(CallSession&& session, const contr
   if (!result || result->effect == CommandResult::Effect::none) return std::move(*reply_);
   if (result->effect == CommandResult::Effect::updates_call) return write_call(std::move(session), &record);
   return delete_call(std::move(*reply_), session.list_dialog_keys());
+}
+
+Transaction::Step Transaction::execute_media_command(CallSession&& session, const control::CallRecord& record) {
+  Result<Reply> reply =
+      apply_media_command(command_, *session.get_connected_dialog(), record, session.get_mutable_call());
+  if (!reply) return make_error_reply(reply.error());
+  reply_ = std::move(*reply);
+  return write_call(std::move(session), &record);
 }
 
 // Without the SIP keys, a re-offer is recorded as refused, or the delete for its rejection would end the call.
@@ -262,6 +279,11 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
       is_refusal(outcome) || outcome == Outcome::version_mismatch || outcome == Outcome::not_found;
   if (is_transient && command_.has_sip_keys()) return make_error_reply(response.message);
   if (outcome != Outcome::ok && outcome != Outcome::duplicate) return refuse_description(response.message);
+  if (command_.is_media_command()) {
+    // This read has the duration that the engine has reported. Its statistics show that the workers have a new block.
+    phase_ = Phase::confirming;
+    return control::GetCall{.id = command_.call_id, .includes_statistics = true};
+  }
   if (reply_) return std::move(*reply_);
   if (response.calls.empty() || response.calls.front().legs.size() != kMaxLegCount) {
     return make_error_reply(kUnknownCallReason);

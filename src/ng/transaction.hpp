@@ -34,6 +34,7 @@ class Transaction {
   std::optional<Step> handle_unknown_call();
   Step execute_description(CallSession&& session, const control::CallRecord* record);
   Step execute_report(CallSession&& session, const control::CallRecord& record);
+  Step execute_media_command(CallSession&& session, const control::CallRecord& record);
   bool records_refusal() const;
   Step refuse_description(const std::string& cause);
   Reply make_refused_reply(std::string_view cause) const;
@@ -51,7 +52,7 @@ class Transaction {
   control::Fingerprint fingerprint_;
   control::Fingerprint write_fingerprint_ = fingerprint_;
   WallTime now_;
-  enum class Phase : std::uint8_t { reading, creating, updating, deleting } phase_ = Phase::reading;
+  enum class Phase : std::uint8_t { reading, creating, updating, deleting, confirming } phase_ = Phase::reading;
   // The first read does not wait for a commit, because the write that follows does.
   bool is_speculating_ = command_.type != Command::Type::query && command_.type != Command::Type::list;
   // The group had no room for the call. The next read fails if that is due to an outage.

@@ -1,5 +1,6 @@
 #include "placement/codec_requirements.hpp"
 
+#include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
 
 namespace pomona::placement {
@@ -26,11 +27,13 @@ bool have_mixed_codecs(std::span<const rules::Engine> engines) {
   return std::any_of(first, engines.end(), [&](const rules::Engine& engine) {
     return engine.accepts_calls() &&
            (engine.record.has_capabilities() != first->record.has_capabilities() ||
+            engine.record.capabilities().plays_media() != first->record.capabilities().plays_media() ||
             !std::ranges::equal(engine.record.capabilities().codecs(), first->record.capabilities().codecs()));
   });
 }
 
 bool has_required_codecs(const proto::EngineRecord& engine, const proto::Call& call) {
+  if (plays_media(call) && !engine.capabilities().plays_media()) return false;
   if (!engine.has_capabilities()) return true;
   const proto::Service::Type type = call.service().type();
   for (int index = 0; index < call.legs_size(); ++index) {

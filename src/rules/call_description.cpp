@@ -1,6 +1,7 @@
 #include "rules/call_description.hpp"
 
 #include "common/endpoint_proto.hpp"
+#include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
 #include "common/stack_message.hpp"
 
@@ -59,10 +60,14 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
     : cost(call.cost()),
       is_emergency(call.is_emergency()),
       is_ringing(call.is_ringing()),
+      has_controls(call.has_controls()),
       liveness(call.liveness()),
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
+  for (int index = 0; has_controls && index < call.legs_size(); ++index) {
+    legs[index].has_blocks = blocks_packets(get_effective_blocks(call, index));
+  }
   if (call.candidate_legs_size() != call.legs_size()) return;
   for (int index = 0; const proto::Leg& candidate : call.candidate_legs()) {
     has_candidate[index] = candidate.has_remote() && to_endpoint(candidate.remote()) != legs[index].remote;

@@ -130,8 +130,9 @@ void DigitSender::send_tone(Entry& entry, Epoch epoch, TimePoint now, const LegO
 }
 
 bool DigitSender::is_sending(TimePoint now) const {
-  return std::ranges::any_of(
-      entries_, [now](const Entry& entry) { return now >= entry.start_time && now - entry.start_time < entry.get_length(); });
+  return std::ranges::any_of(entries_, [now](const Entry& entry) {
+    return now >= entry.start_time && now - entry.start_time < entry.get_length();
+  });
 }
 
 void DigitSender::add_progress(bool is_ready, TimePoint now, engine::PlaybackProgress& progress) const {

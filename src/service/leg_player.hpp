@@ -5,7 +5,8 @@
 
 namespace pomona::service {
 
-// Adds the cost of the codec in which `leg` gets the playback and the tones of `controls`, or returns why there is none.
+// Adds the cost of the codec in which `leg` gets the playback and the tones of `controls`, or returns why there is
+// none.
 Result<> add_playback_cost(const codec::CodecTable& codecs, const proto::Leg& leg, const proto::LegControls& controls,
                            double& cost);
 

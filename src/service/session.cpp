@@ -141,10 +141,11 @@ TimePoint Session::handle_timer(Epoch epoch, TimePoint now, engine::MediaOutput&
 
 void Session::report_status(TimePoint now, engine::MediaOutput& output) {
   const std::optional<Result<>> status = poll_status(now);
-  const bool needs_polling = recording_ || plays_media_ || std::ranges::any_of(legs_, [](const Leg& leg) { return leg.prompt != nullptr; });
-  status_time_ = !status                 ? now + kPendingStatusInterval
+  const bool needs_polling =
+      recording_ || plays_media_ || std::ranges::any_of(legs_, [](const Leg& leg) { return leg.prompt != nullptr; });
+  status_time_ = !status                     ? now + kPendingStatusInterval
                  : !*status || needs_polling ? now + kStatusInterval
-                                         : TimePoint::max();
+                                             : TimePoint::max();
   if (status) reporter_.report_status(*status, now, output);
 }
 

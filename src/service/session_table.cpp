@@ -13,7 +13,8 @@ constexpr Duration kMaxTimerDuration = 2ms;
 }  // namespace
 
 bool SessionTable::can_refuse(const proto::Call& call) const {
-  if (call.service().record() || call.service().type() == proto::Service::TYPE_PROMPT || has_engine_controls(call)) return true;
+  if (call.service().record() || call.service().type() == proto::Service::TYPE_PROMPT || has_engine_controls(call))
+    return true;
   const Result<Load> load = check_call(resources_.codecs, call);
   return !load || load->work > load->cost;
 }

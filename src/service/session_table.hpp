@@ -24,7 +24,9 @@ class SessionTable final : public engine::Application {
   void stop_session(engine::SessionIndex index, TimePoint now) override;
   void handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
                       engine::MediaOutput& output) override;
-  void handle_group_state(const engine::GroupState& group, TimePoint /*now*/) override { epochs_[group.id] = group.epoch; }
+  void handle_group_state(const engine::GroupState& group, TimePoint /*now*/) override {
+    epochs_[group.id] = group.epoch;
+  }
   void handle_tick(TimePoint now, engine::MediaOutput& output) override;
   bool is_healthy(TimePoint /*now*/) const override { return true; }
 
