@@ -454,7 +454,7 @@ components:
       required: [type, time, epoch, subject, cause, call_count, duration_ms]
       properties:
         type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_reattached,
-                      call_wrong_source, call_unpinned, call_failed, merge]}
+                      call_wrong_source, call_unpinned, call_failed]}
         time: {type: string, format: date-time}
         epoch: {type: integer}
         subject: {type: string, description: The call identifier or engine name.}

@@ -30,6 +30,3 @@ add_model_tests(standbys standbys
 # Four view changes and a restart together need gigabytes (journal/spin-model.md).
 add_model_tests(standbys_with_restart standbys BOUNDS -DMAX_SEQUENCE=3)
 add_model_tests(standbys_without_restart standbys BOUNDS -DMAX_SEQUENCE=4 -DMAX_RESTART_COUNT=0)
-add_model_tests(merge merge
-  RULES engine_before_response backup moved_record vacate_after_storing newest_record own_revision tombstone
-    vacated_engine absence unconfirmed_leg unmerged_engine late_tombstone deletion_blocks_adoption)

@@ -84,8 +84,6 @@ std::string_view get_event_type_name(control::Event::Type type) {
       return "call_failed";
     case call_ended:
       return "call_ended";
-    case merge:
-      return "merge";
     case call_unpinned:
       return "call_unpinned";
   }

@@ -1,12 +1,11 @@
 #include "control/call_service.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/media_settings.hpp"
 #include "control/candidate_arbiter.hpp"
 #include "control/endpoint_claims.hpp"
-#include "control/missing_copies.hpp"
-#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 namespace {
@@ -32,22 +31,20 @@ Response make_no_capacity(const rules::CallDescription& call) {
 
 Response make_no_standby() { return make_failure(Outcome::no_standby, "the group has no confirmed standby"); }
 
-Response make_missing_engine_refusal() {
-  return make_failure(Outcome::overloaded, "an engine has not reported its calls yet");
-}
-
 Response make_media_outage_refusal() { return make_failure(Outcome::no_capacity, "no engine processes media"); }
 
 Response make_repeated_refusal(const rules::CallDescription& call) {
   return make_failure(Outcome::overloaded, "this request for call {:?} was refused before", call.get_id());
 }
 
-Response make_stale_call_refusal(std::string_view id) {
-  return make_failure(Outcome::overloaded, "call {:?} may be stale, because an engine has not reported its calls yet",
-                      id);
-}
-
 std::uint64_t get_refusal_key(Fingerprint fingerprint) { return ~to_underlying(fingerprint); }
+
+// Records that a teardown found no call with the tombstone key `id_key`, whose setup may thus still be on its way.
+// Snapshots hold the result, so the function must not change.
+std::uint64_t compute_overtaken_setup_key(std::uint64_t id_key) {
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  return std::rotl((std::rotl(id_key * kMultiplier, 32) + 5) * kMultiplier, 32);
+}
 
 // Records that the ng call `id` was deleted through HTTP, which does not know the tags of its dialogs.
 std::uint64_t compute_all_dialogs_key(std::string_view id) {
@@ -78,46 +75,18 @@ CallService::CallService(const Config& config, ReplicatedTable& state, const Res
       counters_(counters) {}
 
 PendingResponse CallService::execute_request(const Request& request) {
-  const bool is_write = !std::holds_alternative<GetCall>(request) && !std::holds_alternative<ListCalls>(request);
-  // A new call is validated first, and then needs a standby anyway.
-  const auto* setup = std::get_if<CreateCall>(&request);
-  // With a standby, these take effect although they cannot be acknowledged: a SIP proxy can neither repeat them, nor
-  // reject the BYE, 2xx or ACK that causes them.
-  const auto* update = std::get_if<UpdateCall>(&request);
-  const bool is_mandatory =
-      std::holds_alternative<DeleteCall>(request) || (update != nullptr && update->fingerprint != Fingerprint::none);
-  const bool lacks_engine = has_only_silent_engines(state_) && !std::holds_alternative<SetEngineDraining>(request);
-  if (is_write && (has_standby_ ? lacks_engine && !is_mandatory : !table_.has_live_engine()) &&
-      (setup == nullptr || table_.find_rule(setup->call.get_id()) != nullptr)) {
-    return {.response = make_failure(Outcome::no_standby, "no engine could store the change")};
-  }
-  PendingResponse result = std::visit([this](const auto& body) { return execute(body); }, request);
-  const Outcome outcome = result.response.outcome;
-  if (setup != nullptr && setup->call.is_emergency && result.call_key) {
-    record_emergency_setup(state_, *setup);
-    result.waits_for_all_engines = true;
-  }
-  // The teardown of an unknown call leaves a tombstone.
-  result.is_write = is_write && !std::holds_alternative<SetEngineDraining>(request) &&
-                    (outcome == Outcome::ok || outcome == Outcome::duplicate || outcome == Outcome::not_found);
-  if (lacks_engine && is_mandatory && result.is_write) {
-    Response refusal = make_failure(Outcome::overloaded, "no engine could store the change");
-    refusal.calls = std::move(result.response.calls);
-    return {.response = std::move(refusal), .waits_for_drain = update != nullptr && result.waits_for_drain};
-  }
-  return result;
+  return std::visit([this](const auto& body) { return execute(body); }, request);
 }
 
 void CallService::record_refusal(const Request& request) {
   const auto* setup = std::get_if<CreateCall>(&request);
-  if (setup != nullptr && setup->call.is_emergency) record_emergency_setup(state_, *setup);
   if (setup != nullptr && setup->fingerprint != Fingerprint::none) {
-    state_.add_tombstone(get_refusal_key(setup->fingerprint), {});
+    state_.add_tombstone(get_refusal_key(setup->fingerprint));
   }
 }
 
 void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord& undo) {
-  if (undo.fingerprint() != 0) state_.add_tombstone(get_refusal_key(Fingerprint{undo.fingerprint()}), rule.pin);
+  if (undo.fingerprint() != 0) state_.add_tombstone(get_refusal_key(Fingerprint{undo.fingerprint()}));
   if (undo.previous_call().empty()) {
     ++counters_.refused_call_count;
     state_.erase_rule(rule);
@@ -131,10 +100,7 @@ void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord
 
 void CallService::reattach_leg(const proto::UndoRecord::DetachedLeg& detached) {
   const rules::Rule* rule = table_.find_rule(rules::CallKey{detached.call_key()});
-  if (rule == nullptr || get_client_version(rule->version) != get_client_version(detached.call_version()) ||
-      may_be_stale(state_, *rule)) {
-    return;
-  }
+  if (rule == nullptr || get_client_version(rule->version) != get_client_version(detached.call_version())) return;
   const rules::CallDescription call = rules::parse_call_description(rule->call.get_bytes());
   const int index = LegSlot{detached.slot()} == rule->get_first_slot() ? 0 : 1;
   const rules::Leg& leg = rule->legs[index];
@@ -142,7 +108,6 @@ void CallService::reattach_leg(const proto::UndoRecord::DetachedLeg& detached) {
   rules::encode_rule(*rule, state);
   apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::wait, *state.mutable_legs(index));
   state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
-  state.mutable_legs(index)->set_confirmation_token(leg.confirmation_token);
   state.set_version(rule->version + kRollbackVersionStep);
   put_rule(std::move(state), call, rule->pin, Fingerprint::none);
 }
@@ -151,9 +116,8 @@ PendingResponse CallService::execute(const CreateCall& request) {
   const rules::CallDescription& call = request.call;
   const rules::Rule* rule = table_.find_rule(call.get_id());
   if (was_refused(request.fingerprint)) return {.response = make_repeated_refusal(call)};
-  if (is_duplicate(request.fingerprint)) return repeat_result(call.get_id(), rule, request.fingerprint);
+  if (is_duplicate(request.fingerprint)) return describe_result(Outcome::duplicate, rule);
   if (rule != nullptr) {
-    if (may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(call.get_id())};
     if (rule->call.get_bytes() == call.serialized.get_bytes()) return describe_result(Outcome::ok, rule);
     return {.response = make_failure(Outcome::conflict, "call {:?} exists with another description", call.get_id())};
   }
@@ -163,12 +127,11 @@ PendingResponse CallService::execute(const CreateCall& request) {
   }
   if (is_late_setup(request) ||
       (request.fingerprint == Fingerprint::none &&
-       has_marker(state_, MarkerType::overtaken_setup, rules::compute_tombstone_key(call.get_id())))) {
+       has_tombstone(compute_overtaken_setup_key(rules::compute_tombstone_key(call.get_id()))))) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (!has_standby_) return {.response = make_no_standby()};
-  if (may_be_duplicate(state_, request)) return {.response = make_missing_engine_refusal()};
   if (has_media_outage_) return {.response = make_media_outage_refusal()};
   if (config_.max_packet_rate != 0 && !call.is_emergency &&
       table_.get_packet_rate() + rules::compute_packet_rate(call.legs) > config_.max_packet_rate) {
@@ -208,12 +171,11 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   if (was_refused(request.fingerprint)) return {.response = make_repeated_refusal(call)};
   if (is_duplicate(request.fingerprint)) {
     // The original may have changed an endpoint, and may still be draining.
-    PendingResponse result = repeat_result(call.get_id(), rule, request.fingerprint);
+    PendingResponse result = describe_result(Outcome::duplicate, rule);
     result.waits_for_drain |= request.waits_for_drain;
     return result;
   }
-  if (rule == nullptr) return {.response = describe_missing_call(call.get_id())};
-  if (may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(call.get_id())};
+  if (rule == nullptr) return {.response = make_not_found(call.get_id())};
   if (rule->version != request.expected_version) {
     return {.response = make_failure(Outcome::version_mismatch, "call {:?} has version {}, not {}", call.get_id(),
                                      get_client_version(rule->version), get_client_version(request.expected_version))};
@@ -280,48 +242,41 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
 PendingResponse CallService::execute(const DeleteCall& request) {
   const rules::Rule* rule = table_.find_rule(request.id);
   PendingResponse result;
-  const rules::Pin pin = rule != nullptr ? rule->pin : rules::Pin{};
   if (is_duplicate(request.fingerprint)) {
-    if (rule == nullptr) block_adoption(state_, request.id, rule);
     result = describe_result(Outcome::duplicate, rule);
   } else {
-    const std::uint64_t id_key = rules::compute_tombstone_key(request.id);
-    // A missing engine may have the call, which then ends here. The client's retry finds the tombstone.
+    if (request.fingerprint != Fingerprint::none) {
+      state_.add_tombstone(to_underlying(request.fingerprint));
+    } else {
+      add_id_tombstones(request.id, rule);
+    }
     if (rule == nullptr) {
-      const bool may_exist = request.fingerprint == Fingerprint::none && may_lack_changes(table_);
-      result.response = may_exist ? describe_missing_call(request.id) : make_not_found(request.id);
-    }
-    if (rule == nullptr && request.fingerprint == Fingerprint::none && !has_tombstone(id_key)) {
-      add_markers(state_, MarkerType::overtaken_setup, std::array{id_key}, kMaxSetupDelay);
-    }
-    // While the table may lack calls, the identifier's tombstone keeps a late copy from restoring this one.
-    if (request.fingerprint == Fingerprint::none || table_.is_adopting(state_.get_time())) {
-      state_.add_tombstone(id_key, pin);
-    }
-    block_adoption(state_, request.id, rule);
-    if (rule != nullptr) {
-      if (request.fingerprint == Fingerprint::none && !parse_call(rule->call).signaling_state().empty()) {
-        state_.add_tombstone(compute_all_dialogs_key(request.id), pin);
-      }
+      result.response = make_not_found(request.id);
+    } else {
       state_.erase_rule(*rule);
       ++counters_.deleted_call_count;
     }
   }
-  // Also for a duplicate: the previous active may have failed before an engine had the tombstone.
-  if (request.fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(request.fingerprint), pin);
-  for (const std::uint64_t key : request.tombstone_keys) state_.add_tombstone(key, pin);
+  for (const std::uint64_t key : request.tombstone_keys) state_.add_tombstone(key);
   // Also for an unknown call: this may be a retry while the first attempt is still draining.
   result.waits_for_drain = request.waits_for_drain;
   return result;
 }
 
+void CallService::add_id_tombstones(std::string_view id, const rules::Rule* rule) {
+  const std::uint64_t id_key = rules::compute_tombstone_key(id);
+  if (rule == nullptr && !has_tombstone(id_key))
+    state_.add_tombstone(compute_overtaken_setup_key(id_key), kMaxSetupDelay);
+  state_.add_tombstone(id_key);
+  if (rule != nullptr && !parse_call(rule->call).signaling_state().empty()) {
+    state_.add_tombstone(compute_all_dialogs_key(id));
+  }
+}
+
 PendingResponse CallService::execute(const GetCall& request) const {
   const rules::Rule* rule = table_.find_rule(request.id);
-  if (rule == nullptr) {
-    if (request.precedes_setup) return {.response = describe_new_call(request)};
-    return {.response = request.is_speculative ? make_not_found(request.id) : describe_missing_call(request.id)};
-  }
-  if (!request.is_speculative && may_be_stale(state_, *rule)) return {.response = make_stale_call_refusal(request.id)};
+  if (rule == nullptr)
+    return {.response = request.precedes_setup ? describe_new_call(request) : make_not_found(request.id)};
   return {.response = {.calls = {describe_call(*rule)}},
           .waits_for_drain = request.waits_for_drain,
           .includes_statistics = request.includes_statistics,
@@ -410,8 +365,7 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
                                               .subject = std::string(rule->get_id()),
                                               .cause = "idle_timeout",
                                               .call_count = 1}});
-  state_.add_tombstone(rules::compute_tombstone_key(rule->get_id()), rule->pin);
-  block_adoption(state_, rule->get_id(), rule);
+  state_.add_tombstone(rules::compute_tombstone_key(rule->get_id()));
   state_.erase_rule(*rule);
 }
 
@@ -518,9 +472,8 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
   const LegSlot first_slot{state.legs(0).slot()};
   state.set_engine(to_underlying(pin.engine));
   state.set_pin_token(to_underlying(pin.token));
-  record_claimed_endpoints(call, state, state_);
   state_.put_rule(state, call);
-  if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint), pin);
+  if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint));
   const rules::Rule& rule = *table_.find_rule(first_slot);
   const std::vector<DetachedLeg> detached_legs = claim_endpoints(state_, rule);
   PendingResponse result = describe_result(Outcome::ok, &rule);
@@ -537,17 +490,8 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
   return result;
 }
 
-Response CallService::describe_missing_call(std::string_view id) const {
-  const std::uint64_t key = rules::compute_tombstone_key(id);
-  if (!may_lack_calls(state_) || has_tombstone(key) || has_marker(state_, MarkerType::deleted_id, key)) {
-    return make_not_found(id);
-  }
-  return make_failure(Outcome::overloaded, "call {:?} is unknown, but an engine has not reported its calls yet", id);
-}
-
 Response CallService::describe_new_call(const GetCall& request) const {
   if (!has_standby_) return make_no_standby();
-  if (blocks_setups(state_, request.is_emergency)) return make_missing_engine_refusal();
   const auto has_quota = [](const rules::Engine& engine) { return engine.record.is_up() && engine.record.quota() > 0; };
   if (has_media_outage_ || std::ranges::none_of(table_.get_engines(), has_quota)) return make_media_outage_refusal();
   // After a takeover or a pause of this relay, the engines are up but take no call until they have answered again.
@@ -572,16 +516,6 @@ bool CallService::was_refused(Fingerprint fingerprint) const {
 
 bool CallService::is_duplicate(Fingerprint fingerprint) const {
   return fingerprint != Fingerprint::none && has_tombstone(to_underlying(fingerprint));
-}
-
-PendingResponse CallService::repeat_result(std::string_view id, const rules::Rule* rule, Fingerprint fingerprint) {
-  // The previous active may have failed before an engine had the tombstone.
-  state_.add_tombstone(to_underlying(fingerprint), rule != nullptr ? rule->pin : rules::Pin{});
-  if (rule == nullptr) {
-    if (Response response = describe_missing_call(id); is_refusal(response.outcome))
-      return {.response = std::move(response)};
-  }
-  return describe_result(Outcome::duplicate, rule);
 }
 
 PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule* rule) const {

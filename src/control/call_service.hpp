@@ -66,15 +66,14 @@ class CallService {
   // Does nothing if the leg's call has changed since it was detached.
   void reattach_leg(const proto::UndoRecord::DetachedLeg& detached);
 
+  // For a teardown without a fingerprint. `rule` is that of call `id`, if it exists.
+  void add_id_tombstones(std::string_view id, const rules::Rule* rule);
   bool has_tombstone(std::uint64_t key) const { return table_.has_tombstone(key, state_.get_time()); }
-  Response describe_missing_call(std::string_view id) const;
   // Answers a `request` with precedes_setup for an unknown call.
   Response describe_new_call(const GetCall& request) const;
   bool is_late_setup(const CreateCall& request) const;
   bool was_refused(Fingerprint fingerprint) const;
   bool is_duplicate(Fingerprint fingerprint) const;
-  // Answers a duplicate of a setup or an update.
-  PendingResponse repeat_result(std::string_view id, const rules::Rule* rule, Fingerprint fingerprint);
   // Describes `rule`, if there is one.
   PendingResponse describe_result(Outcome outcome, const rules::Rule* rule) const;
   CallRecord describe_call(const rules::Rule& rule) const;

@@ -1,8 +1,6 @@
 #include "control/candidate_arbiter.hpp"
 
 #include "control/endpoint_claims.hpp"
-#include "control/missing_copies.hpp"
-#include "control/unconfirmed_legs.hpp"
 
 namespace pomona::control {
 namespace {
@@ -74,7 +72,7 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
                                                        ReplicatedTable& state) {
   const rules::RuleTable& table = state.get_table();
   const rules::Rule* rule = find_reported_rule(table, report.slot, report.ssrc);
-  if (rule == nullptr || may_be_stale(state, *rule)) return std::nullopt;
+  if (rule == nullptr) return std::nullopt;
   // A revert would undo the swap, and restore the wrong version.
   if (table.find_undo_record(rule->get_first_slot()) != nullptr) return std::nullopt;
   const int index = report.slot == rule->get_first_slot() ? 0 : 1;
@@ -101,7 +99,6 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   const rules::Rule* rtcp_holder = find_displaced_call(table, rule, leg, leg.remote_rtcp);
   leg_state.set_is_rtcp_detached(rtcp_holder != nullptr &&
                                  (holders.empty() || rtcp_holder != table.find_rule(holders[0])));
-  record_claimed_endpoints(call, command, state);
   state.put_rule(command, call);
   claim_endpoints(state, *rule);
   state.get_transaction().events.push_back(

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <string>
 #include <vector>
 
@@ -17,16 +16,12 @@ namespace pomona::control {
 struct Config {
   // Names this relay and its group.
   replication::Config replication;
-  // The other relays of the group.
-  std::set<RelayId> peers;
   // The cluster secret, which makes pin tokens unpredictable.
   ClusterSecret secret;
   Ipv4Address media_address{};
   VirtualEndpointSpace virtual_endpoints;
   // Of this group and of the others.
   std::vector<GroupPrefix> group_prefixes;
-  // An engine with one of these as its media address fails together with this relay.
-  std::vector<Ipv4Address> host_addresses;
 
   // The longest time that a packet may take from the relay to an SBC.
   Duration drain_interval = 100ms;

@@ -5,7 +5,6 @@
 
 #include "common/prefetch.hpp"
 #include "control/candidate_arbiter.hpp"
-#include "control/table_merge.hpp"
 
 namespace pomona::control {
 namespace {
@@ -25,8 +24,6 @@ constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
 constexpr Duration kDrainDelayAfterSwitchover = 250ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
-// An engine that is dialing a relay has connected by this time after the relay's start (net/message_transport.hpp).
-constexpr Duration kEngineConnectionTime = 600ms;
 // Bounds the size of a log entry.
 constexpr std::size_t kMaxCommandsPerEntry = 4096;
 
@@ -39,9 +36,10 @@ Controller::Controller(Config config, Effects& effects) : config_(std::move(conf
 
 Controller::ActiveState::ActiveState(Controller& owner)
     : tokens(owner.config_.secret, owner.config_.replication.group, owner.assignment_.epoch),
-      replicator(owner.config_, owner.state_, owner.engine_links_, tokens),
-      receipts(owner.state_.get_table(), replicator, owner.engine_outbox_, owner.responses_, owner.effects_),
-      tentative_changes(owner.state_, replicator) {}
+      sessions(owner.config_, owner.state_, owner.engine_links_),
+      acceptances(owner.state_.get_table(), sessions, owner.responses_),
+      tentative_changes(owner.state_, sessions),
+      outages(owner.config_, owner.state_) {}
 
 failover::Assignment Controller::defer_switchover(failover::Assignment assignment) {
   // The group time may have stepped back since the re-pin.
@@ -63,19 +61,13 @@ void Controller::handle_assignment(const failover::Assignment& new_assignment, T
   const bool changes_role = assignment.role != previous.role || assignment.epoch != previous.epoch;
   if (changes_role && previous.role == Role::active) step_down();
   advance_time(now);
-  if (assignment.role == Role::standby) needs_merge_ = false;
   if (changes_role && assignment.role == Role::active) {
     election_time_ = now;
     responses_.hold_responses();
-    recovery_.emplace(config_, state_, engine_links_, effects_, assignment.epoch, assignment.clock,
-                      std::bind_front(&Controller::append_transaction, this));
-    needs_merge_ |= assignment.needs_merge;
-    if (needs_merge_) {
-      replica_.apply_all_entries();
-      recovery_->start_collection(table_clock_, *start_time_ + kEngineConnectionTime, now);
-    }
   }
-  update_replica(now);
+  replica_.handle_assignment(assignment, now);
+  append_transaction(now);
+  start_serving(now);
   update_executor(now);
   update_dataplane_role(now);
 
@@ -139,11 +131,7 @@ TimePoint Controller::poll(TimePoint now) {
   }
   advance_time(now);
   if (deferred_assignment_ && state_.get_time() >= deferral_end_time_) handle_assignment(*deferred_assignment_, now);
-  if (recovery_ && recovery_->is_merge_due(now)) {
-    merge_table(now);
-    // The merge takes long, so the rest needs a new reading of the clock.
-    return now;
-  }
+  start_serving(now);
   update_dataplane_role(now);
   if (!executor_ || replica_.has_standby()) standby_loss_time_ = now;
   if (now >= next_round_time_) {
@@ -170,12 +158,7 @@ TimePoint Controller::poll(TimePoint now) {
     uncommitted_transactions_.pop_front();
   }
   send_peer_messages(now);
-  if (active_ && (replica_.has_standby() ? has_only_silent_engines(state_) : !get_table().has_live_engine())) {
-    active_->receipts.abandon_writes(make_redirect());
-    abandon_tentative_requests();
-  }
-  if (active_) active_->receipts.release_effects(effects_.has_lease(assignment_.epoch));
-  responses_.send_drained_responses(active_ ? active_->receipts.get_acknowledgeable_revision() : 0, now);
+  release_responses(now);
   engine_outbox_.send_due_batches(now);
 
   failover::Progress progress = replica_.get_progress(now);
@@ -205,16 +188,16 @@ void Controller::step_down() {
   if (std::exchange(dataplane_role_.is_active, false)) effects_.send_to_dataplane(dataplane_role_);
   const Response redirect = make_redirect();
   if (active_) {
-    active_->receipts.abandon_effects(redirect);
-    abandon_tentative_requests();
+    for (const RequestId request : active_->acceptances.list_requests()) effects_.send_response(request, redirect);
+    for (const RequestId request : active_->tentative_changes.list_requests())
+      effects_.send_response(request, redirect);
   }
   responses_.replace_held_responses(redirect);
   engine_outbox_.send_all_batches();
   active_.reset();
-  recovery_.reset();
   for (Transaction& transaction : std::exchange(uncommitted_transactions_, {})) {
     for (const PendingResponse& pending : transaction.responses) effects_.send_response(pending.request, redirect);
-    follow_transaction(std::move(transaction));
+    release_dataplane_commands(transaction);
   }
   uncommitted_response_count_ = 0;
   repin_window_ = {};
@@ -236,22 +219,20 @@ void Controller::update_drained_engines() {
   effects_.send_to_dataplane(dataplane::SetDrainedEngines{std::move(engines)});
 }
 
-void Controller::update_replica(TimePoint now) {
-  failover::Assignment assignment = assignment_;
-  assignment.needs_merge = needs_merge_;
-  if (recovery_ && recovery_->is_collecting()) assignment = {.version = assignment_.version};
-  has_withheld_followers_ = std::erase_if(assignment.followers, [&](const failover::Follower& follower) {
-                              return recovery_->needs_copy(follower.member.relay);
-                            }) > 0;
-  replica_.handle_assignment(assignment, now);
+void Controller::start_serving(TimePoint now) {
+  if (active_ || assignment_.switchover_phase == SwitchoverPhase::draining || !replica_.can_append()) return;
   append_transaction(now);
+  advance_time(now);
+  active_ = std::make_unique<ActiveState>(*this);
+  state_.continue_group_time();
+  state_.advance_revision(rules::get_first_revision(assignment_.epoch));
+  active_->outages.begin_epoch(/*has_lost_changes=*/assignment_.needs_merge, assignment_.feature_level);
+  advance_time(now);
+  engine_links_.activate_links(assignment_.epoch);
+  update_executor(now);
 }
 
 void Controller::update_executor(TimePoint now) {
-  if (recovery_ && !needs_merge_ && !active_) {
-    active_ = std::make_unique<ActiveState>(*this);
-    engine_links_.activate_links(assignment_.epoch);
-  }
   if (!active_ || assignment_.switchover_phase == SwitchoverPhase::draining) {
     // The receipts that responses wait for then arrive before the switchover ends.
     engine_outbox_.send_all_batches();
@@ -260,52 +241,31 @@ void Controller::update_executor(TimePoint now) {
   if (!executor_) {
     executor_ = std::make_unique<Executor>(
         CallService(config_, state_, responses_, engine_links_, active_->tokens, counters_),
-        EngineSupervisor(config_, state_, engine_links_, active_->replicator, active_->tokens));
-    state_.advance_revision(rules::get_first_revision(assignment_.epoch));
+        EngineSupervisor(config_, state_, engine_links_, active_->sessions, active_->tokens));
   }
-  active_->replicator.set_has_standby(replica_.has_standby());
   // An error would only have closed the connection.
   for (auto& [connection, message] : std::exchange(active_->deferred_messages, {})) {
     std::ignore = dispatch_engine_message(connection, message, now);
   }
 }
 
-void Controller::merge_table(TimePoint now) {
-  recovery_->merge_table(now);
-  std::vector<PendingEvent> events = std::exchange(state_.get_transaction().events, {});
-  // The reconciliation sends the rules to the engines, but not the merge's markers.
-  std::vector<RecordChange> markers = std::exchange(state_.get_transaction().record_changes, {});
-  std::erase_if(markers,
-                [](const RecordChange& change) { return change.type != RecordChange::Type::request_tombstone; });
-  advance_time(now);
-  update_replica(now);
-  needs_merge_ = false;
-  update_executor(now);
-  state_.get_transaction().events = std::move(events);
-  std::ranges::copy(markers, std::back_inserter(state_.get_transaction().record_changes));
-}
-
 void Controller::advance_time(TimePoint now) {
-  start_time_ = start_time_.value_or(now);
-  const GroupClock clock{assignment_.clock.origin - GroupTime(state_.get_table().get_merge_state().clock_offset_us())};
+  const GroupClock clock{assignment_.clock.origin - state_.get_table().get_clock_offset()};
   if (std::exchange(group_clock_, clock) != clock) effects_.send_to_dataplane(dataplane::SetGroupClock{clock});
   state_.advance_time(clock.to_group_time(now));
-  const rules::RuleTable& table = state_.get_complete_table();
-  if (&table == &state_.get_table() && table.get_revision() != 0 &&
-      rules::get_epoch(table.get_revision()) == assignment_.epoch && !assignment_.lacks_clock_sample) {
-    table_clock_ = clock;
-  }
 }
 
 void Controller::update_dataplane_role(TimePoint now) {
-  dataplane::SetRole role{.is_active = executor_ && replica_.is_established(), .epoch = assignment_.epoch};
+  const bool may_forward = executor_ && replica_.is_established() &&
+                           active_->committed_revision >= active_->outages.get_activation_revision();
+  dataplane::SetRole role{.is_active = may_forward, .epoch = assignment_.epoch};
   if (assignment_.switchover_phase == SwitchoverPhase::draining ||
       assignment_.switchover_phase == SwitchoverPhase::forwarding) {
     role.successor = assignment_.successor_mac;
   }
   // An unhealthy active does not wait for switchover_retry_delay, so it may have overtaken frames that it forwarded.
   role.follows_switchover = assignment_.cause == failover::EpochCause::switchover;
-  role.is_recovery = recovery_ && recovery_->has_merged();
+  role.is_recovery = assignment_.needs_merge;
   role.election_time = election_time_;
   if (role == dataplane_role_) return;
   dataplane_role_ = role;
@@ -341,29 +301,21 @@ void Controller::run_round(TimePoint now) {
   next_round_time_ = std::max(next_round_time_, now - interval / 4) + interval;
   responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
-  if (recovery_ && (recovery_->is_collecting() || executor_)) recovery_->finish_round(interval);
-  if (has_withheld_followers_) update_replica(now);
+  if (executor_) active_->outages.finish_round(effects_.has_lease(assignment_.epoch));
   if (dataplane_role_.is_active) supervise_engines(now);
   if (executor_ && prefix_check_slot_) prefix_check_slot_ = executor_->calls.suspend_foreign_legs(*prefix_check_slot_);
   retry_waiting_requests(now);
 }
 
 void Controller::supervise_engines(TimePoint now) {
-  EngineReplicator& replicator = active_->replicator;
-  // Not in the first round, whose end the workers wait for.
-  if (last_probe_ == first_active_probe_ + 1) state_.repeat_recent_changes();
-  proto::Demand demand;
-  demand.set_stored_revision(replicator.finish_round());
   const Duration probe_interval = get_probe_interval();
   const bool may_drain = !dataplane_role_.follows_switchover || now >= activation_time_ + kDrainDelayAfterSwitchover;
   // Without the lease no engine gets media, so a lack of progress says nothing about an engine.
   if (!replica_.is_backlogged() && !deferred_assignment_ && effects_.has_lease(assignment_.epoch)) {
     executor_->engines.finish_round(probe_interval, may_drain, now);
   }
-  active_->receipts.report_refusals(
-      [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); }, now);
   // Deletions precede the QuotaCommit that they allow.
-  replicator.encode_changes();
+  active_->sessions.encode_changes();
 
   const rules::RuleTable& table = state_.get_table();
   const placement::CapacityPlan plan(table.get_engines());
@@ -375,15 +327,13 @@ void Controller::supervise_engines(TimePoint now) {
   }
   std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
   for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
+  proto::Demand demand;
   demand.set_load(load);
   demand.set_waiting_load(waiting_requests_.size());
   demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
   demand.set_quota(plan.get_total_quota());
   demand.set_engine_count(plan.get_engine_count());
-  if (get_repin_batch_time() != TimePoint::max()) {
-    // Without a standby, the new pins wait for all engines.
-    replica_.has_standby() ? engine_links_.defer_activation() : engine_links_.request_all_inventories();
-  }
+  if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
   engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
 }
 
@@ -418,7 +368,9 @@ void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
     return;
   }
   ++counters_.mapping_commit_count;
-  state_.set_mapping(*rule, proposal);
+  state_.execute_command([&](proto::Command& command) {
+    rules::encode_mapping(proposal.slot, proposal.mapping, *command.mutable_set_mapping());
+  });
 }
 
 void Controller::commit_deferred_mappings(TimePoint now) {
@@ -435,9 +387,13 @@ void Controller::commit_deferred_mappings(TimePoint now) {
 
 void Controller::append_transaction(TimePoint now) {
   Transaction& transaction = state_.get_transaction();
-  if (!executor_) return follow_transaction(std::exchange(transaction, {}));
+  if (!executor_) {
+    release_dataplane_commands(transaction);
+    transaction = {};
+    return;
+  }
   // The sessions of a re-pin are encoded while the standbys confirm it.
-  if (!is_large(transaction)) active_->replicator.encode_changes();
+  if (!is_large(transaction)) active_->sessions.encode_changes();
   if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.events.empty() &&
       transaction.engine_messages.empty() && !is_large(transaction)) {
     return;
@@ -449,7 +405,7 @@ void Controller::append_transaction(TimePoint now) {
   if (is_large(transaction)) {
     send_peer_messages(now);
     effects_.flush_peer_messages();
-    active_->replicator.encode_changes();
+    active_->sessions.encode_changes();
   }
   uncommitted_transactions_.push_back(std::exchange(transaction, {}));
 }
@@ -463,7 +419,12 @@ void Controller::send_peer_messages(TimePoint now) {
 
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   uncommitted_response_count_ -= transaction.responses.size();
-  active_->receipts.add_transaction(transaction, replica_.has_standby(), now);
+  active_->committed_revision = transaction.revision;
+  // The data plane goes first: it should know a pin before the engine's first packet under it arrives.
+  release_dataplane_commands(transaction);
+  for (PendingEngineMessage& message : transaction.engine_messages)
+    engine_outbox_.send_message(std::move(message), now);
+  for (PendingResponse& pending : transaction.responses) active_->acceptances.add_response(std::move(pending));
   if (!executor_) engine_outbox_.send_all_batches();
   if (transaction.repin_batch_size > 0) {
     repin_window_.record_commit(transaction.repin_batch_size, responses_.send_barrier(/*is_urgent=*/true));
@@ -474,10 +435,9 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   }
 }
 
-void Controller::follow_transaction(Transaction transaction) {
-  for (const PendingMapping& mapping : transaction.mappings) effects_.send_to_dataplane(mapping.command);
+void Controller::release_dataplane_commands(Transaction& transaction) {
   for (dataplane::Command& command : transaction.dataplane_commands) effects_.send_to_dataplane(std::move(command));
-  responses_.add_drain(std::move(transaction.released_endpoints), {}, 0);
+  responses_.add_drain(std::move(transaction.released_endpoints), {});
 }
 
 }  // namespace pomona::control

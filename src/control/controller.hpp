@@ -4,12 +4,12 @@
 #include <deque>
 #include <optional>
 
+#include "control/acceptance_queue.hpp"
 #include "control/anchor_queue.hpp"
 #include "control/call_service.hpp"
 #include "control/engine_outbox.hpp"
 #include "control/engine_supervisor.hpp"
-#include "control/receipt_queue.hpp"
-#include "control/recovery.hpp"
+#include "control/outage_monitor.hpp"
 #include "control/repin_window.hpp"
 #include "control/tentative_changes.hpp"
 #include "replication/replica.hpp"
@@ -41,21 +41,22 @@ class Controller {
   // no later than the time that it returns.
   TimePoint poll(TimePoint now);
 
-  void set_peers(std::set<RelayId> peers) { config_.peers = std::move(peers); }
   void set_group_prefixes(std::vector<GroupPrefix> prefixes);
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 
  private:
-  // Exists in the active role, once the table is known to be current.
+  // Exists in the active role, once the table has the whole log.
   struct ActiveState {
     explicit ActiveState(Controller& owner);
 
     TokenGenerator tokens;
-    EngineReplicator replicator;
-    ReceiptQueue receipts;
+    EngineSessions sessions;
+    AcceptanceQueue acceptances;
     TentativeChanges tentative_changes;
+    OutageMonitor outages;
+    rules::Revision committed_revision = 0;
     // What arrived during a switchover and would change the table. It is handled if the switchover is canceled.
     std::vector<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
   };
@@ -70,9 +71,9 @@ class Controller {
   };
 
   void step_down();
-  void update_replica(TimePoint now);
+  // Starts to act as the active, if the replica allows it.
+  void start_serving(TimePoint now);
   void update_executor(TimePoint now);
-  void merge_table(TimePoint now);
   void advance_time(TimePoint now);
   void update_dataplane_role(TimePoint now);
   void update_drained_engines();
@@ -92,7 +93,6 @@ class Controller {
 
   // These are in controller_messages.cpp.
   Result<> dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message, TimePoint now);
-  Result<> handle_copy_message(std::string_view payload, TimePoint now);
 
   // These are in controller_requests.cpp.
   // Answers or executes the request, unless it should wait; returns false then.
@@ -100,8 +100,9 @@ class Controller {
   // Adds `pending` to the open transaction.
   void submit_response(PendingResponse pending);
   void decide_tentative_changes(TimePoint now);
-  // Answers the requests that wait for a tentative change with a redirect, which leaves their outcome open.
-  void abandon_tentative_requests();
+  std::optional<std::string> find_final_refusal(const rules::Rule& rule, TimePoint now) const;
+  // Sends the committed responses that wait for nothing else.
+  void release_responses(TimePoint now);
   bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
   bool may_gain_quota() const;
@@ -111,8 +112,8 @@ class Controller {
   void append_transaction(TimePoint now);
   void send_peer_messages(TimePoint now);
   void release_transaction(Transaction& transaction, TimePoint now);
-  // Releases the data plane commands of a transaction whose other effects are not this relay's to release.
-  void follow_transaction(Transaction transaction);
+  // Also starts the drain of the endpoints that they release.
+  void release_dataplane_commands(Transaction& transaction);
   void report_event(Event event);
 
   Config config_;
@@ -125,24 +126,16 @@ class Controller {
   EngineLinks engine_links_{config_, state_, engine_outbox_, effects_};
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
-  // The table may be stale. That outlasts an epoch which ends before its merge.
-  bool needs_merge_ = false;
   TimePoint election_time_;
   // When the data plane last became active.
   TimePoint activation_time_;
   // The next slot whose leg has to be checked against changed prefixes.
   std::optional<std::uint32_t> prefix_check_slot_;
-  // Exists in the active role.
-  std::optional<Recovery> recovery_;
   std::unique_ptr<ActiveState> active_;
   std::unique_ptr<Executor> executor_;
 
   failover::Assignment assignment_;
-  bool has_withheld_followers_ = false;
-  std::optional<TimePoint> start_time_;
   GroupClock group_clock_;
-  // That of the epoch of the complete table.
-  std::optional<GroupClock> table_clock_;
   failover::Progress progress_;
   dataplane::SetRole dataplane_role_;
   // As last sent to the data plane.

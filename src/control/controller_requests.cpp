@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "control/controller.hpp"
-#include "control/missing_copies.hpp"
 #include "control/prefetch.hpp"
 
 namespace pomona::control {
@@ -24,7 +23,7 @@ constexpr std::size_t kMaxRetriesPerRound = 512;
 void Controller::handle_request(RequestId id, Request request, TimePoint now) {
   const std::size_t pending_count =
       waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count() +
-      (active_ ? active_->receipts.get_response_count() + active_->tentative_changes.get_request_count() : 0);
+      (active_ ? active_->acceptances.get_response_count() + active_->tentative_changes.get_request_count() : 0);
   const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
   if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
     counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
@@ -43,8 +42,12 @@ void Controller::handle_requests(std::span<std::pair<RequestId, Request>> reques
 bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   const bool may_wait = now < request.deadline;
   if (!executor_) {
-    // A merge has its own timeout.
-    if (recovery_ && recovery_->is_collecting()) return false;
+    if (!active_ && assignment_.role == Role::active) {
+      if (may_wait) return false;
+      effects_.send_response(request.id,
+                             {.outcome = Outcome::overloaded, .message = "the new active is fetching the log"});
+      return true;
+    }
     // During a switchover, a redirect would name the relay that is about to stop being the active.
     if (may_wait && (assignment_.switchover_phase == SwitchoverPhase::draining ||
                      assignment_.switchover_phase == SwitchoverPhase::receiving)) {
@@ -55,12 +58,6 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   }
 
   if (active_->tentative_changes.defer_request(request)) return true;
-  const bool knows_orphan_streams =
-      dataplane_role_.is_active && now >= activation_time_ + OrphanStreams::kDetectionTime;
-  if (may_wait && !knows_orphan_streams && std::holds_alternative<CreateCall>(request.request) &&
-      may_lack_calls(state_)) {
-    return false;
-  }
   executor_->calls.set_has_standby(replica_.has_standby());
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
@@ -96,10 +93,10 @@ void Controller::submit_response(PendingResponse pending) {
 
 void Controller::decide_tentative_changes(TimePoint now) {
   auto [responses, requests] = active_->tentative_changes.decide_changes(
-      {.committed_revision = active_->receipts.get_committed_revision(),
+      {.committed_revision = active_->committed_revision,
        .is_fenced = !responses_.is_holding(),
        .has_media_outage = executor_->engines.has_media_outage()},
-      [&](const rules::Rule& rule) { return executor_->engines.find_final_refusal(rule, now); },
+      [&](const rules::Rule& rule) { return find_final_refusal(rule, now); },
       std::bind_front(&CallService::revert_change, &executor_->calls), now);
   for (PendingResponse& pending : responses) submit_response(std::move(pending));
   for (WaitingRequest& request : requests) {
@@ -107,10 +104,15 @@ void Controller::decide_tentative_changes(TimePoint now) {
   }
 }
 
-void Controller::abandon_tentative_requests() {
-  for (const RequestId request : active_->tentative_changes.abandon_requests()) {
-    effects_.send_response(request, make_redirect());
+std::optional<std::string> Controller::find_final_refusal(const rules::Rule& rule, TimePoint now) const {
+  return executor_ ? executor_->engines.find_final_refusal(rule, now) : std::nullopt;
+}
+
+void Controller::release_responses(TimePoint now) {
+  if (active_ && effects_.has_lease(assignment_.epoch)) {
+    active_->acceptances.release_responses([&](const rules::Rule& rule) { return find_final_refusal(rule, now); }, now);
   }
+  responses_.send_drained_responses(now);
 }
 
 // A wait is timed from the start of the state that causes it. If each setup waited anew, a lasting shortage would block

@@ -17,7 +17,7 @@ Status Controller::get_status() const {
                                                            : std::vector<std::int32_t>(table.get_engines().size());
   for (const rules::Engine& engine : table.get_engines()) {
     if (!engine.is_present()) continue;
-    // The table keeps a replaced incarnation until another engine has its records. Its metrics would be duplicates.
+    // The table keeps a replaced incarnation until the next plan of a re-pin. Its metrics would be duplicates.
     if (!engine.record.is_up() && engine.calls.rules.empty() && !engine_links_.is_connected(engine) &&
         std::ranges::any_of(table.get_engines(), [&](const rules::Engine& other) {
           return other.record.name() == engine.record.name() && engine_links_.is_connected(other);

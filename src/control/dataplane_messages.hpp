@@ -102,7 +102,7 @@ struct SetRole {
   // The previous active handed over, so the frames that it forwarded are current. Otherwise they date from a canceled
   // switchover.
   bool follows_switchover = false;
-  // This relay became active with a copy of the table that may have been stale.
+  // This relay became active without having followed the previous active as a listed standby.
   bool is_recovery = false;
   // Earlier actives sent nothing after this time, or after the submission of this command if that is earlier.
   TimePoint election_time = TimePoint::max();

@@ -25,8 +25,6 @@ class Effects {
   virtual void flush_peer_messages() {}
 
   virtual void send_to_dataplane(dataplane::Command command) = 0;
-  // Like flush_peer_messages, for those commands.
-  virtual void flush_dataplane_commands() {}
   // Returns whether this relay holds the lease of `epoch` at this instant, so that no other relay can be the active.
   virtual bool has_lease(Epoch epoch) = 0;
   // Called exactly once for each request.

@@ -1,7 +1,5 @@
 #include "control/endpoint_claims.hpp"
 
-#include "control/missing_copies.hpp"
-
 namespace pomona::control {
 namespace {
 
@@ -25,8 +23,10 @@ void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules
       detach_rtcp(slot);
       continue;
     }
-    // A stale call may have ended or left the endpoint. Otherwise the merge of its engine's record reports it.
-    if (!may_be_stale(state, holder)) report_detached_call(state, holder);
+    state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
+                                               .subject = std::string(holder.get_id()),
+                                               .cause = "endpoint_reused",
+                                               .call_count = 1}});
     state.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
   }
 }
@@ -67,7 +67,6 @@ void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule
   if (renews_remote) {
     state.set_is_detached(yields_endpoint(description.remote));
     state.clear_is_unconfirmed();
-    state.clear_confirmation_token();
   }
   if (renews_remote || description.remote_rtcp != leg.remote_rtcp) {
     state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp));
@@ -108,13 +107,6 @@ void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const En
       state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(slot)); });
     }
   }
-}
-
-void report_detached_call(ReplicatedTable& state, const rules::Rule& rule) {
-  state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
-                                             .subject = std::string(rule.get_id()),
-                                             .cause = "endpoint_reused",
-                                             .call_count = 1}});
 }
 
 std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {

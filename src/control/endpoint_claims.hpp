@@ -28,8 +28,6 @@ bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescrip
 // Makes the legs that hold the endpoints for which `rule` waits confirm themselves with their next packet.
 void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const EndpointClaims& claims);
 
-void report_detached_call(ReplicatedTable& state, const rules::Rule& rule);
-
 // Takes the endpoints of `rule`, which has just been put, from the legs of other calls. Returns those legs.
 std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule);
 

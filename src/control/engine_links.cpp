@@ -54,7 +54,7 @@ Result<> EngineLinks::handle_message(ConnectionId connection, const proto::Engin
     return message.has_registration() ? register_engine(connection, message.registration())
                                       : make_error("the connection has no current registration");
   }
-  if (active_epoch_ != Epoch{message.epoch()} || is_collecting_reports_) return {};
+  if (active_epoch_ != Epoch{message.epoch()}) return {};
 
   Link& link = entry->second;
   if (message.has_session_failure()) store_session_failure(message.session_failure());
@@ -84,13 +84,6 @@ void EngineLinks::handle_disconnection(ConnectionId connection) {
   }
 }
 
-void EngineLinks::request_reports(Epoch epoch, rules::Revision known_revision) {
-  known_revision_ = known_revision;
-  active_epoch_ = epoch;
-  is_collecting_reports_ = true;
-  for (const std::uint64_t incarnation : list_incarnations()) request_report(incarnation, known_revision);
-}
-
 void EngineLinks::activate_links(Epoch epoch) {
   deactivate_links();
   active_epoch_ = epoch;
@@ -103,27 +96,15 @@ void EngineLinks::defer_activation() { activation_delay_ = std::min(kActivationD
 
 void EngineLinks::deactivate_links() {
   active_epoch_.reset();
-  is_collecting_reports_ = false;
   for (auto& [connection, link] : links_) link = {.registration = link.registration};
-}
-
-void EngineLinks::request_report(std::uint64_t incarnation, rules::Revision known_revision) {
-  const std::optional<ConnectionId> connection = find_connection(incarnation);
-  if (!connection) return;
-  activate_link(*connection);
-  proto::RelayMessage message = create_message();
-  message.mutable_report_request()->set_known_revision(known_revision);
-  effects_.send_to_engine(*connection, message.SerializeAsString());
-  if (is_collecting_reports_) return;
-  links_.at(*connection).is_inventory_requested = false;
-  request_inventory(incarnation);
 }
 
 void EngineLinks::request_inventory(std::uint64_t incarnation) {
   const std::optional<ConnectionId> connection = find_connection(incarnation);
   if (!connection || std::exchange(links_.at(*connection).is_inventory_requested, true)) return;
-  activate_link(*connection);
   proto::RelayMessage message = create_message();
+  message.mutable_activate();
+  effects_.send_to_engine(*connection, message.SerializeAsString());
   message.mutable_inventory_request();
   effects_.send_to_engine(*connection, message.SerializeAsString());
   links_.at(*connection).request_time = state_.get_time();
@@ -133,28 +114,14 @@ void EngineLinks::mark_reconciled(std::uint64_t incarnation) {
   if (const auto connection = find_connection(incarnation)) links_.at(*connection).is_reconciled = true;
 }
 
-void EngineLinks::request_all_inventories() {
-  for (const std::uint64_t incarnation : list_incarnations()) request_inventory(incarnation);
-}
-
-std::optional<EngineLinks::Channel> EngineLinks::find_channel(std::uint64_t incarnation) const {
+std::optional<ConnectionId> EngineLinks::find_reconciled_connection(std::uint64_t incarnation) const {
   const std::optional<ConnectionId> connection = find_connection(incarnation);
-  if (!connection) return std::nullopt;
-  const Link& link = links_.at(*connection);
-  if (link.is_interrupted && !link.is_reconciled) return std::nullopt;
-  return Channel{*connection, link.is_reconciled};
+  return connection && links_.at(*connection).is_reconciled ? connection : std::nullopt;
 }
 
 void EngineLinks::expect_receipt(ConnectionId connection) {
   std::optional<Duration>& delay = links_.at(connection).receipt_delay;
   delay = delay.value_or(0s);
-}
-
-std::vector<std::uint64_t> EngineLinks::list_incarnations() const {
-  std::vector<std::uint64_t> incarnations;
-  incarnations.reserve(links_.size());
-  for (const auto& [connection, link] : links_) incarnations.push_back(link.registration.incarnation());
-  return incarnations;
 }
 
 void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {
@@ -191,7 +158,6 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
     *message.mutable_demand() = demand;
     message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
     message.mutable_demand()->set_max_useful_quota(max_useful_quota);
-    if (!link.is_reconciled) message.mutable_demand()->clear_stored_revision();
     outbox_.send_waiting_batch(connection);
     effects_.send_to_engine(connection, message.SerializeAsString());
     if (!link.silence) link.request_time = state_.get_time();
@@ -261,20 +227,9 @@ Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Regi
     links_.erase(previous->second);
   }
   connections_by_incarnation_[registration.incarnation()] = connection;
-  links_[connection] = {.registration = registration, .is_interrupted = active_epoch_.has_value()};
-  if (is_collecting_reports_) {
-    request_report(registration.incarnation(), known_revision_);
-  } else if (active_epoch_) {
-    request_inventory(registration.incarnation());
-  }
+  links_[connection] = {.registration = registration};
+  if (active_epoch_) request_inventory(registration.incarnation());
   return {};
-}
-
-void EngineLinks::activate_link(ConnectionId connection) {
-  if (std::exchange(links_.at(connection).is_activated, true)) return;
-  proto::RelayMessage message = create_message();
-  message.mutable_activate();
-  effects_.send_to_engine(connection, message.SerializeAsString());
 }
 
 void EngineLinks::store_session_failure(const proto::SessionFailure& failure) {
@@ -300,7 +255,6 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
     if (record.index() >= kMaxEngineCount) return make_error("the group already has {} engines", kMaxEngineCount);
     record.set_name(registration.name());
     record.set_incarnation(registration.incarnation());
-    record.set_is_vacated(true);
     record.set_run_id(registration.run_id());
     record.set_is_draining(is_run_drained(registration.run_id()));
     record.set_media_address(registration.media_address());
@@ -356,8 +310,7 @@ const EngineLinks::Link* EngineLinks::find_link(const rules::Engine& engine) con
 proto::RelayMessage EngineLinks::create_message() const {
   proto::RelayMessage message;
   message.set_epoch(to_underlying(*active_epoch_));
-  // The engine's clock is the one that the merge continues.
-  if (!is_collecting_reports_) message.set_group_time_us(state_.get_time().count());
+  message.set_group_time_us(state_.get_time().count());
   return message;
 }
 

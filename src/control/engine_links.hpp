@@ -27,13 +27,6 @@ struct SessionFailure {
 // the active activation, liveness and quotas.
 class EngineLinks {
  public:
-  // A connection on which the engine has missed no batch of this epoch.
-  struct Channel {
-    ConnectionId connection{};
-    // Otherwise it may have missed some of the previous epoch.
-    bool is_reconciled = false;
-  };
-
   EngineLinks(const Config& config, ReplicatedTable& state, EngineOutbox& outbox, Effects& effects)
       : config_(config), state_(state), outbox_(outbox), effects_(effects) {}
 
@@ -42,8 +35,6 @@ class EngineLinks {
   std::optional<std::uint64_t> find_sender(ConnectionId connection, const proto::EngineMessage& message) const;
   void handle_disconnection(ConnectionId connection);
 
-  // Until activate_links, fences each engine with `epoch` and asks for its report.
-  void request_reports(Epoch epoch, rules::Revision known_revision);
   // Starts acting as the active of `epoch`. Inventories are requested after a delay and over several rounds, unless a
   // call, a suspicion or a recent re-pin needs them sooner: they would delay the commits that the media waits for.
   void activate_links(Epoch epoch);
@@ -51,19 +42,14 @@ class EngineLinks {
   void defer_activation();
   void deactivate_links();
 
-  // These three do nothing if the engine has no connection. After a merge, a new inventory follows the report.
-  void request_report(std::uint64_t incarnation, rules::Revision known_revision = 0);
+  // These two do nothing if the engine has no connection. The first also sends Activate, and both only once.
   void request_inventory(std::uint64_t incarnation);
   void mark_reconciled(std::uint64_t incarnation);
-  void request_all_inventories();
-  std::optional<Channel> find_channel(std::uint64_t incarnation) const;
-  // Sends Activate, unless it has been sent.
-  void activate_link(ConnectionId connection);
+  // Returns the connection on which the engine has been reconciled with the table, if there is one.
+  std::optional<ConnectionId> find_reconciled_connection(std::uint64_t incarnation) const;
   // Something waits for a receipt on `connection`, so a lost segment has to be retransmitted soon.
   void expect_receipt(ConnectionId connection);
   proto::RelayMessage create_message() const;
-  // Returns the engines that are connected.
-  std::vector<std::uint64_t> list_incarnations() const;
 
   // Called once per probe round. Sends `demand` where it is due, and reports loads that fell toward a lowered quota.
   void finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests);
@@ -87,10 +73,7 @@ class EngineLinks {
  private:
   struct Link {
     proto::Register registration;
-    bool is_activated = false;
     bool is_inventory_requested = false;
-    // It was opened during this relay's epoch, so batches for the engine may have been lost.
-    bool is_interrupted = false;
     // Its sessions equal the table's once the messages of all transactions have arrived.
     bool is_reconciled = false;
     // Set while a Demand is unanswered, and counted in rounds.
@@ -131,8 +114,6 @@ class EngineLinks {
   EngineOutbox& outbox_;
   Effects& effects_;
   std::optional<Epoch> active_epoch_;
-  bool is_collecting_reports_ = false;
-  rules::Revision known_revision_ = 0;
   // Until inventories are requested without need, counted in rounds.
   Duration activation_delay_{};
   Duration remaining_deferral_{};

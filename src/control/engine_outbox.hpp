@@ -6,8 +6,8 @@
 
 namespace pomona::control {
 
-// Lets a SessionBatch that nothing waits for share the next message to the same engine, because a write and its receipt
-// cost as much as several requests. The order of an engine's messages is kept.
+// Lets a SessionBatch that nothing waits for share the next message to the same engine, because a write
+// costs as much as several requests. The order of an engine's messages is kept.
 class EngineOutbox {
  public:
   explicit EngineOutbox(Effects& effects) : effects_(effects) {}

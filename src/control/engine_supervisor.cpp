@@ -82,7 +82,6 @@ bool EngineSupervisor::update_health(Duration probe_interval, TimePoint now) {
     const rules::Engine& engine = table.get_engine(change.engine);
     proto::EngineRecord record = engine.record;
     record.set_is_up(change.is_up);
-    record.set_is_vacated(false);
     state_.put_engine(record);
     state_.get_transaction().events.push_back(
         {{.type = change.is_up ? Event::Type::engine_up : Event::Type::engine_down,
@@ -237,7 +236,7 @@ bool EngineSupervisor::is_drain_undecided(rules::CallKey key) const {
   if (rule == nullptr || !rule->pin.is_set() || refusals_.is_final(*rule)) return false;
   const rules::Engine* source = find_drain_source(*rule);
   return source != nullptr && source->get_index() != rule->pin.engine &&
-         (!replicator_.is_stored(*rule, rule->get_revision()) || replicator_.is_pending(rule->pin));
+         (sessions_.awaits_receipt(rule->pin, rule->revision) || sessions_.is_pending(rule->pin));
 }
 
 std::vector<std::int32_t> EngineSupervisor::compute_call_count_offsets() const {
@@ -371,15 +370,12 @@ void EngineSupervisor::drain_engines(TimePoint now) {
 }
 
 void EngineSupervisor::erase_unused_engines(TimePoint now) {
-  // Pending record changes name their engines by index, which an erasure would free for reuse.
-  replicator_.encode_changes();
+  // Pending session changes name their engines by index, which an erasure would free for reuse.
+  sessions_.encode_changes();
   const auto engines = state_.get_table().get_engines();
   const auto is_down = [](const rules::Engine& engine) { return engine.is_present() && !engine.record.is_up(); };
   for (const rules::Engine& engine : engines) {
-    // A merge adopts nothing from an engine without a record.
-    const bool may_have_only_copy =
-        engine.record.is_unmerged() || !(engine.record.is_up() || engine.record.is_vacated());
-    if (!engine.is_present() || !engine.calls.rules.empty() || may_have_only_copy) continue;
+    if (!engine.is_present() || !engine.calls.rules.empty()) continue;
     const Duration retention = engine.record.is_draining() ? kDrainedEngineRetention : kDownEngineRetention;
     const auto is_expired = [&] {
       return now - health_.get_last_progress_time(engine) >= retention &&

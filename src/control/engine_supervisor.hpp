@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "control/drain_window.hpp"
-#include "control/engine_replicator.hpp"
+#include "control/engine_sessions.hpp"
 #include "control/refusal_history.hpp"
 #include "control/token_generator.hpp"
 #include "placement/call_isolator.hpp"
@@ -17,12 +17,12 @@ namespace pomona::control {
 // are down, draining or lossy.
 class EngineSupervisor {
  public:
-  EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, EngineReplicator& replicator,
+  EngineSupervisor(const Config& config, ReplicatedTable& state, EngineLinks& links, EngineSessions& sessions,
                    TokenGenerator& tokens)
       : config_(config),
         state_(state),
         links_(links),
-        replicator_(replicator),
+        sessions_(sessions),
         tokens_(tokens),
         health_(config.engine_health) {}
 
@@ -102,7 +102,7 @@ class EngineSupervisor {
   const Config& config_;
   ReplicatedTable& state_;
   EngineLinks& links_;
-  EngineReplicator& replicator_;
+  EngineSessions& sessions_;
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
   placement::CallIsolator isolator_{state_.get_table()};

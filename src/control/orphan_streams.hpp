@@ -6,18 +6,14 @@
 
 namespace pomona::control {
 
-// On the active: the free slots to which an SBC still sends, because its call is missing from the table.
+// On the active: the free slots to which an SBC still sends, although its call has ended or was reaped.
 class OrphanStreams {
  public:
-  // A new active has received a packet of each stream after this long. It exceeds the longest ptime.
-  static constexpr Duration kDetectionTime = 130ms;
-
   explicit OrphanStreams(ReplicatedTable& state) : state_(state) {}
 
   void record_packet(const dataplane::OrphanPacket& report);
   // Moves the next free slots to the end of the allocation order, until `call` can have those that follow. It cannot if
-  // it would accept their stream as its own, or if a late copy may restore their call. Returns false if no slots are
-  // left.
+  // it would accept their stream as its own. Returns false if no slots are left.
   bool skip_used_slots(const rules::CallDescription& call);
 
  private:
@@ -26,10 +22,6 @@ class OrphanStreams {
     rules::QueueDeadline expiry_time{};
   };
 
-  // Returns the position in the allocation order of the first `count` consecutive slots that do not satisfy
-  // `is_conflict`.
-  std::optional<std::uint32_t> find_usable_slots(std::size_t count, std::uint32_t max_position,
-                                                 absl::FunctionRef<bool(std::size_t slot)> is_conflict) const;
   // `slot` may have any value.
   std::optional<Ipv4Address> find_source(std::size_t slot) const;
 

@@ -19,8 +19,6 @@ void store_recording_parts(const proto::RecordingReport& report, const Config& c
       addition.mutable_part()->set_engine_name(state.get_table().get_engine(rule->pin.engine).record.name());
       addition.mutable_part()->set_path(path);
     });
-    state.get_transaction().record_changes.push_back(
-        {RecordChange::Type::media_state, rule->pin, to_underlying(rule->get_key())});
   }
 }
 

@@ -1,20 +1,12 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <fmt/format.h>
 
 #include <map>
 
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
-
-// How long a request waits for the engines to accept or refuse a call. Long enough to load a prompt.
-inline constexpr std::chrono::seconds kAcceptanceTimeout = 5s;
-
-inline std::string describe_acceptance_timeout() {
-  return fmt::format("no engine accepted it within {} s", kAcceptanceTimeout.count());
-}
 
 // Returns whether a session that fails for `reason` still has audio.
 inline bool is_recording_error(std::string_view reason) { return reason.starts_with("service.record:"); }

@@ -52,41 +52,20 @@ void ReplicatedTable::advance_time(GroupTime now) {
 
 void ReplicatedTable::put_rule(proto::PutRule& state, const rules::CallDescription& call) {
   table_->put_rule(state, call, *this);
-  if (!is_logging_) return;
   state.mutable_call()->assign(call.serialized.get_bytes());
   append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
 }
 
-void ReplicatedTable::set_mapping(const rules::Rule& rule, const dataplane::MappingProposal& proposal) {
-  execute_command([&](proto::Command& command) {
-    rules::encode_mapping(proposal.slot, proposal.mapping, *command.mutable_set_mapping());
-  });
-  transaction_.dataplane_commands.pop_back();
-  transaction_.mappings.push_back({{proposal.slot, proposal.mapping}, rule.get_key(), rule.pin, rule.media_revision});
-  transaction_.record_changes.push_back({RecordChange::Type::media_state, rule.pin, to_underlying(rule.get_key())});
-  transaction_.has_urgent_mapping |= proposal.is_urgent;
-}
-
-void ReplicatedTable::repeat_recent_changes() {
-  // A takeover's detection time, and the time for which the previous active waited for an engine.
-  constexpr GroupTime kMaxAge = 200ms;
-  for (const auto& [time, slot] : recent_mappings_) {
-    if (const rules::Rule* rule = time >= time_ - kMaxAge ? table_->find_rule(slot) : nullptr) {
-      transaction_.record_changes.push_back(
-          {RecordChange::Type::media_state, rule->pin, to_underlying(rule->get_key())});
-    }
-  }
-  const rules::TimedQueue<std::uint64_t>& ended_calls = table_->get_ended_calls();
-  const GroupTime min_deadline = time_ - kMaxAge + config_.tombstone_lifetime;
-  for (std::size_t count = ended_calls.get_size(); count > 0 && !ended_calls.is_due(count - 1, min_deadline); --count) {
-    transaction_.record_changes.push_back(
-        {.type = RecordChange::Type::erasure, .key = ended_calls.get_value(count - 1)});
-  }
-}
-
-void ReplicatedTable::add_tombstone(std::uint64_t key, rules::Pin pin) {
+void ReplicatedTable::add_tombstone(std::uint64_t key) {
   execute_command([&](proto::Command& command) { command.set_add_tombstone(key); });
-  transaction_.record_changes.push_back({RecordChange::Type::request_tombstone, pin, key});
+}
+
+void ReplicatedTable::add_tombstone(std::uint64_t key, std::chrono::seconds lifetime) {
+  execute_command([&](proto::Command& command) {
+    proto::TimedValues& tombstones = *command.mutable_restore_tombstones();
+    tombstones.add_values(key);
+    tombstones.add_deadlines_s(std::chrono::ceil<rules::QueueDeadline>(time_ + lifetime).count());
+  });
 }
 
 void ReplicatedTable::erase_rule(const rules::Rule& rule) {
@@ -102,24 +81,19 @@ void ReplicatedTable::advance_revision(rules::Revision minimum) {
   execute_command([&](proto::Command& command) { command.set_set_revision(revision); });
 }
 
-void ReplicatedTable::rewrite_table(absl::FunctionRef<void()> change_table) {
-  if (previous_table_) reset_state();
-  finish_restore();
-  is_logging_ = false;
-  // This table may be stale, so its tentative changes may have been accepted and acknowledged since.
-  execute_command([&](proto::Command& command) {
-    proto::SlotList& slots = *command.mutable_finalize_rules();
-    for (const LegSlot slot : table_->list_tentative_rules()) slots.add_slots(to_underlying(slot));
-  });
-  change_table();
-  is_logging_ = true;
-  recent_mappings_.clear();
+void ReplicatedTable::continue_group_time() {
+  const GroupTime lag = table_->get_entry_time() - time_;
+  if (lag <= 0s) return;
+  advance_time(table_->get_entry_time());
+  const GroupTime offset = table_->get_clock_offset() + lag;
+  execute_command([&](proto::Command& command) { command.mutable_set_clock_state()->set_offset_us(offset.count()); });
 }
 
 std::string ReplicatedTable::take_entry() {
   batch_.Clear();
   if (std::exchange(command_count_, 0) == 0) batch_.add_commands();
   batch_.set_group_time_us(time_.count());
+  table_->set_entry_time(time_);
   batch_.AppendToString(&entry_);
   // The log retains a copy without spare capacity.
   std::string entry = entry_;
@@ -136,7 +110,6 @@ std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() 
 }
 
 void ReplicatedTable::reset_state() {
-  if (!previous_table_) previous_table_ = std::move(table_);
   table_ = create_table(config_);
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
@@ -173,25 +146,23 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }
-  const std::uint64_t key = to_underlying(rule.get_key());
   if (previous_pin.is_set() && previous_pin != rule.pin) {
-    transaction_.record_changes.push_back({RecordChange::Type::move, previous_pin, key});
+    transaction_.session_changes.push_back({SessionChange::Type::move, previous_pin, rule.get_key()});
     last_repin_time_ = time_;
   }
-  // Confirming a leg, or restoring a rule as its engine has it, gives it no new revision.
-  if (rule.get_revision() == table_->get_revision()) {
-    transaction_.record_changes.push_back({RecordChange::Type::rule, rule.pin, key});
+  if (rule.pin.is_set() && rule.revision == table_->get_revision()) {
+    transaction_.session_changes.push_back({SessionChange::Type::update, rule.pin, rule.get_key()});
   }
 }
 
 void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
-  transaction_.record_changes.push_back({RecordChange::Type::erasure, rule.pin, to_underlying(rule.get_key())});
+  if (rule.pin.is_set())
+    transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});
 }
 
 void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {
   transaction_.dataplane_commands.emplace_back(dataplane::SetMapping{leg.slot, leg.mapping});
-  recent_mappings_.push_back({time_, leg.slot});
 }
 
 void ReplicatedTable::handle_endpoint_release(Endpoint remote) {
@@ -204,12 +175,6 @@ void ReplicatedTable::handle_engine_change(const proto::EngineRecord& record, co
     transaction_.dataplane_commands.emplace_back(
         dataplane::SetEngine{static_cast<EngineIndex>(record.index()), Ipv4Address{record.media_address()}});
   }
-  // Quotas change often in a shared pool, and an engine's report states its own.
-  const auto get_state = [](const proto::EngineRecord& entry) {
-    return std::tuple(entry.incarnation(), entry.is_up(), entry.is_draining(), entry.is_vacated(), entry.is_unmerged(),
-                      entry.is_on_active_host());
-  };
-  transaction_.changes_roster |= get_state(record) != get_state(previous);
 }
 
 }  // namespace pomona::control

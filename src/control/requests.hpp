@@ -18,7 +18,7 @@ namespace pomona::control {
 // applied requests for the tombstone time, across takeovers, and answers a repeat with Outcome::duplicate.
 enum class Fingerprint : std::uint64_t { none = 0 };
 
-// A rule's version identifies its description to engines and merges, so it increases with a rollback too. For clients a
+// A rule's version identifies its description to engines, so it increases with a rollback too. For clients a
 // refused change never happened. So the low bits count the changes in effect, and the high bits count the rollbacks.
 inline constexpr std::uint32_t kRollbackVersionStep = 1U << 20;
 
@@ -83,10 +83,9 @@ struct GetCall {
   bool is_speculative = false;
   // The response cannot overtake a packet that was sent under an earlier version of the call.
   bool waits_for_drain = false;
-  // The client is about to create the call with `is_emergency`. The read of an unknown call is then refused during an
-  // outage that would refuse that setup, and not because a missing engine may have the call.
+  // The client is about to create the call. The read of an unknown call is then refused during an outage that would
+  // refuse that setup.
   bool precedes_setup = false;
-  bool is_emergency = false;
 };
 
 // The largest ListCalls::limit.

@@ -5,12 +5,10 @@
 
 namespace pomona::control {
 
-void ResponseQueue::add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses,
-                              rules::Revision revision) {
+void ResponseQueue::add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses) {
   if (endpoints.empty() && responses.empty()) return;
   draining_response_count_ += responses.size();
   drains_.push_back({.barrier = last_barrier_ + 1,
-                     .revision = revision,
                      .creation_time = last_poll_time_,
                      .endpoints = std::move(endpoints),
                      .responses = std::move(responses)});
@@ -62,11 +60,10 @@ TimePoint ResponseQueue::get_last_delay_time(TimePoint now) const {
   return has_late_drain || !held_responses_.empty() ? now : last_delay_time_;
 }
 
-void ResponseQueue::send_drained_responses(rules::Revision stored_revision, TimePoint now) {
+void ResponseQueue::send_drained_responses(TimePoint now) {
   last_poll_time_ = now;
   last_delay_time_ = get_last_delay_time(now);
-  while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now &&
-         drains_.front().revision <= stored_revision) {
+  while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now) {
     Drain& drain = drains_.front();
     for (const Endpoint remote : drain.endpoints) drain_counts_.prefetch_value(remote);
     for (const Endpoint remote : drain.endpoints) drain_counts_.set_value(remote, drain_counts_.get_value(remote) - 1);
@@ -92,19 +89,11 @@ void ResponseQueue::refuse_held_responses(const Response& response) {
 void ResponseQueue::replace_held_responses(const Response& response) {
   if (!std::exchange(is_holding_, false)) return;
   refuse_held_responses(response);
-  for (Drain& drain : drains_) replace_responses(drain, response);
-}
-
-void ResponseQueue::replace_unstored_responses(rules::Revision stored_revision, const Response& response) {
+  draining_response_count_ = 0;
   for (Drain& drain : drains_) {
-    if (std::exchange(drain.revision, 0) > stored_revision) replace_responses(drain, response);
+    for (const PendingResponse& pending : std::exchange(drain.responses, {}))
+      effects_.send_response(pending.request, response);
   }
-}
-
-void ResponseQueue::replace_responses(Drain& drain, const Response& response) {
-  draining_response_count_ -= drain.responses.size();
-  for (const PendingResponse& pending : std::exchange(drain.responses, {}))
-    effects_.send_response(pending.request, response);
 }
 
 void ResponseQueue::send_response(PendingResponse pending) {

@@ -21,8 +21,8 @@ class ResponseQueue {
   bool is_draining(Endpoint remote) const { return drain_counts_.get_value(remote) > 0; }
   void prefetch_endpoint(Endpoint remote) const { drain_counts_.prefetch_value(remote); }
 
-  // Starts a drain after the data plane commands that have been sent. It also waits until the engines have `revision`.
-  void add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses, rules::Revision revision);
+  // Starts a drain after the data plane commands that have been sent.
+  void add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses);
   // Sends a response that waits for no drain, unless responses are held.
   void add_response(PendingResponse pending);
   // Waits for nothing but the statistics, if `pending` includes them.
@@ -36,8 +36,7 @@ class ResponseQueue {
     path_delays_.record_sample(report, now);
   }
   void handle_statistics(const dataplane::LegStatisticsReply& reply);
-  // `stored_revision` is what all engines have.
-  void send_drained_responses(rules::Revision stored_revision, TimePoint now);
+  void send_drained_responses(TimePoint now);
 
   // Holds everything, because the previous active may not be fenced yet.
   void hold_responses() { is_holding_ = true; }
@@ -48,8 +47,6 @@ class ResponseQueue {
   void refuse_held_responses(const Response& response);
   // Ends the hold, and answers all that it held with `response` instead.
   void replace_held_responses(const Response& response);
-  // Likewise for the drains that wait for a revision above `stored_revision`.
-  void replace_unstored_responses(rules::Revision stored_revision, const Response& response);
 
   // Returns the last time at which a response was waiting for a fence or a stalled thread.
   TimePoint get_last_delay_time(TimePoint now) const;
@@ -58,7 +55,6 @@ class ResponseQueue {
  private:
   struct Drain {
     std::uint64_t barrier = 0;
-    rules::Revision revision = 0;
     TimePoint deadline = TimePoint::max();
     // At most one poll before the drain was added.
     TimePoint creation_time;
@@ -67,7 +63,6 @@ class ResponseQueue {
   };
 
   void start_drain_interval(Drain& drain, TimePoint now);
-  void replace_responses(Drain& drain, const Response& response);
 
   const Config& config_;
   Effects& effects_;

@@ -64,7 +64,6 @@ struct Event {
     call_unpinned,
     call_failed,
     call_ended,
-    merge,
   };
 
   Type type{};

@@ -30,8 +30,8 @@ bool is_earlier_failure(const proto::UndoRecord& undo, std::string_view reason) 
 
 }  // namespace
 
-TentativeChanges::TentativeChanges(ReplicatedTable& state, const EngineReplicator& replicator)
-    : state_(state), table_(state.get_table()), replicator_(replicator) {
+TentativeChanges::TentativeChanges(ReplicatedTable& state, const EngineSessions& sessions)
+    : state_(state), table_(state.get_table()), sessions_(sessions) {
   for (const LegSlot slot : table_.list_tentative_rules()) {
     insert_change(*table_.find_rule(slot), *table_.find_undo_record(slot), /*is_replicated=*/true);
   }
@@ -43,8 +43,7 @@ TentativeChanges::Change& TentativeChanges::insert_change(const rules::Rule& rul
   change.call_key = rule.get_key();
   change.undo = std::move(undo);
   change.is_replicated = is_replicated;
-  change.pin = rule.pin;
-  change.revision = rule.get_revision();
+  change.wait = AcceptanceWait(rule);
   check_invariant(changes_by_call_.emplace(change.call_key, &change).second, "a call has one tentative change");
   return change;
 }
@@ -55,6 +54,7 @@ void TentativeChanges::add_change(PendingResponse pending, bool replicates_recor
   }
   Change& change = insert_change(*table_.find_rule(*pending.call_key), std::move(*pending.undo), replicates_record);
   pending.undo.reset();
+  pending.waits_for_acceptance = false;
   change.response = std::move(pending);
   ++request_count_;
 }
@@ -106,33 +106,24 @@ std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change
     if (!group.has_media_outage) return std::nullopt;
     return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine answers the new active"}};
   }
-  // An update does not wait for an engine that is down, because its call needs a new one anyway.
-  const bool lacks_engine = is_setup && !(rule.pin.is_set() && table_.get_engine(rule.pin.engine).record.is_up());
-  if (!lacks_engine) {
-    if (!replicator_.is_stored(rule, change.revision)) return std::nullopt;
-    if (!replicator_.is_pending(rule.pin)) return Decision{};
-  }
-  if (!change.deadline) change.deadline = now + kAcceptanceTimeout;
-  std::optional<std::string> reason =
-      rule.pin.is_set() ? find_refusal(rule) : "its engine failed, and no other could take it";
-  if (!reason && now < *change.deadline) return std::nullopt;
-  if (!reason) reason = describe_acceptance_timeout();
-  if (is_earlier_failure(change.undo, *reason)) return Decision{};
-  return Decision{Response{.outcome = lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
-                           .message = fmt::format("the engines refuse call {:?}: {}", rule.get_id(), *reason)}};
+  const auto verdict = change.wait.find_verdict(rule, is_setup, sessions_, find_refusal, now);
+  if (!verdict) return std::nullopt;
+  if (!verdict->error || is_earlier_failure(change.undo, *verdict->error))
+    return Decision{.engine_error = verdict->error};
+  return Decision{Response{.outcome = verdict->lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
+                           .message = fmt::format("the engines refuse call {:?}: {}", rule.get_id(), *verdict->error)}};
 }
 
 void TentativeChanges::refuse_requests(Change& change, const rules::Rule& rule, const Response& refusal,
                                        Released& released) {
   if (change.response) {
     change.response->response = refusal;
-    // It then waits until all engines have the reverted call. The next call on a released endpoint waits for the drain.
-    change.response->call_key.reset();
+    // The next call on a released endpoint waits for the drain.
     change.response->waits_for_drain = false;
   }
   std::erase_if(change.deferred_requests, [&](const WaitingRequest& request) {
     if (!is_repetition(request.request, Fingerprint{change.undo.fingerprint()}, rule)) return false;
-    released.responses.push_back({.request = request.id, .response = refusal, .is_write = true});
+    released.responses.push_back({.request = request.id, .response = refusal});
     return true;
   });
 }
@@ -144,20 +135,18 @@ TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& gr
   // Returns whether `change` is decided. The teardown of a call has removed its undo record.
   const auto decide_change = [&](Change& change) {
     const rules::Rule* rule = table_.find_rule(change.call_key);
-    if (rule != nullptr && rule->pin != change.pin) {
-      change.pin = rule->pin;
-      change.revision = rule->get_revision();
-    }
-    if (change.revision > group.committed_revision) return false;
+    if (rule != nullptr) change.wait.follow_call(*rule);
+    if (change.wait.get_revision() > group.committed_revision) return false;
     const auto decision = rule != nullptr ? find_decision(change, *rule, group, find_refusal, now) : Decision{};
     if (!decision) return false;
     request_count_ -= count_requests(change);
     if (decision->refusal) {
       refuse_requests(change, *rule, *decision->refusal, released);
       revert_change(*rule, change.undo);
-    } else if (change.response) {
-      // The response to a change that is accepted despite an error reports that error.
-      change.response->waits_for_acceptance = rule != nullptr && replicator_.is_pending(rule->pin);
+    } else if (change.response && rule != nullptr) {
+      CallRecord& call = change.response->response.calls.front();
+      update_engine_name(table_, *rule, call);
+      if (decision->engine_error) call.engine_error = decision->engine_error;
     }
     if (change.is_replicated && table_.find_rule(change.call_key) != nullptr)
       decided_slots.add_slots(change.undo.slot());
@@ -176,13 +165,12 @@ TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& gr
   return released;
 }
 
-std::vector<RequestId> TentativeChanges::abandon_requests() {
+std::vector<RequestId> TentativeChanges::list_requests() const {
   std::vector<RequestId> requests;
-  for (Change& change : changes_) {
-    if (const auto pending = std::exchange(change.response, std::nullopt)) requests.push_back(pending->request);
-    for (const WaitingRequest& request : std::exchange(change.deferred_requests, {})) requests.push_back(request.id);
+  for (const Change& change : changes_) {
+    if (change.response) requests.push_back(change.response->request);
+    for (const WaitingRequest& request : change.deferred_requests) requests.push_back(request.id);
   }
-  request_count_ = 0;
   return requests;
 }
 

@@ -4,8 +4,7 @@
 
 #include <list>
 
-#include "control/engine_replicator.hpp"
-#include "control/refusal_history.hpp"
+#include "control/acceptance_wait.hpp"
 
 namespace pomona::control {
 
@@ -33,7 +32,7 @@ class TentativeChanges {
   };
 
   // Inherits the tentative rules of `state`.
-  TentativeChanges(ReplicatedTable& state, const EngineReplicator& replicator);
+  TentativeChanges(ReplicatedTable& state, const EngineSessions& sessions);
 
   // Takes the response to a change of the open transaction, which has an undo record. Without `replicates_record`, no
   // other relay can revert the change.
@@ -43,8 +42,8 @@ class TentativeChanges {
   // Accepts or reverts each committed change on which the engines have decided.
   Released decide_changes(const GroupState& group, RefusalFinder find_refusal, RevertHandler revert_change,
                           TimePoint now);
-  // Returns the unanswered requests, and forgets them. Their changes are still decided.
-  std::vector<RequestId> abandon_requests();
+  // Returns the unanswered requests, at the end of the epoch.
+  std::vector<RequestId> list_requests() const;
 
   std::size_t get_request_count() const { return request_count_; }
 
@@ -53,19 +52,17 @@ class TentativeChanges {
     rules::CallKey call_key{};
     proto::UndoRecord undo;
     bool is_replicated = false;
-    // Empty if the change was inherited, or its request was abandoned.
+    // Empty if the change was inherited.
     std::optional<PendingResponse> response;
     std::vector<WaitingRequest> deferred_requests;
-    // The engine of `pin` must have the call as of `revision`. Both change when the call moves.
-    rules::Pin pin;
-    rules::Revision revision = 0;
-    // Set once the change waits for more than a receipt.
-    std::optional<TimePoint> deadline;
+    AcceptanceWait wait;
   };
 
   struct Decision {
     // Set unless the change is accepted.
     std::optional<Response> refusal;
+    // Of a change that is accepted although its call has it.
+    std::optional<std::string> engine_error;
   };
 
   Change& insert_change(const rules::Rule& rule, proto::UndoRecord undo, bool is_replicated);
@@ -83,7 +80,7 @@ class TentativeChanges {
 
   ReplicatedTable& state_;
   const rules::RuleTable& table_;
-  const EngineReplicator& replicator_;
+  const EngineSessions& sessions_;
   std::list<Change> changes_;
   absl::flat_hash_map<rules::CallKey, Change*> changes_by_call_;
   std::size_t request_count_ = 0;

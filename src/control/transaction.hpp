@@ -29,12 +29,8 @@ struct PendingResponse {
   Response response;
   bool waits_for_drain = false;
   bool includes_statistics = false;
-  // If set, the response describes this call and waits for its engines. Otherwise it waits for all engines.
+  // The call that the response describes, if there is one.
   std::optional<rules::CallKey> call_key;
-  // It waits for all engines although it has a call_key.
-  bool waits_for_all_engines = false;
-  // It confirms a setup, an update or a teardown.
-  bool is_write = false;
   // It waits until the call's engine has accepted the call, or the engines have refused it.
   bool waits_for_acceptance = false;
   // Its request has changed nothing, because it repeats an earlier one.
@@ -51,41 +47,25 @@ struct PendingEngineMessage {
   std::optional<Duration> max_delay;
 };
 
-// An anchor or checkpoint that takes effect once the call's engine has stored it.
-struct PendingMapping {
-  dataplane::SetMapping command;
-  rules::CallKey call_key{};
-  rules::Pin pin;
-  rules::Revision revision = 0;
-};
-
 struct PendingEvent {
   Event event;
   // If set, event.duration runs from here to the commit.
   std::optional<TimePoint> start_time;
 };
 
-// A change of the table that an engine has to store.
-struct RecordChange {
+// A change of the table that concerns the engine of `pin`.
+struct SessionChange {
   enum class Type : std::uint8_t {
-    rule,
-    // A mapping or a recording part.
-    media_state,
-    // The call has left `pin`.
+    // The call has got the pin, or another description.
+    update,
+    // The call has left the pin.
     move,
     erasure,
-    request_tombstone,
-    // A request_tombstone for every engine.
-    broadcast_tombstone,
   };
 
   Type type{};
-  // The call's pin at the time of the change.
   rules::Pin pin;
-  // A CallKey, or the key of a request's tombstone.
-  std::uint64_t key = 0;
-  // Of a tombstone that is sent again. 0 for a new one.
-  std::uint32_t deadline_s = 0;
+  rules::CallKey call_key{};
 };
 
 // The effects of one log entry, which are withheld until it is committed.
@@ -95,11 +75,8 @@ struct Transaction {
   rules::Revision revision = 0;
   // A re-pin adds thousands, for which a vector would copy and fault in megabytes.
   std::deque<dataplane::Command> dataplane_commands;
-  std::vector<PendingMapping> mappings;
   // Turned into engine_messages before the entry is appended.
-  std::vector<RecordChange> record_changes;
-  bool changes_roster = false;
-  bool has_urgent_mapping = false;
+  std::vector<SessionChange> session_changes;
   std::vector<PendingEngineMessage> engine_messages;
   std::vector<Endpoint> released_endpoints;
   std::vector<PendingResponse> responses;

@@ -16,8 +16,6 @@ constexpr Duration kMaxQueryInterval = 1s;
 constexpr Duration kQueryTimeout = 1s;
 // A served group that has neither sessions nor an active relay for this long is replaced by another.
 constexpr Duration kAbsenceTimeout = 5s;
-// Applies instead if the group's next merge may need the engine's records.
-constexpr Duration kLongAbsenceTimeout = 5min;
 // An offer is replaced when it differs from the target by this fraction of the target's unused part.
 constexpr double kOfferTolerance = 0.1;
 
@@ -27,12 +25,6 @@ ControlPlane::ControlPlane(Config config, std::uint64_t seed)
     : config_(std::move(config)), random_(seed), mean_query_interval_(kMinQueryInterval) {}
 
 void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
-  for (auto entry = groups_.begin(); entry != groups_.end();) {
-    const auto& [id, group] = *entry++;
-    if (group.membership.is_reconciled() && group.membership.get_last_contact_time() > group.session_loss_time) {
-      renew_group(id, now, effects);
-    }
-  }
   remove_finished_groups(now, effects);
   add_initial_groups(now, effects);
   if (next_query_time_ <= now) {
@@ -83,21 +75,10 @@ void ControlPlane::set_groups(GroupTable groups, TimePoint now, Effects& effects
 
 void ControlPlane::renew_incarnation(TimePoint now, Effects& effects) {
   run_id_ = generate_identifier();
-  for (auto entry = groups_.begin(); entry != groups_.end();) {
-    auto& [id, group] = *entry++;
-    if (group.membership.has_records()) {
-      group.session_loss_time = now;
-      effects.media_commands.push_back({id, DetachGroup{}});
-    } else {
-      renew_group(id, now, effects);
-    }
+  for (auto& [id, group] : std::exchange(groups_, {})) {
+    group.membership.detach(effects);
+    if (group.phase == Phase::serving) add_group(id, Phase::serving, now, effects);
   }
-}
-
-void ControlPlane::renew_group(GroupId id, TimePoint now, Effects& effects) {
-  const auto node = groups_.extract(id);
-  node.mapped().membership.detach(effects);
-  if (node.mapped().phase == Phase::serving) add_group(id, Phase::serving, now, effects);
 }
 
 void ControlPlane::limit_capacity(std::uint32_t capacity, Effects& effects) {
@@ -163,7 +144,7 @@ bool ControlPlane::is_finished(const Group& group, TimePoint now) const {
   const bool is_empty = !membership.has_sessions() && membership.get_held_quota() == 0;
   if (group.phase == Phase::serving) {
     if (config_.groups.size() == 1 || (is_empty && can_serve_all_groups())) return false;
-    return is_absent && (silence > kLongAbsenceTimeout || !membership.has_records());
+    return is_absent;
   }
   // Only the connection tells the engine when its drain ends.
   if (group.phase == Phase::retiring && membership.is_drained()) return is_absent;

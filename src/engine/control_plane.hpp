@@ -26,8 +26,6 @@ class ControlPlane {
   // empty table leaves the pool.
   void set_groups(GroupTable groups, TimePoint now, Effects& effects);
   // Drops all sessions and registers again as a new incarnation. For an engine that has lost its sessions' state.
-  // A group without an active may have no other copy of the records, so a membership lasts until an active that has
-  // merged them sends its next message.
   void renew_incarnation(TimePoint now, Effects& effects);
   // From now on offers at most `capacity`, or Config::capacity if that is less. Sessions beyond it stay.
   void limit_capacity(std::uint32_t capacity, Effects& effects);
@@ -53,7 +51,6 @@ class ControlPlane {
     Membership membership;
     Phase phase;
     TimePoint leave_deadline = TimePoint::max();
-    TimePoint session_loss_time = TimePoint::max();
   };
 
   struct ServedGroups {
@@ -64,7 +61,6 @@ class ControlPlane {
   // Never returns 0.
   std::uint64_t generate_identifier() { return random_() | 1; }
   void add_group(GroupId id, Phase phase, TimePoint now, Effects& effects);
-  void renew_group(GroupId id, TimePoint now, Effects& effects);
   void start_serving(GroupId id, Effects& effects);
   void add_initial_groups(TimePoint now, Effects& effects);
   void remove_finished_groups(TimePoint now, Effects& effects);

@@ -88,22 +88,11 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
 
   last_contact_time_ = now;
   const Duration delay = measure_delay(message, now);
-  is_reconciled_ |= message.session_batch().revision() != 0;
-  if (is_reconciled_) {
-    record_clock_ = clock_tracker_.get_clock();
-    record_time_ = now;
-  }
   if (message.has_session_batch()) handle_sessions(message.session_batch(), delay, now, effects);
   if (message.has_inventory_request()) send_inventory(effects);
-  if (message.has_report_request()) send_report(message.report_request(), now, effects);
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
   if (message.has_demand()) {
     const proto::Demand& demand = message.demand();
-    // Before the reconciliation, a merge may need all tombstones, and the active may have another clock.
-    if (is_reconciled_) {
-      records_.erase_obsolete_entries(decode_group_time(message.group_time_us()).value_or(0s),
-                                      demand.stored_revision());
-    }
     is_drained_ = demand.is_draining();
     // The total counts offers, not a load that exceeds them.
     const std::uint32_t own_quota = offer_ ? std::min(offer_->quota(), committed_quota_) : committed_quota_;
@@ -122,7 +111,6 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
   epoch_ = epoch;
   active_relay_ = relay;
   offer_.reset();
-  is_reconciled_ = false;
   clock_tracker_.invalidate_clock();
   effects.media_commands.push_back({group_, RaiseEpoch{epoch}});
   for (const auto& [pin_token, report] : recording_reports_)
@@ -131,18 +119,12 @@ void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) 
 
 void Membership::send_inventory(Effects& effects) const {
   proto::Inventory& inventory = *add_message(*active_relay_, effects).mutable_inventory();
-  records_.fill_inventory(inventory);
-  for (const PinToken pin_token : pending_sessions_) inventory.add_pending_pin_tokens(to_underlying(pin_token));
-}
-
-void Membership::send_report(const proto::ReportRequest& request, TimePoint now, Effects& effects) const {
-  std::vector<proto::Report> pages = records_.create_report(request.known_revision());
-  if (record_clock_) {
-    pages.front().set_group_time_us(record_clock_->to_group_time(now).count());
-    pages.front().set_record_age_ms((now - record_time_) / 1ms);
+  for (const auto& [pin_token, session] : sessions_) {
+    inventory.add_pin_tokens(to_underlying(pin_token));
+    inventory.add_call_keys(session.call_key);
+    inventory.add_versions(session.version);
   }
-  pages.front().set_quota(get_held_quota());
-  for (proto::Report& page : pages) *add_message(*active_relay_, effects).mutable_report() = std::move(page);
+  for (const PinToken pin_token : pending_sessions_) inventory.add_pending_pin_tokens(to_underlying(pin_token));
 }
 
 Duration Membership::measure_delay(const proto::RelayMessage& message, TimePoint now) {
@@ -153,8 +135,7 @@ Duration Membership::measure_delay(const proto::RelayMessage& message, TimePoint
 }
 
 void Membership::handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects) {
-  records_.apply_batch(batch);
-  proto::Receipt& receipt = *add_message(*active_relay_, effects).mutable_receipt();
+  proto::Receipt receipt;
   receipt.set_revision(batch.revision());
   receipt.set_media_revision(batch.media_revision());
   for (const auto* pin_tokens : {&batch.ended_pin_tokens(), &batch.moved_pin_tokens()}) {
@@ -163,18 +144,17 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, Duration dela
   for (const proto::Session& session : batch.sessions()) {
     const PinToken pin_token{session.pin_token()};
     const auto previous = sessions_.find(pin_token);
-    if (session.role() != proto::Session::RUNNING ||
-        (previous != sessions_.end() && previous->second.version == session.version())) {
+    if (session.is_backup() || (previous != sessions_.end() && previous->second.version == session.version())) {
       continue;
     }
     auto description = parse_session(group_, session, delay, now);
     if (!description) {
       spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
-      if (previous == sessions_.end()) records_.erase_record(session.pin_token());
       continue;
     }
     const proto::Call& call = (*description)->call;
-    load_ += call.cost() - std::exchange(sessions_[pin_token], Session{session.version(), call.cost()}).cost;
+    load_ += call.cost() -
+             std::exchange(sessions_[pin_token], Session{session.call_key(), session.version(), call.cost()}).cost;
     if (can_refuse_ && can_refuse_(call)) {
       pending_sessions_.insert(pin_token);
       receipt.add_pending_pin_tokens(session.pin_token());
@@ -183,6 +163,7 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, Duration dela
     }
     effects.media_commands.push_back({group_, SetSession{std::move(*description)}});
   }
+  if (receipt.ByteSizeLong() > 0) *add_message(*active_relay_, effects).mutable_receipt() = std::move(receipt);
 }
 
 void Membership::stop_session(PinToken pin_token, proto::Receipt& receipt, Effects& effects) {
@@ -211,12 +192,12 @@ void Membership::handle_session_result(const SessionResult& result, Effects& eff
     if (active_relay_) *add_message(*active_relay_, effects).mutable_recording_report() = report;
   }
   if (result.version != session->second.version) return;
-  if (result.prompt_start_time && active_relay_ && record_clock_) {
+  if (result.prompt_start_time && active_relay_ && clock_tracker_.is_valid()) {
     proto::PromptStart& report = *add_message(*active_relay_, effects).mutable_prompt_start();
     report.set_pin_token(to_underlying(address.pin_token));
     report.set_first_leg_slot(to_underlying(address.leg_slots[0]));
     report.set_version(result.version);
-    report.set_group_time_us(record_clock_->to_group_time(*result.prompt_start_time).count());
+    report.set_group_time_us(clock_tracker_.get_clock().to_group_time(*result.prompt_start_time).count());
   }
   if (!result.error && pending_sessions_.erase(address.pin_token) > 0 && active_relay_) {
     add_message(*active_relay_, effects).mutable_receipt()->add_accepted_pin_tokens(to_underlying(address.pin_token));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <optional>
 #include <set>
@@ -9,7 +9,6 @@
 #include "engine/config.hpp"
 #include "engine/effects.hpp"
 #include "engine/quota_policy.hpp"
-#include "engine/record_store.hpp"
 
 namespace pomona::engine {
 
@@ -44,14 +43,13 @@ class Membership {
   std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
   bool is_drained() const { return is_drained_; }
   bool has_sessions() const { return !sessions_.empty(); }
-  bool has_records() const { return !records_.is_empty(); }
-  bool is_reconciled() const { return has_active_relay() && is_reconciled_; }
   // Returns the last offer to the present active. Without one, the active is waiting for it.
   const std::optional<proto::QuotaOffer>& get_offer() const { return offer_; }
   const std::optional<GroupDemand>& get_demand() const { return demand_; }
 
  private:
   struct Session {
+    std::uint64_t call_key = 0;
     std::uint64_t version = 0;
     std::uint32_t cost = 0;
   };
@@ -59,7 +57,6 @@ class Membership {
   proto::EngineMessage& add_message(Endpoint relay, Effects& effects) const;
   void handle_activate(Endpoint relay, Epoch epoch, Effects& effects);
   void send_inventory(Effects& effects) const;
-  void send_report(const proto::ReportRequest& request, TimePoint now, Effects& effects) const;
   // Returns for how long `message` has waited for its commit, in the network or in the socket of a paused engine.
   Duration measure_delay(const proto::RelayMessage& message, TimePoint now);
   void handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects);
@@ -73,17 +70,11 @@ class Membership {
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
   TimePoint last_contact_time_;
-  // When record_clock_ was last set.
-  TimePoint record_time_;
   ClockTracker clock_tracker_;
-  // Whether the present active has reconciled the records, and the clock of the last one that did.
-  bool is_reconciled_ = false;
-  std::optional<GroupClock> record_clock_;
   std::string last_rejection_reason_;
 
-  RecordStore records_;
-  // The running sessions, and those of them that the application has not accepted.
-  absl::flat_hash_map<PinToken, Session> sessions_;
+  // The sessions, and those of them that the application has not accepted.
+  absl::btree_map<PinToken, Session> sessions_;
   std::set<PinToken> pending_sessions_;
   // Of the recorded sessions. They are repeated to each new active, whose log may lack them.
   std::map<PinToken, proto::RecordingReport> recording_reports_;

@@ -35,9 +35,8 @@ Transaction::Step Transaction::get_first_step() const {
       .id = command_.call_id,
       .includes_statistics = command_.type == Type::query || command_.type == Type::delete_call,
       .is_speculative = is_speculating_,
-      .precedes_setup =
-          is_group_full_ || (command_.type == Type::query && command_.options.is_probe && command_.options.is_new_call),
-      .is_emergency = command_.options.is_emergency};
+      .precedes_setup = is_group_full_ ||
+                        (command_.type == Type::query && command_.options.is_probe && command_.options.is_new_call)};
 }
 
 Transaction::Step Transaction::handle_response(const control::Response& response) {
@@ -100,9 +99,6 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
 std::optional<Transaction::Step> Transaction::handle_unknown_call() {
   const Options& options = command_.options;
   if (command_.type == Type::delete_call) {
-    // A merge may still bring back a call of which this command ends only one fork or offer.
-    const bool may_be_partial = !command_.keys.to_tag.empty() || !command_.keys.via_branch.empty();
-    if (may_be_partial && std::exchange(is_speculating_, false)) return repeat_read();
     // Recording the fingerprint keeps a late copy of this datagram from deleting a later call with the same call-id.
     return delete_call(make_unknown_delete_reply(command_), {});
   }
@@ -112,7 +108,7 @@ std::optional<Transaction::Step> Transaction::handle_unknown_call() {
   }
   if (command_.type != Type::offer)
     return command_.has_sdp() ? make_refused_reply(kUnknownCallReason) : make_error_reply(kUnknownCallReason);
-  // Only a committed read tells whether a merge may still bring the dialog back. An offer in a response to the first
+  // Only a committed read shows that the dialog has ended. An offer in a response to the first
   // INVITE starts its dialog, although it has a to-tag.
   const bool starts_dialog = command_.is_initial_offer() || options.is_final || options.is_provisional;
   if (!starts_dialog && std::exchange(is_speculating_, false)) return repeat_read();

@@ -98,12 +98,6 @@ void ControlIteration::send_to_engine(control::ConnectionId connection, std::str
   links_.send_to_engine(connection, message);
 }
 
-// Only a merge calls this, within one long iteration.
-void ControlIteration::flush_dataplane_commands() {
-  progress_time_.store(io_.read_clock(), std::memory_order_relaxed);
-  io_.flush_dataplane_commands();
-}
-
 void ControlIteration::send_response(control::RequestId request, control::Response response) {
   requests_.queue_response(request, std::move(response));
 }

@@ -53,7 +53,6 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   void send_to_engine(control::ConnectionId connection, std::string message) override;
   void flush_peer_messages() override { io_.flush_peer_messages(io_.read_clock()); }
   void send_to_dataplane(dataplane::Command command) override { io_.send_to_dataplane(command); }
-  void flush_dataplane_commands() override;
   bool has_lease(Epoch epoch) override { return dataplane_.has_lease(epoch, io_.read_clock()); }
   void send_response(control::RequestId request, control::Response response) override;
   void report_progress(failover::Progress progress) override { outputs_.report_progress(std::move(progress)); }

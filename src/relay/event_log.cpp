@@ -15,7 +15,6 @@ void log_event(const control::Event& event) {
     case takeover:
       return spdlog::warn("{} call_count={} duration_ms={:.1f}", fields, event.call_count, duration_ms);
     case repin:
-    case merge:
       return spdlog::warn("{} engine={:?} call_count={} duration_ms={:.1f}", fields, event.subject, event.call_count,
                           duration_ms);
     case step_down:

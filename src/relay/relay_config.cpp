@@ -4,7 +4,6 @@
 
 #include "common/cpus.hpp"
 #include "common/random.hpp"
-#include "net/host_addresses.hpp"
 #include "net/http_client.hpp"
 #include "relay/voter_config.hpp"
 #include "witness/config.hpp"
@@ -186,7 +185,6 @@ void read_peer(const Table& table, RelayConfig& config) {
     table.report_error("id", fmt::format("{} is the id of this relay or of another peer", to_underlying(id)));
   }
   const Endpoint heartbeat = table.get_parsed("heartbeat", kRequired, parse_endpoint);
-  config.control.peers.insert(id);
   config.peers.push_back({id, table.get_parsed("replication", kRequired, parse_endpoint)});
   config.api.relays.push_back({id, format_relay_name(id), table.get_parsed("api_url", kRequired, parse_api_url)});
 
@@ -285,8 +283,6 @@ RelayConfig read_relay_config(const Table& root) {
   const Table port = root.get_table("port");
   if (!port.contains("type")) port.report_error("type", "missing; expected xdp or segment");
   config.port = port::read_port_config(port);
-  // A segment's addresses belong to no kernel interface.
-  if (config.port.type != port::PortType::segment) config.control.host_addresses = net::list_host_addresses();
   config.dataplane.endpoint_space = read_virtual_endpoints(root.get_table("virtual_endpoints"));
   config.failover.virtual_endpoints = config.control.virtual_endpoints = config.dataplane.endpoint_space;
   read_media(root.get_table("media"), config);

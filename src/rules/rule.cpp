@@ -12,7 +12,6 @@ void decode_leg(const proto::LegState& state, const LegDescription& description,
   leg.is_detached = state.is_detached();
   leg.is_rtcp_detached = state.is_rtcp_detached();
   leg.is_unconfirmed = state.is_unconfirmed();
-  leg.confirmation_token = state.confirmation_token();
 }
 
 }  // namespace
@@ -69,10 +68,6 @@ void encode_rule(const Rule& rule, proto::PutRule& command) {
   command.set_engine(to_underlying(rule.pin.engine));
   command.set_pin_token(to_underlying(rule.pin.token));
   command.mutable_recordings()->Assign(rule.recordings.begin(), rule.recordings.end());
-  encode_signaling_state(rule, command);
-}
-
-void encode_signaling_state(const Rule& rule, proto::PutRule& command) {
   command.set_version(rule.version);
   command.set_creation_time_us(rule.creation_time.count());
   command.set_service_start_time_us(rule.service_start_time.count());
@@ -83,7 +78,6 @@ void encode_signaling_state(const Rule& rule, proto::PutRule& command) {
     state.set_is_detached(leg.is_detached);
     state.set_is_rtcp_detached(leg.is_rtcp_detached);
     state.set_is_unconfirmed(leg.is_unconfirmed);
-    state.set_confirmation_token(leg.confirmation_token);
   }
 }
 

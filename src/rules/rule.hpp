@@ -54,8 +54,6 @@ struct Leg : LegDescription {
   bool is_unconfirmed = false;
   // See CallDescription::has_candidate. Few legs have one, so it is parsed from Rule::call when it is needed.
   bool has_candidate = false;
-  // See LegState.confirmation_token.
-  std::uint32_t confirmation_token = 0;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;
@@ -76,10 +74,8 @@ struct Rule {
   // Position in the CallSet of its engine, or in that of the unpinned calls.
   std::uint32_t call_set_index = 0;
   std::uint32_t version = 0;
-  // Of the last change to its description or endpoints, and to its pin, mappings or recordings.
-  // They are separate so that re-pinning a stale rule does not make its description look new.
-  Revision signaling_revision = 0;
-  Revision media_revision = 0;
+  // Of its last PutRule or SetPins. Other commands do not concern its engine.
+  Revision revision = 0;
   GroupTime creation_time{};
   GroupTime service_start_time{};
   std::uint64_t request_order = 0;
@@ -92,7 +88,6 @@ struct Rule {
   }
   std::string_view get_id() const { return call.get_id(); }
   CallKey get_key() const { return make_call_key(legs[0].slot, legs[0].ssrc); }
-  Revision get_revision() const { return std::max(signaling_revision, media_revision); }
   // The slot that names the rule in commands.
   LegSlot get_first_slot() const { return legs[0].slot; }
   const Leg& get_leg(LegSlot slot) const { return legs[slot == legs[0].slot ? 0 : 1]; }
@@ -137,13 +132,11 @@ std::uint64_t compute_packet_rate(const auto& legs) {
   return rate;
 }
 
-// Sets every field of `rule` except call_set_index, the revisions and the mappings.
+// Sets every field of `rule` except call_set_index, the revision and the mappings.
 // `call` is `command.call()`, parsed.
 void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule);
 // Sets what decode_rule reads.
 void encode_rule(const Rule& rule, proto::PutRule& command);
-// Like encode_rule, without the call, the pin and the recordings.
-void encode_signaling_state(const Rule& rule, proto::PutRule& command);
 void encode_mapping(LegSlot slot, const EncodedMapping& mapping, proto::SetMapping& command);
 
 }  // namespace pomona::rules

@@ -58,10 +58,6 @@ bool RuleTable::has_live_engine() const {
   return std::ranges::any_of(engines_, [](const Engine& engine) { return engine.record.is_up(); });
 }
 
-bool RuleTable::has_unmerged_engine() const {
-  return std::ranges::any_of(engines_, [](const Engine& engine) { return engine.record.is_unmerged(); });
-}
-
 const Engine* RuleTable::find_engine(std::uint64_t incarnation) const {
   const auto engine =
       std::ranges::find(engines_, incarnation, [](const Engine& entry) { return entry.record.incarnation(); });
@@ -77,7 +73,6 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kPutRule:
       return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), observer);
     case proto::Command::kEraseRule:
-      record_call_end(modify_rule(LegSlot{command.erase_rule()}).get_key(), now);
       return erase_rule(LegSlot{command.erase_rule()}, now, observer);
     case proto::Command::kWithdrawRule:
       return erase_rule(LegSlot{command.withdraw_rule()}, now, observer);
@@ -95,7 +90,6 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return detach_leg(LegSlot{command.detach_rtcp()}, &Leg::is_rtcp_detached, observer);
     case proto::Command::kAddRecording: {
       Rule& rule = modify_rule(LegSlot{command.add_recording().slot()});
-      rule.media_revision = revision_;
       rule.recordings.insert_after(std::next(rule.recordings.before_begin(), std::ranges::distance(rule.recordings)),
                                    command.add_recording().part());
       return;
@@ -104,16 +98,13 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return set_unconfirmed(LegSlot{command.confirm_leg()}, false, observer);
     case proto::Command::kMarkUnconfirmed:
       return set_unconfirmed(LegSlot{command.mark_unconfirmed()}, true, observer);
-    case proto::Command::kScheduleConfirmation: {
-      const LegSlot slot{command.schedule_confirmation()};
-      modify_rule(slot).get_leg(slot).confirmation_token = merge_state_.confirmation().token();
+    case proto::Command::kScheduleConfirmation:
       return;
-    }
     case proto::Command::kSetRevision:
       revision_ = command.set_revision();
       return;
-    case proto::Command::kSetMergeState:
-      merge_state_ = command.set_merge_state();
+    case proto::Command::kSetClockState:
+      clock_offset_ = GroupTime(command.set_clock_state().offset_us());
       return;
     case proto::Command::kRebuildFreeSlots:
       return rebuild_free_slots();
@@ -145,6 +136,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
 
 void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& observer) {
   constexpr int kGroupSize = 48;
+  if (batch.group_time_us() != 0) entry_time_ = GroupTime(batch.group_time_us());
   for (auto start = batch.commands().begin(); start != batch.commands().end();) {
     const std::ranges::subrange commands(start, std::ranges::next(start, kGroupSize, batch.commands().end()));
     start = commands.end();
@@ -215,10 +207,7 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
   const Pin previous_pin = rule.pin;
   decode_rule(command, call, rule);
   ++revision_;
-  rule.signaling_revision = command.signaling_revision() != 0 ? command.signaling_revision() : revision_;
-  if (is_new || rule.pin != previous_pin) {
-    rule.media_revision = command.media_revision() != 0 ? command.media_revision() : revision_;
-  }
+  rule.revision = command.revision() != 0 ? command.revision() : revision_;
   add_to_indexes(rule);
   observer.handle_rule_change(rule, previous_pin);
   for (int index = 0; index < command.legs_size(); ++index) {
@@ -255,7 +244,7 @@ void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer)
     const Pin previous_pin = rule.pin;
     get_call_set(previous_pin).remove_rule(rule);
     rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
-    rule.media_revision = revision_;
+    rule.revision = revision_;
     get_call_set(rule.pin).add_rule(rule);
     observer.handle_rule_change(rule, previous_pin);
   }
@@ -263,9 +252,7 @@ void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer)
 
 void RuleTable::set_mapping(const proto::SetMapping& command, TableObserver& observer) {
   const LegSlot slot{command.slot()};
-  Rule& rule = modify_rule(slot);
-  rule.media_revision = revision_;
-  Leg& leg = rule.get_leg(slot);
+  Leg& leg = modify_rule(slot).get_leg(slot);
   leg.mapping.assign(command.mapping().begin(), command.mapping().end());
   observer.handle_mapping_change(leg);
 }
@@ -275,7 +262,6 @@ void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observe
   Leg& leg = rule.get_leg(slot);
   const LegEndpoints previous_endpoints = leg.list_held_endpoints();
   leg.*flag = true;
-  rule.signaling_revision = revision_;
   observer.handle_rule_change(rule, rule.pin);
   for (const Endpoint endpoint : list_released_endpoints(previous_endpoints, leg)) {
     endpoint_holders_.remove_holder(endpoint, slot);
@@ -286,7 +272,6 @@ void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observe
 void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer) {
   Rule& rule = modify_rule(slot);
   rule.get_leg(slot).is_unconfirmed = is_unconfirmed;
-  rule.get_leg(slot).confirmation_token = 0;
   observer.handle_rule_change(rule, rule.pin);
 }
 
@@ -317,12 +302,6 @@ void RuleTable::rebuild_free_slots() {
   while (end > slots_.first_unused_slot && rules_by_slot_[end - 1] == nullptr && !is_queued[end - 1]) --end;
   for (; slots_.first_unused_slot < end; ++slots_.first_unused_slot)
     queue_if_free(LegSlot{slots_.first_unused_slot}, {});
-}
-
-void RuleTable::record_call_end(CallKey key, GroupTime now) {
-  constexpr std::size_t kMaxEndedCallCount = 65536;
-  if (ended_calls_.get_size() == kMaxEndedCallCount) ended_calls_.pop_value();
-  ended_calls_.push_value(to_underlying(key), now + config_.tombstone_lifetime);
 }
 
 void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {

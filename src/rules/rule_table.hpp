@@ -74,8 +74,6 @@ class RuleTable {
   bool has_tombstone(std::uint64_t key, GroupTime now) const {
     return tombstones_.contains(key, std::min(now, tombstone_expiry_limit_));
   }
-  // For a merge. This is not replicated.
-  void clear_tombstones() { tombstones_ = {}; }
   // Tombstones with a later deadline than `limit` do not expire. This is not replicated.
   void set_tombstone_expiry_limit(GroupTime limit) { tombstone_expiry_limit_ = limit; }
 
@@ -96,12 +94,12 @@ class RuleTable {
   std::uint64_t get_packet_rate() const { return packet_rate_; }
   // Returns the revision of the last command.
   Revision get_revision() const { return revision_; }
-  const proto::MergeState& get_merge_state() const { return merge_state_; }
-  // Returns whether calls that the last merge missed are still adopted.
-  bool is_adopting(GroupTime now) const { return now < GroupTime(merge_state_.adoption_deadline_us()); }
+  // Returns the group time minus the coordinator's clock.
+  GroupTime get_clock_offset() const { return clock_offset_; }
+  // Returns the group time of the last log entry, or 0 if it is unknown. apply_batch sets it too.
+  GroupTime get_entry_time() const { return entry_time_; }
+  void set_entry_time(GroupTime time) { entry_time_ = time; }
   const TimedQueue<std::uint64_t>& get_tombstones() const { return tombstones_.get_queue(); }
-  // Returns the keys of the calls that this replica erased last. They tell a merge which older copies are obsolete.
-  const TimedQueue<std::uint64_t>& get_ended_calls() const { return ended_calls_; }
   // Changes whenever an engine's record changes or calls are re-pinned. It is local to this replica.
   std::uint64_t get_placement_version() const { return placement_version_; }
   const SlotAllocator& get_slots() const { return slots_; }
@@ -112,8 +110,6 @@ class RuleTable {
   // It may be kMaxEngineCount, which no engine can have.
   std::uint32_t find_free_engine_index() const;
   bool has_live_engine() const;
-  // Returns whether a silent engine may have calls that the table lacks.
-  bool has_unmerged_engine() const;
   // With `incarnation` 0, returns an entry that is not present.
   const Engine* find_engine(std::uint64_t incarnation) const;
 
@@ -131,7 +127,6 @@ class RuleTable {
   void mark_tentative(const proto::UndoRecord& undo);
   void finalize_rules(const proto::SlotList& first_slots);
   void rebuild_free_slots();
-  void record_call_end(CallKey key, GroupTime now);
   void add_tombstone(std::uint64_t key, GroupTime now);
   void put_engine(const proto::EngineRecord& record, TableObserver& observer);
 
@@ -143,7 +138,8 @@ class RuleTable {
 
   TableConfig config_;
   Revision revision_ = 0;
-  proto::MergeState merge_state_;
+  GroupTime clock_offset_{};
+  GroupTime entry_time_{};
   // Both legs of a call point to the same rule.
   std::vector<std::shared_ptr<Rule>> rules_by_slot_;
   // By first slot. They are few, so they are kept outside Rule, whose size is limited.
@@ -154,7 +150,6 @@ class RuleTable {
   std::uint64_t packet_rate_ = 0;
   SlotAllocator slots_;
   TombstoneSet tombstones_;
-  TimedQueue<std::uint64_t> ended_calls_;
   GroupTime tombstone_expiry_limit_ = GroupTime::max();
   std::vector<Engine> engines_;
   CallSet unpinned_calls_;

@@ -13,8 +13,6 @@ struct SlotAllocator {
   std::uint32_t slot_count = 0;
   std::uint32_t first_unused_slot = 0;
   TimedQueue<LegSlot> released_slots;
-  // How many slots have left the front of the allocation order. It is local to this replica.
-  std::uint64_t claim_count = 0;
 
   // Returns the slot that is `index` positions from the front of the allocation order, unless it is quarantined.
   std::optional<LegSlot> find_free_slot(std::uint32_t index, GroupTime now) const {
@@ -28,10 +26,8 @@ struct SlotAllocator {
   void claim_slot(LegSlot slot) {
     if (to_underlying(slot) == first_unused_slot) {
       ++first_unused_slot;
-      ++claim_count;
     } else if (released_slots.get_size() > 0 && released_slots.get_value(0) == slot) {
       released_slots.pop_value();
-      ++claim_count;
     }
   }
 

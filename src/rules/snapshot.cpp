@@ -19,10 +19,11 @@ Snapshot::Snapshot(RuleTable& table)
   proto::CommandBatch batch;
   batch.add_commands()->set_restore_first_unused_slot(table.slots_.first_unused_slot);
   for (const Engine& engine : table.engines_) *batch.add_commands()->mutable_put_engine() = engine.record;
-  *batch.add_commands()->mutable_set_merge_state() = table.merge_state_;
+  batch.add_commands()->mutable_set_clock_state()->set_offset_us(table.clock_offset_.count());
   header_chunk_ = batch.SerializeAsString();
   batch.Clear();
   batch.add_commands()->set_set_revision(table.revision_);
+  batch.set_group_time_us(table.entry_time_.count());
   trailer_chunk_ = batch.SerializeAsString();
   table_.snapshots_.push_back(this);
 }
@@ -61,8 +62,7 @@ void Snapshot::save_slot(LegSlot slot) {
   proto::CommandBatch batch;
   proto::PutRule& command = *batch.add_commands()->mutable_put_rule();
   encode_rule(*rule, command);
-  command.set_signaling_revision(rule->signaling_revision);
-  command.set_media_revision(rule->media_revision);
+  command.set_revision(rule->revision);
   for (int index = 0; const Leg& leg : rule->legs) {
     command.mutable_legs(index++)->set_mapping(leg.mapping.data(), leg.mapping.size());
   }

@@ -28,7 +28,7 @@ class Snapshot {
   RuleTable& table_;
   // Engines and the allocator's position, which precede everything else.
   std::optional<std::string> header_chunk_;
-  // The revision, which the commands of the other chunks would change.
+  // The revision, which the commands of the other chunks would change, and the time of the last entry.
   std::optional<std::string> trailer_chunk_;
   TimedQueue<LegSlot> released_slots_;
   TimedQueue<std::uint64_t> tombstones_;

@@ -42,7 +42,7 @@ class TombstoneSet {
   void restore_keys(const proto::TimedValues& input) {
     for (int index = 0; index < input.values_size(); ++index) {
       prefetch_key(input.values(std::min(index + kPrefetchDistance, input.values_size() - 1)));
-      // A merge gets the same key from several engines, and in the order of their deadlines.
+      // The queue can have a key twice, with its later deadline first.
       const QueueDeadline deadline(input.deadlines_s(index));
       if (!contains(input.values(index), deadline - 1us)) insert_key(input.values(index), deadline);
     }

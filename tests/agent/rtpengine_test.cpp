@@ -233,11 +233,6 @@ TEST_F(UnpreparedTest, LowersItsQuotaWhileTheEngineHasNoPorts) {
 }
 
 TEST_F(RtpengineTest, RegistersANewIncarnationAsSoonAsTheEngineHasEnded) {
-  // The agent keeps its records until an active that has merged them sends its next message.
-  proto::RelayMessage reconciliation = make_relay_message(1);
-  reconciliation.mutable_session_batch()->set_revision(1);
-  net::Timer timer(loop, [&] { relay.send_message(reconciliation); });
-  timer.schedule_every(20ms);
   const std::uint64_t incarnation = relay.registration.incarnation();
   relay.send_message(make_session(1));
   relay.inventory.reset();

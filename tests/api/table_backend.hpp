@@ -99,28 +99,6 @@ class TableBackend : public api::Backend, private control::Effects {
     forced_response_ = std::move(response);
   }
 
-  // The table may then lack calls, as it does after an incomplete merge.
-  void add_unmerged_engine() {
-    const std::lock_guard lock(mutex_);
-    proto::EngineRecord engine;
-    engine.set_index(1);
-    engine.set_name("engine-1");
-    engine.set_incarnation(2);
-    engine.set_capacity(kEngineCapacity);
-    engine.set_is_unmerged(true);
-    state_.put_engine(engine);
-  }
-
-  // For `duration`, an unmerged engine may have tombstones that the table lacks.
-  void mark_tombstones_missing(GroupTime duration) {
-    const std::lock_guard lock(mutex_);
-    state_.execute_command([&](proto::Command& command) {
-      proto::MergeState& merge = *command.mutable_set_merge_state();
-      merge.set_may_lack_changes(true);
-      merge.set_duplicate_deadline_us((state_.get_time() + duration).count());
-    });
-  }
-
   void remove_standby() {
     const std::lock_guard lock(mutex_);
     calls_.set_has_standby(false);

@@ -1,4 +1,4 @@
-// Feeds an active the messages of engines and the table copies of relays, during its merge and after it.
+// Feeds an active the messages of engines.
 #include <absl/strings/str_split.h>
 
 #include "control/controller.hpp"
@@ -14,9 +14,7 @@ void handle_messages(const std::string& input) {
   Controller controller({.replication = {.self = self}, .virtual_endpoints = {.address_count = 1, .port_count = 128}},
                         effects);
   TimePoint now{1s};
-  controller.set_peers({RelayId{1}});
-  controller.handle_assignment({.role = failover::Role::active, .epoch = Epoch{1}, .active = self, .needs_merge = true},
-                               now);
+  controller.handle_assignment({.role = failover::Role::active, .epoch = Epoch{1}, .active = self}, now);
 
   // Connection 0 starts registered; connection 1 takes over after each error.
   proto::EngineMessage message;
@@ -26,12 +24,10 @@ void handle_messages(const std::string& input) {
                   "the engine registers");
   for (const auto part : absl::StrSplit(input, absl::ByString("\xff\xfe"))) {
     const std::string_view payload(part.data(), part.size());
-    if (payload.starts_with(kCopyMessagePrefix)) {
-      std::ignore = controller.handle_peer_message(payload, now);
-    } else if (!controller.handle_engine_message(connection, payload, now)) {
+    if (!controller.handle_engine_message(connection, payload, now)) {
       controller.handle_engine_disconnection(std::exchange(connection, ConnectionId{1}));
     }
-    // An empty message lets the merge time out.
+    // An empty message lets timeouts expire.
     for (int count = payload.empty() ? 64 : 1; count > 0; --count) controller.poll(now += 10ms);
   }
   for (const rules::Engine& engine : controller.get_table().get_engines()) {

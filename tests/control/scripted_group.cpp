@@ -32,7 +32,7 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   }
 }
 
-ScriptedGroupTest::ScriptedGroupTest(bool shares_hosts) : shares_hosts_(shares_hosts) {
+ScriptedGroupTest::ScriptedGroupTest() {
   for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
   restart_relays();
   set_standbys({1, 2});
@@ -43,8 +43,6 @@ void ScriptedGroupTest::start_relay(std::size_t index) {
   Config config{.replication = {.self = {static_cast<RelayId>(index), Incarnation{++last_id_}}},
                 .virtual_endpoints = {.first_address = Ipv4Address{200}, .address_count = 1, .port_count = 8192},
                 .group_prefixes = {{}}};
-  config.peers = {static_cast<RelayId>((index + 1) % kNodeCount), static_cast<RelayId>((index + 2) % kNodeCount)};
-  if (shares_hosts_) config.host_addresses = {get_engine_address(index)};
   relays[index] = std::make_unique<ScriptedRelay>(config);
   for (std::size_t other = 0; other < kNodeCount; ++other) {
     connect_engine(other, index);

@@ -1,5 +1,5 @@
 // Three controllers and three engine control planes under virtual time. The test assigns the roles, so it can reach the
-// rare states of a merge directly. Engine N is on the host of relay N if the test says so.
+// rare states of a recovery directly.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -76,7 +76,7 @@ struct ScriptedEngine {
 class ScriptedGroupTest : public testing::Test {
  protected:
   // Relay 0 is the active, and the others are listed.
-  explicit ScriptedGroupTest(bool shares_hosts = false);
+  ScriptedGroupTest();
 
   // Both replace the previous process.
   void start_relay(std::size_t index);
@@ -122,7 +122,6 @@ class ScriptedGroupTest : public testing::Test {
   void run_relay(std::size_t index);
   void run_engine(std::size_t index);
 
-  bool shares_hosts_;
   failover::Assignment assignment_;
   std::uint64_t last_id_ = 0;
 };

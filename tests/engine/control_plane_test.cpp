@@ -86,15 +86,15 @@ TEST_F(ControlPlaneTest, RegistersWithEveryRelayAndOffersASoleGroupEverything) {
   EXPECT_FALSE(connections.at(kStandby).inventory);
 }
 
-TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithRevisionsAndTheOffer) {
+TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithVersionsAndTheOffer) {
   proto::RelayMessage update = make_session(5);
-  update.mutable_session_batch()->mutable_sessions(0)->set_signaling_revision(4);
+  update.mutable_session_batch()->mutable_sessions(0)->set_version(4);
   for (const auto& message : {make_session(5), make_session(6), make_session(7), make_deletion(6), update}) {
     send_message(kActive, message);
   }
   const proto::Inventory inventory = request_inventory(kStandby, 2);
   EXPECT_THAT(inventory.pin_tokens(), ElementsAre(5, 7));
-  EXPECT_THAT(inventory.revision_sums(), ElementsAre(4, 0));
+  EXPECT_THAT(inventory.versions(), ElementsAre(4, make_session(7).session_batch().sessions(0).version()));
   EXPECT_EQ(get_offer(kStandby).quota(), 1000U);
 }
 
@@ -215,50 +215,20 @@ TEST_F(ControlPlaneTest, IdleEngineKeepsItsOnlyMembershipDuringAnOutageOfTheRela
   EXPECT_EQ(connections.at(kActive).registration.incarnation(), incarnation);
 }
 
-TEST_F(ControlPlaneTest, EngineOfManyGroupsKeepsItsBackupsDuringAnOutageOfTheRelays) {
-  proto::RelayMessage backup = make_session(5);
-  backup.mutable_session_batch()->mutable_sessions(0)->set_role(proto::Session::BACKUP);
-  send_message(kActive, backup);
-  engine::GroupTable groups = kTwoGroups;
-  groups[GroupId{2}] = groups[GroupId{3}] = {kOtherActive.endpoint};
-  set_groups(groups);
-  plane.handle_disconnected(kActive);
-  advance_time(1min);
-  EXPECT_THAT(request_inventory(kActive, 2).pin_tokens(), ElementsAre(5));
-}
-
-TEST_F(ControlPlaneTest, RenewalWithoutAnActiveKeepsTheRecordsUntilOneHasMergedThem) {
-  const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
+TEST_F(ControlPlaneTest, RunsNoBackupAndNoMovedSessionOfThePreviousRelease) {
+  proto::RelayMessage message = make_session(6);
+  message.mutable_session_batch()->mutable_sessions(0)->set_is_backup(true);
+  message.mutable_session_batch()->add_moved_pin_tokens(5);
   send_message(kActive, make_session(5));
-  plane.handle_disconnected(kActive);
-  plane.renew_incarnation(now, effects);
-  EXPECT_TRUE(std::holds_alternative<engine::DetachGroup>(effects.media_commands.back().body));
-  advance_time(10s);
-  EXPECT_THAT(request_inventory(kStandby, 2).pin_tokens(), ElementsAre(5));
-  advance_time(1s);
-  EXPECT_EQ(connections.at(kStandby).registration.incarnation(), incarnation);
-
-  proto::RelayMessage reconciliation;
-  reconciliation.set_epoch(2);
-  reconciliation.mutable_session_batch()->set_revision(1);
-  send_message(kStandby, reconciliation);
-  advance_time(engine::ControlPlane::kTickInterval);
-  EXPECT_NE(connections.at(kStandby).registration.incarnation(), incarnation);
+  send_message(kActive, message);
+  EXPECT_THAT(request_inventory(kActive, 1).pin_tokens(), IsEmpty());
 }
 
 TEST_F(ControlPlaneTest, RenewingTheIncarnationDropsAllSessions) {
   const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
   send_message(kActive, make_session(5));
-  proto::RelayMessage reconciliation;
-  reconciliation.set_epoch(1);
-  reconciliation.mutable_session_batch()->set_revision(1);
-  send_message(kActive, reconciliation);
   plane.renew_incarnation(now, effects);
-  // The active may have failed silently.
-  advance_time(1s);
-  EXPECT_EQ(connections.at(kActive).registration.incarnation(), incarnation);
-  send_message(kActive, reconciliation);
-  advance_time(engine::ControlPlane::kTickInterval);
+  perform_effects();
   EXPECT_NE(connections.at(kActive).registration.incarnation(), incarnation);
   EXPECT_THAT(request_inventory(kActive, 1).pin_tokens(), IsEmpty());
 }

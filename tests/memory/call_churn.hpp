@@ -74,7 +74,6 @@ class ChurnRelay final : private control::Effects {
     if (message.has_demand()) reply.mutable_demand_receipt();
     if (message.has_session_batch()) {
       reply.mutable_receipt()->set_revision(message.session_batch().revision());
-      reply.mutable_receipt()->set_media_revision(message.session_batch().media_revision());
     }
     return reply;
   }

@@ -16,14 +16,6 @@ TEST_F(Dialog, DeletingLosingForkTwiceKeepsCall) {
   EXPECT_THAT(get_remote_ports(), IsEmpty());
 }
 
-TEST_F(Dialog, DeleteOfAForkIsRefusedWhileAMergeMayRestoreItsCall) {
-  backend.add_unmerged_engine();
-  for (const DialogKeys& keys : {DialogKeys{"a", "", "via-1"}, DialogKeys{"a", "b"}}) {
-    EXPECT_THAT(get_sdp(send_command("delete", keys)), HasSubstr("has not reported its calls"));
-  }
-  EXPECT_EQ(send_command("delete", {"a"}).at("result"), "ok");
-}
-
 TEST_F(Dialog, FailedForkRestoresEarlyMediaOfTheOther) {
   fork_call();
   send_answer({"a", "b", "via-1"}, make_sdp(5000));

@@ -62,35 +62,8 @@ TEST_F(FrontEnd, ProbeFailsOnlyIfTheCallCannotBeChanged) {
   EXPECT_EQ(send_command("query", {"a", "b"}, "", options).at("result"), "ok");
   EXPECT_EQ(backend.find_record(call_id).value().version, 2);
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
-  backend.add_unmerged_engine();
-  call_id = "unknown";
+  backend.force_response(control::Response{control::Outcome::overloaded, "too many requests are pending"});
   EXPECT_EQ(send_command("query", {"a", "b"}, "", options).at("result"), "error");
-}
-
-TEST_F(FrontEnd, LateOfferStartsACallWhileAnEngineIsMissing) {
-  backend.add_unmerged_engine();
-  EXPECT_THAT(send_offer({"a", "b"}, make_sdp(4000)), HasSubstr("has not reported its calls"));
-  const Dictionary reply = send_command("offer", {"a", "b"}, make_sdp(4000), {{"flags", json::array{"final"}}});
-  EXPECT_THAT(get_sdp(reply), HasSubstr("c=IN IP4 198.18.1.1"));
-}
-
-TEST_F(FrontEnd, OfferInAProvisionalResponseStartsACallWhileAnEngineIsMissing) {
-  backend.add_unmerged_engine();
-  EXPECT_THAT(send_offer({"a", "b"}, make_sdp(4000), {"provisional"}), HasSubstr("c=IN IP4 198.18.1.1"));
-}
-
-TEST_F(FrontEnd, ProbeOfANewCallSucceedsWhileAnEngineIsMissing) {
-  backend.add_unmerged_engine();
-  EXPECT_EQ(probe_new_call(), (Dictionary{{"result", "ok"}}));
-}
-
-TEST_F(FrontEnd, ProbeOfANewCallSucceedsOnlyForAnEmergencyWhileTombstonesAreMissing) {
-  backend.add_unmerged_engine();
-  backend.mark_tombstones_missing(32s);
-  EXPECT_EQ(probe_new_call()["error-reason"], "an engine has not reported its calls yet");
-  EXPECT_EQ(probe_new_call({"emergency"}).at("result"), "ok");
-  backend.advance_time(32s);
-  EXPECT_EQ(probe_new_call().at("result"), "ok");
 }
 
 TEST_F(FrontEnd, ProbeOfANewCallFailsWhileNoEngineIsUp) {

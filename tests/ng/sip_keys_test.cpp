@@ -315,9 +315,8 @@ TEST_F(SipKeys, ExpectedRefusalFailsIfTheSdpIsAcceptableOrTheRelayUnavailable) {
   const SipMessage response = invite_.make_response(200, make_sdp(5000), "b");
   EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("is not refused"));
   EXPECT_EQ(find_leg(get_sdp(forward(response))), 0);
-  call_id = "unknown";
-  backend.add_unmerged_engine();
-  EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("has not reported its calls"));
+  backend.force_response(control::Response{control::Outcome::overloaded, "too many requests are pending"});
+  EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("too many requests"));
 }
 
 TEST_F(Dialog, RollbackWithoutSipKeysUndoesAReofferAndNeverEndsTheCall) {

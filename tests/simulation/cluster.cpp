@@ -112,7 +112,6 @@ bool Cluster::is_group_settled(std::size_t group) const {
                     environment.topology.get_voter_count())) {
     return false;
   }
-  if (active.get_control_thread().get_controller().get_table().has_unmerged_engine()) return false;
   control::Status status = active.get_status();
   // An engine that chooses other groups after a restart is listed as down until its next visit.
   if (environment.topology.group_count > environment.topology.max_served_group_count) {

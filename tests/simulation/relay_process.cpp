@@ -63,11 +63,6 @@ control::Config make_control_config(const Topology& topology, std::size_t group,
                          .media_address = get_host_address(topology.get_relay_host(group, to_underlying(self.relay))),
                          .virtual_endpoints = topology.get_endpoint_space(group),
                          .max_packet_rate = topology.max_packet_rate};
-  for (const HostIndex host : topology.list_machine_hosts(topology.get_relay_host(group, to_underlying(self.relay)))) {
-    config.host_addresses.push_back(get_host_address(host));
-  }
-  for (std::size_t relay = 0; relay < topology.relay_count; ++relay) config.peers.insert(static_cast<RelayId>(relay));
-  config.peers.erase(self.relay);
   // In proportion to the few calls, so that windows fill and a returning follower sometimes needs a snapshot.
   config.replication.window_size = 2048;
   config.replication.retention_size = 4096;

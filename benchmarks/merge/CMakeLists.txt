@@ -1,1 +1,0 @@
-pomona_add_program(merge_benchmark pomona_allocator pomona_control pomona_engine)
