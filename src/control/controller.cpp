@@ -68,7 +68,7 @@ void Controller::handle_assignment(const failover::Assignment& new_assignment, T
   replica_.handle_assignment(assignment, now);
   append_transaction(now);
   start_serving(now);
-  update_executor(now);
+  update_executor();
   update_dataplane_role(now);
 
   if (assignment.switchover_phase != previous.switchover_phase) {
@@ -229,10 +229,10 @@ void Controller::start_serving(TimePoint now) {
   active_->outages.begin_epoch(/*has_lost_changes=*/assignment_.needs_merge, assignment_.feature_level);
   advance_time(now);
   engine_links_.activate_links(assignment_.epoch);
-  update_executor(now);
+  update_executor();
 }
 
-void Controller::update_executor(TimePoint now) {
+void Controller::update_executor() {
   if (!active_ || assignment_.switchover_phase == SwitchoverPhase::draining) {
     // The receipts that responses wait for then arrive before the switchover ends.
     engine_outbox_.send_all_batches();
@@ -245,7 +245,7 @@ void Controller::update_executor(TimePoint now) {
   }
   // An error would only have closed the connection.
   for (auto& [connection, message] : std::exchange(active_->deferred_messages, {})) {
-    std::ignore = dispatch_engine_message(connection, message, now);
+    std::ignore = dispatch_engine_message(connection, message);
   }
 }
 

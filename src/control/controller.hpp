@@ -73,7 +73,7 @@ class Controller {
   void step_down();
   // Starts to act as the active, if the replica allows it.
   void start_serving(TimePoint now);
-  void update_executor(TimePoint now);
+  void update_executor();
   void advance_time(TimePoint now);
   void update_dataplane_role(TimePoint now);
   void update_drained_engines();
@@ -92,7 +92,7 @@ class Controller {
   void commit_deferred_mappings(TimePoint now);
 
   // These are in controller_messages.cpp.
-  Result<> dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message, TimePoint now);
+  Result<> dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message);
 
   // These are in controller_requests.cpp.
   // Answers or executes the request, unless it should wait; returns false then.

@@ -13,14 +13,14 @@ Result<> Controller::handle_engine_message(ConnectionId connection, std::string_
     return make_error("{} bytes are not an EngineMessage", message.size());
   }
   advance_time(now);
-  return dispatch_engine_message(connection, decoded, now);
+  return dispatch_engine_message(connection, decoded);
 }
 
 void Controller::handle_engine_disconnection(ConnectionId connection) {
   engine_links_.handle_disconnection(connection);
 }
 
-Result<> Controller::dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message, TimePoint now) {
+Result<> Controller::dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message) {
   if (active_ && !executor_ && !message.has_receipt() && !message.has_registration()) {
     active_->deferred_messages.emplace_back(connection, std::move(message));
     return {};

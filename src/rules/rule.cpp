@@ -57,9 +57,9 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
   rule.call = call.serialized;
   rule.recordings.assign(command.recordings().begin(), command.recordings().end());
   rule.legs.resize(command.legs_size());
-  for (int index = 0; index < command.legs_size(); ++index) {
-    decode_leg(command.legs(index), call.legs[index], rule.legs[index]);
-    rule.legs[index].has_candidate = call.has_candidate[index];
+  for (int index = 0; Leg & leg : rule.legs) {
+    decode_leg(command.legs(index), call.legs[index], leg);
+    leg.has_candidate = call.has_candidate[index++];
   }
 }
 
