@@ -40,13 +40,13 @@ ApiClient::RoleQuery::RoleQuery(ApiClient& client, net::EventLoop& loop, std::si
     : pipeline(loop, server, std::bind_front(&ApiClient::handle_role_response, &client, relay_index),
                [this] { silent_tick_count.reset(); }) {}
 
-ApiClient::ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border)
+ApiClient::ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border, const GroupPlan& group)
     : status_request_(fmt::format("GET /v1/status HTTP/1.1\r\nHost: pomona\r\nAuthorization: Bearer {}\r\n\r\n",
                                   plan.settings.api_token)),
       timeout_(kMinTimeout),
       timer_(loop, [this] { handle_tick(); }),
       refusal_timer_(loop, [this] { repeat_requests(refused_requests_); }) {
-  for (const RelayPlan& relay : plan.groups.at(border.groups.at(0)).relays) {
+  for (const RelayPlan& relay : group.relays) {
     for (std::size_t count = 0; count < kRequestClassCount; ++count) {
       connections_.emplace_back(*this, loop, relay_urls_.size(), plan.get_route(border, relay.api_endpoint));
     }

@@ -17,7 +17,7 @@ class ApiClient {
   // With `was_repeated`, an earlier attempt may have taken effect.
   using ResponseHandler = std::function<void(const PipelinedResponse& response, bool was_repeated)>;
 
-  ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border);
+  ApiClient(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border, const GroupPlan& group);
 
   // `text` is a whole serialized request. `handler` sees no redirect.
   void send_request(RequestClass request_class, std::string text, ResponseHandler handler);

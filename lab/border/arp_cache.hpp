@@ -3,7 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "common/virtual_endpoint_space.hpp"
+#include "lab/node/plan.hpp"
 #include "packet/arp.hpp"
 
 namespace pomona::lab {
@@ -18,30 +18,39 @@ class ArpCache {
     std::uint16_t is_resolved;
   };
 
-  explicit ArpCache(const VirtualEndpointSpace& virtual_endpoints)
-      : virtual_endpoints_(virtual_endpoints), entries_(virtual_endpoints.address_count) {}
+  // `groups` is in the order of their addresses.
+  explicit ArpCache(std::span<const GroupPlan> groups)
+      : groups_(groups),
+        addresses_{groups.front().virtual_endpoints.first_address,
+                   groups.front().virtual_endpoints.get_address_index(groups.back().virtual_endpoints.first_address) +
+                       groups.back().virtual_endpoints.address_count},
+        entries_(addresses_.address_count) {}
 
   void learn_sender(const packet::ArpMessage& message) {
-    if (!virtual_endpoints_.contains(message.sender_address)) return;
-    entries_[virtual_endpoints_.get_address_index(message.sender_address)] = Entry{message.sender_mac, 1};
+    if (!addresses_.contains(message.sender_address)) return;
+    entries_[addresses_.get_address_index(message.sender_address)] = Entry{message.sender_mac, 1};
   }
 
   Entry get_entry(Ipv4Address address) const {
-    if (!virtual_endpoints_.contains(address)) return {};
-    return entries_[virtual_endpoints_.get_address_index(address)].load(std::memory_order_relaxed);
+    if (!addresses_.contains(address)) return {};
+    return entries_[addresses_.get_address_index(address)].load(std::memory_order_relaxed);
   }
 
   std::vector<Ipv4Address> list_unresolved_addresses() const {
     std::vector<Ipv4Address> addresses;
-    for (Ipv4Address address = virtual_endpoints_.first_address; virtual_endpoints_.contains(address);
-         address = address + 1) {
-      if (get_entry(address).is_resolved == 0) addresses.push_back(address);
+    for (const GroupPlan& group : groups_) {
+      for (std::uint32_t index = 0; index < group.virtual_endpoints.address_count; ++index) {
+        const Ipv4Address address = group.virtual_endpoints.first_address + index;
+        if (get_entry(address).is_resolved == 0) addresses.push_back(address);
+      }
     }
     return addresses;
   }
 
  private:
-  VirtualEndpointSpace virtual_endpoints_;
+  std::span<const GroupPlan> groups_;
+  // From the first group's first address to the last group's last.
+  VirtualEndpointSpace addresses_;
   std::vector<std::atomic<Entry>> entries_;
 };
 

@@ -14,7 +14,7 @@ class BorderNode final : public Node {
   BorderNode(const ClusterPlan& plan, const BorderPlan& border)
       : store_(plan.get_record_path(border)),
         port_(std::move(open_node_ports(plan, border).at(0))),
-        arp_cache_(plan.groups.at(border.groups.at(0)).virtual_endpoints),
+        arp_cache_(plan.list_serving_groups(border)),
         scheduler_(loop_, plan, border, store_, [this](const LegCommand& command) {
           workers_[get_steering_bucket(command.slot) % workers_.size()].post_command(command);
         }) {

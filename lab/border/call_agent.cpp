@@ -26,7 +26,7 @@ struct CallAgent::Call {
 
   RecordPool<CallRecord>& records;
   CallRecord& record;
-  boost::container::static_vector<LegSlot, kMaxLegCount> slots;
+  EndpointPool::Slots slots;
   CallAnswer answer;
   std::optional<Duration> hold_time;
 };
@@ -38,39 +38,39 @@ CallAgent::CallAgent(net::EventLoop& loop, const ClusterPlan& plan, const Border
       handlers_(std::move(handlers)),
       generator_(~(plan.settings.seed * plan.borders.size() + border.index)),
       local_endpoints_(get_local_endpoints(border)),
+      endpoint_pool_(border, traffic_.endpoint_reuse, plan.settings.seed << 24 | border.index),
       has_lost_teardown_(local_endpoints_.get_slot_count()),
       records_(store),
       duplicate_fraction_(traffic_.duplicate_request_fraction),
-      duplicate_timer_(loop, [this] { send_due_duplicates(); }),
-      client_(loop, plan, border) {
-  for (std::uint32_t index = 0; index < local_endpoints_.get_slot_count(); ++index)
-    free_slots_.push_back(LegSlot{index});
+      duplicate_timer_(loop, [this] { send_due_duplicates(); }) {
+  for (const GroupPlan& group : plan.list_serving_groups(border))
+    clients_.try_emplace(to_underlying(group.id), loop, plan, border, group);
 }
 
 void CallAgent::start_call(const PlannedCall& planned_call, TimePoint scheduled_time) {
   const CallProfile& profile = planned_call.profile;
   const auto call = std::make_shared<Call>(records_, CallRecord{profile, scheduled_time, get_lab_time()});
-  if (free_slots_.size() < profile.leg_count) {
+  call->record.group_index = planned_call.group_index;
+  call->slots = endpoint_pool_.allocate_slots(profile.leg_count);
+  if (call->slots.empty()) {
     // There are twice as many endpoints as the scenario needs, so a backlog that holds this many is the relay's fault.
     const bool is_backlogged = requesting_calls_.size() > live_calls_.size() / 2;
     call->record.outcome = is_backlogged ? SetupOutcome::failed : SetupOutcome::not_sent;
     if (is_backlogged) call->record_defect(CallDefect::unanswered_request, 0);
     return;
   }
+  call->record.spans_home_groups = endpoint_pool_.spans_home_groups(call->slots);
   call->hold_time = planned_call.hold_time;
   RequestClass request_class = RequestClass::immediate;
-  std::array<Endpoint, kMaxLegCount> endpoints;
-  for (Endpoint& endpoint : std::span(endpoints).first(profile.leg_count)) {
-    const LegSlot slot = call->slots.emplace_back(free_slots_.front());
-    free_slots_.pop_front();
-    endpoint = local_endpoints_.get_endpoint(slot);
+  boost::container::static_vector<Endpoint, kMaxLegCount> endpoints;
+  for (const LegSlot slot : call->slots) {
+    endpoints.push_back(local_endpoints_.get_endpoint(slot));
     if (has_lost_teardown_[to_underlying(slot)]) request_class = RequestClass::after_drain;
   }
   post_commands(*call, LegCommand::Type::prepare);
   // Unlike a counter, the time also increases across a restart.
   const std::uint64_t request_order = call->record.request_time.time_since_epoch().count();
-  const std::string body =
-      format_setup_body(planned_call, std::span(endpoints).first(profile.leg_count), request_order);
+  const std::string body = format_setup_body(planned_call, {endpoints.data(), endpoints.size()}, request_order);
   ++outstanding_setup_count_;
   send_request(call, request_class, format_call_request("PUT", profile.call, api_token_, body),
                &CallAgent::handle_setup_response);
@@ -150,7 +150,8 @@ void CallAgent::send_request(const CallPointer& call, RequestClass request_class
   if (is_duplicated) schedule_duplicate(call, text);
   const CallNumber number = call->record.profile.call;
   requesting_calls_.emplace(number, call);
-  client_.send_request(request_class, std::move(text), [=, this](const PipelinedResponse& response, bool was_repeated) {
+  ApiClient& client = clients_.at(call->record.group_index);
+  client.send_request(request_class, std::move(text), [=, this](const PipelinedResponse& response, bool was_repeated) {
     last_response_time_ = get_lab_time();
     (this->*handler)(requesting_calls_.extract(number).mapped(), response, is_duplicated || was_repeated);
   });
@@ -172,7 +173,8 @@ void CallAgent::send_due_duplicates() {
       if (is_deleted) call->record_defect(CallDefect::call_revived, response.status);
       if (call->record.outcome == SetupOutcome::acknowledged) call->check_answer(response);
     };
-    client_.send_request(RequestClass::background, std::move(text), std::move(check_response));
+    clients_.at(call->record.group_index)
+        .send_request(RequestClass::background, std::move(text), std::move(check_response));
   }
   if (!duplicates_.empty()) duplicate_timer_.schedule_at(duplicates_.begin()->first);
 }
@@ -209,8 +211,7 @@ void CallAgent::post_commands(const Call& call, LegCommand::Type type) const {
 
 void CallAgent::release_endpoints(const Call& call) {
   if (call.record.outcome != SetupOutcome::acknowledged) post_commands(call, LegCommand::Type::cancel);
-  const auto position = traffic_.endpoint_reuse == EndpointReuse::lifo ? free_slots_.begin() : free_slots_.end();
-  free_slots_.insert(position, call.slots.begin(), call.slots.end());
+  endpoint_pool_.release_slots(call.slots);
 }
 
 bool CallAgent::draw_event(double probability) { return std::bernoulli_distribution(probability)(generator_); }

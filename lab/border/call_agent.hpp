@@ -6,6 +6,7 @@
 #include <map>
 
 #include "lab/border/api_client.hpp"
+#include "lab/border/endpoint_pool.hpp"
 #include "lab/border/leg_command.hpp"
 #include "lab/node/node.hpp"
 
@@ -23,7 +24,7 @@ class CallAgent {
             Handlers handlers);
 
   // Makes the unused endpoints be allocated from the other end of their range.
-  void reverse_endpoint_order() { std::ranges::reverse(free_slots_); }
+  void reverse_endpoint_order() { endpoint_pool_.reverse_order(); }
 
   void start_call(const PlannedCall& planned_call, TimePoint scheduled_time);
   // These do nothing unless the call is live.
@@ -66,8 +67,7 @@ class CallAgent {
   Handlers handlers_;
   std::mt19937_64 generator_;
   VirtualEndpointSpace local_endpoints_;
-  // The front is allocated next.
-  std::deque<LegSlot> free_slots_;
+  EndpointPool endpoint_pool_;
   // By slot: the last teardown was lost, so the relay answers the next setup only after the drain interval.
   std::vector<bool> has_lost_teardown_;
   RecordPool<CallRecord> records_;
@@ -77,7 +77,8 @@ class CallAgent {
   std::multimap<TimePoint, std::pair<CallPointer, std::string>> duplicates_;
   double duplicate_fraction_;
   net::Timer duplicate_timer_;
-  ApiClient client_;
+  // By group index.
+  std::map<std::uint32_t, ApiClient> clients_;
   TimePoint last_response_time_;
   Progress progress_;
   std::size_t outstanding_setup_count_ = 0;

@@ -53,11 +53,15 @@ std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint>
                         sdp::kCodecs[get_leg_profile(profile, legs.empty() ? 0 : 1).codec_index].name, profile.ptime_ms,
                         format_codec_lists(profile));
   }
-  return fmt::format(
-      R"({{"legs":[{}],"service":{{"type":"{}","engine_parameters":"{}"{}}},"cost":{},"priority":"{}","request_order":{}}})",
-      legs, endpoints.size() == 1 ? "echo" : "bridge",
-      profile.is_forwarded ? "forwarded" : format_call_profile(profile), profile.is_recorded ? R"(,"record":true)" : "",
-      profile.cost, call.is_emergency ? "emergency" : "normal", request_order);
+  // With engine_parameters, a call needs an engine.
+  const std::string parameters = profile.is_direct
+                                     ? ""
+                                     : fmt::format(R"(,"engine_parameters":"{}")",
+                                                   profile.is_forwarded ? "forwarded" : format_call_profile(profile));
+  return fmt::format(R"({{"legs":[{}],"service":{{"type":"{}"{}{}}},"cost":{},"priority":"{}","request_order":{}}})",
+                     legs, endpoints.size() == 1 ? "echo" : "bridge", parameters,
+                     profile.is_recorded ? R"(,"record":true)" : "", profile.cost,
+                     call.is_emergency ? "emergency" : "normal", request_order);
 }
 
 std::optional<CallAnswer> parse_call_answer(std::string_view body) try {

@@ -15,9 +15,4 @@ struct LegCommand {
   LegAnswer answer;
 };
 
-// Returns the RTP endpoints of `border`.
-inline VirtualEndpointSpace get_local_endpoints(const BorderPlan& border) {
-  return {.first_address = border.media_address, .address_count = border.address_count};
-}
-
 }  // namespace pomona::lab

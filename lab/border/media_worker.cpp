@@ -1,5 +1,6 @@
 #include "lab/border/media_worker.hpp"
 
+#include "lab/border/endpoint_pool.hpp"
 #include "lab/node/lab_clock.hpp"
 
 namespace pomona::lab {

@@ -10,6 +10,13 @@ constexpr double kDefaultHoldTimeS = 60;
 // Keeps a drawn time within the range of Duration.
 constexpr double kMaxDrawnTimeS = 1e8;
 
+std::uint32_t select_group(const ClusterPlan& plan, const BorderPlan& border, CallNumber call) {
+  if (plan.scenario.traffic.routing == Routing::home) return border.groups.at(0);
+  // Fibonacci hashing. A border's call numbers have the group count as their stride.
+  const std::uint32_t hash = to_underlying(call) * 0x9e3779b97f4a7c15U >> 32;
+  return hash % plan.groups.size();
+}
+
 }  // namespace
 
 Workload::Workload(const ClusterPlan& plan, const BorderPlan& border)
@@ -68,10 +75,12 @@ PlannedCall Workload::draw_call(TimePoint wrap_origin, std::optional<double> mea
        .source_changes_per_minute = static_cast<float>(mix.source_changes_per_minute),
        .wrap_origin_ms = mix.start_near_wrap ? wrap_origin.time_since_epoch() / 1ms + 1 : 0,
        .irregularities = mix.irregularities,
-       .is_forwarded = plan_.scenario.cluster.engine_type == EngineType::native,
+       .is_forwarded = plan_.scenario.cluster.engine_type == EngineType::native || mix.is_direct(),
+       .is_direct = mix.is_direct(),
        .is_recorded = mix.record},
       mix.priority == Priority::emergency};
   if (!mix.peer_codec.empty()) call.profile.peer_codec_index = sdp::find_codec(mix.peer_codec) - sdp::kCodecs.data();
+  call.group_index = select_group(plan_, border_, call.profile.call);
   if (mean_hold_time_s) {
     call.hold_time = from_seconds(std::min(draw_hold_time_s(*mean_hold_time_s, is_residual), kMaxDrawnTimeS));
   }

@@ -13,6 +13,7 @@ struct PlannedCall {
   bool is_emergency = false;
   // Unset: the call never ends.
   std::optional<Duration> hold_time;
+  std::uint32_t group_index = 0;
 };
 
 class Workload {

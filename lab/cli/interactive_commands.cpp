@@ -161,7 +161,7 @@ ExitCode start_lab(const LabOptions& options) {
 
 ExitCode send_fault(const std::filesystem::path& state_directory, const Fault& fault) {
   const ClusterPlan plan = load_plan(state_directory);
-  if (const auto error = find_fault_error(fault, plan.scenario.cluster))
+  if (const auto error = find_fault_error(fault, plan.scenario))
     throw_error(ExitCode::bad_input, "{}: {}", error->key, error->message);
   if (plan.settings.has_direct_links && fault.is_link_fault())
     throw_error(ExitCode::bad_input, "action: {:?} needs a lab without --direct-links", to_string(fault.action));

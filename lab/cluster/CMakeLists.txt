@@ -1,1 +1,1 @@
-pomona_add_library(lab_cluster lab_process lab_proxy pomona_port)
+pomona_add_library(lab_cluster lab_process lab_proxy lab_segment pomona_port)

@@ -39,7 +39,6 @@ std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan) {
     for (const std::uint32_t group : node->groups) {
       for (const RelayPlan& relay : plan.groups[group].relays) {
         if (node->type == NodeType::engine) add_link(*node, relay, relay.engine_endpoint);
-        if (node->type == NodeType::border) add_link(*node, relay, relay.api_endpoint);
         if (node->type != NodeType::relay) continue;
         add_link(*node, relay, relay.heartbeat_endpoint, true);
         add_link(*node, relay, relay.replication_endpoint);
@@ -48,6 +47,11 @@ std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan) {
     if (node->type != NodeType::relay) continue;
     for (const WitnessPlan& witness : plan.groups[node->groups.front()].witnesses)
       add_link(*node, witness, witness.endpoint, true);
+  }
+  for (const BorderPlan& border : plan.borders) {
+    for (const GroupPlan& group : plan.list_serving_groups(border)) {
+      for (const RelayPlan& relay : group.relays) add_link(border, relay, relay.api_endpoint);
+    }
   }
   return links;
 }

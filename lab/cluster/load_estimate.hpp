@@ -8,8 +8,12 @@ namespace pomona::lab {
 struct LoadEstimate {
   double leg_count = 0;
   double leg_setups_per_s = 0;
-  // Sent by the SBCs. The engines send as many.
+  // Sent by the SBCs.
   double packets_per_s = 0;
+  // The part of those that reaches an engine. The engines send as many.
+  double engine_packet_fraction = 1;
+
+  double get_forwarded_packets_per_s() const { return packets_per_s * (1 + engine_packet_fraction); }
 };
 
 LoadEstimate estimate_load(const Scenario& scenario);

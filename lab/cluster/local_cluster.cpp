@@ -15,6 +15,7 @@
 #include "lab/cluster/planner.hpp"
 #include "lab/node/scheduling.hpp"
 #include "lab/scenario/reader.hpp"
+#include "lab/segment/trunk.hpp"
 #include "net/asio_address.hpp"
 
 #include "common/random.hpp"
@@ -39,7 +40,7 @@ std::string generate_secret() {
 // Without --scale, only a scenario that veth cannot carry is scaled.
 double select_scale(const LabOptions& options, const Scenario& scenario) {
   if (options.scale || options.network != NetworkType::xdp) return options.scale.value_or(1);
-  const double packets_per_s = 2 * estimate_load(scenario).packets_per_s;
+  const double packets_per_s = estimate_load(scenario).get_forwarded_packets_per_s();
   const double max_packets_per_s = estimate_bridge_capacity(count_cores());
   if (packets_per_s <= max_packets_per_s) return 1;
   const double scale = std::stod(fmt::format("{:.2g}", kScaledVethPacketsPerS / packets_per_s));
@@ -167,6 +168,8 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
     enter_bridge_namespace(plan_);
   }
   supervisor_.emplace(plan_, options.host_index, *proxy_);
+  if (options.host_index == 0 && plan_.groups.size() > 1 && !plan_.uses_bridge())
+    trunk_thread_ = start_trunk_thread(plan_);
 }
 
 LocalCluster::~LocalCluster() = default;

@@ -49,6 +49,7 @@ class LocalCluster {
   std::optional<CleanupProcess> cleanup_process_;
   std::optional<FaultProxy> proxy_;
   std::optional<Supervisor> supervisor_;
+  std::jthread trunk_thread_;
   std::jthread supervisor_thread_;
 };
 

@@ -203,7 +203,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   text += fmt::format("\n[api]\nlisten = {:?}\ntoken_file = \"api.token\"\n", to_string(relay.api_endpoint));
   if (!kLoopbackPrefix.contains(relay.api_endpoint.address)) text += "allow_plain_http = true\n";
   text += fmt::format("\n[ng]\nport = {}\nallowed_sources = {}\n", group.ng_endpoint.port,
-                      format_prefixes(group.border_prefixes));
+                      format_prefixes({kClientPrefix, kBorderNetwork}));
   return text + plan.scenario.cluster.relay_config;
 }
 

@@ -1,6 +1,7 @@
 #include "lab/cluster/planner.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <cmath>
 #include <numeric>
@@ -11,12 +12,12 @@
 namespace pomona::lab {
 namespace {
 
-// Offsets in kMediaNetwork. Group G has the /24 at G * 256 from the first three, and the /21 at G * 2048 from the last.
+// Offsets in kMediaNetwork. Group G has the /24 at G * 256 from the first three, and the /21 at G * 2048 in
+// kBorderNetwork.
 constexpr std::uint32_t kVirtualAddressOffset = 0x0101;  // 198.18.1.1
 constexpr std::uint32_t kRelayAddressOffset = 0x4001;    // 198.18.64.1
 constexpr std::uint32_t kWitnessAddressOffset = 0x6001;  // 198.18.96.1
 constexpr std::uint32_t kEngineAddressOffset = 0x8001;   // 198.18.128.1
-constexpr std::uint32_t kBorderPrefixOffset = 0x10000;   // 198.19.0.0
 constexpr std::uint8_t kBorderPrefixLength = 21;
 constexpr std::uint32_t kBorderPrefixSize = 1U << (32 - kBorderPrefixLength);
 constexpr std::uint32_t kMaxVirtualAddressCount = 254;
@@ -63,9 +64,8 @@ class Planner {
   Result<> add_nodes() {
     const std::uint32_t relay_count = size_.groups * size_.relays;
     const std::uint32_t colocated_count = size_.colocate ? std::min(relay_count, size_.engines) : 0;
-    const std::uint32_t total_count = std::max(size_.border_controllers, size_.groups) +
-                                      size_.groups * (1 + size_.witnesses) + relay_count + size_.engines -
-                                      colocated_count;
+    const std::uint32_t total_count =
+        count_borders() + size_.groups * (1 + size_.witnesses) + relay_count + size_.engines - colocated_count;
     if (plan_.settings.hosts.size() > total_count) node_count_ = 1;
     add_borders();
     for (std::uint32_t index = 0; index < size_.groups; ++index) {
@@ -123,6 +123,15 @@ class Planner {
     return endpoint;
   }
 
+  // Returns the budget of a role that handles `packet_factor` packets for each that it would if no call were direct.
+  static ThreadBudget scale_budget(ThreadBudget budget, double packet_factor) {
+    return {budget.packets_per_s / std::max(packet_factor, 1e-6), budget.core_share};
+  }
+
+  std::uint32_t count_forwarding_threads(ThreadBudget budget, double traffic_share, double configured_count = 0) const {
+    return count_threads(scale_budget(budget, (1 + load_.engine_packet_fraction) / 2), traffic_share, configured_count);
+  }
+
   std::uint32_t count_threads(ThreadBudget budget, double traffic_share, double configured_count = 0) const {
     if (configured_count > 0) return round_up(configured_count);
     // A hop over veth costs about 30 times as much as one over the segment.
@@ -132,9 +141,54 @@ class Planner {
         {load_.packets_per_s * traffic_share / budget.packets_per_s, plan_.settings.core_count * core_share, 32.0}));
   }
 
+  bool routes_to_any_group() const { return plan_.scenario.traffic.routing == Routing::any; }
+
+  std::uint32_t count_borders() const {
+    return routes_to_any_group() ? size_.groups : std::max(size_.border_controllers, size_.groups);
+  }
+
+  double get_controller_weight(std::uint32_t index) const {
+    return std::pow(index + 1, -plan_.scenario.traffic.border_controller_skew);
+  }
+
+  std::uint32_t count_border_addresses(double traffic_share) const {
+    return round_up(2 * (load_.leg_count + load_.leg_setups_per_s) * traffic_share / kLegsPerBorderAddress);
+  }
+
+  // Gives `border` one aligned block per home group, with the addresses of that group's controllers.
+  void add_controller_blocks(BorderPlan& border) const {
+    double total_weight = 0;
+    for (std::uint32_t index = 0; index < size_.border_controllers; ++index)
+      total_weight += get_controller_weight(index);
+    std::vector<std::uint32_t> address_counts(size_.groups);
+    for (std::uint32_t index = 0; index < size_.border_controllers; ++index) {
+      const std::uint32_t home_group = index % size_.groups;
+      const double weight = get_controller_weight(index) / total_weight;
+      border.controllers.push_back(
+          {address_counts[home_group], count_border_addresses(border.traffic_share * weight), home_group, weight});
+      address_counts[home_group] += border.controllers.back().address_count;
+    }
+    const std::uint32_t block_size = std::bit_ceil(std::ranges::max(address_counts));
+    for (ControllerBlock& controller : border.controllers)
+      controller.first_address_index += controller.home_group * block_size;
+    std::ranges::sort(border.controllers, {}, &ControllerBlock::first_address_index);
+    border.address_count = size_.groups * block_size;
+  }
+
+  std::vector<Ipv4Prefix> list_home_prefixes(std::uint32_t group) const {
+    if (!routes_to_any_group()) return {{kBorderNetwork.address + group * kBorderPrefixSize, kBorderPrefixLength}};
+    std::vector<Ipv4Prefix> prefixes;
+    for (const BorderPlan& border : plan_.borders) {
+      const std::uint32_t block_size = border.address_count / size_.groups;
+      prefixes.push_back({kBorderNetwork.address + (border.index * kBorderPrefixSize + group * block_size),
+                          static_cast<std::uint8_t>(32 - std::countr_zero(block_size))});
+    }
+    return prefixes;
+  }
+
   void add_borders() {
     const std::uint32_t controller_count = size_.border_controllers;
-    plan_.borders.resize(std::max(controller_count, size_.groups));
+    plan_.borders.resize(count_borders());
     double total_weight = 0;
     for (std::uint32_t index = 0; BorderPlan & border : plan_.borders) {
       initialize_node(border, NodeType::border, "border", index++);
@@ -143,8 +197,7 @@ class Planner {
       border.groups = {border.index % size_.groups};
       const double process_count =
           std::ceil(static_cast<double>(plan_.borders.size() - border.controller_index) / controller_count);
-      border.traffic_share =
-          std::pow(border.controller_index + 1, -plan_.scenario.traffic.border_controller_skew) / process_count;
+      border.traffic_share = routes_to_any_group() ? 1 : get_controller_weight(border.controller_index) / process_count;
       total_weight += border.traffic_share;
     }
 
@@ -155,8 +208,8 @@ class Planner {
       cumulative_share += border.traffic_share;
       border.initial_call_count = std::lround(cumulative_share * plan_.scenario.traffic.calls) - assigned_call_count;
       assigned_call_count += border.initial_call_count;
-      border.address_count =
-          round_up(2 * (load_.leg_count + load_.leg_setups_per_s) * border.traffic_share / kLegsPerBorderAddress);
+      border.address_count = count_border_addresses(border.traffic_share);
+      if (routes_to_any_group()) add_controller_blocks(border);
       border.thread_count =
           count_threads(kBorderBudget, border.traffic_share, size_.border_threads * border.traffic_share);
     }
@@ -165,16 +218,14 @@ class Planner {
   Result<> add_group(std::uint32_t index) {
     GroupPlan& group = plan_.groups.emplace_back();
     group.id = static_cast<GroupId>(index);
-    const Ipv4Prefix prefix{kMediaNetwork.address + (kBorderPrefixOffset + index * kBorderPrefixSize),
-                            kBorderPrefixLength};
-    group.border_prefixes = {prefix};
-    if (index == 0) group.border_prefixes.push_back({kMediaNetwork.address, 24});
+    group.border_prefixes = list_home_prefixes(index);
+    if (index == 0) group.border_prefixes.push_back(kClientPrefix);
 
-    double& share = group_shares_.emplace_back();
-    std::uint32_t next_address = 1;
+    double& share = group.traffic_share;
+    std::uint32_t next_address = routes_to_any_group() ? 0 : 1;
     for (BorderPlan& border : plan_.borders) {
       if (border.groups.front() != index) continue;
-      set_media_address(border, prefix.address + next_address);
+      set_media_address(border, kBorderNetwork.address + (index * kBorderPrefixSize + next_address));
       next_address += border.address_count;
       share += border.traffic_share;
     }
@@ -189,13 +240,13 @@ class Planner {
                         size_.groups, index, space.address_count, kMaxVirtualAddressCount);
     }
 
-    if (plan_.uses_feeders) group.feeder_thread_count = count_threads(kFeederBudget, share);
+    if (plan_.uses_feeders) group.feeder_thread_count = count_forwarding_threads(kFeederBudget, share);
     SegmentPlan& segment = group.segment;
     initialize_node(segment, NodeType::segment, "segment", index);
     segment.groups = {index};
     segment.control_endpoint = allocate_endpoint(segment.host_index);
     segment.endpoint = allocate_endpoint(segment.host_index);
-    segment.thread_count = count_threads(kSegmentBudget, share, size_.segment_threads);
+    segment.thread_count = count_forwarding_threads(kSegmentBudget, share, size_.segment_threads);
     if (size_.segment_threads == 0) {
       const double engine_count = size_.engines * std::min(kGroupsPerEngine * share, 1.0);
       segment.thread_count = std::max(segment.thread_count, round_up(engine_count / kEnginesPerSegmentThread));
@@ -210,9 +261,9 @@ class Planner {
     relay.id = static_cast<RelayId>(index % size_.relays);
     relay.groups = {group};
     set_media_address(relay, kMediaNetwork.address + (kRelayAddressOffset + group * 256 + to_underlying(relay.id)));
-    relay.thread_count = count_threads(kRelayBudget, group_shares_[group], size_.relay_threads);
+    relay.thread_count = count_forwarding_threads(kRelayBudget, plan_.groups[group].traffic_share, size_.relay_threads);
     if (size_.relay_threads == 0) {
-      const double worker_count = std::min({load_.leg_count * group_shares_[group] / kLegsPerWorker,
+      const double worker_count = std::min({load_.leg_count * plan_.groups[group].traffic_share / kLegsPerWorker,
                                             plan_.settings.core_count * kRelayBudget.core_share, 32.0});
       relay.thread_count = std::max(relay.thread_count, round_up(worker_count));
     }
@@ -242,7 +293,8 @@ class Planner {
     set_media_address(engine, kMediaNetwork.address + (kEngineAddressOffset + index));
     engine.capacity = size_.engine_capacity[index];
     const double total_capacity = std::accumulate(size_.engine_capacity.begin(), size_.engine_capacity.end(), 0.0);
-    engine.thread_count = count_threads(kEngineBudget, engine.capacity / total_capacity);
+    engine.thread_count =
+        count_threads(scale_budget(kEngineBudget, load_.engine_packet_fraction), engine.capacity / total_capacity);
     // On a real host it has several threads.
     if (size_.engine_type == EngineType::native && plan_.settings.is_interactive)
       engine.thread_count = std::max(engine.thread_count, 2U);
@@ -252,7 +304,6 @@ class Planner {
   const ClusterSize& size_;
   LoadEstimate load_;
   std::vector<std::uint32_t> next_ports_;
-  std::vector<double> group_shares_;
   std::uint32_t node_count_ = 0;
   // Nodes are assigned round-robin to the machines from this one on.
   std::uint32_t first_shared_host_ = 0;
@@ -278,11 +329,12 @@ Result<ClusterPlan> make_plan(Scenario scenario, LabSettings settings, std::file
   scale_scenario(scenario, settings.scale);
   ClusterPlan plan{
       .scenario = std::move(scenario), .settings = std::move(settings), .state_directory = std::move(state_directory)};
+  const LoadEstimate load = estimate_load(plan.scenario);
+  plan.engine_packet_fraction = load.engine_packet_fraction;
   // The guard and the client's interface need the bridge.
-  plan.uses_feeders =
-      plan.settings.network == NetworkType::xdp && !plan.scenario.cluster.guard &&
-      plan.settings.client_interface_name.empty() &&
-      2 * estimate_load(plan.scenario).packets_per_s > estimate_bridge_capacity(plan.settings.core_count);
+  plan.uses_feeders = plan.settings.network == NetworkType::xdp && !plan.scenario.cluster.guard &&
+                      plan.settings.client_interface_name.empty() &&
+                      load.get_forwarded_packets_per_s() > estimate_bridge_capacity(plan.settings.core_count);
   return Planner(plan).add_nodes().map([&] { return std::move(plan); });
 }
 

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@
 namespace pomona::lab {
 
 inline constexpr Ipv4Prefix kMediaNetwork{Ipv4Address{0xC6120000}, 15};  // 198.18.0.0/15
+inline constexpr Ipv4Prefix kClientPrefix{kMediaNetwork.address, 24};
+inline constexpr Ipv4Prefix kBorderNetwork{kMediaNetwork.address + 0x10000, 16};  // 198.19.0.0/16
 inline constexpr Ipv4Address kClientAddress = kMediaNetwork.address + 10;
 
 enum class NetworkType : std::uint8_t { segment, xdp };
@@ -90,7 +93,19 @@ struct EnginePlan : NodePlan {
   std::uint32_t capacity = 0;
 };
 
-// One process, in one group. A border controller has several only if there are more groups than controllers.
+// The addresses that a border process has of one controller.
+struct ControllerBlock {
+  // From the process's `media_address`.
+  std::uint32_t first_address_index = 0;
+  std::uint32_t address_count = 1;
+  std::uint32_t home_group = 0;
+  // The controller's relative share of the legs.
+  double weight = 1;
+};
+
+// One process, on one group's segment. With Routing::home it is a border controller, which has several processes only
+// if there are more groups than controllers. With Routing::any each process has a part of every controller, so that it
+// has both legs of its calls.
 struct BorderPlan : NodePlan {
   std::uint32_t controller_index = 0;
   // Consecutive addresses from `media_address`, at 24,000 legs each enough for twice the expected peak.
@@ -99,6 +114,8 @@ struct BorderPlan : NodePlan {
   double traffic_share = 0;
   // These sum to traffic.calls.
   std::uint32_t initial_call_count = 0;
+  // With Routing::any, in the order of their addresses.
+  std::vector<ControllerBlock> controllers;
 };
 
 struct GroupPlan {
@@ -112,6 +129,8 @@ struct GroupPlan {
   std::uint32_t feeder_thread_count = 0;
   std::vector<RelayPlan> relays;
   std::vector<WitnessPlan> witnesses;
+  // The group's share of the calls. The shares sum to 1.
+  double traffic_share = 0;
 };
 
 struct ClusterPlan {
@@ -121,6 +140,8 @@ struct ClusterPlan {
   // With NetworkType::xdp: the load is too high for the bridge. Only the relays have interfaces, which VethFeeder
   // objects connect to the segment.
   bool uses_feeders = false;
+  // The share of the SBCs' packets that reaches an engine.
+  double engine_packet_fraction = 1;
   std::vector<GroupPlan> groups;
   std::vector<EnginePlan> engines;
   std::vector<BorderPlan> borders;
@@ -154,6 +175,12 @@ struct ClusterPlan {
   bool has_spare_cores() const {
     constexpr std::uint32_t kMinCoresPerGroup = 24;
     return !uses_feeders && settings.core_count >= kMinCoresPerGroup * groups.size();
+  }
+
+  // Returns the groups to which `border` sends calls.
+  std::span<const GroupPlan> list_serving_groups(const NodePlan& border) const {
+    return scenario.traffic.routing == Routing::any ? std::span(groups)
+                                                    : std::span(groups).subspan(border.groups.at(0), 1);
   }
 
   // Returns all nodes, in NodeType order.

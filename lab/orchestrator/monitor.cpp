@@ -175,6 +175,7 @@ ClusterStatistics Monitor::get_statistics(const std::vector<AppliedFault>& fault
         std::max(statistics.time_without_standby_ms, to_milliseconds(group.time_without_standby));
   }
   for (const auto& [name, cpu_time_s] : cpu_times_s_) statistics.node_cpu_cores[name] = cpu_time_s / elapsed_s;
+  for (const EnginePlan& engine : plan_.engines) statistics.engine_cpu_cores += statistics.node_cpu_cores[engine.name];
   return statistics;
 }
 

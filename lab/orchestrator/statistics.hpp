@@ -25,6 +25,8 @@ struct ClusterStatistics {
   // Of the group with the most.
   double time_without_standby_ms = 0;
   std::map<std::string, double> node_cpu_cores;
+  // Of all engines together.
+  double engine_cpu_cores = 0;
 };
 
 // Counts the `failovers` that no fault explains. An impairment or an outage of the control network explains none,

@@ -120,6 +120,7 @@ json::object make_json_report(const Report& report, const ClusterStatistics& sta
   object["transport"] = statistics.transport;
   object["scale"] = statistics.scale;
   object["relay"] = {{"cpu_cores", statistics.relay_cpu_cores}, {"rss_mib", statistics.relay_rss_mib}};
+  object["engines"] = {{"cpu_cores", statistics.engine_cpu_cores}};
   object["unplanned_takeovers"] = statistics.unplanned_takeovers;
   object["unplanned_repins"] = statistics.unplanned_repins;
   object["time_without_standby_ms"] = statistics.time_without_standby_ms;

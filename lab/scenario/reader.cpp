@@ -99,6 +99,8 @@ TrafficMix read_mix(const Table& table) {
   read_key(table, "source_changes_per_minute", mix.source_changes_per_minute, kPerMinuteRange);
   mix.start_near_wrap = table.get_boolean("start_near_wrap", mix.start_near_wrap);
   mix.irregularities = read_irregularities(table, mix);
+  mix.route =
+      table.get_choice<CallRoute>("route", mix.route, {{"engine", CallRoute::engine}, {"auto", CallRoute::automatic}});
   mix.record = table.get_boolean("record", mix.record);
   if (std::string name = table.get_parsed("peer_codec", mix.codec, parse_codec); name != mix.codec) {
     mix.peer_codec = std::move(name);
@@ -125,6 +127,8 @@ Traffic read_traffic(const Table& table) {
   read_key(table, "duplicate_request_fraction", traffic.duplicate_request_fraction, kFractionRange);
   read_key(table, "duplicate_request_delay_ms", traffic.duplicate_request_delay_ms, kMillisecondsRange);
   read_key(table, "late_media_ms", traffic.late_media_ms, kMillisecondsRange);
+  traffic.routing =
+      table.get_choice<Routing>("routing", traffic.routing, {{"home", Routing::home}, {"any", Routing::any}});
   // The mean hold time is calls / setups_per_s, so there is no base traffic without calls.
   if (traffic.calls == 0) traffic.setups_per_s = 0;
 
@@ -171,7 +175,7 @@ Fault read_fault(const Table& table, const Scenario& scenario) {
   fault.reboot = table.get_boolean("reboot", fault.reboot);
   fault.replace_disk = table.get_boolean("replace_disk", fault.replace_disk);
   fault.external = table.get_boolean("external", fault.external);
-  if (const auto error = find_fault_error(fault, scenario.cluster)) table.report_error(error->key, error->message);
+  if (const auto error = find_fault_error(fault, scenario)) table.report_error(error->key, error->message);
   return fault;
 }
 
@@ -193,7 +197,8 @@ Scenario read_scenario(const Table& root) {
   return scenario;
 }
 
-Result<> check_target_exists(const FaultTarget& target, const ClusterSize& cluster) {
+Result<> check_target_exists(const FaultTarget& target, const Scenario& scenario) {
+  const ClusterSize& cluster = scenario.cluster;
   const auto check_index = [&](std::uint32_t index, std::string_view key, std::uint32_t count) -> Result<> {
     if (index < count) return {};
     return make_error("{:?} does not exist, because cluster.{} is {}", to_string(target), key, count);
@@ -208,6 +213,8 @@ Result<> check_target_exists(const FaultTarget& target, const ClusterSize& clust
     case TargetType::engine:
       return check_index(target.index, "engines", cluster.engines);
     case TargetType::border_controller:
+      if (scenario.traffic.routing == Routing::any)
+        return make_error(R"({:?} is no node of its own, because traffic.routing is "any")", to_string(target));
       return check_index(target.index, "border_controllers", cluster.border_controllers);
     default:
       return {};
@@ -274,12 +281,13 @@ Result<FaultTarget> parse_fault_target(std::string_view text) {
   return make_error("expected one of {}, got {:?}", fmt::join(kTargetNames, ", "), text);
 }
 
-std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize& cluster) {
+std::optional<FaultError> find_fault_error(const Fault& fault, const Scenario& scenario) {
+  const ClusterSize& cluster = scenario.cluster;
   if (fault.group >= cluster.groups) {
     return FaultError{"group",
                       fmt::format("{} does not exist, because cluster.groups is {}", fault.group, cluster.groups)};
   }
-  if (const Result<> result = check_target_exists(fault.target, cluster); !result)
+  if (const Result<> result = check_target_exists(fault.target, scenario); !result)
     return FaultError{"target", result.error()};
   if (!is_applicable(fault.action, fault.target)) {
     return FaultError{"target",
@@ -298,7 +306,7 @@ std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize
   if (fault.action != FaultAction::cut_link) return std::nullopt;
   if (fault.peer.type == TargetType::control_network)
     return FaultError{"peer", R"("control_network" is not a node; use isolate with network = "control")"};
-  if (const Result<> result = check_target_exists(fault.peer, cluster); !result)
+  if (const Result<> result = check_target_exists(fault.peer, scenario); !result)
     return FaultError{"peer", result.error()};
   if (fault.peer == fault.target) {
     return FaultError{"peer", fmt::format("{:?} is also the target", to_string(fault.peer))};

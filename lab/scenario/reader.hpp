@@ -23,7 +23,7 @@ struct FaultError {
 };
 
 // Returns an error if `fault` names a node that `cluster` lacks, or a target to which its action does not apply.
-std::optional<FaultError> find_fault_error(const Fault& fault, const ClusterSize& cluster);
+std::optional<FaultError> find_fault_error(const Fault& fault, const Scenario& scenario);
 
 double get_default_max_recovery_ms(const FaultTarget& target);
 

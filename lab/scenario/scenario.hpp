@@ -13,6 +13,8 @@ namespace pomona::lab {
 
 enum class HoldTimeDistribution : std::uint8_t { lognormal, exponential };
 enum class EndpointReuse : std::uint8_t { lifo, fifo };
+enum class Routing : std::uint8_t { home, any };
+enum class CallRoute : std::uint8_t { engine, automatic };
 enum class Priority : std::uint8_t { normal, emergency };
 enum class EngineType : std::uint8_t { reference, rtpengine, native };
 
@@ -78,6 +80,10 @@ struct TrafficMix {
   double source_changes_per_minute = 0;
   bool start_near_wrap = false;
   Irregularities irregularities;
+  CallRoute route = CallRoute::engine;
+
+  // Returns whether the relay may carry such a call without an engine.
+  bool is_direct() const { return route == CallRoute::automatic && legs == 2 && !record && peer_codec.empty(); }
 };
 
 struct Traffic {
@@ -95,6 +101,7 @@ struct Traffic {
   double duplicate_request_fraction = 0;
   double duplicate_request_delay_ms = 0;
   double late_media_ms = 0;
+  Routing routing = Routing::home;
   // Never empty.
   std::vector<TrafficMix> mix{TrafficMix{}};
 };

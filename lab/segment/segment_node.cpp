@@ -5,13 +5,12 @@
 namespace pomona::lab {
 namespace {
 
-// The group's engines together send as much as its borders, so each of the two sets gets the same total load.
-void add_port_loads(const std::map<MacAddress, double>& weights, SegmentConfig& config) {
-  constexpr double kTotalLoad = 1e6;
+// Divides `total_load` among the ports in `weights`.
+void add_port_loads(const std::map<MacAddress, double>& weights, double total_load, SegmentConfig& config) {
   double total_weight = 0;
   for (const auto& [mac_address, weight] : weights) total_weight += weight;
   if (total_weight == 0) return;
-  for (const auto& [mac_address, weight] : weights) config.port_loads[mac_address] = kTotalLoad * weight / total_weight;
+  for (const auto& [mac_address, weight] : weights) config.port_loads[mac_address] = total_load * weight / total_weight;
 }
 
 Fencing select_fencing(const ClusterPlan& plan) {
@@ -21,6 +20,7 @@ Fencing select_fencing(const ClusterPlan& plan) {
 }
 
 SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) {
+  constexpr double kBorderLoad = 1e6;
   const GroupPlan& group = plan.groups.at(index);
   SegmentConfig config{
       .endpoint = group.segment.endpoint,
@@ -40,12 +40,13 @@ SegmentConfig make_segment_config(const ClusterPlan& plan, std::uint32_t index) 
     if (std::ranges::count(engine.groups, index) != 0) engine_weights[engine.mac_address] = engine.capacity;
     config.min_send_intervals[engine.mac_address] = plan.scenario.cluster.engine_batch_ms * 1ms;
   }
-  add_port_loads(engine_weights, config);
+  // An idle engine still answers probes.
+  add_port_loads(engine_weights, kBorderLoad * std::max(plan.engine_packet_fraction, 0.01), config);
   std::map<MacAddress, double> border_weights;
   for (const BorderPlan& border : plan.borders) {
     if (border.groups.at(0) == index) border_weights[border.mac_address] = border.traffic_share;
   }
-  add_port_loads(border_weights, config);
+  add_port_loads(border_weights, kBorderLoad, config);
   return config;
 }
 

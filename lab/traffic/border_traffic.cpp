@@ -97,12 +97,14 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
   if (leg == nullptr) [[unlikely]] {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, encode_endpoint(datagram.source)});
   }
-  if (datagram.packet.epoch != epoch_ && !advance_epoch(datagram.packet.epoch)) [[unlikely]] {
+  std::optional<std::uint16_t>& epoch = epochs_[to_underlying(datagram.source.address) >> 8 & 0xff];
+  if (epoch && static_cast<std::int16_t>(*epoch - datagram.packet.epoch) > 0) [[unlikely]] {
     const auto rtp = packet::parse_rtp(datagram.packet.bytes);
     const packet::RtpHeader header = rtp ? rtp->header : packet::RtpHeader{};
-    return recorder.record_anomaly({Anomaly::stale_epoch, leg->checker.get_stream(), now, *epoch_,
-                                    datagram.packet.epoch, header.ssrc, header.sequence_number});
+    return recorder.record_anomaly({Anomaly::stale_epoch, leg->checker.get_stream(), now, *epoch, datagram.packet.epoch,
+                                    header.ssrc, header.sequence_number});
   }
+  epoch = datagram.packet.epoch;
   if (check_source(*leg, datagram.source, now, recorder)) legs_.check_packet(*leg, datagram.packet);
 }
 
@@ -119,12 +121,6 @@ void BorderTraffic::receive_frames(std::span<const MutableBytes> frames, TimePoi
   };
   process_with_prefetch(std::span(datagrams_), prefetch_leg,
                         [this](const Datagram& datagram) { check_datagram(datagram); });
-}
-
-bool BorderTraffic::advance_epoch(std::uint16_t epoch) {
-  if (epoch_ && static_cast<std::int16_t>(*epoch_ - epoch) > 0) return false;
-  epoch_ = epoch;
-  return true;
 }
 
 }  // namespace pomona::lab

@@ -47,16 +47,15 @@ class BorderTraffic {
   void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp);
   LegRecord* find_leg(const Datagram& datagram) const;
   void check_datagram(const Datagram& datagram);
-  // Adopts `epoch` and returns true, unless it is older than `epoch_`.
-  bool advance_epoch(std::uint16_t epoch);
 
   VirtualEndpointSpace local_endpoints_;
   LegTable legs_;
   std::vector<EndpointState> endpoints_;
   std::vector<std::pair<const EndpointState*, LegRecord*>> replaced_legs_;
   std::vector<Datagram> datagrams_;
-  // The highest epoch in a received IPv4 Identification. Only the checks use it.
-  std::optional<std::uint16_t> epoch_;
+  // The highest epoch in a received IPv4 Identification, by the third byte of the source address, which each group has
+  // to itself. Only the checks use it.
+  std::array<std::optional<std::uint16_t>, 256> epochs_;
 };
 
 }  // namespace pomona::lab

@@ -32,7 +32,9 @@ struct CallProfile {
   Irregularities irregularities;
   // The engine forwards the SBCs' streams instead of checking them and generating its own, and is not told the profile.
   bool is_forwarded = false;
-  // These two need `is_forwarded`. The index is that of the second leg's codec, if that differs.
+  // These three need `is_forwarded`. A direct call asks for no engine. The index is that of the second leg's codec, if
+  // that differs.
+  bool is_direct = false;
   bool is_recorded = false;
   std::optional<std::uint8_t> peer_codec_index;
 

@@ -154,6 +154,10 @@ struct CallRecord {
   std::uint16_t defect_http_status = 0;
   SetupOutcome outcome = SetupOutcome::pending;
   CallDefect defect = CallDefect::none;
+  // The group that got the call.
+  std::uint8_t group_index = 0;
+  // Its legs' SBCs have different home groups.
+  bool spans_home_groups = false;
 };
 
 }  // namespace pomona::lab

@@ -110,7 +110,7 @@ void judge_refusal(Judgment& judgment, const CallEvidence& call, const StepFunct
   for (const TimePoint time : {range.start, range.end}) {
     // A call of more than one unit is also refused rightly if it would cross the threshold.
     const auto cost = static_cast<double>(cost_in_use.get_value(time) + call.profile.cost - 1);
-    if (cost >= compute_refusal_threshold(judgment, time)) return;
+    if (!call.profile.is_direct && cost >= compute_refusal_threshold(judgment, time)) return;
   }
   judgment.add_violation(&Violations::unjustified_refusals, range.end, kNoStream, [&] {
     return fmt::format("call load-{} was refused with {} cost units in use, below {:.0f}",
@@ -127,7 +127,7 @@ void judge_capacity(Judgment& judgment) {
   StepFunction live_calls;
   for (const CallEvidence& call : judgment.evidence.calls) {
     if (call.outcome != SetupOutcome::acknowledged) continue;
-    cost_in_use.add_value(find_usage_range(call), call.profile.cost);
+    if (!call.profile.is_direct) cost_in_use.add_value(find_usage_range(call), call.profile.cost);
     live_calls.add_value(call.get_lifetime(), 1);
   }
   cost_in_use.accumulate_steps();

@@ -112,8 +112,7 @@ Evidence::Evidence(const RunLog& log) : processes(log.records.size()) {
     call.gaps = take_call_items(remaining_gaps, call.profile.call, &GapEvidence::stream);
     for (const GapEvidence& gap : call.gaps) {
       if (gap.previous.epoch == gap.next.epoch) continue;
-      TimePoint& time =
-          takeover_times.try_emplace({call.process->node->groups.front(), gap.next.epoch}, kNever).first->second;
+      TimePoint& time = takeover_times.try_emplace({call.group_index, gap.next.epoch}, kNever).first->second;
       time = std::min(time, gap.next.send_time);
     }
   }

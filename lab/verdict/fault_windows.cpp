@@ -44,7 +44,10 @@ std::optional<TimePoint> find_pin_end_time(const CallEvidence& call, const NodeP
 std::optional<TimePoint> find_exposure_end_time(const CallEvidence& call, const NodePlan& target, TimeRange range) {
   if (target.type == NodeType::engine) return find_pin_end_time(call, target, range);
   const NodePlan& border = *call.process->node;
-  const bool applies = target.type == NodeType::border ? &target == &border : target.groups == border.groups;
+  const bool applies = target.type == NodeType::border
+                           ? &target == &border
+                           : target.groups.front() == call.group_index ||
+                                 (target.type == NodeType::segment && target.groups == border.groups);
   return applies ? std::optional(kNever) : std::nullopt;
 }
 

@@ -9,6 +9,7 @@ namespace {
 // The load was not generated if more than this share of the packets was skipped, or of the setups was late.
 constexpr double kMaxShortfall = 0.01;
 constexpr Duration kMaxSetupLateness = 100ms;
+constexpr Duration kRelayRecoveryTime = 500ms;
 
 double divide_or_zero(double dividend, double divisor) { return divisor == 0 ? 0 : dividend / divisor; }
 
@@ -51,24 +52,44 @@ void measure_media(Judgment& judgment, std::uint64_t lost_packet_count) {
   report.load.skipped_packet_fraction = divide_or_zero(skipped_count, sent_count + skipped_count);
 }
 
+LatencyReport summarize_latencies(std::vector<Duration> latencies) {
+  std::ranges::sort(latencies);
+  return summarize_latencies(latencies.size(), [&](std::uint64_t rank) { return latencies[rank - 1]; });
+}
+
+bool overlaps_relay_fault(const RunLog& log, TimeRange range) {
+  return std::ranges::any_of(log.faults, [&](const AppliedFault& applied) {
+    return applied.fault.target.is_relay() &&
+           range.overlaps({applied.start_time, applied.start_time + kRelayRecoveryTime});
+  });
+}
+
 void measure_setups(Judgment& judgment) {
   Report& report = judgment.report;
   const TimeRange range = judgment.get_measured_range();
   std::vector<Duration> latencies;
+  std::vector<Duration> steady_latencies;
   double setup_count = 0;
   double late_count = 0;
   for (const CallEvidence& call : judgment.evidence.calls) {
     if (call.outcome == SetupOutcome::refused) ++report.setups.refused;
     if (!range.contains(call.scheduled_time)) continue;
-    if (call.outcome == SetupOutcome::acknowledged) latencies.push_back(call.response_time - call.scheduled_time);
+    if (call.outcome == SetupOutcome::acknowledged) {
+      latencies.push_back(call.response_time - call.scheduled_time);
+      if (!overlaps_relay_fault(judgment.log, {call.scheduled_time, call.response_time}))
+        steady_latencies.push_back(latencies.back());
+    }
     ++setup_count;
     const bool is_late = call.request_time - call.scheduled_time > kMaxSetupLateness &&
                          !is_suspended(judgment.log, call.process->node, {call.scheduled_time, call.request_time});
     if (is_late || call.outcome == SetupOutcome::not_sent) ++late_count;
   }
-  std::ranges::sort(latencies);
-  report.setups.latency_ms =
-      summarize_latencies(latencies.size(), [&](std::uint64_t rank) { return latencies[rank - 1]; });
+  const std::vector<CallEvidence>& calls = judgment.evidence.calls;
+  report.setups.cross_group_fraction =
+      divide_or_zero(static_cast<double>(std::ranges::count_if(calls, &CallEvidence::spans_home_groups)),
+                     static_cast<double>(calls.size()));
+  report.setups.latency_ms = summarize_latencies(latencies);
+  report.setups.steady_latency_ms = summarize_latencies(std::move(steady_latencies));
   report.setups.acknowledged_per_s =
       divide_or_zero(static_cast<double>(latencies.size()), to_seconds(range.end - range.start));
   report.load.late_setup_fraction = divide_or_zero(late_count, setup_count);

@@ -13,7 +13,8 @@ BOOST_DESCRIBE_STRUCT(ImpairmentReport, (), (dropped, reordered, duplicated))
 BOOST_DESCRIBE_STRUCT(MediaReport, (),
                       (forwarded_packets_per_s, loss_fraction, latency_ms, worst_unaffected_gap_ms, unrecorded_gaps,
                        sent_digits, received_digits, recorded_packets, impaired_packets))
-BOOST_DESCRIBE_STRUCT(SetupReport, (), (acknowledged_per_s, refused, latency_ms))
+BOOST_DESCRIBE_STRUCT(SetupReport, (),
+                      (acknowledged_per_s, refused, latency_ms, steady_latency_ms, cross_group_fraction))
 BOOST_DESCRIBE_STRUCT(LoadReport, (),
                       (generated, skipped_packet_fraction, late_setup_fraction, longest_sender_stall_ms))
 BOOST_DESCRIBE_STRUCT(TimeSeries, (), (interval_s, packets_per_s, worst_gap_ms, calls, engine_load))

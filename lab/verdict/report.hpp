@@ -92,6 +92,10 @@ struct SetupReport {
   double acknowledged_per_s = 0;
   std::uint64_t refused = 0;
   LatencyReport latency_ms;
+  // Without the setups of the 500 ms after each relay fault.
+  LatencyReport steady_latency_ms;
+  // The share of the calls whose SBCs have different home groups.
+  double cross_group_fraction = 0;
 };
 
 struct LoadReport {

@@ -160,7 +160,7 @@ class StreamJudge {
     }
     return std::ranges::any_of(judgment_.evidence.takeover_times, [&](const auto& entry) {
       const auto& [group_and_epoch, time] = entry;
-      return group_and_epoch.first == call_.process->node->groups.front() && explains_outage(time);
+      return group_and_epoch.first == call_.group_index && explains_outage(time);
     });
   }
 

@@ -34,7 +34,8 @@ class MediaWorkerTest : public testing::Test {
 
   RecordStore store;
   port::MemoryPort port{kBorderMac};
-  ArpCache arp_cache{kVirtualEndpoints};
+  std::vector<GroupPlan> groups{{.virtual_endpoints = kVirtualEndpoints}};
+  ArpCache arp_cache{groups};
   MediaWorker worker{
       {{.mac_address = kBorderMac, .media_address = kBorderAddress}, 0, 2}, port.get_queue(0), arp_cache, store, 1};
 };

@@ -7,7 +7,7 @@ namespace {
 
 class WorkloadTest : public testing::TestWithParam<HoldTimeDistribution> {
  protected:
-  WorkloadTest() { plan.borders.emplace_back().traffic_share = 0.5; }
+  WorkloadTest() { plan.borders.push_back({{.groups = {0}}, 0, 1, 0.5}); }
 
   static constexpr TimePoint kStartTime{100s};
   ClusterPlan plan;

@@ -36,6 +36,23 @@ TEST(Planner, FleetAddressesAreDistinctAndInsideTheMediaNetwork) {
   EXPECT_GT(plan.groups[0].virtual_endpoints.get_slot_count(), busiest_share * (1'000'000 + 5 * 16'000));
 }
 
+TEST(Planner, EachBorderOfTheNationalSiteHasEveryControllerInThePrefixesOfItsHome) {
+  const ClusterPlan plan = make_test_plan(config::load_file("scenarios/national_site.toml").value());
+  for (const BorderPlan& border : plan.borders) {
+    EXPECT_EQ(plan.list_serving_groups(border).size(), 4U);
+    ASSERT_EQ(border.controllers.size(), 16U);
+    for (const ControllerBlock& controller : border.controllers) {
+      const Ipv4Address last_address =
+          border.media_address + (controller.first_address_index + controller.address_count - 1);
+      for (const GroupPlan& group : plan.groups) {
+        const auto contains_address = [&](const Ipv4Prefix& prefix) { return prefix.contains(last_address); };
+        EXPECT_EQ(std::ranges::any_of(group.border_prefixes, contains_address),
+                  to_underlying(group.id) == controller.home_group);
+      }
+    }
+  }
+}
+
 TEST(Planner, FleetHasOneNodePerMachineGivenEnoughMachines) {
   const ClusterPlan plan = make_fleet_plan(224);
   std::set<std::uint32_t> hosts;

@@ -1,2 +1,2 @@
-pomona_add_test(segment_test lab_segment)
+pomona_add_test(segment_test lab_segment pomona_test_support)
 pomona_add_fuzzer(segment_datagram_fuzzer lab_segment)

@@ -91,6 +91,14 @@ TEST_F(ForwardedCallCheck, FindsAnEngineAboveItsCapacity) {
   EXPECT_EQ(judge_forwarded_calls().violations, Violations{.capacity_overruns = 1});
 }
 
+TEST_F(ForwardedCallCheck, FullEnginesDoNotJustifyTheRefusalOfADirectCall) {
+  for (std::uint32_t index = 0; index < 2; ++index) start_call({.cost = kEngineCapacity}, index);
+  advance_time(1s);
+  add_call_record({}, SetupOutcome::refused);
+  add_call_record({.is_forwarded = true, .is_direct = true}, SetupOutcome::refused);
+  EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 1});
+}
+
 TEST_F(ForwardedCallCheck, FindsRecordingsThatLackAPacketAreMalformedOrHaveAnotherCall) {
   for (int count = 0; count < 4; ++count) start_forwarded_call({.is_recorded = true});
   echo_packets(1s);
