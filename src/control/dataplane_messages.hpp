@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -9,10 +10,21 @@
 
 #include "common/address.hpp"
 #include "common/encoded_mapping.hpp"
+#include "common/leg_quality.hpp"
+#include "common/payload_type_map.hpp"
 #include "common/payload_type_table.hpp"
 #include "common/time.hpp"
 
 namespace pomona::dataplane {
+
+struct PacketFilter;
+
+// The other leg of a direct call, which takes the place of the engine.
+struct PeerLeg {
+  LegSlot slot{};
+  // For the RTP that goes to it.
+  PayloadTypeMap payload_types;
+};
 
 // Creates or changes a leg. A change keeps the leg's mapping and statistics.
 struct SetLeg {
@@ -43,6 +55,10 @@ struct SetLeg {
   std::array<Endpoint, kCandidateCount> candidates{};
   // That of a pending re-offer. Its RTP is forwarded, but nothing is sent to it.
   Endpoint offered_remote;
+  // Set in a direct call. `pin_token` is then the direct token of both legs, and `engine` is ignored.
+  std::optional<PeerLeg> peer;
+  // Null unless some RTP from the SBC is blocked.
+  std::shared_ptr<const PacketFilter> filter;
 };
 
 struct ClearLeg {
@@ -258,6 +274,14 @@ struct LegStatistics {
   std::uint64_t sent_packet_count = 0;
   // That of the last WrongSource, unless the leg's `remote` has sent since.
   std::optional<Endpoint> wrong_source;
+  LegQuality quality;
+};
+
+// What each ClearLeg leaves for Dataplane::take_final_statistics, on standbys too.
+struct FinalLegStatistics {
+  LegSlot slot{};
+  Ssrc ssrc{};
+  LegStatistics statistics;
 };
 
 struct LegStatisticsReply {
