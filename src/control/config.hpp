@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct Config {
   VirtualEndpointSpace virtual_endpoints;
   // Of this group and of the others.
   std::vector<GroupPrefix> group_prefixes;
+  // The first virtual IP of each group. If it is empty, groups exchange no claims.
+  std::map<GroupId, Ipv4Address> group_addresses;
 
   // The longest time that a packet may take from the relay to an SBC.
   Duration drain_interval = 100ms;
