@@ -283,6 +283,30 @@ components:
         direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
         rtcp_mux: {type: boolean}
         shares_endpoint: {type: boolean}
+        block_dtmf: {type: boolean, description: The relay drops the RFC 4733 events that the SBC sends.}
+        block_media: {type: boolean, description: The relay drops all other RTP that the SBC sends.}
+        playback: {oneOf: [{$ref: "#/components/schemas/PlaybackFields"}, {type: "null", description: Stops the playback.}]}
+        digits: {$ref: "#/components/schemas/DigitFields"}
+    PlaybackFields:
+      type: object
+      description: Plays a file to a leg of a bridge. Requires a PATCH whose If-Match is not `*`.
+      additionalProperties: false
+      required: [file]
+      properties:
+        file: {type: string, minLength: 1, maxLength: 512, description: A path inside the engines' prompt directory.}
+        repeat_count: {type: integer, minimum: 0, maximum: 4294967295, description: "0 is unlimited. The default is 1, or 0 with a duration."}
+        repeat_duration_ms: {type: integer, minimum: 0, maximum: 4294967295, description: "Unless it is 0, no repetition starts after this long."}
+        start_position_ms: {type: integer, minimum: 0, maximum: 536870911}
+    DigitFields:
+      type: object
+      description: Queues digits for a leg of a bridge. Requires a PATCH whose If-Match is not `*`.
+      additionalProperties: false
+      required: [keys]
+      properties:
+        keys: {type: string, pattern: "^[0-9*#A-Da-d]{1,32}$"}
+        duration_ms: {type: integer, minimum: 100, maximum: 5000, default: 250}
+        pause_ms: {type: integer, minimum: 100, maximum: 5000, default: 100}
+        volume: {type: integer, minimum: 0, maximum: 63, default: 8, description: In -dBm0.}
     Codec:
       type: object
       additionalProperties: false
@@ -301,6 +325,7 @@ components:
         prompt: {type: string, maxLength: 255}
         loop: {type: boolean}
         record: {type: boolean}
+        recording_paused: {type: boolean, description: Requires `record`. A response has it only if it is true.}
         engine_parameters: {type: string, maxLength: 1024}
     CallSummary:
       type: object
@@ -358,6 +383,25 @@ components:
         direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
         rtcp_mux: {type: boolean}
         shares_endpoint: {type: boolean}
+        block_dtmf: {const: true}
+        block_media: {const: true}
+        playback:
+          type: object
+          description: Present until the playback has ended.
+          additionalProperties: false
+          properties:
+            file: {type: string}
+            repeat_count: {type: integer}
+            repeat_duration_ms: {type: integer}
+            start_position_ms: {type: integer}
+            start_age_ms: {type: integer, description: The call's age_ms at the start. Absent until an engine has opened the file.}
+            file_duration_ms: {type: integer, description: Likewise.}
+        digits:
+          type: object
+          description: Present until the last queued digit and its pause have ended.
+          additionalProperties: false
+          properties:
+            keys: {type: string}
         detached: {type: boolean, description: A newer call has taken the remote endpoint.}
         statistics:
           type: object

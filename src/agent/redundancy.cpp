@@ -1,7 +1,7 @@
 #include "agent/redundancy.hpp"
 
 #include "agent/payload_mapping.hpp"
-#include "audio/redundancy.hpp"
+#include "packet/redundancy.hpp"
 #include "packet/rtp.hpp"
 
 namespace pomona::agent {
@@ -28,7 +28,7 @@ std::optional<std::vector<std::uint8_t>> unwrap_redundancy(Bytes packet, const P
   if (types.empty()) return std::nullopt;
   auto rtp = packet::parse_rtp(packet);
   if (!rtp || !types.contains(rtp->header.payload_type)) return std::nullopt;
-  const std::optional<packet::RtpPacket> primary = audio::find_primary_block(*rtp);
+  const std::optional<packet::RtpPacket> primary = packet::find_primary_block(*rtp);
   if (!primary) return std::nullopt;
   std::vector<std::uint8_t> result(packet::kRtpHeaderSize);
   packet::write_rtp_header(result.data(), primary->header);

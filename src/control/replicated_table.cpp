@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/candidate_arbiter.hpp"
+#include "control/media_controls.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::control {
@@ -143,6 +144,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
+        .filter = create_packet_filter(rule, leg_index),
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }

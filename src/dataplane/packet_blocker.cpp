@@ -1,6 +1,6 @@
 #include "dataplane/packet_blocker.hpp"
 
-#include "audio/redundancy.hpp"
+#include "packet/redundancy.hpp"
 
 namespace pomona::dataplane {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kMaxFirstDuration = 60ms;
 bool matches_filter(const PacketFilter* filter, const packet::RtpPacket& rtp) {
   if (filter == nullptr) return false;
   if (!filter->redundancy_types[rtp.header.payload_type]) return filter->blocked_types[rtp.header.payload_type];
-  return audio::has_block(rtp.payload, [filter](std::uint8_t payload_type) {
+  return packet::has_block(rtp.payload, [filter](std::uint8_t payload_type) {
     return filter->blocked_types[payload_type] || filter->redundancy_types[payload_type];
   });
 }

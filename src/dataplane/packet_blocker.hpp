@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/dataplane_messages.hpp"
-#include "dataplane/packet_filter.hpp"
+#include "control/packet_filter.hpp"
 #include "packet/rtp.hpp"
 
 namespace pomona::dataplane {

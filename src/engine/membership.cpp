@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/engine_protocol.hpp"
+#include "engine/playback_report.hpp"
 
 namespace pomona::engine {
 namespace {
@@ -190,6 +191,10 @@ void Membership::handle_session_result(const SessionResult& result, Effects& eff
     report.set_first_leg_slot(to_underlying(address.leg_slots[0]));
     report.mutable_paths()->Assign(result.recording_paths.begin(), result.recording_paths.end());
     if (active_relay_) *add_message(*active_relay_, effects).mutable_recording_report() = report;
+  }
+  // It precedes the acceptance, so that the client's response can state the duration of a file.
+  if (!result.playback_progress.is_empty() && active_relay_) {
+    *add_message(*active_relay_, effects).mutable_playback_report() = encode_playback_report(result);
   }
   if (result.version != session->second.version) return;
   if (result.prompt_start_time && active_relay_ && clock_tracker_.is_valid()) {

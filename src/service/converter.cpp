@@ -1,7 +1,7 @@
 #include "service/converter.hpp"
 
 #include "audio/dtmf.hpp"
-#include "audio/redundancy.hpp"
+#include "packet/redundancy.hpp"
 
 namespace pomona::service {
 namespace {
@@ -81,7 +81,7 @@ void Converter::process_packet(Input input, Bytes bytes) {
   csrc_list_.assign(csrc_list.begin(), csrc_list.end());
   const Route* route = routes_.find_route(header.payload_type);
   if (route != nullptr && route->type == Route::Type::redundancy && !route->output) {
-    const std::optional<packet::RtpPacket> primary = audio::find_primary_block(input.rtp);
+    const std::optional<packet::RtpPacket> primary = packet::find_primary_block(input.rtp);
     route = primary ? routes_.find_route(primary->header.payload_type) : nullptr;
     if (route == nullptr || route->type == Route::Type::redundancy) return;
     input.rtp = *primary;

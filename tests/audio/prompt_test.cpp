@@ -129,6 +129,25 @@ TEST_F(PromptTest, NamesTheReasonForAnUnusableFile) {
   }
 }
 
+TEST_F(PromptTest, OpensOnlyPathsInsideTheDirectory) {
+  const TemporaryDirectory outside;
+  const std::filesystem::path& path = directory.get_path();
+  const std::string outside_file = outside.write_file("a.wav", format_wav(8036, 8000));
+  create_directory(path / "en");
+  copy_file(outside_file, path / "en/a.wav");
+  create_directory_symlink(outside.get_path(), path / "outside");
+  for (const std::string& name : {std::string("en/a.wav"), (path / "en/a.wav").string()}) {
+    EXPECT_TRUE(start_player(name).poll_status(now).value()) << name;
+  }
+  for (const std::string& name :
+       {outside_file, std::string("outside/a.wav"), path.string() + "/" + outside_file, path.string() + "x/en/a.wav",
+        (path / ".." / outside.get_path().filename() / "a.wav").string()}) {
+    const Result<> status = start_player(name).poll_status(now).value();
+    ASSERT_FALSE(status) << name;
+    EXPECT_THAT(status.error(), testing::HasSubstr("not inside"));
+  }
+}
+
 TEST_F(PromptTest, GivesAReplacedFileOnlyToNewCalls) {
   write_tone("menu.wav", 500, 1s);
   library.emplace(directory.get_path(), disk_thread);

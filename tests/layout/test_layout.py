@@ -9,6 +9,7 @@ ROOT = Path(__file__).resolve().parents[2]
 CONTROL_INTERFACE = {
     "src/control/dataplane_messages.hpp",
     "src/control/group_prefix.hpp",
+    "src/control/packet_filter.hpp",
     "src/control/requests.hpp",
     "src/control/status.hpp",
 }

@@ -1,5 +1,3 @@
-#include <spandsp.h>
-
 #include "tests/native/session_rig.hpp"
 
 namespace pomona::test {
@@ -12,25 +10,6 @@ using testing::SizeIs;
 
 class DigitTest : public SessionRig {
  protected:
-  // Plays `stream` by its timestamps, with silence where it has no packet, into spandsp's detector.
-  std::string detect_digits(const proto::Codec& format, const Stream& stream) const {
-    const auto decoder = create_codec(format);
-    audio::Samples samples;
-    for (const packet::RtpPacket& rtp : stream) {
-      const std::size_t position =
-          std::uint64_t{rtp.header.timestamp - stream[0].header.timestamp} * audio::kSampleRate / format.clock_rate();
-      EXPECT_GE(position, samples.size());
-      samples.resize(position);
-      std::ranges::copy(decoder->decode_payload(rtp.payload), std::back_inserter(samples));
-    }
-    samples.resize(samples.size() + 800);
-    const audio::CodecState<dtmf_rx_state_t, dtmf_rx_free> detector(dtmf_rx_init(nullptr, nullptr, nullptr));
-    dtmf_rx(detector.get(), samples.data(), samples.size());
-    std::string digits(MAX_DTMF_DIGITS + 1, '\0');
-    digits.resize(dtmf_rx_get(detector.get(), digits.data(), MAX_DTMF_DIGITS));
-    return digits;
-  }
-
   void start_tone_bridge(const char* source = "PCMU", const char* destination = "PCMU") {
     start_bridge(make_leg_with({make_format(source)}), make_leg_with({make_format(destination)}, 20, 0));
   }

@@ -41,6 +41,23 @@ class RecordingTest : public SessionRig {
   }
 };
 
+TEST_F(RecordingTest, PauseOmitsPacketsAndKeepsTheFile) {
+  start_call(make_recorded_call());
+  const std::filesystem::path path = wait_for_part(0);
+  proto::Call paused_call = make_recorded_call();
+  paused_call.mutable_service()->clear_record();
+  paused_call.mutable_controls()->set_pauses_recording(true);
+  EXPECT_TRUE(sessions.can_refuse(paused_call)) << "the client waits until the media thread has the pause";
+  send_bytes(to_bytes("before"));
+  update_call(paused_call);
+  send_bytes(to_bytes("during"));
+  update_call(make_recorded_call());
+  send_bytes(to_bytes("after"));
+  ASSERT_TRUE(wait_until([&] { return read_pcap(path).size() >= 4; }));
+  EXPECT_THAT(read_pcap(path), ElementsAre(testing::_, testing::_, testing::Pair(5004, "before"), testing::Pair(5004, "after")));
+  EXPECT_THAT(output.results.back().recording_paths, SizeIs(1));
+}
+
 TEST_F(RecordingTest, HasBothLegsTheirFormatsAndTheMetadataInOneVisibleFile) {
   proto::Call call = make_recorded_call();
   call.set_id("../a b");

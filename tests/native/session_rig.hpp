@@ -2,6 +2,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <spandsp.h>
 
 #include <thread>
 
@@ -165,6 +166,25 @@ class SessionRig : public testing::Test {
       std::ranges::copy(decoder->decode_payload(rtp.payload), std::back_inserter(samples));
     }
     return samples;
+  }
+
+  // Plays `stream` by its timestamps, with silence where it has no packet, into spandsp's detector.
+  std::string detect_digits(const proto::Codec& format, const Stream& stream) const {
+    const auto decoder = create_codec(format);
+    audio::Samples samples;
+    for (const packet::RtpPacket& rtp : stream) {
+      const std::size_t position =
+          std::uint64_t{rtp.header.timestamp - stream[0].header.timestamp} * audio::kSampleRate / format.clock_rate();
+      EXPECT_GE(position, samples.size());
+      samples.resize(position);
+      std::ranges::copy(decoder->decode_payload(rtp.payload), std::back_inserter(samples));
+    }
+    samples.resize(samples.size() + 800);
+    const audio::CodecState<dtmf_rx_state_t, dtmf_rx_free> detector(dtmf_rx_init(nullptr, nullptr, nullptr));
+    dtmf_rx(detector.get(), samples.data(), samples.size());
+    std::string digits(MAX_DTMF_DIGITS + 1, '\0');
+    digits.resize(dtmf_rx_get(detector.get(), digits.data(), MAX_DTMF_DIGITS));
+    return digits;
   }
 
   TimePoint now = Clock::now();

@@ -1,4 +1,4 @@
-#include "control/packet_filters.hpp"
+#include "control/media_controls.hpp"
 
 #include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"

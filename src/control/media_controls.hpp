@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "dataplane/packet_filter.hpp"
+#include "control/packet_filter.hpp"
 #include "rules/rule.hpp"
 
 namespace pomona::control {

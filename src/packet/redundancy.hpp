@@ -5,7 +5,7 @@
 
 #include "packet/rtp.hpp"
 
-namespace pomona::audio {
+namespace pomona::packet {
 
 // Of each block but the primary one, whose header is one byte.
 inline constexpr std::size_t kBlockHeaderSize = 4;
@@ -21,17 +21,17 @@ bool has_block(Bytes payload, const auto& predicate) {
 }
 
 // Returns the packet that the primary block of `rtp` would have been alone, or nothing if `rtp` is malformed.
-inline std::optional<packet::RtpPacket> find_primary_block(packet::RtpPacket rtp) {
+inline std::optional<RtpPacket> find_primary_block(RtpPacket rtp) {
   constexpr std::uint16_t kBlockSizeMask = 0x3ff;
   Bytes payload = rtp.payload;
   std::size_t redundant_size = 0;
   for (; payload.size() > kBlockHeaderSize && (payload[0] & kFollowingBlockBit) != 0;
        payload = payload.subspan(kBlockHeaderSize)) {
-    redundant_size += packet::load_big_endian<std::uint16_t>(&payload[2]) & kBlockSizeMask;
+    redundant_size += load_big_endian<std::uint16_t>(&payload[2]) & kBlockSizeMask;
   }
   if (payload.size() <= redundant_size || (payload[0] & kFollowingBlockBit) != 0) return std::nullopt;
   rtp.header.payload_type = payload[0];
-  return packet::RtpPacket{rtp.header, payload.subspan(1 + redundant_size)};
+  return RtpPacket{rtp.header, payload.subspan(1 + redundant_size)};
 }
 
-}  // namespace pomona::audio
+}  // namespace pomona::packet

@@ -1,0 +1,285 @@
+// Playbacks and digits in a bridge, with the active's part of the exchange.
+#include "common/media_controls.hpp"
+#include "control/playback_progress.hpp"
+#include "engine/playback_report.hpp"
+#include "tests/native/session_rig.hpp"
+
+namespace pomona::test {
+namespace {
+
+using packet::RtpHeader;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Leg 1 is the listener, and leg 0 its peer.
+class PlaybackTest : public SessionRig {
+ protected:
+  PlaybackTest() {
+    write_prompt(directory.get_path() / "music.wav");
+    music = prompts.get_prompt("music.wav", now);
+    EXPECT_TRUE(wait_until([&] { return music->is_ready.load(); }, 0ms));
+    music->file.value()->decode_all_blocks();
+    start_listener(make_leg("PCMU"));
+  }
+
+  void start_listener(const proto::Leg& leg, const proto::Leg& peer = make_leg("PCMU")) {
+    start_call(make_call({peer, leg}), 1min);
+  }
+
+  void change_controls(const std::function<void(proto::LegControls&)>& change) {
+    proto::Call call = description.call;
+    while (call.controls().legs_size() < 2) call.mutable_controls()->add_legs();
+    change(*call.mutable_controls()->mutable_legs(1));
+    normalize_controls(call);
+    update_call(call);
+  }
+
+  void play_file(const std::function<void(proto::Playback&)>& change = [](proto::Playback&) {}) {
+    proto::Playback playback;
+    playback.set_id(++last_id);
+    playback.set_file("music.wav");
+    playback.set_repeat_count(1);
+    change(playback);
+    change_controls([&](proto::LegControls& leg) { *leg.mutable_playback() = playback; });
+  }
+
+  void play_digits(const std::vector<int>& codes, Duration duration = 100ms) {
+    change_controls([&](proto::LegControls& leg) {
+      for (const int code : codes) {
+        proto::Digit& digit = *leg.add_digits();
+        digit.set_id(++last_id);
+        digit.set_code(code);
+        digit.set_duration_ms(duration / 1ms);
+        digit.set_pause_ms(100);
+        digit.set_volume(8);
+      }
+    });
+  }
+
+  // Advances time while the active stores each report, and the peer sends a packet per 20 ms if `has_peer_audio`.
+  void run_call(Duration duration, bool has_peer_audio = false) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      if (has_peer_audio && elapsed % 20ms == 0ms) send_rtp(0, Buffer(160, 0xff));
+      pause_sender(1ms);
+      for (const engine::SessionResult& result : std::exchange(output.results, {})) {
+        proto::Call call = description.call;
+        if (control::apply_playback_report(encode_playback_report(result), now - description.start_time, call))
+          update_call(call);
+      }
+    }
+  }
+
+  // Moves the call to another engine, which gets it after `outage`. Returns what the previous one has sent.
+  std::vector<Buffer> repin_call(Duration outage) {
+    std::vector<Buffer> packets;
+    for (const auto& [header, bytes] : output.packets) packets.push_back(bytes);
+    now += outage;
+    start_call(proto::Call(description.call), now - description.start_time);
+    return packets;
+  }
+
+  double measure_music(Duration duration, const proto::Codec& format = make_format("PCMU")) {
+    output.packets.clear();
+    run_call(duration);
+    return measure_frequency(decode_stream(format, list_rtp()));
+  }
+
+  Stream list_packets(const std::function<bool(const RtpHeader&)>& predicate) const {
+    Stream stream = list_rtp();
+    std::erase_if(stream, [&](const packet::RtpPacket& rtp) { return !predicate(rtp.header); });
+    return stream;
+  }
+
+  Stream list_events() const {
+    return list_packets([](const RtpHeader& header) { return header.payload_type == kEventType; });
+  }
+
+  std::shared_ptr<const audio::Prompt> music;
+  std::uint64_t last_id = 0;
+};
+
+TEST_F(PlaybackTest, PlaysNothingBeforeTheRuleHasTheStartTimeAndRepeatsItsReport) {
+  play_file();
+  play_digits({1});
+  advance_time(600ms);
+  EXPECT_THAT(list_rtp(), IsEmpty());
+  ASSERT_THAT(output.results, SizeIs(3));
+  EXPECT_THAT(output.results.back().playback_progress.ready_items,
+              ElementsAre(testing::Pair(2, 0), testing::Pair(1, audio::count_samples(3 * kPromptPartDuration))));
+  run_call(1s);
+  EXPECT_TRUE(list_events().at(0).header.marker);
+}
+
+TEST_F(PlaybackTest, UsesTheListenersCodecAndPtimeAndFollowsAReoffer) {
+  play_file([](proto::Playback& playback) { playback.set_repeat_count(0); });
+  run_call(20ms);
+  for (const std::string& name : list_codec_names()) {
+    proto::Call call = description.call;
+    *call.mutable_legs(1) = make_leg_with({make_format("iLBC", 100), make_format(name)}, 40);
+    update_call(call);
+    EXPECT_NEAR(measure_music(1s, make_format(name)), 500, 20) << name;
+    EXPECT_THAT(list_steps(list_rtp(), &RtpHeader::timestamp),
+                testing::AllOf(SizeIs(24), Each(make_format(name).clock_rate() / 25)));
+  }
+  EXPECT_THAT(list_rtp(0), IsEmpty());
+}
+
+TEST_F(PlaybackTest, RepeatsFromTheStartPositionAndEndsInTheRule) {
+  play_file([](proto::Playback& playback) {
+    playback.set_repeat_count(2);
+    playback.set_start_sample(audio::count_samples(3 * kPromptPartDuration - 1s));
+  });
+  EXPECT_NEAR(measure_music(1s), 1500, 5);
+  EXPECT_NEAR(measure_music(1s), 500, 15);
+  output.packets.clear();
+  run_call(3 * kPromptPartDuration - 1s);
+  EXPECT_TRUE(plays_media(description.call));
+  run_call(50ms);
+  EXPECT_FALSE(description.call.has_controls());
+  EXPECT_THAT(list_rtp(), SizeIs((3 * kPromptPartDuration - 1s) / 20ms));
+}
+
+TEST_F(PlaybackTest, RepeatDurationEndsWithAWholeRepetition) {
+  play_file([](proto::Playback& playback) {
+    playback.set_repeat_count(0);
+    playback.set_repeat_duration_ms(3 * kPromptPartDuration / 1ms + 1);
+  });
+  run_call(7 * kPromptPartDuration);
+  EXPECT_THAT(list_rtp(), SizeIs(6 * kPromptPartDuration / 20ms));
+}
+
+TEST_F(PlaybackTest, StartPositionBeyondTheEndPlaysNothing) {
+  play_file([](proto::Playback& playback) { playback.set_start_sample(UINT32_MAX); });
+  run_call(50ms);
+  EXPECT_FALSE(description.call.has_controls());
+  EXPECT_THAT(list_rtp(), IsEmpty());
+}
+
+TEST_F(PlaybackTest, NextEngineResumesAtTheElapsedTimeAndReportsTheEnd) {
+  play_file();
+  run_call(1s);
+  repin_call(kPromptPartDuration);
+  EXPECT_NEAR(measure_music(1s), 1000, 5);
+  repin_call(2 * kPromptPartDuration);
+  run_call(5ms);
+  EXPECT_THAT(list_rtp(), IsEmpty());
+  EXPECT_FALSE(description.call.has_controls());
+}
+
+TEST_F(PlaybackTest, ReplacesThePeersAudioButNotItsDigitsAndLeavesNoGapInItsNumbers) {
+  run_call(100ms, true);
+  play_file();
+  run_call(200ms, true);
+  send_digit(5, 100ms);
+  run_call(200ms, true);
+  change_controls([](proto::LegControls& leg) { leg.clear_playback(); });
+  run_call(100ms, true);
+  const Stream forwarded = list_packets([](const RtpHeader& header) { return header.ssrc == kSenderSsrc; });
+  ASSERT_THAT(forwarded, SizeIs(6 + 7 + 5));
+  EXPECT_THAT(list_steps(forwarded, &RtpHeader::sequence_number), Each(1));
+  EXPECT_TRUE(forwarded[13].header.marker);
+  EXPECT_THAT(list_events(), SizeIs(7));
+  EXPECT_THAT(list_rtp(), SizeIs(forwarded.size() + 25));
+}
+
+TEST_F(PlaybackTest, RefusesAMissingFileOrCodecAndKeepsForwarding) {
+  play_file([](proto::Playback& playback) { playback.set_file("absent.wav"); });
+  ASSERT_TRUE(wait_until([&] { return !output.errors.empty(); }));
+  EXPECT_THAT(output.errors[0], HasSubstr("file: cannot load \"absent.wav\""));
+  run_call(100ms, true);
+  EXPECT_THAT(list_rtp(), SizeIs(5));
+  EXPECT_TRUE(has_unscheduled_media(description.call));
+
+  const proto::Leg leg = make_leg_with({make_format("EVS", 100, 16000)}, 20, 0);
+  start_listener(leg, leg);
+  play_digits({1});
+  run_call(100ms);
+  EXPECT_THAT(output.errors, ElementsAre(HasSubstr("cannot transcode L16 to EVS")));
+  EXPECT_TRUE(has_unscheduled_media(description.call));
+}
+
+TEST_F(PlaybackTest, SendsQueuedDigitsAsEventsInPlaceOfThePeersAudio) {
+  play_digits({11, 11});
+  run_call(100ms, true);
+  play_digits({3}, 110ms);
+  run_call(700ms, true);
+  std::vector<std::tuple<bool, int, int, bool, int>> events;
+  const Stream stream = list_events();
+  for (const auto& [header, payload] : stream) {
+    const packet::TelephoneEvent event = packet::parse_telephone_event(payload).value();
+    if (header.marker || event.is_end)
+      events.emplace_back(header.marker, header.timestamp - stream[0].header.timestamp, event.code, event.is_end,
+                          event.duration);
+  }
+  decltype(events) expected_events;
+  for (const auto& [start, code, duration] : {std::tuple(0, 11, 800), {1600, 11, 800}, {3200, 3, 880}}) {
+    expected_events.emplace_back(true, start, code, false, 160);
+    expected_events.insert(expected_events.end(), 3, {false, start, code, true, duration});
+  }
+  EXPECT_EQ(events, expected_events);
+  EXPECT_THAT(list_rtp(), SizeIs(stream.size() + 10));
+  EXPECT_FALSE(description.call.has_controls());
+}
+
+TEST_F(PlaybackTest, DividesALongEventIntoSegments) {
+  start_listener(make_leg_with({make_format("opus")}));
+  play_digits({1}, 2s);
+  run_call(2200ms);
+  const Stream events = list_events();
+  constexpr std::uint32_t kSegmentSize = 68 * 960;
+  EXPECT_EQ(packet::parse_telephone_event(events.at(67).payload)->duration, kSegmentSize);
+  EXPECT_EQ(events.at(68).header.timestamp, events[0].header.timestamp + kSegmentSize);
+  EXPECT_EQ(packet::parse_telephone_event(events.back().payload).value(),
+            (packet::TelephoneEvent{1, true, 8, 96000 - kSegmentSize}));
+}
+
+TEST_F(PlaybackTest, NextEngineSendsIdenticalEventsAndNoSecondStart) {
+  play_digits({1, 2});
+  run_call(5ms);
+  const proto::Call call = description.call;
+  const TimePoint start_time = now;
+  run_call(500ms);
+  const std::vector<Buffer> packets = repin_call(0ms);
+  ASSERT_THAT(packets, SizeIs(14));
+  for (const auto& [outage, first_index] : {std::pair(0ms, 0), {50ms, 3}, {150ms, 4}, {420ms, 11}, {700ms, 14}}) {
+    // Virtual time cannot go back, so the call is made older instead.
+    const Duration age = start_time - description.start_time + outage;
+    const TimePoint creation_time = description.start_time;
+    start_call(call, age);
+    run_call(500ms);
+    description.start_time = creation_time;
+    std::vector<Buffer> resumed_packets;
+    for (const auto& [header, bytes] : output.packets) resumed_packets.push_back(bytes);
+    EXPECT_EQ(resumed_packets, std::vector(packets.begin() + first_index, packets.end())) << outage / 1ms;
+  }
+}
+
+TEST_F(PlaybackTest, SendsTonesInEachCodecToALegWithoutEvents) {
+  for (const std::string& name : list_codec_names()) {
+    for (const std::uint32_t ptime_ms : {20, 60}) {
+      start_listener(make_leg_with({make_format(name)}, ptime_ms, 0));
+      play_digits({1, 1, 11});
+      run_call(700ms);
+      EXPECT_EQ(detect_digits(make_format(name), list_rtp()), "11#") << name << " " << ptime_ms;
+    }
+  }
+}
+
+TEST_F(PlaybackTest, ToneEndsAtATakeoverAndAtARepin) {
+  start_listener(make_leg_with({make_format("PCMU")}, 20, 0));
+  play_digits({1, 2, 3}, 400ms);
+  run_call(100ms);
+  sessions.handle_group_state({.epoch = Epoch{2}}, now);
+  output.packets.clear();
+  run_call(600ms);
+  EXPECT_EQ(detect_digits(make_format("PCMU"), list_rtp()), "2");
+  repin_call(30ms);
+  run_call(1s);
+  EXPECT_EQ(detect_digits(make_format("PCMU"), list_rtp()), "3");
+}
+
+}  // namespace
+}  // namespace pomona::test
