@@ -325,7 +325,7 @@ components:
         prompt: {type: string, maxLength: 255}
         loop: {type: boolean}
         record: {type: boolean}
-        recording_paused: {type: boolean, description: Requires `record`. A response has it only if it is true.}
+        recording_paused: {type: boolean, description: Has no effect without `record`. A response has it only if it is true.}
         engine_parameters: {type: string, maxLength: 1024}
     CallSummary:
       type: object

@@ -93,7 +93,6 @@ void read_recording(const Field& service, proto::Call& call) {
   const auto pause = service.find_member("recording_paused");
   const bool is_on = record ? record->read_boolean() : is_recording_on(call);
   const bool is_paused = pause ? pause->read_boolean() : call.controls().pauses_recording();
-  if (pause && is_paused && !is_on) pause->report_error("true requires service.record");
   set_recording(call, is_on, is_paused);
 }
 
