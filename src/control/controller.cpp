@@ -178,6 +178,7 @@ TimePoint Controller::poll(TimePoint now) {
   responses_.send_drained_responses(active_ ? active_->receipts.get_acknowledgeable_revision() : 0, now);
   engine_outbox_.send_due_batches(now);
 
+  const TimePoint journal_time = replica_.poll_journal(now);
   failover::Progress progress = replica_.get_progress(now);
   progress.has_engine_shortage = has_engine_shortage(now);
   if (progress != progress_) {
@@ -185,7 +186,7 @@ TimePoint Controller::poll(TimePoint now) {
     effects_.report_progress(std::move(progress));
   }
   if (replica_.has_sendable_chunk()) return now;
-  return std::min({next_round_time_, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
+  return std::min({next_round_time_, journal_time, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
 }
 
 void Controller::set_group_prefixes(std::vector<GroupPrefix> prefixes) {
@@ -241,7 +242,7 @@ void Controller::update_replica(TimePoint now) {
   assignment.needs_merge = needs_merge_;
   if (recovery_ && recovery_->is_collecting()) assignment = {.version = assignment_.version};
   has_withheld_followers_ = std::erase_if(assignment.followers, [&](const failover::Follower& follower) {
-                              return recovery_->needs_copy(follower.member.relay);
+                              return recovery_->needs_copy(follower.member.to_member().relay);
                             }) > 0;
   replica_.handle_assignment(assignment, now);
   append_transaction(now);

@@ -31,7 +31,7 @@ class Controller {
   void handle_dataplane_event(const dataplane::Event& event, TimePoint now);
 
   // The outgoing connection to `peer` was established or replaced.
-  void handle_peer_connection(RelayId peer) { replica_.handle_connected(peer); }
+  void handle_peer_connection(failover::VoterId peer) { replica_.handle_connected(peer); }
   // After an error from either of these two, close the connection.
   Result<> handle_peer_message(std::string_view message, TimePoint now);
   Result<> handle_engine_message(ConnectionId connection, std::string_view message, TimePoint now);
@@ -44,6 +44,7 @@ class Controller {
   void set_peers(std::set<RelayId> peers) { config_.peers = std::move(peers); }
   void set_group_prefixes(std::vector<GroupPrefix> prefixes);
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
+  const replication::Replica& get_replica() const { return replica_; }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 

@@ -19,7 +19,7 @@ class Effects {
   virtual ~Effects() = default;
 
   // Both drop the message if the connection is down.
-  virtual void send_to_peer(RelayId peer, std::string message) = 0;
+  virtual void send_to_peer(failover::VoterId peer, std::string message) = 0;
   virtual void send_to_engine(ConnectionId connection, std::string message) = 0;
   // An implementation that buffers messages until poll returns must write those to peers now.
   virtual void flush_peer_messages() {}

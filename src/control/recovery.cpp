@@ -43,7 +43,7 @@ void send_copy_message(const Config& config, RelayId destination, proto::CopyMes
   message.set_group(to_underlying(config.replication.group));
   message.set_sender_relay(to_underlying(config.replication.self.relay));
   message.set_sender_incarnation(to_underlying(config.replication.self.incarnation));
-  effects.send_to_peer(destination, kCopyMessagePrefix + message.SerializeAsString());
+  effects.send_to_peer(failover::to_voter_id(destination), kCopyMessagePrefix + message.SerializeAsString());
 }
 
 void Recovery::start_collection(std::optional<GroupClock> table_clock, TimePoint connection_deadline, TimePoint now) {

@@ -230,7 +230,7 @@ bool ActiveRole::is_cut_off_from_standbys() const {
 void ActiveRole::fill_assignment(Assignment& assignment) const {
   assignment.role = Role::active;
   assignment.followers = followers_.get_followers();
-  assignment.needs_merge = needs_merge(state_.view->cause);
+  assignment.needs_merge = is_recovery(state_.view->cause);
   assignment.last_heartbeat_time = previous_heartbeat_time_;
   if (switchover_ && switchover_->is_draining) {
     assignment.switchover_phase = SwitchoverPhase::draining;

@@ -14,14 +14,14 @@
 namespace pomona::failover {
 
 enum class Role : std::uint8_t {
-  joining,  // not in the view; follows the active, if one is known
+  joining,  // no standby; follows the active if one is known, or has won the epoch and lacks the log
   standby,  // listed in the view
   active,
 };
 
 enum class FollowerStage : std::uint8_t {
   catching_up,  // receives the log; nothing waits for it
-  required,     // commits and the lease wait for it, but the view may not list it yet
+  required,     // commits wait for it; the view may list its journal
   listed,       // required, and a standby in the view
 };
 
@@ -39,13 +39,20 @@ enum class SwitchoverPhase : std::uint8_t {
 std::string_view to_string(Role role);
 
 struct Follower {
-  Member member;
+  VoterProcess member;
   FollowerStage stage = FollowerStage::catching_up;
 
   bool operator==(const Follower&) const = default;
 };
 
-// What the control thread has to be. A relay can be active in two successive epochs (EpochCause::epoch_repair).
+struct LogSource {
+  VoterProcess process;
+  JournalId journal{};
+
+  bool operator==(const LogSource&) const = default;
+};
+
+// What the control thread has to be. A relay can be active in two successive epochs.
 struct Assignment {
   // Increases by one with every change.
   std::uint64_t version = 0;
@@ -53,7 +60,7 @@ struct Assignment {
   Epoch epoch{};
   // Empty while no view is known, and on a previous active that has seen a higher epoch but not its view.
   std::optional<Member> active;
-  // Only in the active role. Ordered by relay.
+  // Only in the active role. Ordered by voter.
   std::vector<Follower> followers;
   // Only in the active role: the previous view did not list this relay, so its table may be stale. Constant within an
   // epoch.
@@ -70,18 +77,36 @@ struct Assignment {
   TimePoint last_heartbeat_time;
   // Of the view. The active uses no log command or field of a higher level.
   FeatureLevel feature_level{};
+  // Those that are configured or that a view still names, without this relay. Commits may need a link to each.
+  std::vector<VoterId> voters;
+  // Set while this relay has won the epoch, and fetches the log before it becomes active.
+  std::optional<LogSource> log_source;
+
+  // The rest applies only in the active role.
+  // The own journal that is known to be complete. If it turns out to be lost, the relay does not serve.
+  JournalId journal{};
+  // No listed journal was available, so the log may lack acknowledged changes. Constant within an epoch.
+  bool may_lack_changes = false;
+  // Each entry that commits is in the journals of a quorum.
+  bool commits_to_journals = false;
+  // Nothing commits, because the view lists a journal that no follower has, or lists no quorum yet.
+  bool awaits_journal = false;
+  // This relay alone is a quorum, so it acknowledges only what is synced to its disk.
+  bool needs_sync = false;
 
   bool operator==(const Assignment&) const = default;
 };
 
 struct FollowerProgress {
-  Member member;
+  VoterProcess member;
   // It has a complete state and receives the log.
   bool is_streaming = false;
-  // Commits wait for it, it holds every committed entry, and all that it has applied is committed.
+  // Commits wait for it, and its journal holds every committed entry.
   bool is_confirmed = false;
   // Age of the oldest entry that it has not confirmed, without the control thread's own stalls.
   Duration lag{};
+  // Enough engines are connected to it for a standby.
+  bool reaches_engines = false;
 
   bool operator==(const FollowerProgress&) const = default;
 };
@@ -93,6 +118,13 @@ struct Progress {
   bool is_switchover_ready = false;
   // Only in the active role: calls are silent or were just refused, and a further engine might serve them.
   bool has_engine_shortage = false;
+  JournalReport journal;
+  // As the journal has it, or the source of a fetch. It is updated together with JournalReport::last_index.
+  std::optional<GroupClock> group_clock;
+  // The messages of all fetches so far.
+  std::uint64_t fetched_message_count = 0;
+  // The log equals that of Assignment::log_source.
+  bool has_fetched_log = false;
 
   bool operator==(const Progress&) const = default;
 };

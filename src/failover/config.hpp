@@ -72,6 +72,9 @@ struct Config {
   GroupTime initial_group_time{};
   // Rules hold only slots, so relays with different values refuse each other.
   VirtualEndpointSpace virtual_endpoints;
+  // Those of the rule table. Witnesses need them for theirs.
+  std::chrono::seconds port_quarantine{};
+  std::chrono::seconds tombstone_lifetime{};
   // What this relay reports. A simulation lowers it to play an older release.
   FeatureLevel feature_level = kFeatureLevel;
 };

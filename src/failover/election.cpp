@@ -175,7 +175,7 @@ View Election::make_takeover_view(const RegisterValue& value) const {
       (previous.epoch > chosen.epoch || previous.sequence >= chosen.sequence)) {
     // A handover to this relay, or its own earlier attempt.
     if (previous.active == self && previous.epoch > chosen.epoch) return previous;
-    if (previous.active == self && (!needs_merge(previous.cause) || previous.epoch == state_.last_active_epoch)) {
+    if (previous.active == self && (!is_recovery(previous.cause) || previous.epoch == state_.last_active_epoch)) {
       return state_.make_successor_view(previous, self, EpochCause::active_without_lease);
     }
     if (previous.has_standby(self)) return state_.make_successor_view(previous, self, EpochCause::active_silent);

@@ -13,7 +13,7 @@ constexpr Duration kFlapInterval = 5 * kAbsenceTimeout;
 std::size_t FollowerSet::handle_view_change() {
   std::size_t eviction_count = 0;
   for (auto& [relay, follower] : followers_) {
-    if (follower.stage == FollowerStage::listed && !state_.view->has_standby(follower.member)) {
+    if (follower.stage == FollowerStage::listed && !state_.view->has_standby(follower.member.to_member())) {
       demote_follower(follower);
       ++eviction_count;
     }
@@ -24,7 +24,7 @@ std::size_t FollowerSet::handle_view_change() {
 
 FollowerSet::FollowerState& FollowerSet::add_follower(Member member) {
   FollowerState& follower = followers_[member.relay];
-  if (follower.member != member) {
+  if (follower.member != VoterProcess(member)) {
     follower = {};
     follower.member = member;
   }
@@ -44,13 +44,13 @@ void FollowerSet::update_unlisted_followers() {
   for (auto& [relay, follower] : followers_) {
     if (follower.stage == FollowerStage::catching_up && !proposal && can_require(follower)) {
       follower.stage = FollowerStage::required;
-    } else if (follower.stage == FollowerStage::required && !(proposal && proposal->has_standby(follower.member)) &&
+    } else if (follower.stage == FollowerStage::required && !(proposal && proposal->has_standby(follower.member.to_member())) &&
                detect_failure(follower)) {
       demote_follower(follower);
     }
   }
   std::erase_if(followers_, [&](const auto& entry) {
-    const VoterLink* link = state_.find_link(entry.second.member);
+    const VoterLink* link = state_.find_link(entry.second.member.to_member());
     return entry.second.stage == FollowerStage::catching_up &&
            (link == nullptr || link->get_silence(state_.get_running_time()) >= kAbsenceTimeout);
   });
@@ -68,11 +68,11 @@ void FollowerSet::propose_standbys() {
   for (const auto& [relay, follower] : followers_) {
     if (follower.stage == FollowerStage::listed) {
       if (const auto cause = detect_failure(follower)) {
-        std::erase(view.standbys, follower.member);
+        std::erase(view.standbys, follower.member.to_member());
         state_.add_notice(Notice::Severity::warning, "event=eviction relay={} cause={}", to_underlying(relay), *cause);
       }
-    } else if (follower.stage == FollowerStage::required && get_progress(follower.member).is_confirmed) {
-      view.standbys.push_back(follower.member);
+    } else if (follower.stage == FollowerStage::required && get_progress(follower.member.to_member()).is_confirmed) {
+      view.standbys.push_back(follower.member.to_member());
     }
   }
   if (view == state_.view) return;
@@ -81,11 +81,11 @@ void FollowerSet::propose_standbys() {
 }
 
 std::optional<std::string_view> FollowerSet::detect_failure(const FollowerState& follower) {
-  const VoterLink* link = state_.find_link(follower.member);
+  const VoterLink* link = state_.find_link(follower.member.to_member());
   if (link == nullptr || !link->is_configured) return "restarted_or_removed";
   if (link->get_relay_state().is_leaving) return "leaving";
   const Duration delay = link->get_relay_state().health > state_.recent_health ? kYieldDelay : Duration::zero();
-  const Duration lag = get_progress(follower.member).lag;
+  const Duration lag = get_progress(follower.member.to_member()).lag;
   const Duration noise = std::max(link->get_longest_silence(state_.get_running_time()),
                                   std::min(link->estimate_worker_stall(state_.get_running_time()), kNoiseLimit));
   // While no commit waits for it, a silent standby may merely have a late heartbeat thread.
@@ -121,18 +121,18 @@ bool FollowerSet::has_lagging_standby() const {
 }
 
 bool FollowerSet::can_require(const FollowerState& follower) {
-  const VoterLink* link = state_.find_link(follower.member);
+  const VoterLink* link = state_.find_link(follower.member.to_member());
   if (!state_.is_responsive(link) || detect_failure(follower)) return false;
   // Without a standby new calls are refused, which costs more than a standby that flaps.
   const Duration backoff = state_.view->standbys.empty() ? std::min(follower.backoff, kNoiseLimit) : follower.backoff;
   if (follower.demotion_time && !state_.check_timeout(*follower.demotion_time, backoff)) return false;
-  const FollowerProgress progress = get_progress(follower.member);
-  return link->get_relay_state().health != Health::stalled && progress.is_streaming &&
+  const FollowerProgress progress = get_progress(follower.member.to_member());
+  return link->get_relay_state().health != Health::stalled && progress.is_streaming && progress.reaches_engines &&
          progress.lag <= kNoiseLimit / 5 + link->get_control_round_trip();
 }
 
 FollowerProgress FollowerSet::get_progress(Member member) const {
-  const auto progress = std::ranges::find(state_.progress.followers, member, &FollowerProgress::member);
+  const auto progress = std::ranges::find(state_.progress.followers, VoterProcess(member), &FollowerProgress::member);
   return progress != state_.progress.followers.end() ? *progress : FollowerProgress{};
 }
 

@@ -128,7 +128,7 @@ FeatureLevel GroupState::compute_feature_level() const {
 
 View GroupState::make_successor_view(View previous, Member active, EpochCause cause) const {
   std::erase_if(previous.standbys, [&](Member standby) {
-    return needs_merge(cause) || standby.relay == active.relay || !is_responsive(find_link(standby));
+    return is_recovery(cause) || standby.relay == active.relay || !is_responsive(find_link(standby));
   });
   return {Epoch{to_underlying(previous.epoch) + 1},
           previous.sequence + 1,

@@ -16,6 +16,9 @@ struct VoteRequest {
   Duration grant_duration{};
   // The requester's.
   std::optional<VirtualEndpointSpace> virtual_endpoints;
+  // Zero from release 0.2.0 and from a LeaseRenewer.
+  std::chrono::seconds port_quarantine{};
+  std::chrono::seconds tombstone_lifetime{};
 };
 
 enum class DiskState : std::uint8_t {
@@ -39,6 +42,7 @@ struct VoteReply {
   DiskState disk_state = DiskState::synced;
   // See Vote.
   Epoch min_epoch{};
+  JournalReport journal;
 };
 
 // The engines and the gateway.

@@ -38,6 +38,8 @@ void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
   if (request.view) *message.mutable_view() = to_proto(*request.view);
   message.set_grant_duration_ns(request.grant_duration.count());
   if (request.virtual_endpoints) *message.mutable_virtual_endpoints() = to_proto(*request.virtual_endpoints);
+  message.set_port_quarantine_s(request.port_quarantine.count());
+  message.set_tombstone_lifetime_s(request.tombstone_lifetime.count());
 }
 
 void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
@@ -51,6 +53,13 @@ void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
   message.set_waived_generation(INT64_MAX);
   message.set_disk_state(to_underlying(reply.disk_state));
   message.set_min_epoch(to_underlying(reply.min_epoch));
+  proto::Heartbeat::JournalReport& journal = *message.mutable_journal();
+  journal.set_id(to_underlying(reply.journal.id));
+  journal.set_process(to_underlying(reply.journal.process));
+  journal.set_epoch(to_underlying(reply.journal.epoch));
+  journal.set_last_epoch(to_underlying(reply.journal.last_epoch));
+  journal.set_last_index(reply.journal.last_index);
+  journal.set_has_failed(reply.journal.has_failed);
   for (const auto& [relay, duration] : reply.relay_silences) {
     proto::Heartbeat::Reply::RelaySilence& silence = *message.add_relay_silences();
     silence.set_relay(to_underlying(relay));
@@ -118,7 +127,9 @@ class HeartbeatReader : public ProtoReader {
   }
 
   VoteRequest read_request(const proto::Heartbeat::Request& message) {
-    VoteRequest request{.grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns())};
+    VoteRequest request{.grant_duration = read_duration("grant_duration_ns", message.grant_duration_ns()),
+                        .port_quarantine = message.port_quarantine_s() * 1s,
+                        .tombstone_lifetime = message.tombstone_lifetime_s() * 1s};
     if (message.has_ballot()) request.ballot = read_ballot(message.ballot());
     if (message.has_view()) request.view = read_view(message.view(), message.ballot().generation());
     if (message.has_virtual_endpoints()) request.virtual_endpoints = read_endpoint_space(message.virtual_endpoints());
@@ -126,6 +137,7 @@ class HeartbeatReader : public ProtoReader {
   }
 
   VoteReply read_reply(const proto::Heartbeat::Reply& message) {
+    const proto::Heartbeat::JournalReport& journal = message.journal();
     VoteReply reply{
         .incarnation = Incarnation{message.incarnation()},
         .promised = read_ballot(message.promised()),
@@ -134,7 +146,9 @@ class HeartbeatReader : public ProtoReader {
         .remaining_grant_duration = read_duration("remaining_grant_duration_ns", message.remaining_grant_duration_ns()),
         .disk_state = static_cast<DiskState>(
             read_integer("disk_state", message.disk_state(), 0, to_underlying(DiskState::failed))),
-        .min_epoch = Epoch{message.min_epoch()}};
+        .min_epoch = Epoch{message.min_epoch()},
+        .journal = {JournalId{journal.id()}, Incarnation{journal.process()}, Epoch{journal.epoch()},
+                    Epoch{journal.last_epoch()}, journal.last_index(), journal.has_failed()}};
     if (message.has_view()) reply.view = read_view(message.view(), reply.accepted.generation);
     for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {
       reply.relay_silences[read_relay_id("relay_silences", silence.relay())] =

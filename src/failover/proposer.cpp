@@ -126,7 +126,7 @@ VoteRequest Proposer::make_request(const VoterLink& link) const {
       std::min(link.estimate_worker_stall(state_.get_running_time()), kMaxAdaptedLeaseDuration);
   const Duration lease_duration = std::max(state_.lease_duration, worker_stall);
   return {ballot_, view_, std::min(lease_duration + link.get_round_trip(), kMaxLeaseDuration),
-          state_.config.virtual_endpoints};
+          state_.config.virtual_endpoints, state_.config.port_quarantine, state_.config.tombstone_lifetime};
 }
 
 std::optional<RenewalOrder> Proposer::make_renewal_order() const {

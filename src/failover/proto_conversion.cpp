@@ -22,6 +22,7 @@ proto::GroupView to_proto(const View& view) {
   for (const auto& [relay, incarnation] : view.standbys) *message.add_standbys() = make_member(relay, incarnation);
   for (const auto& [id, incarnation] : view.voters.current) *message.add_voters() = make_member(id, incarnation);
   for (const auto& [id, incarnation] : view.voters.next) *message.add_next_voters() = make_member(id, incarnation);
+  for (const auto& [id, journal] : view.journals) *message.add_journals() = make_member(id, journal);
   return message;
 }
 
@@ -80,6 +81,10 @@ View ProtoReader::read_view(const proto::GroupView& message, std::uint64_t gener
                  std::ranges::count(view.get_members(), standby.relay, &Member::relay), 1, 1);
   }
   view.voters = {read_voters(message.voters()), read_voters(message.next_voters())};
+  read_integer("number of journals", message.journals_size(), 0, 2 * kMaxVoterCount);
+  for (const proto::GroupMember& journal : message.journals()) {
+    view.journals[read_voter_id("id of a journal's voter", journal.id())] = JournalId{journal.incarnation()};
+  }
   if (message.voters().empty() && !record_.sets().empty()) {
     const auto set = std::ranges::find(record_.sets(), generation, &proto::GroupRecord::VoterSet::generation);
     view.voters.current = read_voters((set != record_.sets().end() ? *set : *record_.sets().rbegin()).voters());

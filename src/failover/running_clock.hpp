@@ -25,6 +25,8 @@ class RunningClock {
   }
 
   RunningTime get_time() const { return time_; }
+  // The latest argument of advance_to.
+  TimePoint get_local_time() const { return previous_.value_or(TimePoint{}); }
   // When the last longer interval ended.
   RunningTime get_last_stall_time() const { return last_stall_time_; }
 

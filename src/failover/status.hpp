@@ -57,6 +57,8 @@ struct VoterStatus {
   bool is_control_reachable = false;
   bool is_media_reachable = false;
   Duration round_trip{};
+  // The view lists its current journal.
+  bool is_listed = false;
 };
 
 // As this relay sees it. A failure is survived if some relay holds a lease and can forward afterwards.

@@ -15,8 +15,13 @@ constexpr auto kCauseNames =
 
 std::string_view to_string(EpochCause cause) { return kCauseNames.at(to_underlying(cause)); }
 
-bool needs_merge(EpochCause cause) {
+bool is_recovery(EpochCause cause) {
   return cause == EpochCause::bootstrap || cause == EpochCause::recovery || cause == EpochCause::operator_recovery;
+}
+
+bool View::has_journal(VoterId voter, JournalId journal) const {
+  const auto entry = journals.find(voter);
+  return entry != journals.end() && entry->second == journal;
 }
 
 bool View::has_standby(Member member) const { return std::ranges::count(standbys, member) != 0; }

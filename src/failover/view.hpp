@@ -1,4 +1,4 @@
-// The value of a group's register: its active, its standbys and its voters (docs/failover.md).
+// The value of a group's register: its active, its standbys, its voters and their journals (docs/failover.md).
 #pragma once
 
 #include <compare>
@@ -22,6 +22,39 @@ struct Member {
   auto operator<=>(const Member&) const = default;
 };
 
+// One process run of a relay or a witness.
+struct VoterProcess {
+  VoterProcess() = default;
+  VoterProcess(VoterId voter, Incarnation process) : id(voter), incarnation(process) {}
+  VoterProcess(Member member) : VoterProcess(to_voter_id(member.relay), member.incarnation) {}
+
+  // Only for a relay.
+  Member to_member() const { return {static_cast<RelayId>(id), incarnation}; }
+  auto operator<=>(const VoterProcess&) const = default;
+
+  VoterId id{};
+  Incarnation incarnation{};
+};
+
+// Names a voter's journal for as long as that has every entry which it has confirmed. It outlasts a restart of the
+// process, but not a power loss. 0 means that it is not known yet.
+using JournalId = Incarnation;
+
+// What a voter says about its journal.
+struct JournalReport {
+  JournalId id{};
+  Incarnation process{};
+  // The highest that it has followed. It confirms nothing to the active of a lower one.
+  Epoch epoch{};
+  // Of the last entry. A relay updates these two only when its assignment changes.
+  Epoch last_epoch{};
+  std::uint64_t last_index = 0;
+  // It cannot store further entries.
+  bool has_failed = false;
+
+  bool operator==(const JournalReport&) const = default;
+};
+
 // Why an epoch began. Heartbeats carry these values, so add new ones at the end.
 enum class EpochCause : std::uint8_t {
   unknown,               // written by a later release
@@ -35,8 +68,8 @@ enum class EpochCause : std::uint8_t {
 };
 
 std::string_view to_string(EpochCause cause);
-// True if the active of an epoch with this `cause` may have a stale or empty table.
-bool needs_merge(EpochCause cause);
+// True if the active of an epoch with this `cause` was neither the previous active nor a standby.
+bool is_recovery(EpochCause cause);
 
 struct View {
   Epoch epoch{};
@@ -44,11 +77,16 @@ struct View {
   std::uint64_t sequence = 0;
   EpochCause cause = EpochCause::unknown;
   Member active;
+  // The relays that have every committed entry, and are ready to take over.
   std::vector<Member> standbys;
   // Every voter has reported at least this level. It never decreases.
   FeatureLevel feature_level{};
   VoterSets voters;
+  // Each has every committed entry, and they are a quorum of `voters`. Empty at feature level 0, and from a founding
+  // until its active has listed a quorum.
+  std::map<VoterId, JournalId> journals;
 
+  bool has_journal(VoterId voter, JournalId journal) const;
   bool has_standby(Member member) const;
   // The standbys and the active.
   std::vector<Member> get_members() const;

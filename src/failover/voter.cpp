@@ -44,7 +44,8 @@ VoteReply Voter::make_reply(Duration grant_duration, TimePoint now) const {
   VoteReply reply{.incarnation = vote_.incarnation,
                   .grant_duration = grant_duration,
                   .remaining_grant_duration = std::max(grant_expiry_ - now, Duration::zero()),
-                  .min_epoch = vote_.min_epoch};
+                  .min_epoch = vote_.min_epoch,
+                  .journal = journal_};
   if (synced_vote_) {
     reply.promised = synced_vote_->promised;
     reply.accepted = synced_vote_->accepted;

@@ -25,6 +25,9 @@ class Voter {
   // A success means that the vote of the last start_write is synced.
   void handle_write_result(Result<> result, TimePoint now);
 
+  void set_journal(const JournalReport& journal) { journal_ = journal; }
+
+  const JournalReport& get_journal() const { return journal_; }
   // Includes the changes that are not synced yet.
   const Vote& get_vote() const { return vote_; }
   TimePoint get_grant_expiry() const { return grant_expiry_; }
@@ -53,6 +56,7 @@ class Voter {
   VoteReply make_reply(Duration grant_duration, TimePoint now) const;
 
   Vote vote_;
+  JournalReport journal_;
   std::optional<Vote> synced_vote_;
   std::optional<Write> write_;
   // The smallest max_grant_duration that a restart could find on the disk.

@@ -24,6 +24,7 @@ Result<std::string> Witness::handle_datagram(Bytes datagram, TimePoint now) {
         .map([&] {
           const Heartbeat reply = voter->handle_request(*request, now);
           write_changed_vote(request->group, request->destination, now);
+          follow_log(*request, voter->get_vote());
           return codec_.encode_heartbeat(reply);
         });
   });
@@ -43,6 +44,15 @@ Result<Voter*> Witness::find_voter(const Heartbeat& request, TimePoint now) {
   return storage_.load_vote(group, id).map([&](const Vote& vote) {
     return &voters_.try_emplace({group, id}, vote, incarnation_, now).first->second;
   });
+}
+
+void Witness::follow_log(const Heartbeat& request, const Vote& vote) {
+  const auto& body = std::get<VoteRequest>(request.body);
+  if (vote.virtual_endpoints && body.tombstone_lifetime != 0s &&
+      following_voters_.emplace(request.group, request.destination).second) {
+    storage_.follow_log(
+        {request.group, request.destination, *vote.virtual_endpoints, body.port_quarantine, body.tombstone_lifetime});
+  }
 }
 
 void Witness::handle_write_result(GroupId group, VoterId voter, Result<> result, TimePoint now) {

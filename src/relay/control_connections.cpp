@@ -26,7 +26,7 @@ ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& 
                       make_handlers(links,
                                     [&links](net::ConnectionId id, std::optional<net::DialerId> dialer) {
                                       links.handle_peer_open(
-                                          id, dialer ? std::optional(static_cast<RelayId>(*dialer)) : std::nullopt);
+                                          id, dialer ? std::optional(static_cast<failover::VoterId>(*dialer)) : std::nullopt);
                                     })),
       engine_transport_(
           loop, {.secret = config.control.secret, .purpose = kEngineTransportPurpose, .flushes_automatically = false},

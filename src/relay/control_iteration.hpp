@@ -49,7 +49,7 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   void publish_status(TimePoint now);
   void submit_datagrams();
 
-  void send_to_peer(RelayId peer, std::string message) override { links_.send_to_peer(peer, message); }
+  void send_to_peer(failover::VoterId peer, std::string message) override { links_.send_to_peer(peer, message); }
   void send_to_engine(control::ConnectionId connection, std::string message) override;
   void flush_peer_messages() override { io_.flush_peer_messages(io_.read_clock()); }
   void send_to_dataplane(dataplane::Command command) override { io_.send_to_dataplane(command); }

@@ -21,7 +21,7 @@ ControlLinks::ControlLinks(const control::Config& config, control::Controller& c
                   .handle_message = std::bind_front(&ControlLinks::handle_message, this),
                   .handle_close = [this](net::ConnectionId id, std::string_view) { handle_link_close(id); }}) {}
 
-void ControlLinks::handle_peer_open(net::ConnectionId id, std::optional<RelayId> dialed_peer) {
+void ControlLinks::handle_peer_open(net::ConnectionId id, std::optional<failover::VoterId> dialed_peer) {
   if (!dialed_peer) return transport_.handle_open(id, {});
   transport_.handle_dial(id, peer_links_[*dialed_peer], [this, id, peer = *dialed_peer] {
     peer_links_[peer] = id;

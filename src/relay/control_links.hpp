@@ -16,7 +16,7 @@ class ControlLinks {
   ControlLinks(const control::Config& config, control::Controller& controller, ControlIo& io);
 
   // The events of the connections. `dialed_peer` is empty for one that was accepted.
-  void handle_peer_open(net::ConnectionId id, std::optional<RelayId> dialed_peer);
+  void handle_peer_open(net::ConnectionId id, std::optional<failover::VoterId> dialed_peer);
   void handle_engine_open(net::ConnectionId id);
   void handle_frame(net::ConnectionId id, std::string_view frame) {
     transport_.handle_frame(id, frame, io_.read_clock());
@@ -28,7 +28,7 @@ class ControlLinks {
   bool handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now);
 
   // Both drop the message if there is no link.
-  void send_to_peer(RelayId peer, std::string_view message) { transport_.send_message(peer_links_[peer], message); }
+  void send_to_peer(failover::VoterId peer, std::string_view message) { transport_.send_message(peer_links_[peer], message); }
   void send_to_engine(control::ConnectionId connection, std::string_view message) {
     transport_.send_message(static_cast<net::ConnectionId>(connection), message);
   }
@@ -43,7 +43,7 @@ class ControlLinks {
   ControlIo& io_;
   Endpoint local_;
   net::MultipathTransport transport_;
-  std::map<RelayId, net::ConnectionId> peer_links_;
+  std::map<failover::VoterId, net::ConnectionId> peer_links_;
   std::set<net::ConnectionId> engine_links_;
 };
 

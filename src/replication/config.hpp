@@ -1,11 +1,23 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 
 #include "common/time.hpp"
 #include "failover/view.hpp"
+#include "replication/journal_storage.hpp"
 
 namespace pomona::replication {
+
+struct JournalConfig {
+  // What the state is valid for, such as the group's virtual endpoints. A file with another scope is not loaded.
+  std::string scope;
+  // A new snapshot is due once the entries exceed both this size and half of the last snapshot.
+  std::size_t min_compaction_size = std::size_t{2} << 20;
+  // These two bound the share of the thread's time that compaction takes.
+  Duration compaction_interval = 5s;
+  Duration chunk_interval = 2ms;
+};
 
 // Sizes are in bytes, and include a fixed overhead per entry.
 struct Config {
@@ -23,6 +35,11 @@ struct Config {
   std::size_t catch_up_retention_size = std::size_t{128} << 20;
   // A longer interval between two calls that pass `now` is a stall of this thread, and does not count as lag.
   Duration stall_threshold = 20ms;
+  // It outlives the replica. Without it, each restart loses the log.
+  JournalStorage* journal_storage = nullptr;
+  JournalConfig journal;
+  // Returns the wall clock minus the clock of `now`. It carries the group time across a reboot.
+  std::function<Duration()> read_wall_clock_offset = [] { return Duration{}; };
 };
 
 }  // namespace pomona::replication

@@ -6,16 +6,6 @@
 
 namespace pomona::replication {
 
-struct JournalConfig {
-  // What the state is valid for, such as the group's virtual endpoints. A file with another scope is not loaded.
-  std::string scope;
-  // A new snapshot is due once the entries exceed both this size and half of the last snapshot.
-  std::size_t min_compaction_size = std::size_t{2} << 20;
-  // These two bound the share of the thread's time that compaction takes.
-  Duration compaction_interval = 5s;
-  Duration chunk_interval = 2ms;
-};
-
 enum class JournalOrigin : std::uint8_t { none, runtime_file, disk_copy };
 
 struct JournalStatus {

@@ -21,8 +21,7 @@ Result<> LogReceiver::handle_message(Message& message) {
     return {};
   }
   if (message.sequence() != ++sequence_) {
-    is_session_open_ = false;
-    is_reply_due_ = true;
+    close_session();
     return {};
   }
   // Nothing waits for the confirmation of a mere commit notification, except the active's window.
@@ -33,22 +32,25 @@ Result<> LogReceiver::handle_message(Message& message) {
   return result;
 }
 
+void LogReceiver::close_session() {
+  is_session_open_ = false;
+  is_reply_due_ = true;
+}
+
 Result<> LogReceiver::handle_body(Message& message) {
   if (message.has_append() && !state_.is_restoring) {
     return handle_append(*message.mutable_append());
   }
   if (message.has_snapshot_begin() && message.snapshot_begin().index() <= kMaxSnapshotIndex) {
-    state_.state_machine.reset_state();
-    state_.restart_log(decode_entry_id(message.snapshot_begin()));
-    state_.is_restoring = true;
+    has_whole_log_ = false;
+    store_.begin_snapshot(decode_entry_id(message.snapshot_begin()));
     return {};
   }
   if (message.has_snapshot_chunk() && state_.is_restoring) {
-    return state_.state_machine.restore_chunk(message.snapshot_chunk());
+    return store_.restore_chunk(message.snapshot_chunk());
   }
   if (message.has_snapshot_end() && state_.is_restoring) {
-    state_.is_restoring = false;
-    state_.state_machine.finish_restore();
+    store_.finish_snapshot();
     return {};
   }
   return make_error("body {} is invalid at sequence {} of session {}", static_cast<int>(message.body_case()), sequence_,
@@ -70,13 +72,16 @@ Result<> LogReceiver::handle_append(Message::Append& append) {
     log.append_entry(decode_term(append.term()), std::move(payload), state_.clock.get_time());
   }
   state_.commit_index = std::max(state_.commit_index, append.commit_index());
+  has_whole_log_ = append.ends_log();
+  if (append.has_group_time_us()) store_.add_clock_sample(GroupTime(append.group_time_us()));
   return {};
 }
 
 std::optional<Message> LogReceiver::take_reply() {
-  if (!std::exchange(is_reply_due_, false)) {
-    return std::nullopt;
-  }
+  const LogIndex stored_index = store_.write_entries(/*is_active=*/false);
+  // A journal that was repaired has more than the last reply said.
+  if (!std::exchange(is_reply_due_, false) && stored_index <= replied_index_) return std::nullopt;
+  replied_index_ = stored_index;
   replied_sequence_ = sequence_;
   Message reply;
   reply.set_session(session_);
@@ -84,8 +89,9 @@ std::optional<Message> LogReceiver::take_reply() {
   if (!is_session_open_) {
     reply.mutable_probe_request();
   } else if (sequence_ != 0) {
-    reply.mutable_confirmation()->set_last_index(state_.is_restoring ? 0 : state_.log.get_last_index());
+    reply.mutable_confirmation()->set_last_index(stored_index);
   } else {
+    if (stored_index < state_.log.get_last_index()) reply.mutable_position()->set_stored_index(stored_index);
     reply.mutable_position()->set_applied_index(state_.applied_index);
     if (!state_.is_restoring) {
       for (const EntryId& term_end : state_.log.get_term_ends()) {

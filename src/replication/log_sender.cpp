@@ -13,7 +13,7 @@ constexpr Duration kLagResolution = 5ms;
 
 }  // namespace
 
-LogSender::LogSender(ReplicaState& state, failover::Member member, std::uint64_t& session_counter)
+LogSender::LogSender(ReplicaState& state, failover::VoterProcess member, std::uint64_t& session_counter)
     : state_(state), member_(member), session_counter_(session_counter) {
   start_session();
 }
@@ -33,10 +33,10 @@ Result<> LogSender::handle_message(const Message& message) {
   const bool is_probing = session_.phase == Phase::probing;
   if (message.has_probe_request() && is_probing) {
     session_.is_probe_due = true;
+  } else if (message.has_probe_request() && (message.session() == session_.id || message.session() == 0)) {
+    start_session();
   } else if (message.session() != session_.id) {
     return {};
-  } else if (message.has_probe_request()) {
-    start_session();
   } else if (message.has_position() && is_probing) {
     handle_position(message.position());
   } else if (message.has_confirmation()) {
@@ -54,7 +54,8 @@ void LogSender::handle_position(const Message::Position& position) {
   session_.phase = can_stream ? Phase::streaming : Phase::snapshot;
   session_.is_probe_due = false;
   match_index_ = can_stream ? *match : 0;
-  session_.start_index = session_.sent_index = can_stream ? *match : state_.log.get_last_index();
+  if (position.has_stored_index()) match_index_ = std::min(match_index_, position.stored_index());
+  session_.start_index = session_.sent_index = can_stream ? *match : state_.applied_index;
 }
 
 Result<> LogSender::handle_confirmation(std::uint64_t sequence, LogIndex last_index) {
@@ -99,15 +100,15 @@ bool LogSender::has_unsent_data(bool defers_commit_notice) const {
   if (session_.phase != Phase::streaming) {
     return session_.phase == Phase::snapshot;
   }
-  return session_.sent_index < state_.log.get_last_index() ||
+  return session_.sent_index < state_.log.get_last_index() || !session_.sent_commit_index ||
          (!defers_commit_notice && session_.sent_commit_index < state_.commit_index);
 }
 
 std::size_t LogSender::fill_snapshot_message(Message& message) {
   if (!session_.snapshot) {
     session_.snapshot = state_.state_machine.create_snapshot();
-    barrier_index_ = session_.start_index = session_.sent_index = state_.log.get_last_index();
-    encode_entry_id(state_.log.get_term_ends().back(), *message.mutable_snapshot_begin());
+    barrier_index_ = session_.start_index = session_.sent_index = state_.applied_index;
+    encode_entry_id({state_.log.get_term_end(state_.applied_index).term, state_.applied_index}, *message.mutable_snapshot_begin());
   } else if (std::optional<std::string> chunk = session_.snapshot->read_chunk()) {
     check_invariant(chunk->size() <= kMaxPayloadSize, "a snapshot chunk has at most kMaxPayloadSize bytes");
     message.set_snapshot_chunk(std::move(*chunk));
@@ -132,7 +133,8 @@ std::size_t LogSender::fill_append(Message::Append& append) {
     append.add_payloads()->assign(log.get_entry(++session_.sent_index).payload);
   }
   session_.sent_commit_index = std::min(state_.commit_index, session_.sent_index);
-  append.set_commit_index(session_.sent_commit_index);
+  append.set_commit_index(*session_.sent_commit_index);
+  append.set_ends_log(session_.sent_index == log.get_last_index());
   return unsent_size - log.get_size_after(session_.sent_index);
 }
 
@@ -140,13 +142,15 @@ LogIndex LogSender::get_retention_index() const {
   return session_.phase == Phase::probing ? state_.log.get_last_index() : std::max(match_index_, session_.start_index);
 }
 
-failover::FollowerProgress LogSender::get_progress(Message::EngineCoverage min_coverage) const {
+failover::FollowerProgress LogSender::get_progress(Message::EngineCoverage min_coverage, bool needs_commit) const {
   const bool is_streaming =
       session_.phase == Phase::streaming && session_.confirmed_sequence >= session_.snapshot_end_sequence;
   return {.member = member_,
-          .is_streaming = is_streaming && (is_required_ || engine_coverage_ <= min_coverage),
-          .is_confirmed = is_required_ && is_streaming && std::min(match_index_, state_.commit_index) >= barrier_index_,
-          .lag = compute_lag() / kLagResolution * kLagResolution};
+          .is_streaming = is_streaming,
+          .is_confirmed = is_required_ && is_streaming && match_index_ >= barrier_index_ &&
+                          (!needs_commit || state_.commit_index >= barrier_index_),
+          .lag = compute_lag() / kLagResolution * kLagResolution,
+          .reaches_engines = engine_coverage_ <= min_coverage};
 }
 
 Duration LogSender::compute_lag() const {

@@ -10,11 +10,11 @@
 
 namespace pomona::replication {
 
-// The active's side of the replication to one follower, in one epoch.
+// The active's side of the replication to one follower, or the source's side of a fetch, in one epoch.
 class LogSender {
  public:
   // `session_counter` is shared by all senders, so that a follower that is added again gets a higher session.
-  LogSender(ReplicaState& state, failover::Member member, std::uint64_t& session_counter);
+  LogSender(ReplicaState& state, failover::VoterProcess member, std::uint64_t& session_counter);
 
   void set_required(bool is_required);
   // Abandons the messages in flight, and asks the follower for its position.
@@ -25,12 +25,12 @@ class LogSender {
 
   bool has_sendable_chunk() const { return session_.phase == Phase::snapshot && has_window_space(); }
   bool is_required() const { return is_required_; }
-  // The follower's log equals the active's up to this index.
+  // The follower's journal equals the active's up to this index.
   LogIndex get_match_index() const { return match_index_; }
   // The follower is known to need the entries after this index.
   LogIndex get_retention_index() const;
-  // Until it is required, a follower with less than `min_coverage` does not count as streaming.
-  failover::FollowerProgress get_progress(Message::EngineCoverage min_coverage) const;
+  // With `needs_commit`, the follower is confirmed only once all that it has applied is committed.
+  failover::FollowerProgress get_progress(Message::EngineCoverage min_coverage, bool needs_commit) const;
 
  private:
   enum class Phase : std::uint8_t { probing, snapshot, streaming };
@@ -44,7 +44,8 @@ class LogSender {
     std::uint64_t snapshot_end_sequence = 0;
     LogIndex start_index = 0;
     LogIndex sent_index = 0;
-    LogIndex sent_commit_index = 0;
+    // Empty until the first Append, which every session has.
+    std::optional<LogIndex> sent_commit_index;
     std::uint64_t confirmed_sequence = 0;
     // Of the messages after confirmed_sequence.
     std::deque<std::size_t> in_flight_sizes;
@@ -63,7 +64,7 @@ class LogSender {
   Duration compute_lag() const;
 
   ReplicaState& state_;
-  failover::Member member_;
+  failover::VoterProcess member_;
   std::uint64_t& session_counter_;
   Session session_;
   LogIndex match_index_ = 0;

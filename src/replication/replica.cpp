@@ -12,42 +12,80 @@ using failover::SwitchoverPhase;
 
 }  // namespace
 
-Replica::Replica(const Config& config, StateMachine& state_machine) : state_(config, state_machine) {}
+Result<Message> decode_message(std::string_view bytes) {
+  Message message;
+  if (bytes.size() > kMaxMessageSize || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error("replication message of {} bytes is too large or not a protobuf message", bytes.size());
+  }
+  if (message.version() != kProtocolVersion) {
+    return make_error("replication message has version {}, expected {}", message.version(), kProtocolVersion);
+  }
+  return message;
+}
+
+Replica::Replica(const Config& config, StateMachine& state_machine) : state_(config, state_machine) { start_role(); }
 
 void Replica::handle_assignment(const failover::Assignment& assignment, TimePoint now) {
   state_.clock.advance_to(now);
   apply_committed_entries();
-  const bool is_new_epoch = assignment.epoch != assignment_.epoch || assignment.active != assignment_.active ||
-                            (assignment.role == failover::Role::active) != is_active();
-  if (is_new_epoch || assignment.switchover_phase != assignment_.switchover_phase) {
-    is_switchover_confirmed_ = false;
-  }
+  const auto get_role = [](const failover::Assignment& value) {
+    return std::tuple(value.epoch, value.active, value.role == failover::Role::active, value.log_source);
+  };
+  const bool is_new_role = get_role(assignment) != get_role(assignment_);
+  if (is_new_role || assignment.switchover_phase != assignment_.switchover_phase) is_switchover_confirmed_ = false;
   assignment_ = assignment;
-  if (is_new_epoch) {
-    senders_.clear();
-    receiver_.reset();
-    if (is_active()) {
-      begin_active_epoch();
-    } else if (assignment_.active) {
-      receiver_.emplace(state_);
-    }
-  }
+  if (is_new_role) start_role();
   if (is_active()) {
     update_senders();
     advance_commit();
   }
 }
 
-void Replica::begin_active_epoch() {
-  if (assignment_.needs_merge) {
+void Replica::start_role() {
+  senders_.clear();
+  receiver_.reset();
+  epoch_start_index_ = 0;
+  const bool wants_active_role = assignment_.role == failover::Role::active;
+  if (wants_active_role && assignment_.needs_merge && !is_loading()) {
     // No other log has this base, so every follower gets a snapshot.
     state_.restart_log({{assignment_.epoch, state_.config.self.incarnation}, 1});
   }
+  if (wants_active_role) store_.abandon_snapshot();
+  if (is_loading()) return;
+  const bool is_current = store_.enter_epoch(assignment_.epoch);
+  progress_.journal = store_.get_report();
+  progress_.group_clock = store_.get_group_clock();
+  if (!is_current) return;
+  if (get_source()) {
+    receiver_.emplace(state_, store_);
+  } else if (wants_active_role &&
+             (assignment_.journal == failover::JournalId{} || assignment_.journal == progress_.journal.id)) {
+    begin_active_epoch();
+  }
+}
+
+std::optional<failover::VoterProcess> Replica::get_source() const {
+  if (assignment_.log_source) return assignment_.log_source->process;
+  if (assignment_.active && assignment_.active != state_.config.self) return *assignment_.active;
+  return std::nullopt;
+}
+
+void Replica::begin_active_epoch() {
   check_invariant(!state_.is_restoring, "a new active has no incomplete snapshot");
-  // A relay is listed only after its snapshot has been committed, even if it has not been told so.
+  // Followers that lack these entries get a snapshot, which they apply at once.
   state_.commit_index = std::max(state_.commit_index, state_.log.get_base_index());
   state_.apply_entries(state_.log.get_last_index());
   epoch_start_index_ = append_to_log({});
+  update_senders();
+  advance_commit();
+}
+
+TimePoint Replica::poll_journal(TimePoint now) {
+  state_.clock.advance_to(now);
+  if (!is_loading()) return store_.compact_journal(is_active());
+  store_.load_records();
+  if (!is_loading()) start_role();
+  return now;
 }
 
 void Replica::update_senders() {
@@ -62,7 +100,7 @@ void Replica::update_senders() {
 
 void Replica::advance_commit() {
   LogIndex retention_index = state_.log.get_last_index();
-  LogIndex confirmed_index = retention_index;
+  LogIndex confirmed_index = assignment_.awaits_journal ? 0 : retention_index;
   for (const auto& [member, sender] : senders_) {
     if (sender.is_required()) {
       confirmed_index = std::min(confirmed_index, sender.get_match_index());
@@ -74,42 +112,56 @@ void Replica::advance_commit() {
   state_.log.discard_prefix(state_.commit_index, state_.config.catch_up_retention_size);
 }
 
-void Replica::handle_connected(RelayId peer) {
+void Replica::handle_connected(failover::VoterId peer) {
   for (auto& [member, sender] : senders_) {
-    if (member.relay == peer) {
-      sender.start_session();
-    }
+    if (member.id == peer) sender.start_session();
   }
-  if (receiver_ && assignment_.active->relay == peer) {
-    receiver_->repeat_reply();
-  }
+  if (!receiver_ || get_source()->id != peer) return;
+  // A witness sends on the link that it has accepted, so its messages in flight are lost too.
+  assignment_.log_source ? receiver_->close_session() : receiver_->repeat_reply();
 }
 
 Result<> Replica::handle_message(std::string_view message, TimePoint now) {
+  return decode_message(message).and_then([&](Message&& decoded) { return handle_message(std::move(decoded), now); });
+}
+
+Result<> Replica::handle_message(Message message, TimePoint now) {
   state_.clock.advance_to(now);
-  Message decoded;
-  if (message.size() > kMaxMessageSize || !decoded.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-    return make_error("replication message of {} bytes is too large or not a protobuf message", message.size());
+  if (message.group() != to_underlying(state_.config.group)) {
+    return make_error("replication message has group {}, expected {}", message.group(),
+                      to_underlying(state_.config.group));
   }
-  if (decoded.version() != kProtocolVersion || decoded.group() != to_underlying(state_.config.group)) {
-    return make_error("replication message has version {} and group {}, expected {} and {}", decoded.version(),
-                      decoded.group(), kProtocolVersion, to_underlying(state_.config.group));
-  }
-  if (Epoch{decoded.epoch()} != assignment_.epoch ||
-      Incarnation{decoded.destination_incarnation()} != state_.config.self.incarnation) {
+  if (Epoch{message.epoch()} != assignment_.epoch ||
+      Incarnation{message.destination_incarnation()} != state_.config.self.incarnation) {
     return {};
   }
-  const Incarnation source{decoded.sender_incarnation()};
-  if (receiver_ && assignment_.active->incarnation == source) {
-    if (!decoded.has_append() || decoded.append().previous_index() < state_.commit_index) apply_committed_entries();
-    return receiver_->handle_message(decoded);
+  const Incarnation source{message.sender_incarnation()};
+  const bool is_fetch = message.fetched_journal() != 0;
+  if (receiver_ && get_source()->incarnation == source) {
+    if (is_fetch == assignment_.log_source.has_value()) {
+      senders_.clear();
+      progress_.fetched_message_count += is_fetch ? 1 : 0;
+      if (!message.has_append() || message.append().previous_index() < state_.commit_index) apply_committed_entries();
+      return receiver_->handle_message(message);
+    }
+    // A source that asks for a probe has ignored the request, because it had not learned the epoch or loaded its log.
+    is_fetch ? handle_fetch_request(message) : receiver_->repeat_reply();
   }
   for (auto& [member, sender] : senders_) {
-    if (member.incarnation == source) {
-      return sender.handle_message(decoded).map([&] { advance_commit(); });
-    }
+    if (member.incarnation != source || is_fetch == is_active()) continue;
+    return sender.handle_message(message).map([&] {
+      if (is_active()) advance_commit();
+    });
   }
   return {};
+}
+
+void Replica::handle_fetch_request(const Message& message) {
+  if (receiver_->has_session() || failover::JournalId{message.fetched_journal()} != progress_.journal.id) return;
+  store_.abandon_snapshot();
+  if (is_loading()) return start_role();
+  // After a restart, this voter must not confirm an entry of an earlier epoch that the winner would lack.
+  if (store_.is_epoch_stored()) senders_.try_emplace(*get_source(), state_, *get_source(), session_counter_);
 }
 
 void Replica::set_engine_coverage(Message::EngineCoverage coverage) {
@@ -131,6 +183,8 @@ LogIndex Replica::append_to_log(std::string payload) {
   state_.log.append_entry({assignment_.epoch, state_.config.self.incarnation}, std::move(payload),
                           state_.clock.get_time());
   state_.applied_index = state_.log.get_last_index();
+  store_.set_group_clock(assignment_.clock);
+  store_.write_entries(/*is_active=*/true);
   return state_.applied_index;
 }
 
@@ -143,12 +197,17 @@ std::vector<OutgoingMessage> Replica::take_messages(bool defers_commit_notice) {
   std::vector<OutgoingMessage> messages;
   for (auto& [member, sender] : senders_) {
     for (Message& message : sender.take_messages(defers_commit_notice)) {
+      if (!is_active()) message.set_fetched_journal(to_underlying(progress_.journal.id));
+      if (const std::optional<GroupClock> clock = store_.get_group_clock(); clock && message.has_append()) {
+        message.mutable_append()->set_group_time_us(clock->to_group_time(state_.clock.get_local_time()).count());
+      }
       messages.push_back(encode_message(message, member));
     }
   }
   if (auto reply = receiver_ ? receiver_->take_reply() : std::nullopt) {
     reply->set_engine_coverage(engine_coverage_);
-    messages.push_back(encode_message(*reply, *assignment_.active));
+    if (assignment_.log_source) reply->set_fetched_journal(to_underlying(assignment_.log_source->journal));
+    messages.push_back(encode_message(*reply, *get_source()));
   }
   return messages;
 }
@@ -158,30 +217,39 @@ bool Replica::has_sendable_chunk() const {
 }
 
 void Replica::apply_committed_entries() {
-  if (!has_unapplied_entries()) return;
+  if (!has_unapplied_entries() || is_loading()) return;
   state_.apply_entries(state_.commit_index);
   state_.log.discard_prefix(state_.commit_index, state_.config.retention_size);
 }
 
 void Replica::apply_all_entries() { state_.apply_entries(state_.log.get_last_index()); }
 
-OutgoingMessage Replica::encode_message(Message& message, failover::Member destination) const {
+OutgoingMessage Replica::encode_message(Message& message, failover::VoterProcess destination) const {
   message.set_version(kProtocolVersion);
   message.set_group(to_underlying(state_.config.group));
   message.set_sender_incarnation(to_underlying(state_.config.self.incarnation));
   message.set_destination_incarnation(to_underlying(destination.incarnation));
   message.set_epoch(to_underlying(assignment_.epoch));
-  return {destination.relay, message.SerializeAsString()};
+  message.set_destination(to_underlying(destination.id));
+  return {destination.id, message.SerializeAsString()};
 }
 
 failover::Progress Replica::get_progress(TimePoint now) {
   state_.clock.advance_to(now);
-  failover::Progress progress{
-      .assignment_version = assignment_.version,
-      .is_switchover_ready = is_switchover_confirmed_ && (!is_active() || get_commit_index() == get_last_index())};
+  progress_.journal.has_failed = get_journal() != nullptr && get_journal()->has_failed();
+  failover::Progress progress = progress_;
+  progress.assignment_version = assignment_.version;
+  progress.is_switchover_ready = is_switchover_confirmed_ && (!is_active() || get_commit_index() == get_last_index());
+  if (assignment_.log_source && receiver_ && receiver_->has_whole_log()) {
+    progress.has_fetched_log = true;
+    progress.group_clock = store_.get_group_clock();
+  }
+  if (!is_active()) return progress;
+  // Release 0.2.0 has no journal to return to, if it takes over during a snapshot that undoes an uncommitted entry.
+  const bool needs_commit = assignment_.feature_level < FeatureLevel::release_0_3;
   for (const auto& [member, sender] : senders_) {
     // A standby that lacks a few engines is better than none.
-    progress.followers.push_back(sender.get_progress(has_standby() ? Message::ALL : Message::MOST));
+    progress.followers.push_back(sender.get_progress(has_standby() ? Message::ALL : Message::MOST, needs_commit));
   }
   return progress;
 }

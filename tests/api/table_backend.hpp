@@ -230,7 +230,7 @@ class TableBackend : public api::Backend, private control::Effects {
     return std::move(result.response);
   }
 
-  void send_to_peer(RelayId, std::string) override {}
+  void send_to_peer(failover::VoterId, std::string) override {}
   void send_to_engine(control::ConnectionId, std::string) override {}
   void send_to_dataplane(dataplane::Command) override {}
   void send_response(control::RequestId, control::Response) override {}

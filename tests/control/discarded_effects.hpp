@@ -6,7 +6,7 @@ namespace pomona::control {
 
 class DiscardedEffects : public Effects {
  public:
-  void send_to_peer(RelayId /*peer*/, std::string /*message*/) override {}
+  void send_to_peer(failover::VoterId /*peer*/, std::string /*message*/) override {}
   void send_to_engine(ConnectionId /*connection*/, std::string /*message*/) override {}
   void send_to_dataplane(dataplane::Command /*command*/) override {}
   void send_response(RequestId /*request*/, Response /*response*/) override {}

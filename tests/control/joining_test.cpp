@@ -12,7 +12,8 @@ TEST_F(JoiningTest, RelayIsOfferedAsAStandbyOnlyOnceTheEnginesHaveConnected) {
   const auto is_offered = [&](const std::vector<std::size_t>& standbys) {
     set_standbys(standbys, /*joining_relay=*/2);
     advance_time(100ms);
-    return get_active().progress.followers.back().is_streaming;
+    const failover::FollowerProgress& follower = get_active().progress.followers.back();
+    return follower.is_streaming && follower.reaches_engines;
   };
   EXPECT_FALSE(is_offered({}));
   for (const std::size_t index : {0, 1}) engines[index]->relay_messages[2] = registrations[index];

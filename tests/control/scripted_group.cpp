@@ -50,8 +50,8 @@ void ScriptedGroupTest::start_relay(std::size_t index) {
     connect_engine(other, index);
     if (other == index || !relays[other]) continue;
     relays[other]->peer_messages[index].clear();
-    relays[other]->controller.handle_peer_connection(static_cast<RelayId>(index));
-    relays[index]->controller.handle_peer_connection(static_cast<RelayId>(other));
+    relays[other]->controller.handle_peer_connection(static_cast<failover::VoterId>(index));
+    relays[index]->controller.handle_peer_connection(static_cast<failover::VoterId>(other));
   }
 }
 

@@ -16,7 +16,7 @@ inline constexpr std::size_t kNodeCount = 3;
 struct ScriptedRelay final : DiscardedEffects {
   explicit ScriptedRelay(const Config& config) : member(config.replication.self), controller(config, *this) {}
 
-  void send_to_peer(RelayId peer, std::string message) override {
+  void send_to_peer(failover::VoterId peer, std::string message) override {
     peer_messages[to_underlying(peer)].push_back(std::move(message));
   }
   void send_to_engine(ConnectionId id, std::string message) override {

@@ -17,7 +17,7 @@ TEST_P(TwoVoterLossTest, CostsAtMostOneTakeover) {
   kill_node(first);
   kill_node(second);
   EXPECT_LE(measure_outage(), is_running(0) ? 0ms : 16ms);
-  EXPECT_FALSE(needs_merge(chosen_view.cause) && chosen_view.epoch != initial_view.epoch);
+  EXPECT_FALSE(is_recovery(chosen_view.cause) && chosen_view.epoch != initial_view.epoch);
 }
 
 INSTANTIATE_TEST_SUITE_P(Voters, TwoVoterLossTest,
@@ -223,7 +223,7 @@ TEST_F(TwoRelaysTest, PartitionLeavesNoActiveUntilItEnds) {
   EXPECT_GT(measure_outage(3s), 3s - 15ms);
   set_isolated(1, false);
   EXPECT_LT(wait_until_settled(), 100ms);
-  EXPECT_FALSE(needs_merge(chosen_view.cause));
+  EXPECT_FALSE(is_recovery(chosen_view.cause));
 }
 
 TEST_F(OneRelayTest, KeepsItsLeaseAndContinuesItsEpochsAfterAPowerLoss) {

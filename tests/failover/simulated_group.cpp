@@ -154,7 +154,7 @@ void SimulatedGroup::replace_connection(int source, int destination) {
   if (is_running(source)) {
     Relay& relay = get_relay(source);
     post_task(relay, &Relay::control_thread, draw_duration(2ms),
-              [&relay, destination] { relay.replica.handle_connected(static_cast<RelayId>(destination)); });
+              [&relay, destination] { relay.replica.handle_connected(static_cast<VoterId>(destination)); });
   }
 }
 
@@ -337,7 +337,7 @@ void SimulatedGroup::record_view(const View& view) {
     check_property(view.sequence != chosen_view.sequence || view == chosen_view, "two views have one sequence");
   }
   if (std::pair(view.epoch, view.sequence) <= std::pair(chosen_view.epoch, chosen_view.sequence)) return;
-  if (view.epoch > chosen_view.epoch && needs_merge(view.cause)) {
+  if (view.epoch > chosen_view.epoch && is_recovery(view.cause)) {
     merge_epoch_ = view.epoch;
     acknowledged.clear();
     acknowledged_epoch_ = {};

@@ -104,7 +104,7 @@ class ChurnRelay final : private control::Effects {
     ++response_count;
   }
 
-  void send_to_peer(RelayId /*peer*/, std::string message) override { peer_messages_.push_back(std::move(message)); }
+  void send_to_peer(failover::VoterId /*peer*/, std::string message) override { peer_messages_.push_back(std::move(message)); }
   void send_to_engine(control::ConnectionId connection, std::string message) override {
     engine_messages_.emplace_back(connection, std::move(message));
   }

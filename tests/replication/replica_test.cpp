@@ -167,12 +167,12 @@ TEST_F(ReplicaTest, ReconnectionRecoversMessagesLostInEitherDirection) {
   exchange_all_messages();
   append_values(0, "a");
   send_messages(0, 1);
-  nodes[0].replica.handle_connected(RelayId{1});
+  nodes[0].replica.handle_connected(failover::VoterId{1});
   exchange_all_messages();
   append_values(0, "b");
   send_messages(0);
   send_messages(1, 0);
-  nodes[1].replica.handle_connected(RelayId{0});
+  nodes[1].replica.handle_connected(failover::VoterId{0});
   exchange_all_messages();
   EXPECT_THAT(nodes[1].machine.values, ElementsAre("a", "b"));
 }
@@ -207,9 +207,9 @@ TEST_F(ReplicaTest, SnapshotRestartsAfterARefusedChunk) {
 
 TEST_F(ReplicaTest, LateSnapshotOfAnOldSessionDoesNotResetTheFollower) {
   const std::vector<OutgoingMessage> late_messages = begin_snapshot();
-  nodes[0].replica.handle_connected(RelayId{1});
+  nodes[0].replica.handle_connected(failover::VoterId{1});
   exchange_all_messages();
-  nodes[0].replica.handle_connected(RelayId{1});
+  nodes[0].replica.handle_connected(failover::VoterId{1});
   send_messages(0);
   deliver_messages(late_messages);
   EXPECT_EQ(nodes[1].machine.values, nodes[0].machine.values);

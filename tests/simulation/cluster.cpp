@@ -140,7 +140,7 @@ bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashe
 
 void Cluster::detect_log_loss(std::size_t group) {
   const failover::View& view = environment.chosen_views[group];
-  const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && needs_merge(view.cause);
+  const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && is_recovery(view.cause);
   if (count_table_holders(group) == 0 || starts_merge) state_losses.record_log_loss(group);
   state_losses.report_losses();
   if (!starts_merge) return;

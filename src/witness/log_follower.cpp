@@ -1,0 +1,146 @@
+#include "witness/log_follower.hpp"
+
+#include "replication/replica.hpp"
+#include "rules/snapshot.hpp"
+
+namespace pomona::witness {
+namespace {
+
+// The rule table without a data plane. A witness needs it only to replace old entries by a snapshot.
+class WitnessTable final : public replication::StateMachine, private rules::TableObserver {
+ public:
+  explicit WitnessTable(const rules::TableConfig& config) : config_(config) {}
+
+  void apply_entry(std::string_view payload) override {
+    check_invariant(restore_chunk(payload).has_value(), "a log entry is a CommandBatch");
+  }
+  std::unique_ptr<replication::SnapshotSource> create_snapshot() override { return std::make_unique<Source>(*table_); }
+  void reset_state() override { table_.emplace(config_); }
+  Result<> restore_chunk(std::string_view chunk) override {
+    google::protobuf::Arena arena;
+    auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
+    if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
+      return make_error("{} bytes are not a CommandBatch", chunk.size());
+    }
+    table_->apply_batch(batch, *this);
+    return {};
+  }
+  void finish_restore() override {}
+
+ private:
+  struct Source final : replication::SnapshotSource {
+    explicit Source(rules::RuleTable& table) : snapshot(table) {}
+    std::optional<std::string> read_chunk() override { return snapshot.read_chunk(); }
+
+    rules::Snapshot snapshot;
+  };
+
+  void handle_rule_change(const rules::Rule& /*rule*/, rules::Pin /*previous_pin*/) override {}
+  void handle_rule_erasure(const rules::Rule& /*rule*/) override {}
+  void handle_mapping_change(const rules::Leg& /*leg*/) override {}
+  void handle_endpoint_release(Endpoint /*remote*/) override {}
+  void handle_engine_change(const proto::EngineRecord& /*record*/, const proto::EngineRecord& /*previous*/) override {}
+
+  const rules::TableConfig config_;
+  std::optional<rules::RuleTable> table_{std::in_place, config_};
+};
+
+}  // namespace
+
+struct LogFollower::Group {
+  Group(const rules::TableConfig& table_config, const replication::Config& config)
+      : table(table_config), replica(config, table) {}
+
+  WitnessTable table;
+  replication::Replica replica;
+  failover::Assignment assignment;
+  // The newest on which the followed relay has sent a message.
+  net::ConnectionId link{};
+  failover::JournalReport report;
+};
+
+LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host)
+    : incarnation_(incarnation),
+      host_(host),
+      transport_(
+          media_endpoint, secret,
+          {.send_frame = std::bind_front(&Host::send_frame, &host),
+           .send_datagram = [&host](net::ConnectionId, Endpoint remote,
+                                    std::string datagram) { host.send_datagram(remote, std::move(datagram)); },
+           .handle_message =
+               [this](net::ConnectionId id, std::string_view message) {
+                 if (const Result<> result = handle_message(id, message); !result) {
+                   host_.report_invalid_message(result.error());
+                   transport_.close_link(id, result.error());
+                 }
+               },
+           .handle_close = [&host](net::ConnectionId id, std::string_view) { host.close_connection(id); }}) {}
+
+LogFollower::~LogFollower() = default;
+
+void LogFollower::add_group(const failover::FollowOrder& order, replication::JournalStorage* storage) {
+  groups_[{order.group, order.voter}] = std::make_unique<Group>(
+      rules::TableConfig{order.virtual_endpoints.get_slot_count(), order.port_quarantine, order.tombstone_lifetime},
+      replication::Config{.group = order.group,
+                          .self = {.incarnation = incarnation_},
+                          .journal_storage = storage,
+                          .journal = {.scope = failover::format_endpoint_space(order.virtual_endpoints)},
+                          .read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_)});
+}
+
+void LogFollower::handle_frame(net::ConnectionId id, std::string_view frame, TimePoint now) {
+  transport_.handle_frame(id, frame, now_ = now);
+}
+
+bool LogFollower::handle_datagram(std::string_view datagram, TimePoint now) {
+  return transport_.handle_datagram(datagram, now_ = now).has_value();
+}
+
+Result<> LogFollower::handle_message(net::ConnectionId id, std::string_view bytes) {
+  return replication::decode_message(bytes).and_then([&](replication::Message&& message) -> Result<> {
+    const auto entry =
+        groups_.find({static_cast<GroupId>(message.group()), static_cast<failover::VoterId>(message.destination())});
+    if (entry == groups_.end() || Incarnation{message.destination_incarnation()} != incarnation_) return {};
+    Group& group = *entry->second;
+    // A relay sends only once its view is chosen, so the message itself proves the epoch.
+    const Epoch epoch{message.epoch()};
+    const failover::Member sender{.incarnation = Incarnation{message.sender_incarnation()}};
+    if (epoch < group.assignment.epoch) return {};
+    if (epoch > group.assignment.epoch || sender != group.assignment.active) {
+      group.assignment = {.epoch = epoch, .active = sender};
+      group.replica.handle_assignment(group.assignment, now_);
+      group.link = id;
+    }
+    group.link = std::max(group.link, id);
+    return group.replica.handle_message(std::move(message), now_);
+  });
+}
+
+TimePoint LogFollower::poll(TimePoint now) {
+  for (auto& [key, group] : groups_) {
+    const failover::JournalReport report = group->replica.get_journal_report();
+    if (report.id != failover::JournalId{} && std::exchange(group->report, report) != report) {
+      host_.report_journal(key.first, key.second, report);
+    }
+    for (const replication::OutgoingMessage& message : group->replica.take_messages()) {
+      transport_.send_message(group->link, message.payload);
+    }
+  }
+  TimePoint next_time = transport_.poll(now);
+  // Commits wait for the confirmations, and for none of the rest.
+  host_.flush_frames();
+  for (auto& [key, group] : groups_) {
+    group->replica.apply_committed_entries();
+    next_time = std::min(next_time, group->replica.poll_journal(now));
+    const bool has_news = !group->replica.is_loading() && group->replica.get_journal_report() != group->report;
+    if (has_news || group->replica.has_sendable_chunk()) next_time = now;
+  }
+  return next_time;
+}
+
+const replication::Journal* LogFollower::find_journal(GroupId group, failover::VoterId voter) const {
+  const auto entry = groups_.find({group, voter});
+  return entry != groups_.end() ? entry->second->replica.get_journal() : nullptr;
+}
+
+}  // namespace pomona::witness
