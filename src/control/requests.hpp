@@ -18,7 +18,7 @@ namespace pomona::control {
 // applied requests for the tombstone time, across takeovers, and answers a repeat with Outcome::duplicate.
 enum class Fingerprint : std::uint64_t { none = 0 };
 
-// A rule's version identifies its description to engines and merges, so it increases with a rollback too. For clients a
+// A rule's version identifies its description to engines, so it increases with a rollback too. For clients a
 // refused change never happened. So the low bits count the changes in effect, and the high bits count the rollbacks.
 inline constexpr std::uint32_t kRollbackVersionStep = 1U << 20;
 
@@ -83,10 +83,9 @@ struct GetCall {
   bool is_speculative = false;
   // The response cannot overtake a packet that was sent under an earlier version of the call.
   bool waits_for_drain = false;
-  // The client is about to create the call with `is_emergency`. The read of an unknown call is then refused during an
-  // outage that would refuse that setup, and not because a missing engine may have the call.
+  // The client is about to create the call. The read of an unknown call is then refused during an outage that would
+  // refuse that setup.
   bool precedes_setup = false;
-  bool is_emergency = false;
 };
 
 // The largest ListCalls::limit.
@@ -103,7 +102,13 @@ struct SetEngineDraining {
   bool is_draining = true;
 };
 
-using Request = std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCalls, SetEngineDraining>;
+// The operator confirms that all hosts of another group are stopped, so its claims end.
+struct DeclareGroupGone {
+  GroupId group{};
+};
+
+using Request =
+    std::variant<CreateCall, UpdateCall, DeleteCall, GetCall, ListCalls, SetEngineDraining, DeclareGroupGone>;
 
 // Under overload these are refused first: no call in progress and no emergency call depends on them.
 inline bool is_ordinary_setup(const Request& request) {
@@ -122,7 +127,7 @@ enum class Outcome : std::uint8_t {
   // The call identifier has a tombstone.
   deleted,
   version_mismatch,
-  // A remote address is outside this group's prefixes. `owner_group` is set if another group has it.
+  // A remote address has no home that this group exchanges claims with. `owner_group` is set if it has another home.
   wrong_group,
   // This relay is not the active; the request may or may not have taken effect. `active_relay` is set if known.
   not_active,
@@ -132,6 +137,8 @@ enum class Outcome : std::uint8_t {
   no_ports,
   // Every engine with capacity has refused the call, and the request has been undone.
   engine_refused,
+  // An endpoint cannot be claimed, because another group does not answer or has another configuration.
+  claim_unavailable,
   overloaded,
 };
 

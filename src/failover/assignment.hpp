@@ -62,12 +62,7 @@ struct Assignment {
   std::optional<Member> active;
   // Only in the active role. Ordered by voter.
   std::vector<Follower> followers;
-  // Only in the active role: the previous view did not list this relay, so its table may be stale. Constant within an
-  // epoch.
-  bool needs_merge = false;
   GroupClock clock;
-  // Only in the other roles: no heartbeat of the active has set `clock`, which may thus be unrelated to the group's.
-  bool lacks_clock_sample = false;
   SwitchoverPhase switchover_phase = SwitchoverPhase::none;
   // Valid in the phases `draining` and `forwarding`.
   RelayId successor{};

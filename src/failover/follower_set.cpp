@@ -44,8 +44,8 @@ void FollowerSet::update_unlisted_followers() {
   for (auto& [relay, follower] : followers_) {
     if (follower.stage == FollowerStage::catching_up && !proposal && can_require(follower)) {
       follower.stage = FollowerStage::required;
-    } else if (follower.stage == FollowerStage::required && !(proposal && proposal->has_standby(follower.member.to_member())) &&
-               detect_failure(follower)) {
+    } else if (follower.stage == FollowerStage::required &&
+               !(proposal && proposal->has_standby(follower.member.to_member())) && detect_failure(follower)) {
       demote_follower(follower);
     }
   }

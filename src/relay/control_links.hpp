@@ -28,7 +28,9 @@ class ControlLinks {
   bool handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now);
 
   // Both drop the message if there is no link.
-  void send_to_peer(failover::VoterId peer, std::string_view message) { transport_.send_message(peer_links_[peer], message); }
+  void send_to_peer(failover::VoterId peer, std::string_view message) {
+    transport_.send_message(peer_links_[peer], message);
+  }
   void send_to_engine(control::ConnectionId connection, std::string_view message) {
     transport_.send_message(static_cast<net::ConnectionId>(connection), message);
   }

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "replication/message.hpp"
 #include "replication/log_store.hpp"
+#include "replication/message.hpp"
 
 namespace pomona::replication {
 

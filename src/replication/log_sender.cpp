@@ -108,7 +108,8 @@ std::size_t LogSender::fill_snapshot_message(Message& message) {
   if (!session_.snapshot) {
     session_.snapshot = state_.state_machine.create_snapshot();
     barrier_index_ = session_.start_index = session_.sent_index = state_.applied_index;
-    encode_entry_id({state_.log.get_term_end(state_.applied_index).term, state_.applied_index}, *message.mutable_snapshot_begin());
+    encode_entry_id({state_.log.get_term_end(state_.applied_index).term, state_.applied_index},
+                    *message.mutable_snapshot_begin());
   } else if (std::optional<std::string> chunk = session_.snapshot->read_chunk()) {
     check_invariant(chunk->size() <= kMaxPayloadSize, "a snapshot chunk has at most kMaxPayloadSize bytes");
     message.set_snapshot_chunk(std::move(*chunk));

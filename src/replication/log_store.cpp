@@ -28,9 +28,9 @@ void LogStore::load_records() {
   epoch_ = std::max({epoch_, Epoch{metadata.epoch()}, state_.log.get_term_ends().back().term.epoch});
   if (metadata.has_local_origin_ns() && !group_clock_) {
     const bool is_same_boot = failover::JournalId{metadata.journal()} == id_;
-    group_clock_ = {is_same_boot ? TimePoint(Duration(metadata.local_origin_ns()))
-                                 : TimePoint(Duration(metadata.wall_origin_ns())) -
-                                       state_.config.read_wall_clock_offset()};
+    group_clock_ = {is_same_boot
+                        ? TimePoint(Duration(metadata.local_origin_ns()))
+                        : TimePoint(Duration(metadata.wall_origin_ns())) - state_.config.read_wall_clock_offset()};
   }
   update_metadata();
 }
@@ -122,7 +122,11 @@ void LogStore::update_metadata() {
 failover::JournalReport LogStore::get_report() const {
   if (is_loading_) return {};
   const EntryId last_entry = state_.is_restoring ? last_entry_ : state_.log.get_term_ends().back();
-  return {id_, state_.config.self.incarnation, epoch_, last_entry.term.epoch, last_entry.index,
+  return {id_,
+          state_.config.self.incarnation,
+          epoch_,
+          last_entry.term.epoch,
+          last_entry.index,
           journal_ && journal_->has_failed()};
 }
 

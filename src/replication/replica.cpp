@@ -46,10 +46,6 @@ void Replica::start_role() {
   receiver_.reset();
   epoch_start_index_ = 0;
   const bool wants_active_role = assignment_.role == failover::Role::active;
-  if (wants_active_role && assignment_.needs_merge && !is_loading()) {
-    // No other log has this base, so every follower gets a snapshot.
-    state_.restart_log({{assignment_.epoch, state_.config.self.incarnation}, 1});
-  }
   if (wants_active_role) store_.abandon_snapshot();
   if (is_loading()) return;
   const bool is_current = store_.enter_epoch(assignment_.epoch);
@@ -221,8 +217,6 @@ void Replica::apply_committed_entries() {
   state_.apply_entries(state_.commit_index);
   state_.log.discard_prefix(state_.commit_index, state_.config.retention_size);
 }
-
-void Replica::apply_all_entries() { state_.apply_entries(state_.log.get_last_index()); }
 
 OutgoingMessage Replica::encode_message(Message& message, failover::VoterProcess destination) const {
   message.set_version(kProtocolVersion);

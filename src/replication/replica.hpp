@@ -32,8 +32,7 @@ class Replica {
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
-  // When an epoch begins in the active role, applies the rest of the log and appends an internal entry. With
-  // `needs_merge`, the caller has replaced the state, and the log starts anew from it.
+  // When an epoch begins in the active role, applies the rest of the log and appends an internal entry.
   // When the active role ends, the outcome of uncommitted entries is unknown:
   // they stay applied, and either turn out to be in the new active's log or are undone by a snapshot.
   void handle_assignment(const failover::Assignment& assignment, TimePoint now);
@@ -64,8 +63,6 @@ class Replica {
   bool has_sendable_chunk() const;
   // A follower applies entries here instead of on receipt, so that its confirmation need not wait for them.
   void apply_committed_entries();
-  // Also applies the entries whose commit is unknown. For a merge, which ends the history of this log.
-  void apply_all_entries();
   bool has_unapplied_entries() const { return state_.applied_index < state_.commit_index; }
   failover::Progress get_progress(TimePoint now);
   failover::JournalReport get_journal_report() const { return store_.get_report(); }

@@ -62,19 +62,18 @@ struct LogFollower::Group {
 LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host)
     : incarnation_(incarnation),
       host_(host),
-      transport_(
-          media_endpoint, secret,
-          {.send_frame = std::bind_front(&Host::send_frame, &host),
-           .send_datagram = [&host](net::ConnectionId, Endpoint remote,
-                                    std::string datagram) { host.send_datagram(remote, std::move(datagram)); },
-           .handle_message =
-               [this](net::ConnectionId id, std::string_view message) {
-                 if (const Result<> result = handle_message(id, message); !result) {
-                   host_.report_invalid_message(result.error());
-                   transport_.close_link(id, result.error());
-                 }
-               },
-           .handle_close = [&host](net::ConnectionId id, std::string_view) { host.close_connection(id); }}) {}
+      transport_(media_endpoint, secret,
+                 {.send_frame = std::bind_front(&Host::send_frame, &host),
+                  .send_datagram = [&host](net::ConnectionId, Endpoint remote,
+                                           std::string datagram) { host.send_datagram(remote, std::move(datagram)); },
+                  .handle_message =
+                      [this](net::ConnectionId id, std::string_view message) {
+                        if (const Result<> result = handle_message(id, message); !result) {
+                          host_.report_invalid_message(result.error());
+                          transport_.close_link(id, result.error());
+                        }
+                      },
+                  .handle_close = [&host](net::ConnectionId id, std::string_view) { host.close_connection(id); }}) {}
 
 LogFollower::~LogFollower() = default;
 

@@ -32,7 +32,7 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   }
 }
 
-ScriptedGroupTest::ScriptedGroupTest(bool shares_hosts) : shares_hosts_(shares_hosts) {
+ScriptedGroupTest::ScriptedGroupTest() {
   for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
   restart_relays();
   set_standbys({1, 2});
@@ -43,8 +43,6 @@ void ScriptedGroupTest::start_relay(std::size_t index) {
   Config config{.replication = {.self = {static_cast<RelayId>(index), Incarnation{++last_id_}}},
                 .virtual_endpoints = {.first_address = Ipv4Address{200}, .address_count = 1, .port_count = 8192},
                 .group_prefixes = {{}}};
-  config.peers = {static_cast<RelayId>((index + 1) % kNodeCount), static_cast<RelayId>((index + 2) % kNodeCount)};
-  if (shares_hosts_) config.host_addresses = {get_engine_address(index)};
   relays[index] = std::make_unique<ScriptedRelay>(config);
   for (std::size_t other = 0; other < kNodeCount; ++other) {
     connect_engine(other, index);
@@ -98,7 +96,6 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
       if (joining_relay) assignment.followers.push_back({relays[*joining_relay]->member});
     } else if (const std::optional<Duration> lead = relays[index]->clock_lead) {
       assignment.clock.origin -= *lead;
-      assignment.lacks_clock_sample = true;
     }
     if (relays[index]->is_running) relays[index]->controller.handle_assignment(assignment, now);
   }
@@ -107,7 +104,7 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
 void ScriptedGroupTest::start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys) {
   assignment_.epoch = Epoch{to_underlying(assignment_.epoch) + 1};
   assignment_.active = relays[relay]->member;
-  assignment_.needs_merge = needs_merge;
+  assignment_.may_lack_changes = needs_merge;
   if (needs_merge) assignment_.clock = {now};
   set_standbys(standbys);
 }

@@ -349,8 +349,6 @@ void SimulatedGroup::record_view(const View& view) {
 
 void SimulatedGroup::handle_assignment(Relay& relay, const Assignment& assignment) {
   const Assignment previous = std::exchange(relay.assignment, assignment);
-  // Stands for the merge, which also ends a restore.
-  if (assignment.needs_merge && assignment.epoch != previous.epoch) relay.machine.is_restoring = false;
   relay.replica.handle_assignment(assignment, get_local_time(relay.index));
   relay.replica.confirm_switchover();
   if (assignment.epoch == previous.epoch && assignment.role == previous.role) {
