@@ -59,7 +59,8 @@ std::optional<DigitMatch> DigitMapper::Digit::match_part(const DigitPacket& pack
   const StreamTime pause = packet.estimate_start_time() - latest_time;
   const bool may_be_delayed = packet.may_follow_stall(output_sequence);
   // A new engine may repeat the latest duration. Sending that packet starts the commit for the rest.
-  if (has_end ? event.is_end && event.duration == duration && !header.marker
+  // A key that has its own start and end does not continue a digit that has ended.
+  if (has_end ? event.is_end && event.duration == duration && !header.marker && !is_candidate
               : event.is_end || event.duration > duration || wraps_duration(packet) ||
                     (follows_repin && event.duration == duration && pause < kMinDigitPause)) {
     if (pause < (packet.claims_start() || is_candidate ? kMinDigitPause : kStartTimeTolerance))

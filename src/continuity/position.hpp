@@ -31,6 +31,10 @@ struct RtpCounters {
   }
 };
 
+constexpr RtpCounters get_later_counters(RtpCounters left, RtpCounters right) {
+  return {get_later_serial(left.sequence, right.sequence), get_later_serial(left.timestamp, right.timestamp)};
+}
+
 struct Position {
   ShortTime time;
   std::uint32_t sequence = 0;

@@ -31,12 +31,15 @@ void Stream::set_parameters(const StreamParameters& parameters) {
 void Stream::install_mapping(const Mapping& mapping) {
   // A repeated proposal can commit twice.
   if (mapping == mapping_) return;
+  // A final report can overtake its active's last commit. The older position stays, so that the report still expires.
+  has_final_report_ &= mapping.position_epoch == received_epoch_ &&
+                       abs(mapping.position.time - received_position_.time) <= kPositionLifetime;
   if (mapping == local_.proposal) {
     clear_proposal();
   } else {
-    received_position_ = mapping.position;
+    if (!has_final_report_) received_position_ = mapping.position;
     received_epoch_ = mapping.position_epoch;
-    has_received_limits_ = received_epoch_ != Epoch{};
+    has_received_limits_ = !has_final_report_ && received_epoch_ != Epoch{};
     // If this relay has sent nothing, the position must be derived from `mapping`.
     if (!local_.proposal && (!mapping_ || local_.is_position_inherited)) local_.epoch = Epoch{};
   }
@@ -48,8 +51,7 @@ void Stream::install_mapping(const Mapping& mapping) {
   local_.positions = {};
   if (mapping.position_epoch != Epoch{}) local_.positions.add_position(mapping.position);
   mapping_ = mapping;
-  passed_ = mapping.passed;
-  has_final_report_ = false;
+  passed_ = has_final_report_ ? get_later_counters(passed_, mapping.passed) : mapping.passed;
   revision_ = mapping.revision;
   disable_fast_path();
 }
@@ -84,7 +86,7 @@ bool Stream::precedes_sent_packet(const packet::RtpHeader& header, const Context
   enter_epoch(context);
   if (!is_current_source(header.ssrc)) return false;
   const RtpCounters sent =
-      local_.is_position_inherited ? passed_ : RtpCounters{hot_.highest_sequence, hot_.highest_timestamp};
+      local_.has_sent_packet ? RtpCounters{hot_.highest_sequence, hot_.highest_timestamp} : passed_;
   return map_counters(header).is_within({sent.sequence - 1, sent.timestamp - 1});
 }
 

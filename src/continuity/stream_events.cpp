@@ -54,7 +54,14 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   }
   const std::int32_t step = is_inserted ? local_.digits.get_sequence_step(digit_packet, match)
                                         : subtract_serial(sequence, hot_.highest_sequence);
-  if (const auto verdict = wait_for_predecessors(packet, step, now)) return *verdict;
+  if (const auto verdict = wait_for_predecessors(packet, step, now)) {
+    // The missing audio may need a new anchor, and only the present one gives an inherited digit its timestamp.
+    const bool depends_on_anchor = local_.digits.is_history_inherited() && !is_inserted && !anchored_timestamp &&
+                                   digit_packet.has_known_start && !packet.header.marker;
+    if (!depends_on_anchor || (mapping_->digit && mapping_->digit->key == digit_packet.get_key())) return *verdict;
+    return propose_digit({digit_packet.get_key(), *mapped_timestamp}, /*is_new=*/false, /*is_inserted=*/false,
+                         /*has_counter_jump=*/false, context);
+  }
   if (match == DigitMatch::unknown_timestamp) {
     local_.digits.record_packet(digit_packet, match, std::nullopt);
     return Verdict::repeated_digit;

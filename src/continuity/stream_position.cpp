@@ -48,12 +48,16 @@ void Stream::inherit_position(const Context& context) {
 
 void Stream::adopt_final_position(const Context& context) {
   local_.is_position_inherited = false;
-  local_.has_sent_packet = true;
+  local_.is_position_reported = local_.has_sent_packet = true;
   hot_.highest_sequence = passed_.sequence;
-  hot_.sequence_offset = final_sequence_offset_;
+  // Otherwise the previous active may have stopped before it installed this anchor.
+  if (subtract_serial(passed_.sequence, mapping_->anchor.first_sequence) > 0) {
+    hot_.sequence_offset = final_sequence_offset_;
+  }
   const std::uint32_t timestamp = make_resume_state(context.predecessor_end_time).highest_timestamp;
-  set_audio_position(timestamp,
-                     context.now + mapping_->checkpoint.get_timestamp_lead(timestamp, context.now) - final_lead_);
+  // final_lead_ may refer to the previous checkpoint.
+  const StreamTime time = context.now + mapping_->checkpoint.get_timestamp_lead(timestamp, context.now) - final_lead_;
+  set_audio_position(timestamp, std::min(time, context.predecessor_end_time));
 }
 
 // Sets all members but those of open_steady_state().
@@ -157,8 +161,12 @@ std::optional<PositionReport> Stream::report_position(const Context& context, bo
 bool Stream::receive_position(const PositionReport& report, Epoch epoch) {
   const StreamTime interval = report.position.time - received_position_.time;
   const bool is_newer = epoch != received_epoch_ ? epoch > received_epoch_ : interval >= 0ms;
-  if (report.revision != revision_ || !is_newer) return false;
-  has_final_report_ = report.kind == ReportKind::final_packet;
+  const bool is_final = report.kind == ReportKind::final_packet;
+  // Limits belong to one mapping. The last packet is the same under any that was proposed before it was reported.
+  const bool applies_to_mapping = report.revision == revision_ ||
+                                  (is_final && (!mapping_ || report.position.time - mapping_->position.time >= 0ms));
+  if (!is_newer || !applies_to_mapping) return false;
+  has_final_report_ = is_final;
   if (!has_final_report_ || epoch != received_epoch_ || interval > kPositionLifetime) {
     received_position_ = report.position;
     received_epoch_ = epoch;

@@ -135,5 +135,47 @@ TEST(DigitKey, DigitWithoutItsMarkerIsHeardAfterAnEqualOneWithoutItsEndFromAnoth
   }
 }
 
+TEST(DigitKey, DigitIsHeardAfterAnEqualOneFromAnotherSourceOfWhichOnlyTheEndArrived) {
+  // Of 120 ms, so that it ends while its first packet still waits.
+  const auto make_short_event = [](Source& source, StreamTime start_time, int index) {
+    TestPacket packet = source.make_event(kCode, start_time, std::min(index, 5));
+    packet.event->is_end = index >= 5;
+    return packet;
+  };
+  // Bit 0: the relay changes. Bit 1: the first digit has another SSRC than the audio before it. Bit 2: the engine
+  // changes.
+  for (int variant = 0; variant < 8; ++variant) {
+    for (int first_index = 5; first_index <= 7; ++first_index) {
+      for (StreamTime pause = 20ms; pause <= 200ms; pause += 3ms) {
+        StreamHarness harness;
+        Source first_source{Ssrc{1}, 100, 1000};
+        Source second_source{Ssrc{2}, 7, 90'000};
+        harness.send_audio(first_source, 23);
+        const StreamTime start_time = harness.context.now + 20ms;
+        harness.advance_time(first_index * 20ms);
+        first_source.sequence_number += first_index;
+        if ((variant & 1) != 0) harness.take_over();
+        if ((variant & 2) != 0) first_source = {Ssrc{3}, 70, 80};
+        if ((variant & 4) != 0) harness.repin_call();
+        for (int index = first_index; index <= 7; ++index) {
+          harness.advance_time(20ms);
+          harness.send_packet(make_short_event(first_source, start_time, index));
+        }
+        harness.advance_time(pause);
+        const int previous_count = harness.count_digits();
+        const StreamTime second_start_time = harness.context.now;
+        for (int index = 0; index <= 7; ++index) {
+          harness.send_packet(make_short_event(second_source, second_start_time, index));
+          harness.advance_time(20ms);
+        }
+        harness.send_audio(second_source, 10);
+        SCOPED_TRACE(fmt::format("variant={} first_index={} pause={} ms", variant, first_index, pause.count()));
+        EXPECT_EQ(harness.count_digits(), previous_count + 1);
+        ASSERT_EQ(harness.find_violation(), "");
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pomona::continuity

@@ -248,6 +248,78 @@ TEST_F(PositionTest, SwitchoverHandsOverTheExactPosition) {
   }
 }
 
+TEST(Position, CommitThatCrossesTheFinalReportCostsNoPacket) {
+  using Replication = StreamHarness::Replication;
+  for (const Replication replication : {Replication::before_final_report, Replication::after_final_report}) {
+    // Bit 0: the active has installed the mapping. Bit 1: the mapping is of a new source, and otherwise a checkpoint.
+    for (int variant = 0; variant < 4; ++variant) {
+      ReportingHarness harness;
+      Source& source = harness.source;
+      harness.send_audio(source, 23);
+      harness.commits_at_once = false;
+      if ((variant & 2) != 0) source = {Ssrc{2}, 7, 8};
+      source.timestamp_origin += 640;
+      harness.send_audio(source, 1);
+      ASSERT_TRUE(harness.proposal);
+      if ((variant & 1) != 0) harness.stream.install_mapping(*harness.proposal);
+      harness.advance_time(1ms);
+      harness.switch_over(replication);
+      harness.commits_at_once = true;
+      const TestPacket late_packet = source.make_audio(harness.context.now + 19ms);
+      harness.send_audio(source, 1, 39ms);
+      harness.send_packet(late_packet);
+      harness.send_audio(source, 5);
+      SCOPED_TRACE(fmt::format("replication={} variant={}", to_underlying(replication), variant));
+      ASSERT_EQ(harness.output.size(), 31U);
+      for (std::size_t index = 1; index < 31; ++index) EXPECT_EQ(harness.get_sequence_step(index), 1) << index;
+      EXPECT_EQ(harness.find_violation(), "");
+    }
+  }
+}
+
+TEST_F(PositionTest, LaterCommitDoesNotRenewTheFinalReportOfACanceledSwitchover) {
+  send_audio(source, 23);
+  report_final_position();
+  delivers_reports = false;
+  for (std::uint32_t ssrc = 2; ssrc < 5; ++ssrc) {
+    source.ssrc = Ssrc{ssrc};
+    send_audio(source, 5);
+  }
+  take_over();
+  context.follows_switchover = true;
+  source.ssrc = Ssrc{5};
+  send_audio(source, 5);
+  EXPECT_EQ(output.size(), 43U);
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(PositionTest, PacketsThatWaitAtASwitchoverDoNotPrecedeAnySentOne) {
+  commits_at_once = false;
+  send_audio(source, 1);
+  advance_time(30ms);
+  switch_over(Replication::before_final_report);
+  ASSERT_TRUE(proposal);
+  EXPECT_FALSE(stream.precedes_sent_packet(source.make_audio(context.now - 10ms).header, context));
+}
+
+TEST_F(PositionTest, SwitchoverWithinADigitLosesNoPacketIfReorderedAudioNeedsANewAnchor) {
+  send_audio(source, 23);
+  const StreamTime start_time = context.now + 20ms;
+  advance_time(20ms);
+  send_packet(source.make_event(1, start_time, 0));
+  source.timestamp_origin += 8000;
+  const TestPacket late_packet = source.make_audio(context.now);
+  source.timestamp_origin -= 8000;
+  switch_over();
+  for (int index = 1; index < 12; ++index) {
+    advance_time(20ms);
+    send_packet(source.make_event(1, start_time, index));
+    if (index == 1) send_packet(late_packet);
+  }
+  EXPECT_EQ(output.size(), 36U);
+  EXPECT_EQ(list_digits(), "1");
+}
+
 TEST_F(PositionTest, SwitchoverNeedsNoEarlierReport) {
   context.reports_positions = false;
   send_audio(source, 4);

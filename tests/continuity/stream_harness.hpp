@@ -121,11 +121,19 @@ class StreamHarness {
     context = {context.now, Epoch{to_underlying(context.epoch) + 1}, context.now, 1ms, context.reports_positions};
   }
 
-  void switch_over() {
+  void report_final_position() {
     if (const auto report = stream.report_position(context, /*is_final=*/true))
       standby_.receive_position(*report, context.epoch);
+  }
+
+  // When the standby installs the pending proposal.
+  enum class Replication : std::uint8_t { never, before_final_report, after_final_report };
+
+  void switch_over(Replication replication = Replication::never) {
+    if (replication == Replication::before_final_report) replicate_proposal();
+    report_final_position();
     const std::vector<TestPacket> forwarded_packets = held_packets_;
-    take_over();
+    take_over(replication == Replication::after_final_report);
     context.follows_switchover = true;
     for (const TestPacket& packet : forwarded_packets) send_packet(packet);
   }
