@@ -123,19 +123,21 @@ void NeighborTable::hold_frame(Neighbor& neighbor, Bytes frame) {
 // A neighbor that stops answering keeps its last MAC: sending there is never worse than dropping.
 void NeighborTable::send_due_request(Neighbor& neighbor) {
   if (context_.now < neighbor.next_request_time) return;
-  if (claim_request(neighbor)) send_request(neighbor, packet::kBroadcastMac);
+  const std::optional<Duration> age = find_recent_request_age(neighbor);
+  if (!age) send_request(neighbor, packet::kBroadcastMac);
   neighbor.request_interval = neighbor.is_resolved
                                   ? std::clamp(2 * neighbor.request_interval, kMaxRequestInterval, kRefreshInterval)
                                   : std::clamp(2 * neighbor.request_interval, kMinRequestInterval, kMaxRequestInterval);
-  neighbor.next_request_time = context_.now + neighbor.request_interval;
+  neighbor.next_request_time = context_.now - age.value_or(0ms) + neighbor.request_interval;
 }
 
-// Every worker learns from every reply, so one request per interval serves them all. Returns false if that one has been
-// sent. A hash collision or a race only causes another request.
-bool NeighborTable::claim_request(const Neighbor& neighbor) {
+// Every worker learns from every reply, so one request per interval serves them all. Returns the age of that one, if it
+// has been sent. A hash collision or a race only causes another request.
+std::optional<Duration> NeighborTable::find_recent_request_age(const Neighbor& neighbor) const {
   const RecentArpRequest previous = get_recent_request(context_, neighbor.address);
   const Duration interval = std::max(neighbor.request_interval, neighbor.is_resolved ? kMinRequestInterval : 0ms);
-  return previous.address != neighbor.address || (get_time_ms(context_.now) - previous.time_ms) * 1ms >= interval;
+  const Duration age = (get_time_ms(context_.now) - previous.time_ms) * 1ms;
+  return previous.address == neighbor.address && age < interval ? std::optional(age) : std::nullopt;
 }
 
 }  // namespace pomona::dataplane

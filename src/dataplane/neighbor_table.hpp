@@ -84,7 +84,7 @@ class NeighborTable {
   NeighborIndex add_neighbor(Ipv4Address address);
   void hold_frame(Neighbor& neighbor, Bytes frame);
   void send_due_request(Neighbor& neighbor);
-  bool claim_request(const Neighbor& neighbor);
+  std::optional<Duration> find_recent_request_age(const Neighbor& neighbor) const;
 
   WorkerContext& context_;
   FramePool& pool_;

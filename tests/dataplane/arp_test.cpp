@@ -177,6 +177,22 @@ TEST_F(ArpTest, FirstHeldPacketEndsTheRequestBackoff) {
   EXPECT_EQ(sent.to_remote.size(), 1U);
 }
 
+// The link check asks too, but only until any host answers.
+TEST_F(ArpTest, RequestsOfTheLinkCheckDoNotProlongTheRequestBackoff) {
+  for (std::uint8_t index = 0; index < 10; ++index) {
+    const Host host = make_host(40 + index);
+    hosts = {};
+    submit_command(SetEngine{EngineIndex{index}, host.address});
+    advance_time(1s + index * 25ms);
+    hosts = {kPeer};
+    advance_time(30ms);
+    sent = {};
+    advance_time(230ms);
+    const auto get_target = [](const SentArp& arp) { return arp.packet.message.target_address; };
+    EXPECT_GE(std::ranges::count(sent.own_arp, host.address, get_target), 1) << "index " << int{index};
+  }
+}
+
 TEST_F(ArpTest, ReportsTheLinkUpWhileAnyHostAnswers) {
   for (const Host& host : {kPeer, kEngine}) {
     hosts = {};
