@@ -64,7 +64,10 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
     is_group_full_ = true;
     return refuse_description(response.message);
   }
-  const bool is_new_call = phase_ == Phase::creating || (phase_ == Phase::reading && command_.is_initial_offer());
+  // A retransmitted first offer finds the call that its original has created, and must be refused like that one.
+  const bool is_new_call =
+      phase_ == Phase::creating ||
+      (command_.is_initial_offer() && (phase_ == Phase::reading || response.outcome == Outcome::overloaded));
   if (is_new_call && is_refusal(response.outcome)) return make_refusal_reply(command_, response);
   if (phase_ != Phase::reading) return handle_write(response);
   if (response.outcome == Outcome::not_found || response.outcome == Outcome::deleted) return handle_read(nullptr);

@@ -225,6 +225,17 @@ TEST_F(FrontEnd, SendsLoadLimitForNewCallsOnly) {
   EXPECT_EQ(send_command("offer", {"a"}, make_sdp(4000)).at("error-reason"), "Ran out of ports");
 }
 
+TEST_F(FrontEnd, SendsLoadLimitForARetransmittedFirstOfferWhoseWriteIsRefused) {
+  const std::string datagram =
+      encode_command("offer", {"a"}, make_sdp(4000), {{"supports", json::array{"load limit"}}});
+  send_datagram(datagram);
+  backend.hold_responses();
+  send_datagram(datagram);
+  backend.force_response(control::Response{control::Outcome::overloaded, "no engine answers the new active"});
+  backend.release_responses();
+  EXPECT_EQ(decode_reply(replies.at(0).payload).at("result"), "load limit");
+}
+
 TEST_F(FrontEnd, EngineRefusalIsAnErrorWithItsCause) {
   backend.force_response(control::Response{control::Outcome::engine_refused, "the recording disk is full"});
   const Dictionary options = {{"record call", "yes"}, {"supports", json::array{"load limit"}}};
