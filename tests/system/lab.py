@@ -86,10 +86,13 @@ class Cluster:
         result = run_lab("fault", "--state-dir", self.state_directory, action, target, *options)
         assert result.returncode == 0, result.stderr
 
-    def call_api(self, method: str, path: str, body: object = None) -> Any:
+    def list_relays(self, group: int) -> list[Any]:
+        return [relay for relay in self.description["relays"] if relay["group"] == group]
+
+    def call_api(self, method: str, path: str, body: object = None, group: int = 0) -> Any:
         """Sends a request with curl to a running relay, follows its redirect, and returns the parsed response."""
         description = self.description
-        relay = next(relay for relay in description["relays"] if get_process_state(relay["pid"]) not in "TZ")
+        relay = next(relay for relay in self.list_relays(group) if get_process_state(relay["pid"]) not in "TZ")
         command = ["curl", "--silent", "--show-error", "--fail-with-body", "--location-trusted", "--noproxy", "*",
                    "--max-time", "5", "--oauth2-bearer", description["api_token"], "--request", method]
         if body is not None:
@@ -101,26 +104,26 @@ class Cluster:
     def get_status(self) -> Any:
         return self.call_api("GET", "/v1/status")
 
-    def wait_for_standbys(self) -> None:
+    def wait_for_standbys(self, group: int = 0) -> None:
         """Waits until an active serves, and every other relay is its confirmed standby."""
-        description = self.description
+        description, relays = self.description, self.list_relays(group)
 
         def is_complete_active(relay: Any) -> bool:
             command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "1",
                        "--oauth2-bearer", description["api_token"], relay["api_url"] + "/v1/status"]
             status = json.loads(subprocess.run(command, capture_output=True).stdout or "null")
             return (status is not None and status["role"] == "active" and status["serving"]
-                    and len(status["standbys"]) == len(description["relays"]) - 1)
+                    and len(status["standbys"]) == len(relays) - 1)
 
-        wait_until(lambda: any(map(is_complete_active, description["relays"])), "an active has all its standbys")
+        wait_until(lambda: any(map(is_complete_active, relays)), "an active has all its standbys")
 
     def make_client_command(self, *command: str | Path) -> list[str | Path]:
         """Returns a command line that runs `command` in the client namespace."""
         assert self.client_namespace is not None
         return ["ip", "netns", "exec", self.client_namespace, *command]
 
-    def open_client_socket(self, port: int = 0) -> socket.socket:
-        """Returns a UDP socket of the client namespace."""
+    def open_client_socket(self, port: int = 0, address: str = "") -> socket.socket:
+        """Returns a UDP socket of the client namespace, by default on its first address."""
         udp_socket = open_socket(f"/run/netns/{self.client_namespace}", socket.AF_INET, socket.SOCK_DGRAM)
-        udp_socket.bind((self.description["client_address"], port))
+        udp_socket.bind((address or self.description["client_address"], port))
         return udp_socket

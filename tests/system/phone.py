@@ -51,8 +51,9 @@ class Phone:
         return f"sip:{user}@{self.address}:{self.sip_port}"
 
     def make_sdp(self, *attributes: str) -> str:
-        lines = ["v=0", f"o=- 1 {time.time_ns()} IN IP4 {self.address}", "s=-", f"c=IN IP4 {self.address}", "t=0 0",
-                 f"m=audio {self.media.socket.getsockname()[1]} RTP/AVP {self.formats}", *attributes]
+        media_address, media_port = self.media.socket.getsockname()
+        lines = ["v=0", f"o=- 1 {time.time_ns()} IN IP4 {self.address}", "s=-", f"c=IN IP4 {media_address}", "t=0 0",
+                 f"m=audio {media_port} RTP/AVP {self.formats}", *attributes]
         return "\r\n".join(lines) + "\r\n"
 
     def make_multipart_body(self) -> str:

@@ -57,8 +57,9 @@ def is_rtcp(data: bytes) -> bool:
 
 
 class RtpEndpoint:
-    def __init__(self, cluster: Cluster, payload_type: int = 0, relay_endpoint: tuple[str, int] | None = None) -> None:
-        self.socket = cluster.open_client_socket(next(RTP_PORTS))
+    def __init__(self, cluster: Cluster, payload_type: int = 0, relay_endpoint: tuple[str, int] | None = None,
+                 address: str = "") -> None:
+        self.socket = cluster.open_client_socket(next(RTP_PORTS), address)
         self.payload_type = payload_type
         self.relay_endpoint = relay_endpoint
         self.sequence_number = 0

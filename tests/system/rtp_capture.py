@@ -32,6 +32,8 @@ class Packet(NamedTuple):
     # These two come from the payload, which the relay does not rewrite.
     is_from_caller: bool
     send_index: int
+    sender_tag: int = 0
+    address: str = ""
 
 
 @dataclass
@@ -46,13 +48,13 @@ class Fault:
     worst_gap_s: float = 0
 
 
-def write_audio(path: Path, is_from_caller: bool, duration_s: float) -> None:
+def write_audio(path: Path, is_from_caller: bool, duration_s: float, sender_tag: int = 0) -> None:
     """Writes a pcap file of PCMU packets. SIPp replaces the addresses and ports."""
     with path.open("wb") as output:
         output.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1))
         for index in range(round(duration_s / PTIME_S)):
             rtp = struct.pack("!BBHII", 0x80, 0, index, index * SAMPLES_PER_PACKET, 1 + is_from_caller)
-            rtp += struct.pack("!?I", is_from_caller, index).ljust(SAMPLES_PER_PACKET, b"\xff")
+            rtp += struct.pack("!?IB", is_from_caller, index, sender_tag).ljust(SAMPLES_PER_PACKET, b"\xff")
             udp = struct.pack("!4xH2x", 8 + len(rtp)) + rtp
             frame = struct.pack("!12xHBxH4xBB10x", 0x0800, 0x45, 20 + len(udp), 64, 17) + udp
             output.write(struct.pack("<4I", *divmod(round((1 + index * PTIME_S) * 1e6), 10**6), len(frame), len(frame)))
@@ -61,7 +63,7 @@ def write_audio(path: Path, is_from_caller: bool, duration_s: float) -> None:
 
 def run_tshark(path: Path) -> str:
     fields = ["frame.time_epoch", "udp.dstport", "ip.src", "udp.srcport", "ip.id", "rtp.ssrc", "rtp.seq",
-              "rtp.timestamp", "rtp.payload"]
+              "rtp.timestamp", "rtp.payload", "ip.dst"]
     command = ["tshark", "-n", "-r", str(path), "-d", f"udp.port=={MEDIA_PORTS},rtp", "-Y", "rtp", "-T", "fields"]
     return subprocess.run(command + [f"-e{name}" for name in fields], capture_output=True, text=True, check=True).stdout
 
@@ -71,9 +73,11 @@ def read_packets(paths: list[Path]) -> Iterator[Packet]:
     with ThreadPoolExecutor(min(12, len(os.sched_getaffinity(0)))) as pool:
         for output in pool.map(run_tshark, paths):
             for line in output.splitlines():
-                time_s, port, address, source_port, epoch, ssrc, sequence_number, timestamp, payload = line.split("\t")
-                yield Packet(float(time_s), int(port), f"{address}:{source_port}", int(epoch, 16), int(ssrc, 16),
-                             int(sequence_number), int(timestamp), payload[:2] == "01", int(payload[2:10], 16))
+                (time_s, port, source_address, source_port, epoch, ssrc, sequence_number, timestamp, payload,
+                 address) = line.split("\t")
+                yield Packet(float(time_s), int(port), f"{source_address}:{source_port}", int(epoch, 16), int(ssrc, 16),
+                             int(sequence_number), int(timestamp), payload[:2] == "01", int(payload[2:10], 16),
+                             int(payload[10:12], 16), address)
 
 
 def find_step_violations(previous: Packet, packet: Packet, faults: list[Fault]) -> Iterator[str]:

@@ -91,7 +91,7 @@ def count_successful_calls(statistics_path: Path) -> int:
     return int(last_row["SuccessfulCall(C)"])
 
 
-def start_capture(cluster: Cluster, stack: ExitStack) -> None:
+def start_capture(cluster: Cluster, stack: ExitStack, capture_filter: str) -> None:
     # SIPp has a raw socket per call that it never reads, and the kernel would copy each packet to all of them. The
     # capture sees a packet before this rule drops it.
     rule = ("add table ip sipp; add chain ip sipp input { type filter hook prerouting priority 0; }; "
@@ -100,7 +100,7 @@ def start_capture(cluster: Cluster, stack: ExitStack) -> None:
         assert process.wait() == 0, "nft failed; see logs/nft.log"
     stack.enter_context(run_client_process(
         cluster, "dumpcap", "dumpcap", "-q", "-i", "eth0", "-B", "256", "-b", "packets:100000", "-w", "capture.pcapng",
-        "-f", f"dst host {cluster.description['client_address']} and udp dst portrange {MEDIA_PORTS}"))
+        "-f", capture_filter))
     wait_until(lambda: list_capture_files(cluster), "the capture starts")
 
 
@@ -121,7 +121,8 @@ def run_calls(cluster: Cluster, call_count: int, faults: list[Fault]) -> Counter
     call_duration_s = call_counts[-1] / SETUPS_PER_S + STEADY_DURATION_S
     with confine_new_processes(CLIENT_CPUS), ExitStack() as stack:
         stack.enter_context(run_kamailio(cluster))
-        start_capture(cluster, stack)
+        start_capture(cluster, stack,
+                      f"dst host {cluster.description['client_address']} and udp dst portrange {MEDIA_PORTS}")
         processes = {}
         for role in ("callee", "caller"):
             write_audio(cluster.state_directory / f"{role}.pcap", role == "caller", call_duration_s)
