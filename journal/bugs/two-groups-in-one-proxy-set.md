@@ -8,3 +8,5 @@
 
 **Fix.** The comment is gone, and `docs/ng.md` says to give each group a set of its own. No code changed, so there is no test. Replying `load limit` would make the module try the
 next node for one command, but it picks anew for each `via-branch`, so a later re-INVITE or `delete` would still reach the wrong group.
+
+Any group now takes any call, and the include file chooses the set itself: see [proxy-groups.md](../proxy-groups.md).

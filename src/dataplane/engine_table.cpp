@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "packet/rtp.hpp"
 
 namespace pomona::dataplane {
@@ -10,11 +12,17 @@ namespace {
 // Steers replies to worker 0.
 constexpr std::uint16_t kProbePort = get_tunnel_port(LegSlot{0});
 
+// A probe to a candidate MAC carries this instead of the incarnation, so that its reply shows where it was sent.
+Incarnation bind_to_mac(Incarnation incarnation, const MacAddress& mac) {
+  return Incarnation{to_underlying(incarnation) ^ boost::endian::load_big_u48(mac.data())};
+}
+
 }  // namespace
 
 void EngineTable::set_engine(const SetEngine& command) {
   const std::size_t index = to_underlying(command.engine);
   check_invariant(index < kMaxEngineCount, "SetEngine.engine is less than kMaxEngineCount");
+  if (engines_[index].address != command.address) neighbors_.get_neighbor(engines_[index].next_hop).is_engine = false;
   neighbors_.release_neighbor(engines_[index].next_hop);
   engines_[index] = {command.address, neighbors_.acquire_next_hop(command.address)};
   index_limit_ = std::max(index_limit_, index + 1);
@@ -41,10 +49,14 @@ void EngineTable::send_probes() {
     history.last_sequence_number = sequence_number;
     const Endpoint destination{engines_[index].address, kProbePort};
     if (role.is_active) send_canary(fencing, next_hop.mac, source, destination);
-    const packet::Probe probe{
-        config.group, role.epoch, {static_cast<EngineIndex>(index), sequence_number, config.incarnation}, is_active};
-    transmitter_.send_udp(fencing, next_hop.mac, source, destination, packet::kProbeSize,
-                          [&](std::uint8_t* output) { packet::write_probe(output, probe, source.address, key_); });
+    const auto send_probe = [&](const MacAddress& mac, Incarnation incarnation) {
+      const packet::Probe probe{
+          config.group, role.epoch, {static_cast<EngineIndex>(index), sequence_number, incarnation}, is_active};
+      transmitter_.send_udp(fencing, mac, source, destination, packet::kProbeSize,
+                            [&](std::uint8_t* output) { packet::write_probe(output, probe, source.address, key_); });
+    };
+    send_probe(next_hop.mac, config.incarnation);
+    if (const auto& mac = next_hop.candidate_mac) send_probe(*mac, bind_to_mac(config.incarnation, *mac));
   }
   if (context_.is_first_worker()) publish_loss();
 }
@@ -85,20 +97,27 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   const DataplaneConfig& config = context_.config;
   const auto reply = packet::parse_probe_reply(payload, source.address, key_);
   if (!reply || destination.port != kProbePort || !context_.is_first_worker() || reply->group != config.group ||
-      reply->echo.relay_incarnation != config.incarnation || to_underlying(reply->echo.engine) >= index_limit_ ||
-      get_engine(reply->echo.engine).address != source.address) {
+      to_underlying(reply->echo.engine) >= index_limit_ || get_engine(reply->echo.engine).address != source.address) {
     return context_.count_drop(DropReason::not_authenticated);
   }
-  context_.shared.permission.record_epoch(reply->epoch);
   const std::uint64_t sequence_number = reply->echo.sequence_number;
   Engine& engine = engines_[to_underlying(reply->echo.engine)];
+  if (reply->echo.relay_incarnation != config.incarnation) {
+    const std::optional<MacAddress>& mac = neighbors_.get_neighbor(engine.next_hop).candidate_mac;
+    if (!mac || reply->echo.relay_incarnation != bind_to_mac(config.incarnation, *mac) ||
+        sequence_number < engine.min_reply_sequence_number) {
+      return context_.count_drop(DropReason::not_authenticated);
+    }
+    return neighbors_.adopt_candidate(engine.next_hop);
+  }
+  context_.shared.permission.record_epoch(reply->epoch);
   if (sequence_number < engine.min_reply_sequence_number) return;
   ProbeHistory& history = histories_[to_underlying(reply->echo.engine)];
   history.loss.record_reply(count_unanswered_probes(to_underlying(reply->echo.engine), sequence_number), context_.now);
   engine.min_reply_sequence_number = sequence_number + 1;
 
   link_monitor_.record_probe_reply(engine.next_hop);
-  neighbors_.mark_verified(engine.next_hop);
+  neighbors_.mark_verified(engine.next_hop, engine.address);
   const bool has_crossed_guard = destination.address == config.endpoint_space.first_address;
   if (has_crossed_guard && reply->epoch == context_.role.epoch && reply->media_outage_s != 0) {
     record_media_outage(*reply);

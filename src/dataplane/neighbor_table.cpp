@@ -48,17 +48,33 @@ void NeighborTable::release_neighbor(NeighborIndex index) {
   if (index != NeighborIndex::none) --get_neighbor(index).reference_count;
 }
 
-void NeighborTable::mark_verified(NeighborIndex index) {
-  get_neighbor(index).verification_deadline = context_.now + kVerificationDuration;
+void NeighborTable::mark_verified(NeighborIndex index, Ipv4Address engine_address) {
+  Neighbor& neighbor = get_neighbor(index);
+  neighbor.verification_deadline = context_.now + kVerificationDuration;
+  neighbor.is_engine |= neighbor.address == engine_address;
+  neighbor.candidate_mac.reset();
+}
+
+void NeighborTable::adopt_candidate(NeighborIndex index) {
+  Neighbor& neighbor = get_neighbor(index);
+  for (std::size_t worker_index = 0; WorkerChannel & channel : context_.shared.channels) {
+    channel.bindings.push({neighbor.address, *neighbor.candidate_mac});
+    context_.shared.port.get_queue(worker_index++).wake();
+  }
+  neighbor.candidate_mac.reset();
 }
 
 bool NeighborTable::admit_binding(const NeighborBinding& binding) {
   const auto found = indexes_.find(binding.address);
   if (found == indexes_.end()) return true;
   Neighbor& neighbor = get_neighbor(found->second);
-  if (binding.mac == neighbor.mac || context_.now >= neighbor.verification_deadline) return true;
-  neighbor.next_request_time = std::min(neighbor.next_request_time, neighbor.verification_deadline);
-  return false;
+  if (binding.mac == neighbor.mac) return true;
+  if (context_.now < neighbor.verification_deadline) {
+    neighbor.next_request_time = std::min(neighbor.next_request_time, neighbor.verification_deadline);
+    return false;
+  }
+  if (neighbor.is_engine) neighbor.candidate_mac = binding.mac;
+  return !neighbor.is_engine;
 }
 
 NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, FrameList& backlog) {

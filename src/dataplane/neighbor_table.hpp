@@ -28,6 +28,9 @@ struct Neighbor {
   Duration request_interval{};
   // Until then, an engine's probe reply shows that `mac` is right. Worker 0 only.
   TimePoint verification_deadline = TimePoint::min();
+  // It is an engine that has answered a probe, so ARP only proposes `candidate_mac`. Worker 0 only.
+  bool is_engine = false;
+  std::optional<MacAddress> candidate_mac;
   TimePoint last_announcement_time = TimePoint::min();
   // Indexed by virtual IP; empty until the first leg.
   std::vector<AddressUse> address_uses;
@@ -55,10 +58,12 @@ class NeighborTable {
     return nullptr;
   }
 
-  // An engine behind this next hop has answered a probe.
-  void mark_verified(NeighborIndex index);
+  // The engine at `engine_address`, which has this next hop, has answered a probe.
+  void mark_verified(NeighborIndex index, Ipv4Address engine_address);
+  // The engine has answered a probe that was sent to its candidate_mac.
+  void adopt_candidate(NeighborIndex index);
   // Returns false if `binding` contradicts a verified MAC. ARP is not authenticated, so any host could otherwise divert
-  // an engine's media. The neighbor is then asked again, in case it has really moved.
+  // an engine's media. The neighbor is then asked again, in case it has really moved, or the MAC becomes its candidate.
   bool admit_binding(const NeighborBinding& binding);
   // Updates an existing entry, and moves the frames that waited for it to the front of `backlog`.
   // Returns its index, or NeighborIndex::none.

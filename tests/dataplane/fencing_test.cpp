@@ -1,5 +1,4 @@
 // The lease, epochs, probes and role changes.
-#include <gtest/gtest-spi.h>
 
 #include <gtest/gtest.h>
 
@@ -148,22 +147,25 @@ TEST_F(FencingTest, IgnoresReplayedAndUnauthenticatedProbeReplies) {
   EXPECT_EQ(count_sent_media(), 2U);
 }
 
-TEST_F(FencingTest, FollowsAnEngineToAnotherMacOnlyAfterItsProbeRepliesStop) {
+TEST_F(FencingTest, FollowsAnEngineToAnotherMacOnlyOnceItAnswersProbesThereAlone) {
   activate_relay();
   receive_frame(probe_engine(kEpoch));
   Host moved_engine = kEngine;
   moved_engine.mac = {2, 0, 0, 0, 0, 99};
   hosts = {kBorder, moved_engine};
   receive_frame(make_arp_reply(moved_engine));
+  receive_frame(probe_engine(kEpoch));
   receive_media(1);
   EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, kEngine.mac);
-  advance_time(250ms);
+  advance_time(500ms);
+  const Frame reply = probe_engine(kEpoch);
+  ASSERT_EQ(sent.probes.back().header.ethernet.destination, moved_engine.mac);
+  receive_frame(reply);
   receive_media(2);
   EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, moved_engine.mac);
 }
 
-// See journal/bugs/arp-takes-engine-address.md.
-TEST_F(FencingTest, KnownIssueArpTakesTheAddressOfAnEngineWithoutARecentProbeReply) {
+TEST_F(FencingTest, ArpDoesNotTakeTheAddressOfAnEngineWithoutARecentProbeReply) {
   activate_relay();
   receive_frame(probe_engine(kEpoch));
   advance_time(250ms);
@@ -171,7 +173,15 @@ TEST_F(FencingTest, KnownIssueArpTakesTheAddressOfAnEngineWithoutARecentProbeRep
   other_host.mac = {2, 0, 0, 0, 0, 99};
   receive_frame(make_arp_reply(other_host));
   receive_media(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, kEngine.mac), "kEngine.mac");
+  EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, kEngine.mac);
+
+  // The engine resumes, and the other host has passed its copy of the probe on.
+  const Frame forwarded_reply = probe_engine(kEpoch);
+  sent.probes.pop_back();
+  receive_frame(make_probe_reply(kEpoch, sent.probes.back().header.source));
+  receive_frame(forwarded_reply);
+  receive_media(2);
+  EXPECT_EQ(sent.to_engine.back().header.ethernet.destination, kEngine.mac);
 }
 
 TEST_F(FencingTest, ProbeRepliesDoNotReplaceTheLease) {
