@@ -158,6 +158,7 @@ TimePoint Controller::poll(TimePoint now) {
     uncommitted_transactions_.pop_front();
   }
   send_peer_messages(now);
+  const TimePoint journal_time = replica_.poll_journal(now);
   release_responses(now);
   engine_outbox_.send_due_batches(now);
 
@@ -168,7 +169,8 @@ TimePoint Controller::poll(TimePoint now) {
     effects_.report_progress(std::move(progress));
   }
   if (replica_.has_sendable_chunk()) return now;
-  return std::min({next_round_time_, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
+  return std::min(
+      {next_round_time_, journal_time, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
 }
 
 void Controller::set_group_prefixes(std::vector<GroupPrefix> prefixes) {
@@ -226,7 +228,7 @@ void Controller::start_serving(TimePoint now) {
   active_ = std::make_unique<ActiveState>(*this);
   state_.continue_group_time();
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
-  active_->outages.begin_epoch(/*has_lost_changes=*/assignment_.needs_merge, assignment_.feature_level);
+  active_->outages.begin_epoch(assignment_.may_lack_changes, assignment_.feature_level);
   advance_time(now);
   engine_links_.activate_links(assignment_.epoch);
   update_executor();
@@ -265,7 +267,7 @@ void Controller::update_dataplane_role(TimePoint now) {
   }
   // An unhealthy active does not wait for switchover_retry_delay, so it may have overtaken frames that it forwarded.
   role.follows_switchover = assignment_.cause == failover::EpochCause::switchover;
-  role.is_recovery = assignment_.needs_merge;
+  role.is_recovery = assignment_.role == Role::active && is_recovery(assignment_.cause);
   role.election_time = election_time_;
   if (role == dataplane_role_) return;
   dataplane_role_ = role;

@@ -16,18 +16,19 @@ net::TransportHandlers make_handlers(ControlLinks& links, decltype(net::Transpor
 }  // namespace
 
 ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& config, ControlLinks& links)
-    : peer_transport_(loop,
-                      {.secret = config.control.secret,
-                       .purpose = "replication",
-                       .max_message_size = replication::kMaxMessageSize,
-                       .max_queued_size = 2 * replication::kMaxMessageSize,
-                       .max_connection_count = kMaxPeerConnectionCount,
-                       .flushes_automatically = false},
-                      make_handlers(links,
-                                    [&links](net::ConnectionId id, std::optional<net::DialerId> dialer) {
-                                      links.handle_peer_open(
-                                          id, dialer ? std::optional(static_cast<RelayId>(*dialer)) : std::nullopt);
-                                    })),
+    : peer_transport_(
+          loop,
+          {.secret = config.control.secret,
+           .purpose = "replication",
+           .max_message_size = replication::kMaxMessageSize,
+           .max_queued_size = 2 * replication::kMaxMessageSize,
+           .max_connection_count = kMaxPeerConnectionCount,
+           .flushes_automatically = false},
+          make_handlers(links,
+                        [&links](net::ConnectionId id, std::optional<net::DialerId> dialer) {
+                          links.handle_peer_open(
+                              id, dialer ? std::optional(static_cast<failover::VoterId>(*dialer)) : std::nullopt);
+                        })),
       engine_transport_(
           loop, {.secret = config.control.secret, .purpose = kEngineTransportPurpose, .flushes_automatically = false},
           make_handlers(links, [&links](net::ConnectionId id, auto) { links.handle_engine_open(id); })) {

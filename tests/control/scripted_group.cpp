@@ -48,8 +48,8 @@ void ScriptedGroupTest::start_relay(std::size_t index) {
     connect_engine(other, index);
     if (other == index || !relays[other]) continue;
     relays[other]->peer_messages[index].clear();
-    relays[other]->controller.handle_peer_connection(static_cast<RelayId>(index));
-    relays[index]->controller.handle_peer_connection(static_cast<RelayId>(other));
+    relays[other]->controller.handle_peer_connection(static_cast<failover::VoterId>(index));
+    relays[index]->controller.handle_peer_connection(static_cast<failover::VoterId>(other));
   }
 }
 
@@ -96,7 +96,6 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
       if (joining_relay) assignment.followers.push_back({relays[*joining_relay]->member});
     } else if (const std::optional<Duration> lead = relays[index]->clock_lead) {
       assignment.clock.origin -= *lead;
-      assignment.lacks_clock_sample = true;
     }
     if (relays[index]->is_running) relays[index]->controller.handle_assignment(assignment, now);
   }
@@ -105,7 +104,7 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
 void ScriptedGroupTest::start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys) {
   assignment_.epoch = Epoch{to_underlying(assignment_.epoch) + 1};
   assignment_.active = relays[relay]->member;
-  assignment_.needs_merge = needs_merge;
+  assignment_.may_lack_changes = needs_merge;
   if (needs_merge) assignment_.clock = {now};
   set_standbys(standbys);
 }
