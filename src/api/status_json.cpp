@@ -82,8 +82,8 @@ std::string_view get_event_type_name(control::Event::Type type) {
       return "call_wrong_source";
     case call_failed:
       return "call_failed";
-    case merge:
-      return "merge";
+    case call_ended:
+      return "call_ended";
     case call_unpinned:
       return "call_unpinned";
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -9,11 +10,14 @@
 
 #include "common/address.hpp"
 #include "common/encoded_mapping.hpp"
+#include "common/leg_quality.hpp"
 #include "common/payload_type_map.hpp"
 #include "common/payload_type_table.hpp"
 #include "common/time.hpp"
 
 namespace pomona::dataplane {
+
+struct PacketFilter;
 
 // The other leg of a direct call, which takes the place of the engine.
 struct PeerLeg {
@@ -53,6 +57,8 @@ struct SetLeg {
   Endpoint offered_remote;
   // Set in a direct call. `pin_token` is then the direct token of both legs, and `engine` is ignored.
   std::optional<PeerLeg> peer;
+  // Null unless some RTP from the SBC is blocked.
+  std::shared_ptr<const PacketFilter> filter;
 };
 
 struct ClearLeg {
@@ -96,7 +102,7 @@ struct SetRole {
   // The previous active handed over, so the frames that it forwarded are current. Otherwise they date from a canceled
   // switchover.
   bool follows_switchover = false;
-  // This relay became active with a copy of the table that may have been stale.
+  // This relay became active without having followed the previous active as a listed standby.
   bool is_recovery = false;
   // Earlier actives sent nothing after this time, or after the submission of this command if that is earlier.
   TimePoint election_time = TimePoint::max();
@@ -268,6 +274,14 @@ struct LegStatistics {
   std::uint64_t sent_packet_count = 0;
   // That of the last WrongSource, unless the leg's `remote` has sent since.
   std::optional<Endpoint> wrong_source;
+  LegQuality quality;
+};
+
+// What each ClearLeg leaves for Dataplane::take_final_statistics, on standbys too.
+struct FinalLegStatistics {
+  LegSlot slot{};
+  Ssrc ssrc{};
+  LegStatistics statistics;
 };
 
 struct LegStatisticsReply {

@@ -19,14 +19,12 @@ class Effects {
   virtual ~Effects() = default;
 
   // Both drop the message if the connection is down.
-  virtual void send_to_peer(RelayId peer, std::string message) = 0;
+  virtual void send_to_peer(failover::VoterId peer, std::string message) = 0;
   virtual void send_to_engine(ConnectionId connection, std::string message) = 0;
   // An implementation that buffers messages until poll returns must write those to peers now.
   virtual void flush_peer_messages() {}
 
   virtual void send_to_dataplane(dataplane::Command command) = 0;
-  // Like flush_peer_messages, for those commands.
-  virtual void flush_dataplane_commands() {}
   // Returns whether this relay holds the lease of `epoch` at this instant, so that no other relay can be the active.
   virtual bool has_lease(Epoch epoch) = 0;
   // Called exactly once for each request.

@@ -74,7 +74,6 @@ class ChurnRelay final : private control::Effects {
     if (message.has_demand()) reply.mutable_demand_receipt();
     if (message.has_session_batch()) {
       reply.mutable_receipt()->set_revision(message.session_batch().revision());
-      reply.mutable_receipt()->set_media_revision(message.session_batch().media_revision());
     }
     return reply;
   }
@@ -104,7 +103,9 @@ class ChurnRelay final : private control::Effects {
     ++response_count;
   }
 
-  void send_to_peer(RelayId /*peer*/, std::string message) override { peer_messages_.push_back(std::move(message)); }
+  void send_to_peer(failover::VoterId /*peer*/, std::string message) override {
+    peer_messages_.push_back(std::move(message));
+  }
   void send_to_engine(control::ConnectionId connection, std::string message) override {
     engine_messages_.emplace_back(connection, std::move(message));
   }

@@ -112,7 +112,6 @@ bool Cluster::is_group_settled(std::size_t group) const {
                     environment.topology.get_voter_count())) {
     return false;
   }
-  if (active.get_control_thread().get_controller().get_table().has_unmerged_engine()) return false;
   control::Status status = active.get_status();
   // An engine that chooses other groups after a restart is listed as down until its next visit.
   if (environment.topology.group_count > environment.topology.max_served_group_count) {
@@ -140,7 +139,7 @@ bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashe
 
 void Cluster::detect_log_loss(std::size_t group) {
   const failover::View& view = environment.chosen_views[group];
-  const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && needs_merge(view.cause);
+  const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && is_recovery(view.cause);
   if (count_table_holders(group) == 0 || starts_merge) state_losses.record_log_loss(group);
   state_losses.report_losses();
   if (!starts_merge) return;
