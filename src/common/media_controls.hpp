@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "proto/call.pb.h"
 
@@ -31,11 +32,24 @@ inline bool plays_media(const proto::Call& call) {
   return std::ranges::any_of(call.controls().legs(), [](const proto::LegControls& leg) { return plays_media(leg); });
 }
 
-// Returns whether the call has a playback or a digit that no engine has reported as ready.
-inline bool has_unscheduled_media(const proto::Call& call) {
-  return std::ranges::any_of(call.controls().legs(), [](const proto::LegControls& leg) {
-    return (leg.has_playback() && !leg.playback().has_start_time_ms()) ||
-           !std::ranges::all_of(leg.digits(), &proto::Digit::has_start_time_ms);
+// Returns the playbacks and digits that no engine has reported as ready.
+inline std::vector<std::uint64_t> list_unscheduled_ids(const proto::Call& call) {
+  std::vector<std::uint64_t> ids;
+  for (const proto::LegControls& leg : call.controls().legs()) {
+    if (leg.has_playback() && !leg.playback().has_start_time_ms()) ids.push_back(leg.playback().id());
+    for (const proto::Digit& digit : leg.digits()) {
+      if (!digit.has_start_time_ms()) ids.push_back(digit.id());
+    }
+  }
+  return ids;
+}
+
+inline bool has_unscheduled_media(const proto::Call& call) { return !list_unscheduled_ids(call).empty(); }
+
+// Returns whether `next` has a playback or a digit that `previous` lacks.
+inline bool adds_media(const proto::Call& previous, const proto::Call& next) {
+  return std::ranges::any_of(list_unscheduled_ids(next), [&](std::uint64_t id) {
+    return std::ranges::count(list_unscheduled_ids(previous), id) == 0;
   });
 }
 

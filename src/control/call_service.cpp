@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/media_controls.hpp"
 #include "common/media_settings.hpp"
 #include "control/candidate_arbiter.hpp"
 #include "control/endpoint_claims.hpp"
+#include "control/media_controls.hpp"
+#include "control/playback_progress.hpp"
 
 namespace pomona::control {
 namespace {
@@ -130,6 +133,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
        has_tombstone(compute_overtaken_setup_key(rules::compute_tombstone_key(call.get_id()))))) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
+  if (auto failure = check_controls(call, nullptr, table_, feature_level_)) return {.response = std::move(*failure)};
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (!has_standby_) return {.response = make_no_standby()};
   if (has_media_outage_) return {.response = make_media_outage_refusal()};
@@ -191,6 +195,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
     return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
                                      rule->legs.size(), call.legs.size())};
   }
+  if (auto failure = check_controls(call, rule, table_, feature_level_)) return {.response = std::move(*failure)};
   if (auto failure = check_endpoints(call, rule)) return {.response = std::move(*failure)};
   if (auto failure = request.offered_call ? check_endpoints(*request.offered_call, rule) : std::nullopt) {
     return {.response = std::move(*failure)};
@@ -233,7 +238,7 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   result.undo->set_previous_call(std::move(previous_call));
   result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
   // An engine that refuses the call would then refuse it without the update, too.
-  if (serialize_media_settings(previous) == serialize_media_settings(next)) result.undo.reset();
+  if (serialize_media_settings(previous) == serialize_media_settings(next) && !adds_media(previous, next)) result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
   return result;
@@ -321,6 +326,18 @@ PendingResponse CallService::execute(const SetEngineDraining& request) {
 
 PendingResponse CallService::execute(const DeclareGroupGone& request) {
   return {.response = make_failure(Outcome::not_found, "group {} is not in the fleet", to_underlying(request.group))};
+}
+
+void CallService::store_playback_report(const proto::PlaybackReport& report) {
+  if (report.first_leg_slot() >= config_.virtual_endpoints.get_slot_count()) return;
+  const rules::Rule* rule = table_.find_rule(LegSlot{report.first_leg_slot()});
+  if (rule == nullptr || !rule->pin.is_set() || rule->pin.token != PinToken{report.pin_token()}) return;
+  proto::Call call = parse_call(rule->call);
+  if (!apply_playback_report(report, state_.get_time() - rule->creation_time, call)) return;
+  proto::PutRule state;
+  rules::encode_rule(*rule, state);
+  state.set_version(rule->version + kRollbackVersionStep);
+  state_.put_rule(state, call);
 }
 
 void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {
@@ -435,7 +452,7 @@ const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& 
 }
 
 std::optional<rules::Pin> CallService::admit_call(const rules::CallDescription& call, const rules::Rule* rule) {
-  if (rule != nullptr) {
+  if (rule != nullptr && !needs_playing_engine(call, *rule, table_)) {
     if (!rule->pin.is_set() || call.cost <= rule->cost) return rule->pin;
     allowance_.cost = 0;
     const rules::Engine& engine = table_.get_engine(rule->pin.engine);

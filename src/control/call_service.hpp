@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/feature_level.hpp"
 #include "control/engine_links.hpp"
 #include "control/orphan_streams.hpp"
 #include "control/token_generator.hpp"
@@ -22,6 +23,8 @@ class CallService {
   // Undoes the tentative change of `rule`, and makes that refusal final.
   void revert_change(const rules::Rule& rule, const proto::UndoRecord& undo);
 
+  // Ignores the report of an earlier pin. The change keeps the version that clients see.
+  void store_playback_report(const proto::PlaybackReport& report);
   void confirm_leg(const dataplane::SourceConfirmed& report);
   // Makes legs whose SBC is not this group's wait for its next packet, because their teardown may have gone to the
   // other group. Checks a limited number of slots from `first_slot`, and returns the next one, if any.
@@ -30,6 +33,7 @@ class CallService {
   // Reaps the call if all its legs were idle at one instant.
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
+  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
   void set_has_media_outage(bool has_media_outage) { has_media_outage_ = has_media_outage; }
 
@@ -88,6 +92,7 @@ class CallService {
   const EngineLinks& links_;
   TokenGenerator& tokens_;
   Counters& counters_;
+  FeatureLevel feature_level_ = FeatureLevel::release_0_2;
   bool has_standby_ = false;
   bool has_media_outage_ = false;
   Allowance allowance_;

@@ -4,6 +4,35 @@
 #include "common/payload_formats.hpp"
 
 namespace pomona::control {
+namespace {
+
+bool can_play_media(const rules::Engine& engine) { return engine.record.capabilities().plays_media(); }
+
+// Returns whether `call` adds a playback or digits, and has no engine that can play them.
+bool lacks_player(const rules::CallDescription& call, const rules::Rule& rule, const rules::RuleTable& table) {
+  if (!call.has_controls || (rule.pin.is_set() && can_play_media(table.get_engine(rule.pin.engine)))) return false;
+  return adds_media(rules::parse_call(rule.call), rules::parse_call(call.serialized));
+}
+
+}  // namespace
+
+std::optional<Response> check_controls(const rules::CallDescription& call, const rules::Rule* rule,
+                                       const rules::RuleTable& table, FeatureLevel level) {
+  if (call.has_controls && level < FeatureLevel::release_0_3) {
+    return Response{Outcome::invalid,
+                    fmt::format("media commands require feature level {}, and the group has {} until all its relays and "
+                                "witnesses are upgraded", to_underlying(FeatureLevel::release_0_3), to_underlying(level))};
+  }
+  const auto is_available = [](const rules::Engine& engine) { return engine.accepts_calls() && can_play_media(engine); };
+  if (rule == nullptr || !lacks_player(call, *rule, table) || std::ranges::any_of(table.get_engines(), is_available))
+    return std::nullopt;
+  return Response{Outcome::engine_refused,
+                  "no engine can play media or DTMF: that requires pomona-engine, and not the rtpengine agent"};
+}
+
+bool needs_playing_engine(const rules::CallDescription& call, const rules::Rule& rule, const rules::RuleTable& table) {
+  return rule.pin.is_set() && lacks_player(call, rule, table);
+}
 
 std::shared_ptr<const dataplane::PacketFilter> create_packet_filter(const rules::Rule& rule, int leg_index) {
   if (!rule.legs[leg_index].has_blocks) return nullptr;

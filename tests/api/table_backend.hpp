@@ -6,6 +6,7 @@
 #include "api/call_record.hpp"
 #include "control/call_service.hpp"
 #include "control/candidate_arbiter.hpp"
+#include "control/media_controls.hpp"
 #include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {
@@ -22,6 +23,7 @@ class TableBackend : public api::Backend, private control::Effects {
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
     calls_.set_has_standby(true);
+    calls_.set_feature_level(kFeatureLevel);
     state_.execute_command([](proto::Command& command) {
       proto::EngineRecord& engine = *command.mutable_put_engine();
       engine.set_name("engine-0");
@@ -29,6 +31,7 @@ class TableBackend : public api::Backend, private control::Effects {
       engine.set_capacity(kEngineCapacity);
       engine.set_quota(kEngineCapacity);
       engine.set_is_up(true);
+      engine.mutable_capabilities()->set_plays_media(true);
     });
     links_.activate_links(Epoch{});
     connect_engine();
@@ -97,6 +100,39 @@ class TableBackend : public api::Backend, private control::Effects {
   void force_response(std::optional<control::Response> response) {
     const std::lock_guard lock(mutex_);
     forced_response_ = std::move(response);
+  }
+
+  void set_feature_level(FeatureLevel level) {
+    const std::lock_guard lock(mutex_);
+    calls_.set_feature_level(level);
+  }
+
+  // The engine becomes an rtpengine agent.
+  void remove_engine_capabilities() {
+    const std::lock_guard lock(mutex_);
+    proto::EngineRecord engine = state_.get_table().get_engine(EngineIndex{0}).record;
+    engine.clear_capabilities();
+    state_.put_engine(engine);
+  }
+
+  // Sends `report` from the engine of the call `id`.
+  void report_playback(const std::string& id, proto::PlaybackReport report) {
+    const std::lock_guard lock(mutex_);
+    const rules::Rule& rule = *state_.get_table().find_rule(id);
+    report.set_pin_token(to_underlying(rule.pin.token));
+    report.set_first_leg_slot(to_underlying(rule.get_first_slot()));
+    calls_.store_playback_report(report);
+  }
+
+  // Returns the payload types that the data plane accepts from the leg.
+  std::vector<int> list_unblocked_types(const std::string& id, int leg_index) {
+    const std::lock_guard lock(mutex_);
+    const auto filter = control::create_packet_filter(*state_.get_table().find_rule(id), leg_index);
+    std::vector<int> types;
+    for (int type = 0; type < 128; ++type) {
+      if (filter == nullptr || !filter->blocked_types[type]) types.push_back(type);
+    }
+    return types;
   }
 
   void remove_standby() {

@@ -27,6 +27,10 @@ EXCHANGES: list[tuple[str, str, str, Any, int]] = [
     ("PUT /v1/calls/{id}", "b", "", CALL | {"legs": [LEG | {"remote": "198.19.0.1:4000"}]}, 421),
     ("PATCH /v1/calls/{id}", "a", "", {"cost": 2}, 200),
     ("PATCH /v1/calls/{id}", "a", "", {"cost": 3}, 412),
+    ("PUT /v1/calls/{id}", "bridge", "", {"service": {"type": "bridge", "record": True}, "legs": [
+        LEG | {"remote": f"198.18.0.10:{port}"} for port in (5000, 6000)]}, 200),
+    ("PATCH /v1/calls/{id}", "bridge", "", {"service": {"recording_paused": True}, "legs": [
+        {"block_dtmf": True, "block_media": True, "playback": {"file": "a.wav"}, "digits": {"keys": "1"}}]}, 200),
     ("GET /v1/calls/{id}", "a", "", None, 200),
     ("GET /v1/calls/{id}", "b", "", None, 404),
     ("GET /v1/calls", "", "?limit=1&cursor=0", None, 200),
