@@ -238,7 +238,8 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   result.undo->set_previous_call(std::move(previous_call));
   result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
   // An engine that refuses the call would then refuse it without the update, too.
-  if (serialize_media_settings(previous) == serialize_media_settings(next) && !adds_media(previous, next)) result.undo.reset();
+  if (serialize_media_settings(previous) == serialize_media_settings(next) && !adds_media(previous, next))
+    result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
   return result;

@@ -19,11 +19,15 @@ bool lacks_player(const rules::CallDescription& call, const rules::Rule& rule, c
 std::optional<Response> check_controls(const rules::CallDescription& call, const rules::Rule* rule,
                                        const rules::RuleTable& table, FeatureLevel level) {
   if (call.has_controls && level < FeatureLevel::release_0_3) {
-    return Response{Outcome::invalid,
-                    fmt::format("media commands require feature level {}, and the group has {} until all its relays and "
-                                "witnesses are upgraded", to_underlying(FeatureLevel::release_0_3), to_underlying(level))};
+    return Response{
+        Outcome::invalid,
+        fmt::format("media commands require feature level {}, and the group has {} until all its relays and "
+                    "witnesses are upgraded",
+                    to_underlying(FeatureLevel::release_0_3), to_underlying(level))};
   }
-  const auto is_available = [](const rules::Engine& engine) { return engine.accepts_calls() && can_play_media(engine); };
+  const auto is_available = [](const rules::Engine& engine) {
+    return engine.accepts_calls() && can_play_media(engine);
+  };
   if (rule == nullptr || !lacks_player(call, *rule, table) || std::ranges::any_of(table.get_engines(), is_available))
     return std::nullopt;
   return Response{Outcome::engine_refused,

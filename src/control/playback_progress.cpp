@@ -6,7 +6,7 @@ namespace pomona::control {
 namespace {
 
 // Lets the data plane take a call that was direct to its engine, before the first packet.
-constexpr Duration kStartDelay = 10ms;
+constexpr Duration kStartDelay = 20ms;
 
 const proto::PlaybackReport::ReadyItem* find_ready_item(const proto::PlaybackReport& report, const auto& item) {
   const auto ready = std::ranges::find(report.ready_items(), item.id(), &proto::PlaybackReport::ReadyItem::id);

@@ -28,7 +28,9 @@ struct InboundFlow {
   // Set by each packet and cleared by Leg::record_activity().
   bool has_received = false;
   // See SetLeg::awaits_source. The next packet clears it.
-  bool awaits_source = false;
+  bool awaits_source : 1 = false;
+  // The leg has an entry in the PacketBlocker.
+  bool is_filtered : 1 = false;
   continuity::ReceptionStatistics statistics{};
 };
 

@@ -210,7 +210,9 @@ void KernelFlows::lend_leg(Leg& leg) {
   if (inbound.payload_type == UINT8_MAX && entry.stream_validity != port::StreamValidity::none) {
     leg.select_audio_type(entry.stream.payload_type);
   }
-  entry.payload_type = inbound.payload_type;
+  // The kernel forwards only this type from the SBC, and never that of an event.
+  const bool may_be_blocked = inbound.is_filtered && legs_.get_blocker().may_block(*leg.slot, inbound.payload_type);
+  entry.payload_type = may_be_blocked ? UINT8_MAX : inbound.payload_type;
   entry.clock_rate = inbound.clock_rate;
   std::atomic_ref(entry.ownership) |= port::kKernelOwned;
 }

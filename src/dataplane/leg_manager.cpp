@@ -36,6 +36,7 @@ void LegManager::set_leg(const SetLeg& command) {
                  .leg_index = command.leg_index,
                  .has_received = leg.inbound.has_received && has_same_remote,
                  .awaits_source = awaits_source,
+                 .is_filtered = blocker_.set_filter(command, context_.now),
                  .statistics = leg.inbound.statistics};
   leg.outbound = {.pin_token = command.pin_token,
                   .remote_address = remote.address,
@@ -91,6 +92,7 @@ void LegManager::clear_leg(LegSlot slot) {
   if (leg == nullptr) return;
   release_next_hops(*leg);
   pool_.drop_frames(leg->held_frames, DropReason::unknown_leg);
+  blocker_.remove_leg(slot);
   sources_.remove_leg(slot);
   sbcs_.replace_address(leg->inbound.remote_address, {});
   table_.remove_leg(*leg);

@@ -3,6 +3,7 @@
 
 #include <queue>
 
+#include "dataplane/packet_blocker.hpp"
 #include "dataplane/sbc_monitor.hpp"
 #include "dataplane/source_monitor.hpp"
 
@@ -24,6 +25,7 @@ class LegManager {
   static void confirm_source(Leg& leg);
   void check_holder(const CheckHolder& command);
   SourceMonitor& get_source_monitor() { return sources_; }
+  PacketBlocker& get_blocker() { return blocker_; }
   void report_orphan_packet(LegSlot slot, Ipv4Address source);
   LegStatistics get_statistics(LegSlot slot) const;
 
@@ -66,6 +68,7 @@ class LegManager {
   SbcMonitor& sbcs_;
   FramePool& pool_;
   FrameList& backlog_;
+  PacketBlocker blocker_;
   SourceMonitor sources_{context_};
   // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
   std::vector<LegSlot> proposal_slots_;

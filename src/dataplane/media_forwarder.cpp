@@ -84,6 +84,14 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
              kMaxJitter;
 }
 
+[[gnu::always_inline]] inline void MediaForwarder::record_rtp(const MediaFrame& frame, Leg& leg,
+                                                              const packet::RtpHeader& header) const {
+  InboundFlow& flow = leg.inbound;
+  const bool is_event = header.payload_type != flow.payload_type && !leg.select_audio_type(header.payload_type);
+  record_reception(flow.statistics, {to_underlying(header.ssrc), header.timestamp, header.sequence_number},
+                   frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
+}
+
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, Leg& leg) {
   InboundFlow& flow = leg.inbound;
   const bool is_rtcp_port = frame.kind == MediaKind::remote_rtcp_port;
@@ -107,6 +115,9 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (!rtp) [[unlikely]] {
     return context_.count_drop(DropReason::malformed_media);
   }
+  if (flow.is_filtered) [[unlikely]] {
+    if (drop_blocked_rtp(frame, leg)) return;
+  }
   if (table_.has_overtaken_frames(leg, port::Direction::to_engine) || is_late_from_peer(frame, flow, rtp->header))
       [[unlikely]] {
     if (!is_event_type(leg, port::Direction::to_engine, rtp->header.payload_type))
@@ -117,11 +128,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (repin_hold_.has_engine(flow.engine)) [[unlikely]] {
     if (repin_hold_.hold_frame(leg, frame.frame)) return;
   }
-  const bool is_event =
-      rtp->header.payload_type != flow.payload_type && !leg.select_audio_type(rtp->header.payload_type);
-  record_reception(flow.statistics,
-                   {to_underlying(rtp->header.ssrc), rtp->header.timestamp, rtp->header.sequence_number},
-                   frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
+  record_rtp(frame, leg, rtp->header);
   send_to_engine(frame, flow, *next_hop, packet::TunnelType::rtp, frame.media);
 }
 
@@ -168,6 +175,16 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (!leg.held_frames.is_empty()) legs_.schedule_release(leg, stream_context.now);
   header.ssrc = leg.outbound.ssrc;
   send_rtp_to_remote(frame, leg.outbound, next_hop, header);
+}
+
+// A blocked packet counts as received, so that the leg's statistics show no loss.
+[[gnu::noinline]] bool MediaForwarder::drop_blocked_rtp(const MediaFrame& frame, Leg& leg) {
+  const packet::RtpPacket rtp = *packet::parse_rtp(frame.media);
+  const PayloadClass payload_class = leg.remote_payload_types.get_class(rtp.header.payload_type);
+  if (!legs_.get_blocker().is_blocked(frame.slot, rtp, payload_class, context_.now)) return false;
+  record_rtp(frame, leg, rtp.header);
+  context_.count_drop(DropReason::blocked);
+  return true;
 }
 
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {

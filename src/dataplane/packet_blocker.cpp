@@ -31,6 +31,12 @@ bool PacketBlocker::set_filter(const SetLeg& command, TimePoint now) {
   return true;
 }
 
+bool PacketBlocker::may_block(LegSlot slot, std::uint8_t audio_type) const {
+  const PacketFilter* const filter = legs_.at(slot).filter.get();
+  return filter != nullptr && audio_type < filter->blocked_types.size() &&
+         (filter->blocked_types[audio_type] || filter->redundancy_types[audio_type]);
+}
+
 bool PacketBlocker::is_blocked(LegSlot slot, const packet::RtpPacket& rtp, PayloadClass payload_class, TimePoint now) {
   Entry& entry = legs_.at(slot);
   const bool is_filtered = matches_filter(entry.filter.get(), rtp);

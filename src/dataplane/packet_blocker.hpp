@@ -17,6 +17,8 @@ class PacketBlocker {
   bool set_filter(const SetLeg& command, TimePoint now);
   void remove_leg(LegSlot slot) { legs_.erase(slot); }
 
+  // Returns whether is_blocked can be true for a packet of `audio_type`.
+  bool may_block(LegSlot slot, std::uint8_t audio_type) const;
   // `payload_class` is that of the packet's payload type.
   bool is_blocked(LegSlot slot, const packet::RtpPacket& rtp, PayloadClass payload_class, TimePoint now);
 

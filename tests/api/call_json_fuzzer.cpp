@@ -10,7 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     "patching a call with its own description changes nothing");
   }
   static const proto::Call kBridge = api::parse_call("a", R"({"service": {"type": "bridge"}, "legs": [
-      {"remote": "198.18.0.10:4000", "codec": "PCMU"}, {"remote": "198.18.0.10:5000", "codec": "PCMU"}]})").value();
+      {"remote": "198.18.0.10:4000", "codec": "PCMU"}, {"remote": "198.18.0.10:5000", "codec": "PCMU"}]})")
+                                         .value();
   if (const Result<proto::Call> call = api::patch_call(kBridge, body, 1)) {
     const Result<proto::Call> repeated = api::patch_call(*call, body, 1);
     check_invariant(repeated && repeated->SerializeAsString() == call->SerializeAsString(),

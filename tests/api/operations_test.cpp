@@ -60,8 +60,10 @@ constexpr std::string_view kBridgeBody = R"({"service": {"type": "bridge", "reco
 
 TEST_F(Operations, RepeatedPatchPlaysOnceEvenAfterTheEnd) {
   send_request("PUT /v1/calls/a", kBridgeBody);
-  const std::string body = R"({"legs": [{"playback": {"file": "a.wav", "repeat_count": 3}}, {"digits": {"keys": "1#"}}]})";
-  EXPECT_THAT(send_request("PATCH /v1/calls/a", body, make_if_match("*")).body(), HasSubstr("requires a PATCH whose If-Match"));
+  const std::string body =
+      R"({"legs": [{"playback": {"file": "a.wav", "repeat_count": 3}}, {"digits": {"keys": "1#"}}]})";
+  EXPECT_THAT(send_request("PATCH /v1/calls/a", body, make_if_match("*")).body(),
+              HasSubstr("requires a PATCH whose If-Match"));
   for (int attempt = 0; attempt < 2; ++attempt) {
     const json::value call = json::parse(send_request("PATCH /v1/calls/a", body, make_if_match("1")).body());
     EXPECT_EQ(call.at("version"), 2);
@@ -75,7 +77,9 @@ TEST_F(Operations, RepeatedPatchPlaysOnceEvenAfterTheEnd) {
   backend.report_playback("a", report);
   const json::value call = json::parse(send_request("PATCH /v1/calls/a", body, make_if_match("1")).body());
   EXPECT_FALSE(call.at_pointer("/legs/0").as_object().contains("playback"));
-  EXPECT_EQ(json::parse(send_request("PATCH /v1/calls/a", body, make_if_match("2")).body()).at_pointer("/legs/1/digits/keys"), "#1#");
+  EXPECT_EQ(
+      json::parse(send_request("PATCH /v1/calls/a", body, make_if_match("2")).body()).at_pointer("/legs/1/digits/keys"),
+      "#1#");
   send_request("PATCH /v1/calls/a", R"({"legs": [{"playback": null}]})", make_if_match("*"));
   EXPECT_FALSE(backend.get_call("a").controls().legs(0).has_playback());
 }
@@ -84,14 +88,17 @@ TEST_F(Operations, PatchBlocksAndPausesTheRecording) {
   send_request("PUT /v1/calls/a", kBridgeBody);
   EXPECT_THAT(backend.list_unblocked_types("a", 0), testing::ElementsAre(101));
   const json::value call = json::parse(send_request("PATCH /v1/calls/a", R"({"service": {"recording_paused": true},
-      "legs": [{"block_media": false}, {"block_dtmf": true}]})", make_if_match("*")).body());
+      "legs": [{"block_media": false}, {"block_dtmf": true}]})",
+                                                    make_if_match("*"))
+                                           .body());
   EXPECT_EQ(call.at_pointer("/legs/1/block_dtmf"), true);
   EXPECT_TRUE(call.at_pointer("/legs/1").as_object().contains("statistics")) << "the workers have the block";
   EXPECT_EQ(call.at_pointer("/service/record"), true);
   EXPECT_EQ(call.at_pointer("/service/recording_paused"), true);
   EXPECT_FALSE(backend.get_call("a").service().record());
   EXPECT_THAT(backend.list_unblocked_types("a", 1), testing::ElementsAre(0));
-  send_request("PATCH /v1/calls/a", R"({"service": {"recording_paused": false}, "legs": [{}, {"block_dtmf": false}]})", make_if_match("*"));
+  send_request("PATCH /v1/calls/a", R"({"service": {"recording_paused": false}, "legs": [{}, {"block_dtmf": false}]})",
+               make_if_match("*"));
   EXPECT_TRUE(backend.get_call("a").service().record());
   EXPECT_FALSE(backend.get_call("a").has_controls());
 }
@@ -104,13 +111,15 @@ TEST_F(Operations, NamesTheInvalidFieldOfAMediaCommand) {
                                      {R"("digits": {"keys": "1x"})", "legs[0].digits.keys: "},
                                      {R"("digits": {"keys": "1", "duration_ms": 99})", "duration_ms: 99"},
                                      {R"("block_dtmf": 1)", "legs[0].block_dtmf: 1"}}) {
-    const HttpResponse response = send_request("PATCH /v1/calls/a", fmt::format(R"({{"legs": [{{{}}}]}})", field), make_if_match("1"));
+    const HttpResponse response =
+        send_request("PATCH /v1/calls/a", fmt::format(R"({{"legs": [{{{}}}]}})", field), make_if_match("1"));
     EXPECT_EQ(response.result_int(), 400);
     EXPECT_THAT(response.body(), HasSubstr(error));
   }
   send_request("PUT /v1/calls/echo", make_echo_call_body("198.18.0.10:6000"));
-  EXPECT_THAT(send_request("PATCH /v1/calls/echo", R"({"legs": [{"digits": {"keys": "1"}}]})", make_if_match("1")).body(),
-              HasSubstr("require service.type bridge"));
+  EXPECT_THAT(
+      send_request("PATCH /v1/calls/echo", R"({"legs": [{"digits": {"keys": "1"}}]})", make_if_match("1")).body(),
+      HasSubstr("require service.type bridge"));
 }
 
 // The copy is identical to a client's third change, which must take effect.

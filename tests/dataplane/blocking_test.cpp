@@ -25,7 +25,8 @@ class BlockingTest : public testing::Test, protected RelayHarness {
   }
 
   Frame make_frame(std::uint8_t payload_type, const Frame& payload, std::uint32_t timestamp = 0, bool marker = false) {
-    return make_remote_frame(leg, test::make_rtp({marker, payload_type, sequence_number++, timestamp, Ssrc{9}}, payload));
+    return make_remote_frame(leg,
+                             test::make_rtp({marker, payload_type, sequence_number++, timestamp, Ssrc{9}}, payload));
   }
 
   bool is_forwarded(const Frame& frame) {

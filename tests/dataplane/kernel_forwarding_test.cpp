@@ -7,6 +7,7 @@
 #include <numeric>
 #include <random>
 
+#include "control/packet_filter.hpp"
 #include "port/kernel_forwarder.hpp"
 #include "tests/dataplane/relay_harness.hpp"
 #include "tests/support/bridge_namespace.hpp"
@@ -487,6 +488,26 @@ TEST_P(KernelForwardingTest, ForwardsFragmentedPacketsBetweenWholeOnes) {
     advance_time(20ms);
   }
   EXPECT_EQ(reference->sent.to_engine.size() + reference->sent.to_remote.size(), 6 * sources.size());
+  expect_same_output();
+}
+
+TEST_P(KernelForwardingTest, ForwardsNoBlockedPacketAndAllOthersWithoutAWorker) {
+  exchange_audio(5);
+  for (const int index : {0, 1}) {
+    auto filter = std::make_shared<PacketFilter>();
+    filter->blocked_types.set(index == 0 ? 0 : kEventType);
+    legs[index].filter = filter;
+    submit_command(legs[index]);
+  }
+  for (int takeover_count = 0; takeover_count < 2; ++takeover_count, start_epoch()) {
+    exchange_audio(5);
+    const std::uint64_t initial_count = get_kernel_packet_count();
+    exchange_audio(5);
+    EXPECT_EQ(get_kernel_packet_count() - initial_count, 5 * (sources.size() - 1));
+    send_digit(sources[2]);
+    advance_time(20ms);
+  }
+  EXPECT_EQ(kernel->harness.get_drop_count(DropReason::blocked), 2 * (10 + 3));
   expect_same_output();
 }
 

@@ -178,9 +178,9 @@ TEST_F(PlaybackTest, ReplacesThePeersAudioButNotItsDigitsAndLeavesNoGapInItsNumb
   change_controls([](proto::LegControls& leg) { leg.clear_playback(); });
   run_call(100ms, true);
   const Stream forwarded = list_packets([](const RtpHeader& header) { return header.ssrc == kSenderSsrc; });
-  ASSERT_THAT(forwarded, SizeIs(6 + 7 + 5));
+  ASSERT_THAT(forwarded, SizeIs(7 + 7 + 5));
   EXPECT_THAT(list_steps(forwarded, &RtpHeader::sequence_number), Each(1));
-  EXPECT_TRUE(forwarded[13].header.marker);
+  EXPECT_TRUE(forwarded[14].header.marker);
   EXPECT_THAT(list_events(), SizeIs(7));
   EXPECT_THAT(list_rtp(), SizeIs(forwarded.size() + 25));
 }

@@ -54,7 +54,8 @@ TEST_F(RecordingTest, PauseOmitsPacketsAndKeepsTheFile) {
   update_call(make_recorded_call());
   send_bytes(to_bytes("after"));
   ASSERT_TRUE(wait_until([&] { return read_pcap(path).size() >= 4; }));
-  EXPECT_THAT(read_pcap(path), ElementsAre(testing::_, testing::_, testing::Pair(5004, "before"), testing::Pair(5004, "after")));
+  EXPECT_THAT(read_pcap(path),
+              ElementsAre(testing::_, testing::_, testing::Pair(5004, "before"), testing::Pair(5004, "after")));
   EXPECT_THAT(output.results.back().recording_paths, SizeIs(1));
 }
 

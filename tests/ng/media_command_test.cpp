@@ -89,7 +89,8 @@ TEST_F(MediaCommand, ErrorsNameTheirCauseAndChangeNothing) {
 
 TEST_F(MediaCommand, RepliesHaveTheDurationAndTheLastPosition) {
   backend.hold_responses();
-  send_datagram(encode_command("play media", {"a"}, "", {{"file", "é.wav"}, {"repeat-times", "5"}, {"start-pos", 800}}));
+  send_datagram(
+      encode_command("play media", {"a"}, "", {{"file", "é.wav"}, {"repeat-times", "5"}, {"start-pos", 800}}));
   auto read = backend.take_responses();
   backend.hold_responses();
   read.at(0).first(read[0].second);
@@ -117,10 +118,10 @@ TEST_F(MediaCommand, DigitsQueueTowardThePeerWithRtpenginesDefaultsAndLimits) {
 }
 
 TEST_F(MediaCommand, RetransmissionsChangeNothingOnAnyRelay) {
-  const std::vector<std::string> datagrams = {
-      encode_command("play DTMF", {"a"}, "", {{"code", 1}}), encode_command("stop media", {"a"}),
-      encode_command("play media", {"a"}, "", {{"file", "a.wav"}}), encode_command("unblock DTMF", {}),
-      encode_command("block DTMF", {})};
+  const std::vector<std::string> datagrams = {encode_command("play DTMF", {"a"}, "", {{"code", 1}}),
+                                              encode_command("stop media", {"a"}),
+                                              encode_command("play media", {"a"}, "", {{"file", "a.wav"}}),
+                                              encode_command("unblock DTMF", {}), encode_command("block DTMF", {})};
   for (const std::string& datagram : datagrams) send_datagram(datagram);
   report_ready(0, 8000);
   const std::string controls = backend.get_call(call_id).controls().DebugString();

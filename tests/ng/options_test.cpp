@@ -75,7 +75,7 @@ TEST_F(Options, ShapeTheAnswer) {
 
 TEST_F(Options, WarningNamesEachOptionThatIsNotHonored) {
   for (const char* flag : {"asymmetric", "SIP-source-address", "media-handover", "codec-set-opus/48000/2/32000",
-                           "transcode-opus/48000/2/32000", "inject DTMF", "sdp-attr-remove-audio-ptime", "OSRTP-offer",
+                           "transcode-opus/48000/2/32000", "detect DTMF", "sdp-attr-remove-audio-ptime", "OSRTP-offer",
                            "replace-username", "a-flag-of-a-future-release"}) {
     const Dictionary reply = send_options(fmt::format(R"("flags": ["{}"])", flag));
     EXPECT_TRUE(reply.contains("sdp"));
