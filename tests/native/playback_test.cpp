@@ -14,6 +14,9 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+// From a command to its first packet.
+constexpr Duration kStartDelay = 21ms;
+
 // Leg 1 is the listener, and leg 0 its peer.
 class PlaybackTest : public SessionRig {
  protected:
@@ -72,13 +75,16 @@ class PlaybackTest : public SessionRig {
     }
   }
 
-  // Moves the call to another engine, which gets it after `outage`. Returns what the previous one has sent.
-  std::vector<Buffer> repin_call(Duration outage) {
-    std::vector<Buffer> packets;
-    for (const auto& [header, bytes] : output.packets) packets.push_back(bytes);
+  // Moves the call to another engine, which gets it after `outage`.
+  void repin_call(Duration outage) {
     now += outage;
     start_call(proto::Call(description.call), now - description.start_time);
-    return packets;
+  }
+
+  std::vector<Buffer> list_datagrams() const {
+    std::vector<Buffer> datagrams;
+    for (const auto& [header, bytes] : output.packets) datagrams.push_back(bytes);
+    return datagrams;
   }
 
   double measure_music(Duration duration, const proto::Codec& format = make_format("PCMU")) {
@@ -132,8 +138,9 @@ TEST_F(PlaybackTest, RepeatsFromTheStartPositionAndEndsInTheRule) {
     playback.set_repeat_count(2);
     playback.set_start_sample(audio::count_samples(3 * kPromptPartDuration - 1s));
   });
+  run_call(kStartDelay);
   EXPECT_NEAR(measure_music(1s), 1500, 5);
-  EXPECT_NEAR(measure_music(1s), 500, 15);
+  EXPECT_NEAR(measure_music(1s), 500, 5);
   output.packets.clear();
   run_call(3 * kPromptPartDuration - 1s);
   EXPECT_TRUE(plays_media(description.call));
@@ -182,7 +189,7 @@ TEST_F(PlaybackTest, ReplacesThePeersAudioButNotItsDigitsAndLeavesNoGapInItsNumb
   EXPECT_THAT(list_steps(forwarded, &RtpHeader::sequence_number), Each(1));
   EXPECT_TRUE(forwarded[14].header.marker);
   EXPECT_THAT(list_events(), SizeIs(7));
-  EXPECT_THAT(list_rtp(), SizeIs(forwarded.size() + 25));
+  EXPECT_THAT(list_rtp(), SizeIs(forwarded.size() + 24));
 }
 
 TEST_F(PlaybackTest, RefusesAMissingFileOrCodecAndKeepsForwarding) {
@@ -238,22 +245,16 @@ TEST_F(PlaybackTest, DividesALongEventIntoSegments) {
 
 TEST_F(PlaybackTest, NextEngineSendsIdenticalEventsAndNoSecondStart) {
   play_digits({1, 2});
-  run_call(5ms);
+  run_call(kStartDelay);
   const proto::Call call = description.call;
-  const TimePoint start_time = now;
+  const Duration start_age = now - description.start_time;
   run_call(500ms);
-  const std::vector<Buffer> packets = repin_call(0ms);
+  const std::vector<Buffer> packets = list_datagrams();
   ASSERT_THAT(packets, SizeIs(14));
   for (const auto& [outage, first_index] : {std::pair(0ms, 0), {50ms, 3}, {150ms, 4}, {420ms, 11}, {700ms, 14}}) {
-    // Virtual time cannot go back, so the call is made older instead.
-    const Duration age = start_time - description.start_time + outage;
-    const TimePoint creation_time = description.start_time;
-    start_call(call, age);
+    start_call(call, start_age + outage);
     run_call(500ms);
-    description.start_time = creation_time;
-    std::vector<Buffer> resumed_packets;
-    for (const auto& [header, bytes] : output.packets) resumed_packets.push_back(bytes);
-    EXPECT_EQ(resumed_packets, std::vector(packets.begin() + first_index, packets.end())) << outage / 1ms;
+    EXPECT_EQ(list_datagrams(), std::vector(packets.begin() + first_index, packets.end())) << outage / 1ms;
   }
 }
 

@@ -1,11 +1,14 @@
 """Playing, blocking and pausing, through a relay crash and an engine crash."""
 
 import array
+import fcntl
+import os
 import re
 import subprocess
-import time
+import threading
 import wave
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -192,15 +195,37 @@ def test_paused_recording_has_no_packet_through_two_crashes(start_cluster: Calla
     assert not any(secret_payload in path.read_bytes() for path in paths if path.exists())
 
 
-def write_baresip_config(cluster: Cluster, directory: Path) -> None:
-    """baresip answers each call, sends silence, and writes the audio that it decodes to dump-*-dec.wav."""
+@contextmanager
+def run_baresip(cluster: Cluster, directory: Path) -> Iterator[None]:
+    """Runs a baresip that answers each call, and writes the frames that it plays, except for silence, to `pcm`."""
     address = cluster.description["client_address"]
-    modules = "".join(f"module {name}.so\n" for name in ("g711", "aubridge", "sndfile"))
+    os.mkfifo(speaker_path := directory / "speaker")
+    modules = "".join(f"module {name}.so\n" for name in ("g711", "aubridge", "alsa"))
     (directory / "config").write_text(
-        f"sip_listen {address}:{BARESIP_PORT}\nnet_interface {address}\nrtp_ports 40000-40100\nsnd_path {directory}\n"
-        "audio_source aubridge,input\naudio_player aubridge,output\naudio_alert aubridge,alert\n"
+        f"sip_listen {address}:{BARESIP_PORT}\nnet_interface {address}\nrtp_ports 40000-40100\naudio_buffer 20-1000\n"
+        f"audio_source aubridge,input\naudio_alert aubridge,alert\naudio_player alsa,speaker\n"
         f"module_path /usr/lib/baresip/modules\n{modules}module_tmp account.so\nmodule_app menu.so\n")
     (directory / "accounts").write_text(f"<sip:listener@{address}>;regint=0;answermode=auto;audio_codecs=PCMU\n")
+    (directory / "alsa.conf").write_text(f'pcm.speaker {{ type file; slave.pcm {{ type null }}; file "{speaker_path}" }}')
+    has_ended = threading.Event()
+
+    def copy_frames() -> None:
+        """ALSA's null device has no clock, so this paces the player, at about twice real time."""
+        with speaker_path.open("r+b", buffering=0) as speaker, (directory / "pcm").open("wb") as output:
+            fcntl.fcntl(speaker, fcntl.F_SETPIPE_SZ, 4096)
+            os.set_blocking(speaker.fileno(), False)
+            while not has_ended.wait(0.01):
+                if any(frame := speaker.read(320) or b""):
+                    output.write(frame)
+
+    (reader := threading.Thread(target=copy_frames)).start()
+    try:
+        with run_client_process(cluster, "baresip", "env", f"ALSA_CONFIG_PATH={directory}/alsa.conf", "baresip", "-4", "-f", directory):
+            wait_until_bound(cluster, BARESIP_PORT)
+            yield
+    finally:
+        has_ended.set()
+        reader.join()
 
 
 def test_baresip_hears_hold_music_from_kamailio_through_two_crashes(cluster: Cluster, tmp_path: Path) -> None:
@@ -210,9 +235,7 @@ def test_baresip_hears_hold_music_from_kamailio_through_two_crashes(cluster: Clu
     config_path = tmp_path / "kamailio.cfg"
     config_path.write_text(CONFIG_PATH.read_text().replace('"pomona.cfg"', f'"{CONFIG_PATH.with_name("pomona.cfg")}"')
                            .replace("    if (!route(POMONA_RELAY))", script + "    if (!route(POMONA_RELAY))"))
-    write_baresip_config(cluster, tmp_path)
-    with run_kamailio(cluster, config_path=config_path), run_client_process(cluster, "baresip", "baresip", "-4", "-f", tmp_path):
-        wait_until_bound(cluster, BARESIP_PORT)
+    with run_kamailio(cluster, config_path=config_path), run_baresip(cluster, tmp_path):
         holder = Phone(cluster)
 
         def complete_invite() -> None:
@@ -229,7 +252,4 @@ def test_baresip_hears_hold_music_from_kamailio_through_two_crashes(cluster: Clu
         assert "playback" not in get_call(cluster, holder.call_id)["legs"][1]
         holder.send_request("BYE")
         holder.receive_response(200, "BYE")
-        time.sleep(0.1)
-    with wave.open(str(max(tmp_path.glob("dump-*-dec.wav"), key=lambda path: path.stat().st_size))) as decoded:
-        (tmp_path / "pcm").write_bytes(decoded.readframes(decoded.getnframes()))
     check_sweep(tmp_path / "pcm", min_duration_s=3.5)
