@@ -36,20 +36,26 @@ MUTATIONS = [
     Mutation(
         "without commit before acknowledgment",
         [Edit("src/control/controller.cpp", "<= replica_.get_commit_index()", "<= replica_.get_last_index()")],
-        "ReceiptTest.SetupWaitsForEveryListedStandbyBeforeItReachesAnEngine",
+        "AcknowledgmentTest.SetupWaitsForEveryListedStandbyBeforeItReachesAnEngine",
         "is_answered",
     ),
     Mutation(
         "without the engines' receipts",
-        [Edit("src/control/engine_replicator.cpp", ": state.revision) >= revision;", ": state.revision) || revision;")],
-        "ReceiptTest.ChangesWaitForTheirOwnEngineOnly",
+        [Edit("src/control/acceptance_wait.cpp", "awaits_receipt(pin_, revision_)", "awaits_receipt({}, revision_)")],
+        "AcknowledgmentTest.UpdateWaitsForItsOwnEngineOnly",
         "is_answered",
     ),
     Mutation(
-        "without vacated engines",
-        [Edit("src/control/engine_replicator.cpp", "record.set_vacated_revision(*state.empty_revision);", "")],
-        "MergeTest.SessionsOfAVacatedEngineAreNotAdopted",
-        "list_calls",
+        "without the wait for a source packet after a start from disk",
+        [Edit("src/control/outage_monitor.cpp", "if (has_lost_changes)", "if (has_lost_changes && false)")],
+        "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDisk",
+        "awaits_source",
+    ),
+    Mutation(
+        "with forwarding before that wait is committed",
+        [Edit("src/control/outage_monitor.cpp", "!= first_revision)", "< first_revision)")],
+        "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDisk",
+        "awaits_source",
     ),
     Mutation(
         "without the quarantine",

@@ -4,6 +4,8 @@
 namespace pomona::control {
 
 Result<> Controller::handle_peer_message(std::string_view message, TimePoint now) {
+  // An active of release 0.2 asks for a copy of the table with this prefix, and goes on without an answer.
+  if (message.starts_with('\0')) return {};
   return replica_.handle_message(message, now);
 }
 

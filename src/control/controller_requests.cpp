@@ -42,10 +42,10 @@ void Controller::handle_requests(std::span<std::pair<RequestId, Request>> reques
 bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   const bool may_wait = now < request.deadline;
   if (!executor_) {
-    if (!active_ && assignment_.role == Role::active) {
+    if (!active_ && assignment_.active == config_.replication.self) {
       if (may_wait) return false;
       effects_.send_response(request.id,
-                             {.outcome = Outcome::overloaded, .message = "the new active is fetching the log"});
+                             {.outcome = Outcome::overloaded, .message = "the new active does not have the log yet"});
       return true;
     }
     // During a switchover, a redirect would name the relay that is about to stop being the active.
@@ -58,7 +58,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   }
 
   if (active_->tentative_changes.defer_request(request)) return true;
-  executor_->calls.set_has_standby(replica_.has_standby());
+  executor_->calls.set_has_standby(replica_.is_durable());
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   const Outcome outcome = pending.response.outcome;

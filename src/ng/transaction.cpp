@@ -251,12 +251,6 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
   if (is_read_stale && ++attempt_count_ < kMaxAttemptCount) return repeat_read();
   if (phase_ == Phase::deleting && outcome == Outcome::not_found) return make_unknown_delete_reply(command_);
   if (phase_ == Phase::deleting && outcome == Outcome::duplicate) return make_reply("ok");
-  // The update has taken effect, but only the relays have it. After an error, a proxy would have to end the call.
-  if (outcome == Outcome::overloaded && !response.calls.empty() && !command_.is_initial_offer()) {
-    Reply reply = reply_ ? std::move(*reply_) : make_description_reply(response.calls.front());
-    reply.get_object()["warning"] = response.message;
-    return reply;
-  }
   const bool is_transient =
       is_refusal(outcome) || outcome == Outcome::version_mismatch || outcome == Outcome::not_found;
   if (is_transient && command_.has_sip_keys()) return make_error_reply(response.message);

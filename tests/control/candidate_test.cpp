@@ -45,7 +45,7 @@ TEST_F(CandidateTest, NewerCallRegainsItsPortFromACopyOfASetupThatOutlastsTheTom
   expect_live_call_to_regain_its_port();
 }
 
-TEST_F(CandidateTest, NewerCallRegainsItsPortFromADuplicateSetupAfterAllNodesRestart) {
+TEST_F(CandidateTest, DuplicateSetupIsRefusedAfterAllNodesRestart) {
   create_call(describe_call("copy", 1000), 0);
   execute_request(DeleteCall{"copy"});
   for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
@@ -53,8 +53,8 @@ TEST_F(CandidateTest, NewerCallRegainsItsPortFromADuplicateSetupAfterAllNodesRes
   set_standbys({1, 2});
   advance_time(500ms);
   create_call(describe_call("live", 1000), 0);
-  execute_request(CreateCall{describe_call("copy", 1000)});
-  expect_live_call_to_regain_its_port();
+  EXPECT_EQ(execute_request(CreateCall{describe_call("copy", 1000)}).outcome, Outcome::deleted);
+  EXPECT_EQ(get_leg("live").remote.port, 1000);
 }
 
 TEST_F(CandidateTest, HolderThatReceivesFromTheEndpointKeepsIt) {
@@ -88,9 +88,9 @@ TEST_F(CandidateTest, RequestOrderOverridesMedia) {
   EXPECT_TRUE(get_rule("older").legs[0].is_detached);
 }
 
-TEST_F(CandidateTest, CandidateAndItsSelectionSurviveTakeoversAndAMerge) {
+TEST_F(CandidateTest, CandidateAndItsSelectionSurviveTakeoversAndARestart) {
   const CallRecord call = create_call(describe_choice("a", 1000, {kSbcAddress, 1002}), 0);
-  start_epoch(1, /*needs_merge=*/false, {0, 2});
+  start_epoch(1, {0, 2});
   wait_until_serving();
   send_media("a", 1002);
   EXPECT_EQ(get_leg("a").remote.port, 1002);

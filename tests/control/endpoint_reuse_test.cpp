@@ -97,7 +97,7 @@ TEST_F(EndpointReuseTest, SharingLegGetsNoSlotThatItsSbcStillSendsTo) {
   EXPECT_EQ(standby_slots.get_free_count(), standby_slots.slot_count - 2);
 }
 
-TEST_F(EndpointReuseTest, NewCallGetsNoSlotOfAMissingEnginesCall) {
+TEST_F(EndpointReuseTest, NewCallGetsNoSlotOfASilentEnginesCallAfterAllRelaysRestart) {
   create_call(describe_call("missing", 1000), 0);
   engines[0]->is_running = false;
   restart_relays();
@@ -108,7 +108,7 @@ TEST_F(EndpointReuseTest, NewCallGetsNoSlotOfAMissingEnginesCall) {
   advance_time(100ms);
   report_orphan_packets(3000, kSbcAddress + 7);
   ASSERT_EQ(wait_for_response(request).outcome, Outcome::ok);
-  EXPECT_EQ(get_rule("new").get_first_slot(), LegSlot{3001});
+  EXPECT_NE(get_rule("new").get_first_slot(), get_rule("missing").get_first_slot());
 }
 
 TEST_F(EndpointReuseTest, DrainOutlastsTheMeasuredDelayOfItsSbc) {

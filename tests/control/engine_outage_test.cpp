@@ -1,6 +1,4 @@
 // Requests while engines are unreachable.
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
@@ -17,7 +15,7 @@ class EngineOutageTest : public ScriptedGroupTest {
   void replace_active_without_probe_replies() {
     for (const auto& engine : engines) engine->answers_probes = false;
     get_active().is_running = false;
-    start_epoch(1, /*needs_merge=*/false, {2});
+    start_epoch(1, {2});
     wait_until_serving();
   }
 };
@@ -29,7 +27,7 @@ TEST_F(EngineOutageTest, EnginesThatAreUpButUnconfirmedAreAnOutageForANewCall) {
   };
   for (const auto& engine : engines) engine->reads_messages = false;
   get_active().is_running = false;
-  start_epoch(1, /*needs_merge=*/false, {2});
+  start_epoch(1, {2});
   wait_until_serving();
   ASSERT_TRUE(std::ranges::all_of(get_active().controller.get_status().engines, &EngineStatus::is_up));
   EXPECT_TRUE(is_refusal(read_new_call()));
@@ -56,7 +54,6 @@ TEST_F(EngineOutageTest, UpdateWithANewEndpointIsNotAcknowledgedWithoutTheFence)
   EXPECT_FALSE(is_answered(update));
   const Response response = wait_for_response(update);
   EXPECT_EQ(response.outcome, Outcome::overloaded);
-  // The ng front end takes a refusal that describes a call for a success with a warning.
   EXPECT_THAT(response.calls, testing::IsEmpty());
 }
 
@@ -70,15 +67,15 @@ TEST_F(EngineOutageTest, SetupThatIsRefusedWithoutTheFenceLeavesNoCall) {
   EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
-TEST_F(EngineOutageTest, RepeatedSetupOfAStaleCallIsRefusedUntilItsEngineReports) {
+TEST_F(EngineOutageTest, RepeatedSetupOfADeletedCallIsRefusedByAStaleRelay) {
   set_standbys({});
   execute_request(DeleteCall{"a"});
   engines[0]->is_running = get_active().is_running = false;
-  start_epoch(1, /*needs_merge=*/true);
+  start_epoch(1);
   wait_until_serving();
-  ASSERT_THAT(list_calls(), testing::ElementsAre("a"));
+  EXPECT_THAT(list_calls(), testing::IsEmpty());
   for (const std::uint16_t port : {1000, 2000}) {
-    EXPECT_EQ(execute_request(CreateCall{describe_call("a", port)}).outcome, Outcome::overloaded);
+    EXPECT_EQ(execute_request(CreateCall{describe_call("a", port)}).outcome, Outcome::deleted);
   }
   engines[0]->is_running = true;
   advance_time(200ms);
@@ -95,15 +92,14 @@ TEST_F(EngineOutageTest, ReofferGetsAReplyWhileNoEngineAnswersTheNewActive) {
   EXPECT_LE(wait_until([&] { return is_answered(read); }), 10ms);
 }
 
-TEST_F(EngineOutageTest, KnownIssueUpdateWithoutAnEngineIsLostIfAllRelaysFail) {
+TEST_F(EngineOutageTest, UpdateWithoutAnEngineSurvivesTheFailureOfAllRelays) {
   for (const auto& engine : engines) engine->is_running = false;
   advance_time(500ms);
-  execute_request(make_update(2000));
-  ASSERT_EQ(get_rule("a").legs[0].remote.port, 2000);
+  ASSERT_EQ(execute_request(make_update(2000)).outcome, Outcome::ok);
   restart_relays();
   for (const auto& engine : engines) engine->is_running = true;
   advance_time(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rule("a").legs[0].remote.port, 2000), "1000");
+  EXPECT_EQ(get_rule("a").legs[0].remote.port, 2000);
 }
 
 }  // namespace

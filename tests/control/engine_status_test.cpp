@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
@@ -45,13 +43,13 @@ TEST_F(EngineStatusTest, LateRegistrationOnAnAbandonedConnectionKeepsTheCurrentO
   EXPECT_EQ(count_down_engines(), 0);
 }
 
-TEST_F(EngineStatusTest, KnownIssueDeadEngineIsNotReportedAfterAMerge) {
+TEST_F(EngineStatusTest, DeadEngineIsReportedAfterAllRelaysRestart) {
   engines[0]->is_running = false;
   advance_time(1s);
   ASSERT_EQ(count_down_engines(), 1);
   restart_relays();
   advance_time(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_down_engines(), 1), "count_down_engines");
+  EXPECT_EQ(count_down_engines(), 1);
 }
 
 TEST_F(EngineStatusTest, RestartedEngineIsListedOnce) {

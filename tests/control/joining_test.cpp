@@ -12,7 +12,9 @@ TEST_F(JoiningTest, RelayIsOfferedAsAStandbyOnlyOnceTheEnginesHaveConnected) {
   const auto is_offered = [&](const std::vector<std::size_t>& standbys) {
     set_standbys(standbys, /*joining_relay=*/2);
     advance_time(100ms);
-    const failover::FollowerProgress& follower = get_active().progress.followers.back();
+    const failover::FollowerProgress& follower =
+        *std::ranges::find(get_active().progress.followers, failover::VoterProcess(relays[2]->member),
+                           &failover::FollowerProgress::member);
     return follower.is_streaming && follower.reaches_engines;
   };
   EXPECT_FALSE(is_offered({}));

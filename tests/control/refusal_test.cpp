@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
@@ -145,7 +143,7 @@ TEST_F(RefusalTest, ResponseWaitsUntilEveryStandbyHasTheAcceptance) {
 
 TEST_F(RefusalTest, BelowTheFeatureLevelOnlyTheActiveHasTheUndoRecord) {
   feature_level = FeatureLevel::release_0_2;
-  start_epoch(0, /*needs_merge=*/false, {1, 2});
+  start_epoch(0, {1, 2});
   wait_until_serving();
   set_deciding(true);
   const RequestId update = submit_request(UpdateCall{describe_recording("a", 3000), 1});
@@ -321,7 +319,7 @@ TEST_F(RefusedDrainTest, RefusedCallReturnsAfterATakeoverDuringItsMove) {
   submit_request(SetEngineDraining{"0", true});
   advance_time(100ms);
   ASSERT_NE(get_engine_name("b"), "0");
-  start_epoch(1, /*needs_merge=*/false, {2});
+  start_epoch(1, {2});
   wait_until_serving();
   set_deciding(false);
   advance_time(2200ms);
@@ -376,7 +374,7 @@ class RefusalAfterTakeoverTest : public RefusalTest {
     set_deciding(true);
     submit_request(update);
     advance_time(20ms);
-    start_epoch(1, /*needs_merge=*/false, {2});
+    start_epoch(1, {2});
     wait_until_serving();
     advance_time(100ms);
     set_deciding(false);
@@ -420,7 +418,7 @@ TEST_F(RefusalAfterTakeoverTest, SetupIsUndone) {
   set_deciding(true);
   submit_request(setup);
   advance_time(20ms);
-  start_epoch(2, /*needs_merge=*/false, {1});
+  start_epoch(2, {1});
   wait_until_serving();
   advance_time(100ms);
   set_deciding(false);
@@ -432,7 +430,7 @@ TEST_F(RefusalTest, RevertAfterATakeoverReturnsAnEndpointToItsHolder) {
   set_deciding(true);
   submit_request(CreateCall{describe_recording("b", 1000)});
   advance_time(20ms);
-  start_epoch(1, /*needs_merge=*/false, {2});
+  start_epoch(1, {2});
   wait_until_serving();
   ASSERT_TRUE(get_rule("a").legs[0].is_detached);
   set_deciding(false);
@@ -440,8 +438,7 @@ TEST_F(RefusalTest, RevertAfterATakeoverReturnsAnEndpointToItsHolder) {
   EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
-// The engines do not store the acceptance, so the merge cannot tell this setup from an acknowledged one.
-TEST_F(RefusalTest, KnownIssueSetupIsNotUndoneAfterAllRelaysFail) {
+TEST_F(RefusalTest, SetupIsUndoneAfterAllRelaysFail) {
   const CreateCall setup{describe_recording("b", 2000)};
   set_deciding(true);
   submit_request(setup);
@@ -449,13 +446,13 @@ TEST_F(RefusalTest, KnownIssueSetupIsNotUndoneAfterAllRelaysFail) {
   restart_relays();
   set_deciding(false);
   ASSERT_EQ(execute_request(setup).outcome, Outcome::engine_refused);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list_calls().contains("b")), "list_calls");
+  EXPECT_FALSE(list_calls().contains("b"));
 }
 
 class RepeatedUpdateTest : public RefusalTest {
  protected:
   std::uint16_t get_port_after_takeover_and_repetition() {
-    start_epoch(1, /*needs_merge=*/false, {2});
+    start_epoch(1, {2});
     wait_until_serving();
     set_deciding(false);
     advance_time(2s);
@@ -468,12 +465,12 @@ class RepeatedUpdateTest : public RefusalTest {
     set_deciding(true);
     submit_request(update);
     advance_time(20ms);
-    start_relay(2);
+    start_relay_with_empty_disk(2);
     set_standbys({1}, /*joining_relay=*/2);
     advance_time(100ms);
     set_standbys({1, 2});
     advance_time(20ms);
-    start_epoch(2, /*needs_merge=*/false, {1});
+    start_epoch(2, {1});
     wait_until_serving();
   }
 
@@ -513,7 +510,7 @@ TEST_F(RepeatedUpdateTest, StaysIfALaterActiveHasAcknowledgedIt) {
   EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
 }
 
-TEST_F(RepeatedUpdateTest, StaysIfARelayThatMissedItsAcceptanceMerges) {
+TEST_F(RepeatedUpdateTest, StaysIfARelayThatMissedItsAcceptanceTakesOver) {
   set_engine_error(std::nullopt);
   set_deciding(true);
   const RequestId original = submit_request(update);
@@ -524,18 +521,18 @@ TEST_F(RepeatedUpdateTest, StaysIfARelayThatMissedItsAcceptanceMerges) {
   ASSERT_THAT(relays[2]->controller.get_table().list_tentative_rules(), testing::SizeIs(1));
   fail_accepted_session();
   get_active().is_running = false;
-  start_epoch(2, /*needs_merge=*/true);
+  start_epoch(2);
   wait_until_serving();
   advance_time(10s);
   EXPECT_EQ(get_leg("a").remote.port, 3000);
 }
 
-TEST_F(RepeatedUpdateTest, StaysIfALateReportHasRestoredIt) {
+TEST_F(RepeatedUpdateTest, StaysIfItsEngineAndTheOnlyRelayThatHadItFail) {
   set_standbys({});
   engines[0]->recording_error.reset();
   ASSERT_EQ(execute_request(update).outcome, Outcome::ok);
   engines[0]->is_running = get_active().is_running = false;
-  start_epoch(2, /*needs_merge=*/true);
+  start_epoch(2);
   wait_until_serving();
   advance_time(500ms);
   set_standbys({1});

@@ -34,23 +34,43 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
 
 ScriptedGroupTest::ScriptedGroupTest() {
   for (std::size_t index = 0; index < kNodeCount; ++index) start_engine(index);
+  assignment_.clock = {now};
+  start_voter(kNodeCount);
   restart_relays();
   set_standbys({1, 2});
   advance_time(200ms);
 }
 
-void ScriptedGroupTest::start_relay(std::size_t index) {
-  Config config{.replication = {.self = {static_cast<RelayId>(index), Incarnation{++last_id_}}},
-                .virtual_endpoints = {.first_address = Ipv4Address{200}, .address_count = 1, .port_count = 8192},
-                .group_prefixes = {{}}};
-  relays[index] = std::make_unique<ScriptedRelay>(config);
-  for (std::size_t other = 0; other < kNodeCount; ++other) {
-    connect_engine(other, index);
-    if (other == index || !relays[other]) continue;
-    relays[other]->peer_messages[index].clear();
-    relays[other]->controller.handle_peer_connection(static_cast<failover::VoterId>(index));
-    relays[index]->controller.handle_peer_connection(static_cast<failover::VoterId>(other));
+void ScriptedGroupTest::start_voter(std::size_t index) {
+  std::unique_ptr<ScriptedRelay>& voter = get_voter(index);
+  voter.reset();
+  journals[index].restart_process();
+  voter = std::make_unique<ScriptedRelay>(
+      Config{.replication = {.self = {static_cast<RelayId>(index), Incarnation{++last_id_}},
+                             // A relay that has missed more than a few entries gets a snapshot.
+                             .retention_size = 512,
+                             .journal_storage = &journals[index]},
+             .virtual_endpoints = {.first_address = Ipv4Address{200}, .address_count = 1, .port_count = 8192},
+             .group_prefixes = {{}}});
+  for (std::size_t other = 0; other < kVoterCount; ++other) {
+    if (other == index || !get_voter(other)) continue;
+    get_voter(other)->peer_messages[index].clear();
+    get_voter(other)->controller.handle_peer_connection(static_cast<failover::VoterId>(index));
+    voter->controller.handle_peer_connection(static_cast<failover::VoterId>(other));
   }
+}
+
+void ScriptedGroupTest::start_relay(std::size_t index) {
+  start_voter(index);
+  for (std::size_t engine = 0; engine < kNodeCount; ++engine) connect_engine(engine, index);
+}
+
+void ScriptedGroupTest::start_relay_with_empty_disk(std::size_t index) {
+  relays[index].reset();
+  journals[index].lose_power();
+  journals[index].disk_copy.clear();
+  listed_relays_.erase(index);
+  start_relay(index);
 }
 
 void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Capabilities> capabilities) {
@@ -85,40 +105,68 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
                                      std::optional<std::size_t> joining_relay) {
   ++assignment_.version;
   assignment_.feature_level = feature_level;
-  for (std::size_t index = 0; index < kNodeCount; ++index) {
+  listed_relays_ = {standbys.begin(), standbys.end()};
+  listed_relays_.insert(to_underlying(assignment_.active->relay));
+  for (std::size_t index = 0; index < kVoterCount; ++index) {
+    ScriptedRelay& voter = *get_voter(index);
     failover::Assignment assignment = assignment_;
     assignment.role = std::ranges::count(standbys, index) > 0 ? failover::Role::standby : failover::Role::joining;
-    if (relays[index]->member == assignment.active) {
+    if (voter.member == assignment.active) {
       assignment.role = failover::Role::active;
+      assignment.commits_to_journals = feature_level >= FeatureLevel::release_0_3;
+      assignment.followers.push_back({witness->member, failover::FollowerStage::required});
       for (const std::size_t standby : standbys) {
         assignment.followers.push_back({relays[standby]->member, failover::FollowerStage::listed});
       }
       if (joining_relay) assignment.followers.push_back({relays[*joining_relay]->member});
-    } else if (const std::optional<Duration> lead = relays[index]->clock_lead) {
-      assignment.clock.origin -= *lead;
     }
-    if (relays[index]->is_running) relays[index]->controller.handle_assignment(assignment, now);
+    if (voter.is_running) voter.controller.handle_assignment(assignment, now);
   }
 }
 
-void ScriptedGroupTest::start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys) {
+void ScriptedGroupTest::start_epoch(std::size_t relay, const std::vector<std::size_t>& standbys) {
   assignment_.epoch = Epoch{to_underlying(assignment_.epoch) + 1};
   assignment_.active = relays[relay]->member;
-  assignment_.may_lack_changes = needs_merge;
-  if (needs_merge) assignment_.clock = {now};
+  assignment_.may_lack_changes = std::exchange(has_lost_power_, false);
+  if (!listed_relays_.contains(relay)) fetch_log(relay);
   set_standbys(standbys);
 }
 
+void ScriptedGroupTest::fetch_log(std::size_t relay) {
+  ++assignment_.version;
+  for (std::size_t index = 0; index < kVoterCount; ++index) {
+    failover::Assignment assignment = assignment_;
+    if (index == relay) assignment.log_source = {witness->member, witness->progress.journal.id};
+    if (get_voter(index)->is_running) get_voter(index)->controller.handle_assignment(assignment, now);
+  }
+  const failover::Progress& progress = relays[relay]->progress;
+  wait_until([&] { return progress.assignment_version == assignment_.version && progress.has_fetched_log; });
+}
+
 Duration ScriptedGroupTest::restart_relays() {
+  const TimePoint start_time = now;
   for (std::size_t index = 0; index < kNodeCount; ++index) start_relay(index);
-  start_epoch(0, /*needs_merge=*/true);
-  return wait_until_serving();
+  start_epoch(0);
+  wait_until_serving();
+  return now - start_time;
+}
+
+void ScriptedGroupTest::lose_power(Duration clock_step) {
+  for (std::size_t index = 0; index < kVoterCount; ++index) {
+    get_voter(index).reset();
+    journals[index].lose_power();
+  }
+  start_voter(kNodeCount);
+  assignment_.clock.origin -= clock_step;
+  listed_relays_ = {0};
+  has_lost_power_ = true;
+  restart_relays();
 }
 
 void ScriptedGroupTest::advance_time(Duration duration) {
   for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
-    for (std::size_t index = 0; index < kNodeCount; ++index) {
-      if (relays[index]->is_running) run_relay(index);
+    for (std::size_t index = 0; index < kVoterCount; ++index) {
+      if (get_voter(index)->is_running) run_relay(index);
     }
     for (std::size_t index = 0; index < kNodeCount; ++index) {
       if (engines[index]->is_running) run_engine(index);
@@ -135,11 +183,12 @@ Duration ScriptedGroupTest::wait_until(const std::function<bool()>& condition) {
 }
 
 void ScriptedGroupTest::run_relay(std::size_t index) {
-  ScriptedRelay& relay = *relays[index];
-  for (std::size_t source = 0; source < kNodeCount; ++source) {
-    for (const std::string& message : std::exchange(relays[source]->peer_messages[index], {})) {
+  ScriptedRelay& relay = *get_voter(index);
+  for (std::size_t source = 0; source < kVoterCount; ++source) {
+    for (const std::string& message : std::exchange(get_voter(source)->peer_messages[index], {})) {
       get_value_or_throw(relay.controller.handle_peer_message(message, now));
     }
+    if (source == kNodeCount || index == kNodeCount) continue;
     ScriptedEngine& engine = *engines[source];
     if (!engine.is_running) continue;
     for (const std::string& message : std::exchange(engine.relay_messages[index], {})) {

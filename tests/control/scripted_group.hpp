@@ -1,5 +1,5 @@
-// Three controllers and three engine control planes under virtual time. The test assigns the roles, so it can reach the
-// rare states of a recovery directly.
+// Three relays, a witness and three engine control planes under virtual time. The test assigns the roles, so it can
+// reach the rare states of a takeover or a recovery directly.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -7,10 +7,13 @@
 #include "control/controller.hpp"
 #include "engine/control_plane.hpp"
 #include "tests/control/discarded_effects.hpp"
+#include "tests/replication/memory_journal_storage.hpp"
 
 namespace pomona::control {
 
 inline constexpr std::size_t kNodeCount = 3;
+// The relays, and then the witness.
+inline constexpr std::size_t kVoterCount = kNodeCount + 1;
 
 // Its data plane only records what it is told.
 struct ScriptedRelay final : DiscardedEffects {
@@ -32,9 +35,7 @@ struct ScriptedRelay final : DiscardedEffects {
   Controller controller;
   bool is_running = true;
   bool holds_lease = true;
-  // If set, it has no heartbeat of the active, and its own clock is this far ahead of the group's.
-  std::optional<Duration> clock_lead;
-  std::array<std::vector<std::string>, kNodeCount> peer_messages;
+  std::array<std::vector<std::string>, kVoterCount> peer_messages;
   std::array<std::vector<std::string>, kNodeCount> engine_messages;
   std::array<ConnectionId, kNodeCount> engine_connections{};
   std::vector<dataplane::Event> events;
@@ -78,14 +79,18 @@ class ScriptedGroupTest : public testing::Test {
   // Relay 0 is the active, and the others are listed.
   ScriptedGroupTest();
 
-  // Both replace the previous process.
+  // Both replace the previous process. A relay keeps its journal.
   void start_relay(std::size_t index);
   void start_engine(std::size_t index, std::optional<proto::Capabilities> capabilities = {});
-  // The relays that are neither `standbys` nor `joining_relay` receive nothing.
+  void start_relay_with_empty_disk(std::size_t index);
+  // The relays that are neither `standbys` nor `joining_relay` receive nothing. The witness always follows.
   void set_standbys(const std::vector<std::size_t>& standbys, std::optional<std::size_t> joining_relay = {});
-  void start_epoch(std::size_t relay, bool needs_merge, const std::vector<std::size_t>& standbys = {});
-  // Replaces every relay, and returns how long relay 0 then takes to serve.
+  // Unless `relay` was the active or a standby, it first fetches the log from the witness.
+  void start_epoch(std::size_t relay, const std::vector<std::size_t>& standbys = {});
+  // Restarts every relay, and returns how long relay 0 then takes to serve.
   Duration restart_relays();
+  // Every voter restarts without its runtime directory, and relay 0 with a clock that is `clock_step` ahead.
+  void lose_power(Duration clock_step = {});
   void advance_time(Duration duration);
   Duration wait_until(const std::function<bool()>& condition);
   Duration wait_until_serving() {
@@ -114,15 +119,24 @@ class ScriptedGroupTest : public testing::Test {
   TimePoint now{1h};
   // Of the next assignments.
   FeatureLevel feature_level = kFeatureLevel;
+  std::array<replication::MemoryJournalStorage, kVoterCount> journals;
   std::array<std::unique_ptr<ScriptedRelay>, kNodeCount> relays;
+  // A controller that no engine connects to.
+  std::unique_ptr<ScriptedRelay> witness;
   std::array<std::unique_ptr<ScriptedEngine>, kNodeCount> engines;
 
  private:
+  std::unique_ptr<ScriptedRelay>& get_voter(std::size_t index) { return index < kNodeCount ? relays[index] : witness; }
+  void start_voter(std::size_t index);
+  void fetch_log(std::size_t relay);
   void connect_engine(std::size_t engine, std::size_t relay);
   void run_relay(std::size_t index);
   void run_engine(std::size_t index);
 
   failover::Assignment assignment_;
+  // The relays whose journals have every committed entry.
+  std::set<std::size_t> listed_relays_{0};
+  bool has_lost_power_ = false;
   std::uint64_t last_id_ = 0;
 };
 

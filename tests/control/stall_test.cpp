@@ -35,17 +35,30 @@ TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
   EXPECT_TRUE(wait_until_settled());
 }
 
-// The engine answers probes, and so reports its outage, before the relay has its calls.
-TEST_F(SlowTakeoverTest, SequenceStepOfALateCopyIsBoundedAfterAMinuteWithoutAnActive) {
+// The engine answers probes, and so reports its outage, before it has a control connection.
+TEST_F(SlowTakeoverTest, SequenceStepOfALateEngineIsBoundedAfterAMinuteWithoutAnActive) {
   for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
   scheduler.advance_time(100ms);
   for (HostIndex host = 0; host < environment.topology.relay_count; ++host) faults.restart_host(host, 70s);
   faults.isolate_host(environment.topology.get_engine_host(0), Plane::control, 72s);
   scheduler.advance_time(72s);
   ASSERT_TRUE(get_status().is_serving);
-  ASSERT_LT(get_status().call_count, 3U);
+  EXPECT_EQ(get_status().call_count, 3U);
   EXPECT_TRUE(wait_until_settled());
   EXPECT_EQ(get_status().call_count, 3U);
+}
+
+// The dead process had reconnected, and is down for too long to reset that connection.
+TEST_F(ClusterTest, RecoveryWaitsForNoEngineThatHasDiedDuringItAndRestarted) {
+  for (int count = 0; count < 4; ++count) start_call(border.describe_call(1));
+  for (std::size_t relay = 0; relay < environment.topology.relay_count; ++relay) {
+    faults.replace_disk(environment.topology.get_relay_host(0, relay), 1ms);
+  }
+  scheduler.advance_time(100ms);
+  faults.restart_host(environment.topology.get_engine_host(0), 1050ms);
+  scheduler.advance_time(1400ms);
+  EXPECT_EQ(execute_request(control::GetCall{"unknown"}).outcome, Outcome::not_found);
+  EXPECT_EQ(get_status().call_count, 4U);
 }
 
 }  // namespace

@@ -76,12 +76,12 @@ TEST_F(FrontEnd, ProbeOfANewCallFailsWithoutAStandby) {
   EXPECT_EQ(probe_new_call()["error-reason"], "the group has no confirmed standby");
 }
 
-TEST_F(FrontEnd, UpdateSucceedsWithAWarningWhileNoEngineIsUp) {
+TEST_F(FrontEnd, UpdateSucceedsWhileNoEngineIsUp) {
   send_offer({"a"}, make_sdp(4000));
   backend.mark_engine_down();
   const Dictionary reply = send_command("answer", {"a", "b"}, make_sdp(5000));
   EXPECT_EQ(reply.at("result"), "ok");
-  EXPECT_EQ(reply.at("warning"), "no engine could store the change");
+  EXPECT_FALSE(reply.contains("warning"));
   EXPECT_THAT(get_sdp(reply), HasSubstr("c=IN IP4 198.18.1.1"));
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }

@@ -1,3 +1,4 @@
+// What a response, a rule and an anchor wait for.
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
@@ -8,9 +9,9 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 // Calls "a" and "b" are on engines 0 and 1.
-class ReceiptTest : public ScriptedGroupTest {
+class AcknowledgmentTest : public ScriptedGroupTest {
  protected:
-  ReceiptTest() {
+  AcknowledgmentTest() {
     create_call(describe_call("a", 1000), 0);
     create_call(describe_call("b", 1002), 1);
   }
@@ -26,7 +27,7 @@ class ReceiptTest : public ScriptedGroupTest {
   }
 };
 
-TEST_F(ReceiptTest, SetupWaitsForEveryListedStandbyBeforeItReachesAnEngine) {
+TEST_F(AcknowledgmentTest, SetupWaitsForEveryListedStandbyBeforeItReachesAnEngine) {
   relays[2]->is_running = false;
   const RequestId setup = submit_request(CreateCall{describe_call("c", 2000)});
   advance_time(50ms);
@@ -36,57 +37,54 @@ TEST_F(ReceiptTest, SetupWaitsForEveryListedStandbyBeforeItReachesAnEngine) {
   EXPECT_EQ(wait_for_response(setup).calls.at(0).engine_name, "2");
 }
 
-TEST_F(ReceiptTest, ChangesWaitForTheirOwnEngineOnly) {
+TEST_F(AcknowledgmentTest, UpdateWaitsForItsOwnEngineOnly) {
   engines[0]->reads_messages = false;
   const RequestId delayed_update = submit_request(UpdateCall{describe_call("a", 1000), 1});
   const RequestId other_update = submit_request(UpdateCall{describe_call("b", 1002), 1});
-  propose_mapping("a", 1);
-  propose_mapping("b", 2);
   advance_time(10ms);
   EXPECT_FALSE(is_answered(delayed_update));
-  EXPECT_THAT(get_mapping("a"), IsEmpty());
   EXPECT_TRUE(is_answered(other_update));
-  EXPECT_THAT(get_mapping("b"), ElementsAre(2));
   engines[0]->reads_messages = true;
   advance_time(2ms);
   EXPECT_TRUE(is_answered(delayed_update));
-  EXPECT_THAT(get_mapping("a"), ElementsAre(1));
 }
 
-TEST_F(ReceiptTest, MappingAfterATakeoverDoesNotWaitForTheInventory) {
-  start_epoch(1, /*needs_merge=*/false, {2});
+TEST_F(AcknowledgmentTest, AnchorsReadsAndTeardownsWaitForNoEngine) {
+  for (const auto& engine : engines) engine->reads_messages = false;
+  propose_mapping("a", 1);
+  const RequestId read = submit_request(GetCall{"a"});
+  const RequestId teardown = submit_request(DeleteCall{"b", Fingerprint{1}, /*waits_for_drain=*/false});
+  advance_time(2ms);
+  EXPECT_THAT(get_mapping("a"), ElementsAre(1));
+  EXPECT_TRUE(is_answered(read));
+  EXPECT_TRUE(is_answered(teardown));
+}
+
+TEST_F(AcknowledgmentTest, MappingAfterATakeoverDoesNotWaitForTheInventory) {
+  start_epoch(1, {2});
   wait_until_serving();
   propose_mapping("a", 1);
   EXPECT_LE(wait_until([&] { return !get_mapping("a").empty(); }), 4ms);
 }
 
-TEST_F(ReceiptTest, WithoutAStandbyARuleTakesEffectOnlyOnceAnEngineHasIt) {
+TEST_F(AcknowledgmentTest, WithoutAStandbyAChangeTakesEffectOnlyOnceTheWitnessHasIt) {
   set_standbys({});
-  engines[0]->reads_messages = false;
+  witness->is_running = false;
   submit_request(UpdateCall{describe_call("a", 3000), 1});
+  propose_mapping("a", 1);
+  const RequestId teardown = submit_request(DeleteCall{"b", Fingerprint{1}, /*waits_for_drain=*/false});
   advance_time(50ms);
   EXPECT_EQ(get_leg("a").remote.port, 1000);
-  engines[0]->reads_messages = true;
+  EXPECT_THAT(get_mapping("a"), IsEmpty());
+  EXPECT_FALSE(is_answered(teardown));
+  witness->is_running = true;
   advance_time(2ms);
   EXPECT_EQ(get_leg("a").remote.port, 3000);
+  EXPECT_THAT(get_mapping("a"), ElementsAre(1));
+  EXPECT_TRUE(is_answered(teardown));
 }
 
-TEST_F(ReceiptTest, TeardownThatItsEngineMissesIsStoredOnAnother) {
-  engines[0]->is_running = false;
-  ASSERT_EQ(execute_request(DeleteCall{"a", Fingerprint{1}, /*waits_for_drain=*/false}).outcome, Outcome::ok);
-  engines[0]->is_running = true;
-  restart_relays();
-  EXPECT_THAT(list_calls(), ElementsAre("b"));
-}
-
-TEST_F(ReceiptTest, ActiveWithoutAStandbyOrAnEngineAcknowledgesNoWrite) {
-  set_standbys({});
-  for (const auto& engine : engines) engine->is_running = false;
-  EXPECT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::not_active);
-  EXPECT_EQ(execute_request(DeleteCall{"b"}).outcome, Outcome::no_standby);
-}
-
-TEST_F(ReceiptTest, NothingIsAnsweredWithoutTheLease) {
+TEST_F(AcknowledgmentTest, NothingIsAnsweredWithoutTheLease) {
   get_active().holds_lease = false;
   const RequestId read = submit_request(GetCall{"a"});
   const RequestId teardown = submit_request(DeleteCall{"b"});
@@ -94,14 +92,14 @@ TEST_F(ReceiptTest, NothingIsAnsweredWithoutTheLease) {
   EXPECT_FALSE(is_answered(read) || is_answered(teardown));
 }
 
-TEST_F(ReceiptTest, SetupGoesToTheEngineThatAcceptsIt) {
+TEST_F(AcknowledgmentTest, SetupGoesToTheEngineThatAcceptsIt) {
   fill_disks();
   engines[0]->recording_error.reset();
   const Response response = execute_request(CreateCall{describe_recording("c", 2000)});
   EXPECT_EQ(response.calls.at(0).engine_name, "0");
 }
 
-TEST_F(ReceiptTest, SetupThatAllEnginesRefuseFailsWithItsRepetitionsAndCanBeRetried) {
+TEST_F(AcknowledgmentTest, SetupThatAllEnginesRefuseFailsWithItsRepetitionsAndCanBeRetried) {
   fill_disks();
   const CreateCall setup{describe_recording("c", 2000), Fingerprint{1}};
   const RequestId original = submit_request(setup);
@@ -113,7 +111,7 @@ TEST_F(ReceiptTest, SetupThatAllEnginesRefuseFailsWithItsRepetitionsAndCanBeRetr
   EXPECT_EQ(execute_request(CreateCall{setup.call}).outcome, Outcome::ok);
 }
 
-TEST_F(ReceiptTest, UpdateThatAllEnginesRefuseIsUndone) {
+TEST_F(AcknowledgmentTest, UpdateThatAllEnginesRefuseIsUndone) {
   fill_disks();
   EXPECT_EQ(execute_request(UpdateCall{describe_recording("a", 3000), 1}).outcome, Outcome::engine_refused);
   EXPECT_EQ(get_leg("a").remote.port, 1000);
@@ -121,7 +119,7 @@ TEST_F(ReceiptTest, UpdateThatAllEnginesRefuseIsUndone) {
   EXPECT_FALSE(engines[std::stoi(call.engine_name)]->sessions.at(get_leg("a").pin_token).service().record());
 }
 
-TEST_F(ReceiptTest, SetupThatNoEngineDecidesOnTimesOut) {
+TEST_F(AcknowledgmentTest, SetupThatNoEngineDecidesOnTimesOut) {
   for (const auto& engine : engines) engine->is_deciding = true;
   EXPECT_THAT(execute_request(CreateCall{describe_recording("c", 2000)}).message, HasSubstr("within 5 s"));
   EXPECT_THAT(list_calls(), ElementsAre("a", "b"));
