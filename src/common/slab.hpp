@@ -34,6 +34,7 @@ class Slab {
     return std::exchange(value, {});
   }
 
+  const Value& get_value(std::uint64_t key) const { return entries_.at(key % kCapacity).second; }
   void prefetch_value(std::uint64_t key) const { prefetch_bytes(&entries_[key % kCapacity], sizeof(entries_[0])); }
 
  private:

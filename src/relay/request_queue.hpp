@@ -46,6 +46,8 @@ class RequestQueue {
 
   // Replaces `batch` with the oldest requests, at most `max_count`. Returns whether more are due.
   bool take_requests(std::size_t max_count, TimePoint now, Batch& batch);
+  // Returns whether a client may take the response to `id` for the acknowledgment of a change.
+  bool needs_journal(control::RequestId id) const { return requesters_.get_value(to_underlying(id)).needs_journal; }
   void queue_response(control::RequestId id, control::Response response);
   std::size_t get_response_count() const { return responses_.size(); }
   // Adds the queued responses to the counters.
@@ -59,6 +61,7 @@ class RequestQueue {
     api::ResponseHandler handler;
     TimePoint submission_time;
     bool is_setup = false;
+    bool needs_journal = false;
   };
 
   struct Submission {

@@ -1,1 +1,1 @@
-pomona_add_library(pomona_witness pomona_config pomona_failover pomona_net pomona_port CLI11::CLI11 PkgConfig::systemd)
+pomona_add_library(pomona_witness pomona_config pomona_net pomona_port pomona_replication CLI11::CLI11 PkgConfig::systemd)

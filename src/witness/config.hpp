@@ -9,7 +9,7 @@
 namespace pomona::witness {
 
 struct ServerConfig {
-  VoteDirectories directories;
+  VoterDirectories directories;
   // The kernel's sockets, usually one on each network.
   std::vector<Endpoint> listen_endpoints;
   // For a media network on which the kernel has no address, such as the lab's segment.

@@ -4,22 +4,15 @@
 #include <optional>
 
 #include "failover/vote.hpp"
-#include "port/descriptor.hpp"
+#include "witness/file_io.hpp"
 
 namespace pomona::witness {
-
-// Either may be empty.
-struct VoteDirectories {
-  std::filesystem::path state;
-  // Where release 0.2.0 keeps its votes.
-  std::filesystem::path runtime;
-};
 
 // Keeps one voter's vote across restarts and power loss. Its functions block, and throw std::runtime_error.
 class VoteFile {
  public:
   // Locks the file, so that no second process casts the same vote. Without a state directory, it keeps nothing.
-  VoteFile(const VoteDirectories& directories, GroupId group, failover::VoterId voter);
+  VoteFile(const VoterDirectories& directories, GroupId group, failover::VoterId voter);
 
   // Returns a vote without an incarnation if the file is empty or damaged, or if another program has changed it, which
   // may have put an older vote there. Throws for an intact vote that it cannot decode, which a later release wrote.

@@ -18,13 +18,9 @@ void VoteWriter::start_write(const failover::Vote& vote) {
 }
 
 Result<> VoteWriter::write_vote(const failover::Vote& vote) {
-  try {
-    file_.store_vote(vote);
-    return {};
-  } catch (const std::runtime_error& error) {
-    if (log_throttle_.try_acquire()) spdlog::error("event=vote_write_failed reason={:?}", error.what());
-    return make_error("{}", error.what());
-  }
+  Result<> result = catch_file_error([&] { file_.store_vote(vote); });
+  if (!result && log_throttle_.try_acquire()) spdlog::error("event=vote_write_failed reason={:?}", result.error());
+  return result;
 }
 
 }  // namespace pomona::witness

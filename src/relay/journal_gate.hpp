@@ -1,0 +1,47 @@
+// Holds the active's responses until its own journal has their changes (docs/recovery.md). No I/O and no clock.
+#pragma once
+
+#include <deque>
+
+#include "relay/request_queue.hpp"
+#include "replication/journal.hpp"
+
+namespace pomona::relay {
+
+// Commits do not pass through it, so no disk delays audio.
+class JournalGate {
+ public:
+  static constexpr Duration kTimeout = 1s;
+
+  // Both outlive the gate.
+  JournalGate(const replication::Journal& journal, RequestQueue& requests) : journal_(journal), requests_(requests) {}
+
+  void handle_assignment(const failover::Assignment& assignment);
+  // Refuses the setups of `batch` while their responses could not leave, and removes them.
+  void refuse_setups(RequestQueue::Batch& batch);
+  void submit_response(control::RequestId id, control::Response response);
+  // Queues the responses whose changes are saved, and fails those that have waited for kTimeout.
+  void release_responses(TimePoint now);
+
+ private:
+  struct HeldResponse {
+    control::RequestId id{};
+    control::Response response;
+    std::uint64_t log_version = 0;
+    // Set by the first release_responses.
+    std::optional<TimePoint> deadline;
+  };
+
+  std::uint64_t get_saved_version() const;
+  std::string get_error() const;
+
+  const replication::Journal& journal_;
+  RequestQueue& requests_;
+  bool is_active_ = false;
+  // No other voter has the changes, so only the disk copy lets them survive a power loss.
+  bool needs_sync_ = false;
+  std::uint64_t requested_version_ = 0;
+  std::deque<HeldResponse> held_responses_;
+};
+
+}  // namespace pomona::relay

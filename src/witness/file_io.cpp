@@ -1,0 +1,62 @@
+#include "witness/file_io.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "config/reader.hpp"
+
+namespace pomona::witness {
+
+using port::check_system_call;
+using port::Descriptor;
+
+std::string format_file_stem(GroupId group, failover::VoterId voter) {
+  return fmt::format("group-{}-{}", to_underlying(group), format_voter_name(voter));
+}
+
+Descriptor open_file(const std::string& path, int flags) {
+  return Descriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0600), "open " + path));
+}
+
+Descriptor open_locked_file(const std::string& path, int flags) {
+  Descriptor descriptor = open_file(path, flags);
+  check_system_call(flock(descriptor.get(), LOCK_EX | LOCK_NB), "lock " + path + " against other processes");
+  return descriptor;
+}
+
+struct stat get_file_status(const Descriptor& descriptor, const std::string& path) {
+  struct stat status {};
+  check_system_call(fstat(descriptor.get(), &status), "stat " + path);
+  return status;
+}
+
+WallTime get_change_time(const Descriptor& descriptor, const std::string& path) {
+  const timespec time = get_file_status(descriptor, path).st_ctim;
+  return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+std::string read_file(const Descriptor& descriptor, const std::string& path) {
+  // Linux transfers less than 2 GiB per call.
+  constexpr off_t kMaxSize = INT32_MAX - 4096;
+  const off_t size = get_file_status(descriptor, path).st_size;
+  if (size > kMaxSize) throw std::runtime_error(fmt::format("{} has {} bytes; the limit is {}", path, size, kMaxSize));
+  std::string content(size, '\0');
+  content.resize(check_system_call(static_cast<int>(pread(descriptor.get(), content.data(), size, 0)), "read " + path));
+  return content;
+}
+
+void write_bytes(const Descriptor& descriptor, const std::string& path, std::uint64_t offset, std::string_view bytes) {
+  const auto size = static_cast<int>(pwrite(descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+  if (size == std::ssize(bytes)) return;
+  if (size < 0) check_system_call(size, "write " + path);
+  throw std::runtime_error(fmt::format("cannot write {}: only {} of {} bytes fit", path, size, bytes.size()));
+}
+
+void sync_parent_directory(const std::filesystem::path& path) {
+  const std::string directory = path.parent_path();
+  check_system_call(fsync(open_file(directory, O_RDONLY).get()), "sync " + directory);
+}
+
+std::string read_boot_id() { return get_value_or_throw(config::load_trimmed_file("/proc/sys/kernel/random/boot_id")); }
+
+}  // namespace pomona::witness

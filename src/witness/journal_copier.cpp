@@ -1,0 +1,133 @@
+#include "witness/journal_copier.hpp"
+
+#include <fcntl.h>
+#include <sys/sendfile.h>
+
+#include "net/logging.hpp"
+
+namespace pomona::witness {
+
+using port::check_system_call;
+
+JournalCopier::JournalCopier(std::filesystem::path path, std::function<void()> handle_sync)
+    : path_(std::move(path)),
+      temporary_path_(path_ + ".next"),
+      handle_sync_(std::move(handle_sync)),
+      thread_([this] { run_thread(); }) {}
+
+JournalCopier::~JournalCopier() {
+  const std::scoped_lock lock(mutex_);
+  inputs_.is_stopping = true;
+  input_condition_.notify_one();
+}
+
+void JournalCopier::set_current_source(Source source, std::uint64_t version) {
+  const std::scoped_lock lock(mutex_);
+  if (inputs_.next.file == source.file) inputs_.next = {};
+  inputs_.current = std::move(source);
+  inputs_.version = version;
+}
+
+void JournalCopier::set_next_source(Source source) {
+  const std::scoped_lock lock(mutex_);
+  inputs_.next = std::move(source);
+}
+
+void JournalCopier::release_file(std::shared_ptr<const port::Descriptor> file) {
+  const std::scoped_lock lock(mutex_);
+  for (Source* source : {&inputs_.current, &inputs_.next}) {
+    if (source->file == file) *source = {};
+  }
+  inputs_.released_files.push_back(std::move(file));
+}
+
+void JournalCopier::request_sync() {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(inputs_.is_sync_requested, true)) return;
+  lock.unlock();
+  input_condition_.notify_one();
+}
+
+std::string JournalCopier::get_error() const {
+  const std::scoped_lock lock(mutex_);
+  if (!error_.empty() || sync_start_time_ > Clock::now() - kSyncTimeout) return error_;
+  return fmt::format("a sync of {} has taken more than {} ms", path_, kSyncTimeout / 1ms);
+}
+
+void JournalCopier::run_thread() {
+  pthread_setname_np(pthread_self(), "journal-copier");
+  Result<> result;
+  for (TimePoint deadline = Clock::now();;) {
+    const Inputs inputs = wait_for_inputs(deadline, result.has_value());
+    deadline = Clock::now() + kSyncInterval;
+    // The disk copy stays as it is, and the removed file's memory is freed.
+    if (!inputs.current.file) current_copy_.reset();
+    result = catch_file_error([&] {
+      if (inputs.current.file) {
+        if (!path_.empty()) sync_current_file(inputs.current);
+        synced_version_ = inputs.version;
+      }
+      if (inputs.is_sync_requested && !inputs.is_stopping) handle_sync_();
+      if (inputs.next.file && !path_.empty()) extend_copy(next_copy_, inputs.next);
+    });
+    if (!result) {
+      // After a failed sync, the kernel may have dropped the unwritten pages. So the next attempt writes a new file.
+      current_copy_.reset();
+      deadline = Clock::now() + kSyncTimeout;
+    }
+    if (!result || inputs.is_stopping || (next_copy_ && inputs.current.file && !inputs.next.file)) {
+      next_copy_.reset();
+      if (!path_.empty()) unlink(temporary_path_.c_str());
+    }
+    report_result(result);
+    if (inputs.is_stopping) return;
+  }
+}
+
+JournalCopier::Inputs JournalCopier::wait_for_inputs(TimePoint deadline, bool accepts_request) {
+  std::unique_lock lock(mutex_);
+  sync_start_time_ = TimePoint::max();
+  input_condition_.wait_until(lock, deadline,
+                              [&] { return inputs_.is_stopping || (accepts_request && inputs_.is_sync_requested); });
+  sync_start_time_ = Clock::now();
+  Inputs inputs = inputs_;
+  inputs_.released_files.clear();
+  inputs_.is_sync_requested = false;
+  return inputs;
+}
+
+void JournalCopier::sync_current_file(const Source& source) {
+  if (current_copy_ && current_copy_->source.file == source.file) return extend_copy(current_copy_, source);
+  extend_copy(next_copy_, source);
+  check_system_call(rename(temporary_path_.c_str(), path_.c_str()), "rename " + temporary_path_);
+  sync_parent_directory(path_);
+  current_copy_.emplace(std::move(*next_copy_));
+  next_copy_.reset();
+}
+
+void JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source) {
+  if (!copy || copy->source.file != source.file) {
+    copy.emplace(Copy{{source.file}, open_file(temporary_path_, O_WRONLY | O_CREAT | O_TRUNC)});
+  }
+  if (copy->source.size >= source.size) return;
+  for (auto offset = static_cast<off_t>(copy->source.size); std::cmp_less(offset, source.size);) {
+    const ssize_t size = sendfile(copy->target.get(), source.file->get(), &offset, source.size - offset);
+    if (check_system_call(static_cast<int>(size), "write " + path_) == 0) {
+      throw std::runtime_error(fmt::format("cannot write {}: the runtime file has {} bytes, expected {}", path_,
+                                           offset, source.size));
+    }
+  }
+  check_system_call(fdatasync(copy->target.get()), "sync " + path_);
+  copy->source.size = source.size;
+}
+
+void JournalCopier::report_result(const Result<>& result) {
+  const std::string error = result ? "" : result.error();
+  std::unique_lock lock(mutex_);
+  if (std::exchange(error_, error) == error) return;
+  lock.unlock();
+  if (result) return spdlog::info("event=journal_copy_resumed path={:?}", path_);
+  spdlog::error("event=journal_copy_failed reason={:?}", error);
+}
+
+}  // namespace pomona::witness

@@ -1,0 +1,133 @@
+#include "witness/journal_files.hpp"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
+
+#include "net/logging.hpp"
+
+namespace pomona::witness {
+namespace {
+
+using port::check_system_call;
+using port::Descriptor;
+
+std::string make_path(const std::filesystem::path& directory, const std::string& name) {
+  return directory.empty() ? "" : (directory / name).string();
+}
+
+void check_runtime_directory(const std::string& directory) {
+  struct statfs status {};
+  if (directory.empty()) {
+    spdlog::warn("event=journal_not_stored reason=\"without runtime_directory, each restart loses the journal\"");
+  } else if (statfs(directory.c_str(), &status) == 0 && status.f_type != TMPFS_MAGIC) {
+    spdlog::warn("event=journal_on_disk reason=\"runtime_directory is not on tmpfs, so its disk can delay commits\"");
+  }
+}
+
+}  // namespace
+
+JournalFiles::JournalFiles(const VoterDirectories& directories, GroupId group, failover::VoterId voter,
+                           std::function<void()> handle_sync)
+    : copy_path_(make_path(directories.state, format_file_stem(group, voter) + ".journal-copy")),
+      boot_id_(read_boot_id()),
+      stamp_path_(make_path(directories.runtime, format_file_stem(group, voter) + ".journal-stamp")),
+      // Before the copier exists, because that removes a temporary file which another process may own.
+      stamp_(stamp_path_.empty() ? std::nullopt : std::optional(open_locked_file(stamp_path_, O_RDWR | O_CREAT))),
+      copier_(copy_path_, std::move(handle_sync)) {
+  check_runtime_directory(directories.runtime);
+  get_file(File::current).path = directories.runtime / (format_file_stem(group, voter) + ".journal");
+  get_file(File::next).path = get_file(File::current).path + ".next";
+  remove_file(File::next);
+}
+
+Result<std::string_view> JournalFiles::read_current_file() {
+  return catch_file_error([&]() -> std::string_view {
+    auto& [path, descriptor] = get_file(File::current);
+    if (!descriptor) {
+      if (!stamp_ || !std::filesystem::exists(path)) return {};
+      Descriptor opened = open_file(path, O_RDWR);
+      check_stamp(opened);
+      descriptor = std::make_shared<Descriptor>(std::move(opened));
+    }
+    return content_ = read_file(*descriptor, path);
+  });
+}
+
+void JournalFiles::check_stamp(const Descriptor& descriptor) {
+  const std::string& path = get_file(File::current).path;
+  const std::string stamp = read_file(*stamp_, stamp_path_);
+  std::int64_t deadline = 0;
+  if (!stamp.starts_with(boot_id_) || !absl::SimpleAtoi(stamp.substr(boot_id_.size()), &deadline)) {
+    throw std::runtime_error(fmt::format("{} is not from this boot", path));
+  }
+  if (get_change_time(descriptor, path).time_since_epoch().count() > deadline) {
+    throw std::runtime_error(fmt::format("another program has changed {}", path));
+  }
+}
+
+void JournalFiles::extend_change_deadline() {
+  const WallTime now = std::chrono::system_clock::now();
+  if (!stamp_ || now + kChangeDeadlineDelay / 2 < change_deadline_) return;
+  const WallTime deadline = now + kChangeDeadlineDelay;
+  write_bytes(*stamp_, stamp_path_, 0, fmt::format("{} {:20}\n", boot_id_, deadline.time_since_epoch().count()));
+  change_deadline_ = deadline;
+}
+
+Result<std::string_view> JournalFiles::read_disk_copy() {
+  return catch_file_error([&]() -> std::string_view {
+    if (!std::filesystem::exists(copy_path_)) return {};
+    return content_ = read_file(open_file(copy_path_, O_RDONLY), copy_path_);
+  });
+}
+
+Result<> JournalFiles::create_next_file() {
+  remove_file(File::next);
+  return catch_file_error([&] {
+    auto& [path, descriptor] = get_file(File::next);
+    descriptor = std::make_shared<Descriptor>(
+        stamp_ ? open_file(path, O_RDWR | O_CREAT | O_EXCL)
+               : Descriptor(check_system_call(memfd_create("journal", MFD_CLOEXEC), "create " + path)));
+  });
+}
+
+Result<> JournalFiles::write_file(File file, std::uint64_t offset, std::string_view bytes) {
+  return catch_file_error([&] {
+    const auto& [path, descriptor] = get_file(file);
+    extend_change_deadline();
+    write_bytes(*descriptor, path, offset, bytes);
+    // The preamble at offset 0 follows each append, and the disk copy does not need it.
+    if (file == File::next && offset > 0) copier_.set_next_source({descriptor, offset + bytes.size()});
+  });
+}
+
+Result<> JournalFiles::replace_current_file() {
+  return catch_file_error([&] {
+    auto& [current, next] = files_;
+    extend_change_deadline();
+    if (stamp_) check_system_call(rename(next.path.c_str(), current.path.c_str()), "rename " + next.path);
+    close_file(File::current);
+    current.descriptor.swap(next.descriptor);
+  });
+}
+
+void JournalFiles::remove_file(File file) {
+  const std::string& path = get_file(file).path;
+  if (stamp_ && unlink(path.c_str()) != 0 && errno != ENOENT && file == File::current) {
+    // A restart would take the outdated file for the whole journal.
+    check_invariant(false, fmt::format("{} can be removed: {}", path, std::strerror(errno)).c_str());
+  }
+  close_file(file);
+}
+
+void JournalFiles::close_file(File file) {
+  if (auto& descriptor = get_file(file).descriptor) copier_.release_file(std::move(descriptor));
+}
+
+void JournalFiles::publish_version(std::uint64_t version, std::uint64_t size) {
+  copier_.set_current_source({get_file(File::current).descriptor, size}, version);
+}
+
+}  // namespace pomona::witness

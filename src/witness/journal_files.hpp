@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+
+#include "replication/journal_storage.hpp"
+#include "witness/journal_copier.hpp"
+
+namespace pomona::witness {
+
+// One voter's journal in its runtime directory, and the copy in its state directory.
+class JournalFiles final : public replication::JournalStorage {
+ public:
+  // Locks the files against other processes, or throws std::runtime_error. Without a runtime directory, the runtime
+  // files are anonymous and end with the process. `handle_sync` is called on another thread, after a requested sync.
+  JournalFiles(const VoterDirectories& directories, GroupId group, failover::VoterId voter,
+               std::function<void()> handle_sync);
+
+  Result<std::string_view> read_current_file() override;
+  Result<std::string_view> read_disk_copy() override;
+  void release_content() override { std::string().swap(content_); }
+
+  Result<> create_next_file() override;
+  Result<> write_file(File file, std::uint64_t offset, std::string_view bytes) override;
+  Result<> replace_current_file() override;
+  void remove_file(File file) override;
+
+  void publish_version(std::uint64_t version, std::uint64_t size) override;
+  void request_sync() override { copier_.request_sync(); }
+  std::uint64_t get_synced_version() const override { return copier_.get_synced_version(); }
+  std::string get_sync_error() const override { return copier_.get_error(); }
+
+ private:
+  struct RuntimeFile {
+    std::string path;
+    std::shared_ptr<const port::Descriptor> descriptor;
+  };
+
+  RuntimeFile& get_file(File file) { return files_.at(to_underlying(file)); }
+  // Throws unless the stamp file shows that this boot's last process made the last change to `descriptor`.
+  void check_stamp(const port::Descriptor& descriptor);
+  // Precedes each change of a runtime file.
+  void extend_change_deadline();
+  void close_file(File file);
+
+  const std::string copy_path_;
+  const std::string boot_id_;
+  // Holds the lock, the boot's identifier and change_deadline_. Absent without a runtime directory.
+  std::string stamp_path_;
+  std::optional<port::Descriptor> stamp_;
+  WallTime change_deadline_;
+  std::array<RuntimeFile, 2> files_;
+  std::string content_;
+  JournalCopier copier_;
+};
+
+}  // namespace pomona::witness
