@@ -19,7 +19,8 @@ void RequestQueue::submit_request(control::Request request, api::ResponseHandler
   const auto* teardown = std::get_if<control::DeleteCall>(&request);
   const bool is_urgent = teardown == nullptr || !teardown->waits_for_drain;
   const auto* read = std::get_if<control::GetCall>(&request);
-  const bool needs_journal = read != nullptr ? !read->is_speculative : !std::holds_alternative<control::ListCalls>(request);
+  const bool needs_journal =
+      read != nullptr ? !read->is_speculative : !std::holds_alternative<control::ListCalls>(request);
 
   ++queued_count_;
   submitted_requests_.push_item({{std::move(handler), now, is_setup, needs_journal}, std::move(request)}, is_urgent);

@@ -113,8 +113,8 @@ void JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source)
   for (auto offset = static_cast<off_t>(copy->source.size); std::cmp_less(offset, source.size);) {
     const ssize_t size = sendfile(copy->target.get(), source.file->get(), &offset, source.size - offset);
     if (check_system_call(static_cast<int>(size), "write " + path_) == 0) {
-      throw std::runtime_error(fmt::format("cannot write {}: the runtime file has {} bytes, expected {}", path_,
-                                           offset, source.size));
+      throw std::runtime_error(
+          fmt::format("cannot write {}: the runtime file has {} bytes, expected {}", path_, offset, source.size));
     }
   }
   check_system_call(fdatasync(copy->target.get()), "sync " + path_);

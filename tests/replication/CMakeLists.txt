@@ -1,2 +1,3 @@
 pomona_add_test(replication_test pomona_replication)
 pomona_add_fuzzer(replica_fuzzer pomona_replication)
+pomona_add_fuzzer(journal_fuzzer pomona_replication)

@@ -1,0 +1,108 @@
+#include "relay/journal_gate.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/replication/journaled_list.hpp"
+#include "tests/replication/memory_journal_storage.hpp"
+
+namespace pomona::relay {
+namespace {
+
+using control::Outcome;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class JournalGateTest : public testing::Test {
+ protected:
+  JournalGateTest() {
+    storage.syncs_on_request = false;
+    voter.finish_compaction();
+    gate.handle_assignment({.role = failover::Role::active});
+  }
+
+  // Executes `request` unless the gate refuses it. Each one changes the log.
+  void execute_request(control::Request request) {
+    const auto handle_response = [this](const control::Response& response) {
+      outcomes.push_back(response.outcome);
+      last_message = response.message;
+    };
+    requests.submit_request(std::move(request), handle_response, now);
+    RequestQueue::Batch batch;
+    requests.take_requests(1, now += RequestQueue::kTeardownDelay, batch);
+    gate.refuse_setups(batch);
+    for (const auto& entry : batch) {
+      voter.append_value("change", 1, true);
+      gate.submit_response(entry.first, {});
+    }
+    release_responses();
+  }
+
+  void release_responses() {
+    gate.release_responses(now);
+    requests.deliver_responses();
+  }
+
+  void list_follower() {
+    gate.handle_assignment({.role = failover::Role::active, .followers = {{.stage = failover::FollowerStage::listed}}});
+  }
+
+  replication::MemoryJournalStorage storage;
+  replication::JournaledList voter{storage, 1};
+  RequestQueue requests{{}, [] {}};
+  JournalGate gate{voter.journal, requests};
+  TimePoint now;
+  std::vector<Outcome> outcomes;
+  std::string last_message;
+};
+
+TEST_F(JournalGateTest, OnlyVoterAcknowledgesWhatIsSynced) {
+  execute_request(control::CreateCall{});
+  EXPECT_THAT(outcomes, IsEmpty());
+  ASSERT_TRUE(storage.is_sync_requested);
+  storage.sync_disk_copy();
+  execute_request(control::DeleteCall{});
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
+  EXPECT_TRUE(storage.is_sync_requested);
+}
+
+TEST_F(JournalGateTest, ListingAndSpeculativeReadDoNotWait) {
+  execute_request(control::GetCall{});
+  execute_request(control::GetCall{.is_speculative = true});
+  execute_request(control::ListCalls{});
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::ok, Outcome::ok));
+}
+
+TEST_F(JournalGateTest, ActiveWithAListedFollowerDoesNotDependOnItsDisk) {
+  list_follower();
+  storage.sync_error = "Input/output error";
+  execute_request(control::CreateCall{});
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
+}
+
+TEST_F(JournalGateTest, FailedDiskRefusesSetupsAndLeavesTheOutcomeOfATeardownOpen) {
+  storage.sync_error = "Input/output error";
+  execute_request(control::CreateCall{});
+  EXPECT_EQ(last_message, "the journal cannot be saved: Input/output error");
+  EXPECT_EQ(voter.state.log.get_last_index(), 0U);
+  execute_request(control::DeleteCall{});
+  now += JournalGate::kTimeout;
+  release_responses();
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::overloaded, Outcome::not_active));
+  EXPECT_THAT(last_message, HasSubstr("Input/output error"));
+}
+
+TEST_F(JournalGateTest, ChangeIsAcknowledgedOnlyOnceTheRuntimeFileHasIt) {
+  list_follower();
+  storage.capacity = 0;
+  execute_request(control::CreateCall{});
+  execute_request(control::CreateCall{});
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::overloaded));
+  storage.capacity = SIZE_MAX;
+  voter.finish_compaction();
+  release_responses();
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::overloaded, Outcome::ok));
+}
+
+}  // namespace
+}  // namespace pomona::relay

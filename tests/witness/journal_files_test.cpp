@@ -1,0 +1,158 @@
+#include "witness/journal_files.hpp"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <semaphore>
+
+#include "config/reader.hpp"
+#include "tests/replication/journaled_list.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::witness {
+namespace {
+
+using replication::JournalOrigin;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kFileName = "group-0-relay-1.journal";
+constexpr const char* kStampName = "group-0-relay-1.journal-stamp";
+constexpr const char* kCopyName = "group-0-relay-1.journal-copy";
+constexpr failover::VoterId kVoter{1};
+
+bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = Clock::now() + 20s;
+  while (!condition() && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  return condition();
+}
+
+class JournalFilesTest : public testing::Test {
+ protected:
+  void stop_process() {
+    voter.reset();
+    files.reset();
+  }
+
+  // Returns the values that the new process has loaded.
+  std::vector<std::string> restart_process() {
+    stop_process();
+    files.emplace(directories, GroupId{0}, kVoter, [this] { sync_semaphore.release(); });
+    voter.emplace(*files, 1000 * ++start_count, replication::JournalConfig{.min_compaction_size = 1000});
+    voter->finish_compaction();
+    return voter->list_values();
+  }
+
+  bool is_synced() const { return files->get_synced_version() == voter->journal.get_log_version(); }
+
+  // Returns the values that a power loss would leave now.
+  std::vector<std::string> load_disk_copy() const {
+    const test::TemporaryDirectory directory;
+    copy_file(state.get_path() / kCopyName, directory.get_path() / kCopyName);
+    JournalFiles copied_files({directory.get_path()}, GroupId{0}, kVoter, {});
+    return replication::JournaledList(copied_files, 1).list_values();
+  }
+
+  const replication::JournalStatus& get_status() const { return voter->journal.get_status(); }
+
+  const test::TemporaryDirectory state;
+  const test::TemporaryDirectory runtime;
+  VoterDirectories directories{state.get_path(), runtime.get_path()};
+  std::counting_semaphore<> sync_semaphore{0};
+  std::uint64_t start_count = 0;
+  std::optional<JournalFiles> files;
+  std::optional<replication::JournaledList> voter;
+};
+
+TEST_F(JournalFilesTest, RestartKeepsTheJournalAndItHasOneOwner) {
+  restart_process();
+  const Incarnation id = get_status().id;
+  voter->append_value("a");
+  EXPECT_THAT(restart_process(), ElementsAre("a"));
+  EXPECT_EQ(get_status().id, id);
+  EXPECT_THROW(JournalFiles(directories, GroupId{0}, kVoter, {}), std::system_error);
+}
+
+TEST_F(JournalFilesTest, ExitSyncsTheDiskCopy) {
+  directories.runtime.clear();
+  restart_process();
+  voter->append_value("a");
+  EXPECT_THAT(restart_process(), ElementsAre("a"));
+  EXPECT_EQ(get_status().origin, JournalOrigin::disk_copy);
+}
+
+TEST_F(JournalFilesTest, DiskCopyFollowsWithoutARequest) {
+  restart_process();
+  voter->append_value("a");
+  ASSERT_TRUE(wait_until([&] { return is_synced(); }));
+  EXPECT_THAT(load_disk_copy(), ElementsAre("a"));
+}
+
+TEST_F(JournalFilesTest, RequestedSyncCoversTheLogAtEachStepOfACompaction) {
+  restart_process();
+  for (int index = 0; index < 1000; ++index) voter->append_value(std::to_string(index));
+  while (get_status().compaction_count < 2) {
+    voter->commit_log();
+    voter->run_compaction_step();
+    voter->append_value("value");
+    files->request_sync();
+    ASSERT_TRUE(sync_semaphore.try_acquire_for(20s));
+    ASSERT_TRUE(is_synced());
+    ASSERT_EQ(load_disk_copy(), voter->list_values());
+  }
+  EXPECT_EQ(file_size(state.get_path() / kCopyName), get_status().file_size);
+}
+
+TEST_F(JournalFilesTest, RestoredRuntimeFilesAreNotTakenForTheJournal) {
+  restart_process();
+  const Incarnation id = get_status().id;
+  const std::string file = config::load_file(runtime.get_path() / kFileName).value();
+  const std::string stamp = config::load_file(runtime.get_path() / kStampName).value();
+  voter->append_value("a");
+  stop_process();
+  std::this_thread::sleep_for(kChangeDeadlineDelay + 20ms);
+  runtime.write_file(kFileName, file);
+  runtime.write_file(kStampName, stamp);
+  EXPECT_THAT(restart_process(), ElementsAre("a"));
+  EXPECT_NE(get_status().id, id);
+  EXPECT_THAT(get_status().load_error, HasSubstr("another program has changed"));
+}
+
+TEST_F(JournalFilesTest, RuntimeFileOfAnEarlierBootIsNotTakenForTheJournal) {
+  directories.state.clear();
+  restart_process();
+  voter->append_value("a");
+  stop_process();
+  runtime.write_file(kStampName, "x" + config::load_file(runtime.get_path() / kStampName).value().substr(1));
+  EXPECT_THAT(restart_process(), IsEmpty());
+  EXPECT_THAT(get_status().load_error, HasSubstr("is not from this boot"));
+}
+
+TEST_F(JournalFilesTest, FullDiskDelaysOnlyTheCopyAndIsReported) {
+  const std::filesystem::path temporary_path = state.get_path() / (std::string(kCopyName) + ".next");
+  // The copier removes the link after its failure, which frees the disk for the next attempt.
+  std::filesystem::create_symlink("/dev/full", temporary_path);
+  restart_process();
+  EXPECT_EQ(voter->append_value("a"), 1U);
+  ASSERT_TRUE(wait_until([&] { return !files->get_sync_error().empty(); }));
+  EXPECT_THAT(files->get_sync_error(), HasSubstr(kCopyName));
+  ASSERT_TRUE(wait_until([&] { return is_synced() && files->get_sync_error().empty(); }));
+  EXPECT_THAT(load_disk_copy(), ElementsAre("a"));
+}
+
+TEST_F(JournalFilesTest, HungDiskDelaysOnlyTheCopyAndIsReported) {
+  // Opening a FIFO blocks until it has a reader.
+  const std::filesystem::path temporary_path = state.get_path() / (std::string(kCopyName) + ".next");
+  ASSERT_EQ(mkfifo(temporary_path.c_str(), 0600), 0);
+  restart_process();
+  EXPECT_TRUE(wait_until([&] { return !files->get_sync_error().empty(); }));
+  EXPECT_THAT(files->get_sync_error(), HasSubstr("has taken more than 1000 ms"));
+  EXPECT_EQ(voter->append_value("a"), 1U);
+  EXPECT_FALSE(is_synced());
+  const port::Descriptor reader = open_file(temporary_path, O_RDONLY | O_NONBLOCK);
+  EXPECT_TRUE(wait_until([&] { return is_synced(); }));
+}
+
+}  // namespace
+}  // namespace pomona::witness
