@@ -21,7 +21,7 @@ Result<> SecretIdFile::check_secret(const ClusterSecret& secret) const {
       .check_rotation(ClusterSecret(list_secret_ids(secret)))
       .map_error([&](const std::string& reason) {
         return fmt::format(
-            "{}. This relay last ran with secret_id={}, and restarting more hosts like this would end all calls. "
+            "{}. This relay last ran with secret_id={}, and restarting more hosts like this would silence all calls. "
             "Restore that secret, and see \"Rotating the cluster secret\" in the runbook. If the other nodes already "
             "have the new secret, or are stopped, delete {}",
             reason, ids_.front(), path_.string());

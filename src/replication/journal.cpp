@@ -56,7 +56,7 @@ bool Journal::open_runtime_file() {
   }
   // Any further bytes are of a write that has not completed, and so were never confirmed.
   runtime_file_size_ = *size;
-  reader_.emplace(file->substr(0, *size).substr(kJournalPreambleSize), config_.scope);
+  reader_.emplace(file->substr(0, *size).substr(kJournalPreambleSize), config_.scope, config_.capacity);
   return true;
 }
 
@@ -65,7 +65,7 @@ bool Journal::open_disk_copy() {
   const Result<std::string_view> file = storage_.read_disk_copy();
   if (!file) add_load_error(file.error());
   if (!file || file->empty()) return false;
-  reader_.emplace(file->substr(std::min(file->size(), kJournalPreambleSize)), config_.scope);
+  reader_.emplace(file->substr(std::min(file->size(), kJournalPreambleSize)), config_.scope, config_.capacity);
   return true;
 }
 
@@ -83,7 +83,7 @@ void Journal::finish_load(ReplicaState& state) {
     }
     state.restart_log({});
   }
-  if (status_.origin == JournalOrigin::runtime_file) {
+  if (status_.origin == JournalOrigin::runtime_file && reader_->get_capacity() == config_.capacity) {
     status_.id = reader_->get_journal_id();
     current_ = {runtime_file_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index};
   } else {
@@ -191,7 +191,7 @@ void Journal::begin_snapshot(EntryId base) {
   remove_next_file();
   if (!check_result(storage_.create_next_file())) return;
   next_ = {.size = kJournalPreambleSize, .term_ends = {base}, .applied_index = base.index};
-  append_to_next_file({Type::header, {{.incarnation = status_.id}, kJournalFormatVersion}, 0, config_.scope});
+  append_to_next_file({Type::header, {{.incarnation = status_.id}, kJournalFormatVersion}, config_.capacity, config_.scope});
   append_to_next_file({Type::snapshot_begin, base});
 }
 

@@ -11,8 +11,8 @@ inline constexpr std::size_t kJournalPreambleSize = 16;
 struct JournalRecord {
   // Files store these values.
   enum class Type : std::uint8_t {
-    // The first record. `id.index` is the format version, `id.term.incarnation` the journal's identifier, and
-    // `payload` its scope.
+    // The first record. `id.index` is the format version, `id.term.incarnation` the journal's identifier,
+    // `commit_index` its capacity and `payload` its scope.
     header = 1,
     // The second record. The snapshot covers the log up to `id`.
     snapshot_begin = 2,

@@ -60,6 +60,8 @@ Result<> JournalReader::read_header(const JournalRecord& record) {
                                          record.id.index, kJournalFormatVersion));
   }
   if (record.payload != scope_) return make_error("it is for {:?}, expected {:?}", record.payload, scope_);
+  capacity_ = record.commit_index;
+  if (capacity_ > max_capacity_) return make_error("its capacity is {}, expected at most {}", capacity_, max_capacity_);
   stage_ = Stage::snapshot_begin;
   journal_id_ = record.id.term.incarnation;
   return {};

@@ -8,8 +8,9 @@ namespace pomona::replication {
 // Replays the records of one journal file into a replica's state. Accepts any bytes.
 class JournalReader {
  public:
-  // `records` is the file after its preamble, and outlives the reader. So does `scope`, which the header must have.
-  JournalReader(std::string_view records, std::string_view scope) : unread_records_(records), scope_(scope) {}
+  // `records` is the file after its preamble, and outlives the reader. So does `scope`, which the header must have,
+  // with at most `max_capacity`.
+  JournalReader(std::string_view records, std::string_view scope, std::uint64_t max_capacity) : unread_records_(records), scope_(scope), max_capacity_(max_capacity) {}
 
   // Replays about one snapshot chunk's worth of records, and returns whether the file has ended. An error also ends
   // it. Throws std::runtime_error for the format of a later release, which this one must not overwrite.
@@ -20,6 +21,7 @@ class JournalReader {
   // True once the state has been changed.
   bool has_reset_state() const { return stage_ >= Stage::snapshot; }
   Incarnation get_journal_id() const { return journal_id_; }
+  std::uint64_t get_capacity() const { return capacity_; }
   std::uint64_t get_snapshot_size() const { return snapshot_size_; }
 
  private:
@@ -30,6 +32,8 @@ class JournalReader {
 
   std::string_view unread_records_;
   std::string_view scope_;
+  std::uint64_t max_capacity_;
+  std::uint64_t capacity_ = 0;
   Stage stage_ = Stage::header;
   Incarnation journal_id_{};
   std::uint64_t snapshot_size_ = 0;

@@ -1,43 +1,46 @@
 #include "witness/frame_responder.hpp"
 
 #include "packet/arp.hpp"
-#include "packet/udp.hpp"
 
 namespace pomona::witness {
-namespace {
 
-void answer_frame(Bytes frame, port::Port& port, Endpoint local, const RequestHandler& answer_request) {
+void FrameResponder::answer_frame(Bytes frame) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet) return;
-  port::Queue& queue = port.get_queue(0);
-  const packet::EthernetHeader reverse{ethernet->header.source, port.get_mac_address(), ethernet->header.vlan_id};
+  const packet::EthernetHeader reverse{ethernet->header.source, port_.get_mac_address(), ethernet->header.vlan_id};
   if (ethernet->ether_type == packet::EtherType::arp) {
     const auto arp = packet::parse_arp(ethernet->payload);
     if (!arp || arp->message.operation != packet::ArpOperation::request ||
-        arp->message.target_address != local.address) {
+        arp->message.target_address != local_.address) {
       return;
     }
-    std::uint8_t* output = port::allocate_frame_or_transmit(queue, packet::get_arp_frame_size(reverse));
+    std::uint8_t* output = port::allocate_frame_or_transmit(port_.get_queue(0), packet::get_arp_frame_size(reverse));
     if (output != nullptr)
       packet::write_arp_frame(output, reverse, {packet::make_arp_reply(arp->message, reverse.source)});
     return;
   }
   const auto udp = packet::parse_udp_frame(frame);
-  if (!udp || udp->header.destination != local) return;
-  const Result<std::string> reply = answer_request(udp->payload, udp->header.source);
-  const packet::UdpFrameHeader header{.ethernet = reverse, .source = local, .destination = udp->header.source};
-  std::uint8_t* output = reply ? port::allocate_frame_or_transmit(queue, header.get_size() + reply->size()) : nullptr;
-  if (output != nullptr) std::ranges::copy(*reply, packet::write_udp_frame_header(output, header, reply->size()));
+  if (!udp || udp->header.destination != local_) return;
+  if (const std::optional<std::string> reply = handler_(udp->payload, udp->header.source)) {
+    return_paths_.store_path(udp->header.source.address, reverse);
+    send_datagram(udp->header.source, *reply);
+  }
 }
 
-}  // namespace
-
-bool answer_frames(port::Port& port, Endpoint local, const RequestHandler& answer_request) {
-  const std::span<const MutableBytes> frames = port.get_queue(0).receive_frames();
+bool FrameResponder::answer_frames() {
+  const std::span<const MutableBytes> frames = port_.get_queue(0).receive_frames();
   if (frames.empty()) return false;
-  for (const Bytes frame : frames) answer_frame(frame, port, local, answer_request);
-  port.get_queue(0).transmit_frames();
+  for (const Bytes frame : frames) answer_frame(frame);
+  port_.get_queue(0).transmit_frames();
   return true;
+}
+
+void FrameResponder::send_datagram(Endpoint destination, std::string_view payload) {
+  const packet::EthernetHeader* ethernet = return_paths_.find_path(destination.address);
+  if (ethernet == nullptr) return;
+  const packet::UdpFrameHeader header{.ethernet = *ethernet, .source = local_, .destination = destination};
+  std::uint8_t* output = port::allocate_frame_or_transmit(port_.get_queue(0), header.get_size() + payload.size());
+  if (output != nullptr) std::ranges::copy(payload, packet::write_udp_frame_header(output, header, payload.size()));
 }
 
 }  // namespace pomona::witness

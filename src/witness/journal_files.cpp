@@ -18,12 +18,16 @@ std::string make_path(const std::filesystem::path& directory, const std::string&
   return directory.empty() ? "" : (directory / name).string();
 }
 
+const std::filesystem::path& select_runtime_directory(const VoterDirectories& directories) {
+  return directories.runtime.empty() ? directories.state : directories.runtime;
+}
+
 void check_runtime_directory(const std::string& directory) {
   struct statfs status {};
   if (directory.empty()) {
     spdlog::warn("event=journal_not_stored reason=\"without runtime_directory, each restart loses the journal\"");
   } else if (statfs(directory.c_str(), &status) == 0 && status.f_type != TMPFS_MAGIC) {
-    spdlog::warn("event=journal_on_disk reason=\"runtime_directory is not on tmpfs, so its disk can delay commits\"");
+    spdlog::warn("event=journal_on_disk directory={:?} reason=\"a disk can delay commits; set runtime_directory to a tmpfs\"", directory);
   }
 }
 
@@ -33,12 +37,13 @@ JournalFiles::JournalFiles(const VoterDirectories& directories, GroupId group, f
                            std::function<void()> handle_sync)
     : copy_path_(make_path(directories.state, format_file_stem(group, voter) + ".journal-copy")),
       boot_id_(read_boot_id()),
-      stamp_path_(make_path(directories.runtime, format_file_stem(group, voter) + ".journal-stamp")),
+      stamp_path_(make_path(select_runtime_directory(directories), format_file_stem(group, voter) + ".journal-stamp")),
       // Before the copier exists, because that removes a temporary file which another process may own.
       stamp_(stamp_path_.empty() ? std::nullopt : std::optional(open_locked_file(stamp_path_, O_RDWR | O_CREAT))),
       copier_(copy_path_, std::move(handle_sync)) {
-  check_runtime_directory(directories.runtime);
-  get_file(File::current).path = directories.runtime / (format_file_stem(group, voter) + ".journal");
+  const std::filesystem::path& directory = select_runtime_directory(directories);
+  check_runtime_directory(directory);
+  get_file(File::current).path = directory / (format_file_stem(group, voter) + ".journal");
   get_file(File::next).path = get_file(File::current).path + ".next";
   remove_file(File::next);
 }

@@ -11,7 +11,7 @@ namespace pomona::witness {
 class JournalFiles final : public replication::JournalStorage {
  public:
   // Locks the files against other processes, or throws std::runtime_error. Without a runtime directory, the runtime
-  // files are anonymous and end with the process. `handle_sync` is called on another thread, after a requested sync.
+  // files are in the state directory. Without either, they end with the process. `handle_sync` is called on another thread, after a requested sync.
   JournalFiles(const VoterDirectories& directories, GroupId group, failover::VoterId voter,
                std::function<void()> handle_sync);
 
@@ -44,7 +44,7 @@ class JournalFiles final : public replication::JournalStorage {
 
   const std::string copy_path_;
   const std::string boot_id_;
-  // Holds the lock, the boot's identifier and change_deadline_. Absent without a runtime directory.
+  // Holds the lock, the boot's identifier and change_deadline_. Absent without a directory.
   std::string stamp_path_;
   std::optional<port::Descriptor> stamp_;
   WallTime change_deadline_;

@@ -154,6 +154,18 @@ TEST_F(JournalTest, FileOfAnotherScopeOrProgramIsNotLoaded) {
   EXPECT_THAT(voter->list_values(), IsEmpty());
 }
 
+TEST_F(JournalTest, StateSurvivesAnIncreaseOfTheCapacityButNoDecrease) {
+  append_committed_values(2);
+  ++config.capacity;
+  restart_process();
+  voter->finish_compaction();
+  EXPECT_THAT(voter->list_values(), ElementsAre("0", "1"));
+  --config.capacity;
+  restart_process();
+  EXPECT_THAT(get_status().load_error, HasSubstr("its capacity is 1, expected at most 0"));
+  EXPECT_THAT(voter->list_values(), IsEmpty());
+}
+
 TEST_F(JournalTest, FileOfALaterReleaseIsRefusedInsteadOfOverwritten) {
   std::string records;
   append_journal_record({JournalRecord::Type::header, {.index = kJournalFormatVersion + 1}}, records);

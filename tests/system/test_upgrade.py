@@ -4,15 +4,20 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import tempfile
+import time
 import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-from lab import BIN_DIRECTORY, wait_until
+from conftest import require_root
+from kamailio import make_rtpengine_scenario
+from lab import BIN_DIRECTORY, Cluster, wait_until
+from ng_client import NgCall
 from scenario import make_fault, write_scenario
 
 PREVIOUS_BIN_DIRECTORY = Path(os.environ.get("POMONA_PREVIOUS_BIN_DIRECTORY",
@@ -28,7 +33,7 @@ def voter_state_directory() -> Iterator[Path]:
 
 @pytest.fixture
 def previous_lab(tmp_path: Path, voter_state_directory: Path) -> Path:
-    """Returns the previous release's lab, which also runs etcd. In it, a voter's first restart is its upgrade."""
+    """Returns the previous release's lab, which also runs etcd. In it, a node's first restart is its upgrade."""
     if not PREVIOUS_BIN_DIRECTORY.exists():
         pytest.skip("the upgrade tests need `make previous-release`")
     directory = tmp_path / "bin"
@@ -41,6 +46,10 @@ def previous_lab(tmp_path: Path, voter_state_directory: Path) -> Path:
         """)
     (directory / "pomona").chmod(0o755)
     return Path(shutil.copy(PREVIOUS_BIN_DIRECTORY / "pomona-lab", directory))
+
+
+def run_previous_lab(program: Path, state_directory: Path, command: str, *arguments: str | Path) -> None:
+    subprocess.run([program, command, "--state-dir", state_directory, *arguments], check=True)
 
 
 def run_ctl(state_directory: Path, arguments: str) -> str:
@@ -67,6 +76,8 @@ def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab:
     assert "feature_level" not in json.loads(run_ctl(tmp_path, "status --json"))
     run_ctl(tmp_path, "wait --standbys 2 --voters 5 --feature-level 1 --timeout-s 30")
     assert sorted(path.parent.name for path in voter_state_directory.glob("*/*.voter")) == VOTER_NAMES
+    wait_until(lambda: len(list(voter_state_directory.glob("*/*.journal-copy"))) == len(VOTER_NAMES),
+               "every voter has a journal")
 
     assert lab.wait(60) == 0
     report = json.loads(report_path.read_text())
@@ -75,11 +86,49 @@ def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab:
         assert re.search("event=config_warning .*etcd: ignored", path.read_text()), path
 
 
+def test_agents_are_upgraded_after_the_level_has_risen(tmp_path: Path, previous_lab: Path) -> None:
+    require_root("--client-namespace")
+    cluster = Cluster(tmp_path, f"pomona-test-{os.getpid()}")
+
+    def restart_node(target: str) -> None:
+        run_previous_lab(previous_lab, tmp_path, "fault", "restart", target)
+        run_ctl(tmp_path, "wait --standbys 2 --voters 5 --engines 3")
+
+    def start_call() -> NgCall:
+        call = NgCall(cluster)
+        call.send_sdp("offer", "ab")
+        call.send_sdp("answer", "ab")
+        return call
+
+    (tmp_path / "scenario.toml").write_text(make_rtpengine_scenario(3, 300))
+    run_previous_lab(previous_lab, tmp_path, "up", tmp_path / "scenario.toml", "--network", "xdp",
+                     "--client-namespace", str(cluster.client_namespace))
+    try:
+        calls = [start_call() for _ in range(6)]
+        run_previous_lab(previous_lab, tmp_path, "fault", "kill", "arbiter:all")
+        time.sleep(1)
+        for target in "witness:0", "witness:1", "relay:0", "relay:1", "relay:2":
+            restart_node(target)
+            calls.append(start_call())
+            for call in calls:
+                call.check_audio("ab")
+        run_ctl(tmp_path, "wait --feature-level 1")
+        for index in range(3):
+            # The calls depend on no engine's store, whatever mix of releases the engines run.
+            for relay in cluster.description["relays"]:
+                os.kill(relay["pid"], signal.SIGSTOP)
+            for relay_index in range(3):
+                run_previous_lab(previous_lab, tmp_path, "fault", "restart", f"relay:{relay_index}")
+            restart_node(f"engine:{index}")
+            calls.append(start_call())
+            for call in calls:
+                call.check_audio("ab")
+    finally:
+        run_previous_lab(previous_lab, tmp_path, "down")
+
+
 def test_stopped_group_continues_above_the_imported_epoch(tmp_path: Path, previous_lab: Path,
                                                           voter_state_directory: Path) -> None:
-    def run_previous_lab(command: str, *arguments: str | Path) -> None:
-        subprocess.run([previous_lab, command, "--state-dir", tmp_path, *arguments], check=True)
-
     def get_epoch() -> int:
         return int(json.loads(run_ctl(tmp_path, "wait --standbys 2 --voters 5 --json"))["epoch"])
 
@@ -94,7 +143,7 @@ def test_stopped_group_continues_above_the_imported_epoch(tmp_path: Path, previo
         return subprocess.check_output(["etcdctl", "--endpoints", url, "get", "--print-value-only",
                                         "/pomona/groups/0/view"])
 
-    run_previous_lab("up", write_scenario(tmp_path, traffic={"calls": 0}))
+    run_previous_lab(previous_lab, tmp_path, "up", write_scenario(tmp_path, traffic={"calls": 0}))
     try:
         run_ctl(tmp_path, "switchover")
         previous_epoch = get_epoch()
@@ -102,13 +151,13 @@ def test_stopped_group_continues_above_the_imported_epoch(tmp_path: Path, previo
         # Without the engines, no running node knows the epoch.
         targets = [name.replace("-", ":") for name in VOTER_NAMES] + [f"engine:{index}" for index in range(4)]
         for target in targets:
-            run_previous_lab("fault", "kill", target)
+            run_previous_lab(previous_lab, tmp_path, "fault", "kill", target)
         assert "view: " in import_view(b"junk").stderr
         assert (result := import_view(value)).returncode == 0, result.stderr
         imported_epoch = int(result.stdout.split()[-1].rstrip("."))
         for target in reversed(targets):
-            run_previous_lab("fault", "restart", target, "--reboot")
+            run_previous_lab(previous_lab, tmp_path, "fault", "restart", target, "--reboot")
         assert get_epoch() > imported_epoch >= previous_epoch
         assert import_view(value).returncode == 1, "a running relay's file is locked"
     finally:
-        run_previous_lab("down")
+        run_previous_lab(previous_lab, tmp_path, "down")

@@ -75,11 +75,22 @@ TEST_F(JournalFilesTest, RestartKeepsTheJournalAndItHasOneOwner) {
 }
 
 TEST_F(JournalFilesTest, ExitSyncsTheDiskCopy) {
-  directories.runtime.clear();
   restart_process();
   voter->append_value("a");
+  stop_process();
+  std::filesystem::remove(runtime.get_path() / kFileName);
   EXPECT_THAT(restart_process(), ElementsAre("a"));
   EXPECT_EQ(get_status().origin, JournalOrigin::disk_copy);
+}
+
+TEST_F(JournalFilesTest, WithoutDirectoriesTheJournalEndsWithTheProcess) {
+  directories = {};
+  restart_process();
+  EXPECT_EQ(voter->append_value("a"), 1U);
+  voter->load_journal();
+  EXPECT_THAT(voter->list_values(), ElementsAre("a"));
+  EXPECT_TRUE(wait_until([&] { return is_synced(); }));
+  EXPECT_THAT(restart_process(), IsEmpty());
 }
 
 TEST_F(JournalFilesTest, DiskCopyFollowsWithoutARequest) {

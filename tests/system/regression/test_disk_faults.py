@@ -1,4 +1,4 @@
-"""The voters' disks are full, or have lost their votes."""
+"""The voters' disks are full, or have lost their votes and journals."""
 
 import contextlib
 import itertools
@@ -52,11 +52,11 @@ def wait_for_echo(cluster, timeout_s):
     return poll_until(has_echo, timeout_s)
 
 
-def test_engines_with_a_higher_epoch_rejoin_with_their_calls():
+def test_group_without_any_disk_resumes_above_the_epoch_of_its_engines():
     with Scenario(has_guard=True) as cluster:
         restart_everything(cluster, restarts_agents=False, empties_disks=True)
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
-        assert poll_until(lambda: cluster.count_existing_calls([f"call-{number}" for number in range(5)]) == 5, 5)
+        assert cluster.send_to_active("GET", "/v1/calls")[1]["calls"] == []
         assert wait_for_echo(cluster, 10)
 
 
@@ -64,6 +64,7 @@ def test_group_resumes_behind_a_guard_after_every_other_node_has_restarted():
     with Scenario(has_guard=True) as cluster:
         restart_everything(cluster, restarts_agents=True, empties_disks=False)
         assert wait_for_echo(cluster, 4)
+        assert cluster.count_existing_calls([f"call-{number}" for number in range(5)]) == 5
 
 
 class SmallDiskScenario(Scenario):

@@ -1,8 +1,9 @@
-"""A restart cannot skip a step of a secret rotation."""
+"""A restart cannot skip a step of a secret rotation, and one that does loses no call."""
 
 import os
 import signal
 
+from lab import BIN_DIRECTORY
 from namespace_cluster import poll_until
 from namespace_groups import Scenario
 
@@ -27,7 +28,7 @@ class RuntimeDirectoryScenario(Scenario):
         assert f"delete {self.directory}" in (self.directory / f"logs/relay-{index}.log").read_text().splitlines()[-1]
 
 
-def test_restart_with_a_replaced_secret_is_refused_before_a_call_is_lost():
+def test_restart_with_a_replaced_secret_is_refused():
     with RuntimeDirectoryScenario() as cluster:
         call_ids = cluster.create_calls("call", 20000, 5)
         assert poll_until(lambda: all(cluster.get_id_path(index).exists() for index in range(3)), 5)
@@ -70,3 +71,20 @@ def test_wrong_secret_can_be_corrected_and_a_restart_can_follow_a_reload():
             assert poll_until(lambda: len(cluster.read_events("event=reloaded")) > count, 5)
         cluster.restart_relay(0)
         assert poll_until(lambda: cluster.get_status(0), 10)
+
+
+def test_calls_survive_a_rolling_restart_with_a_replaced_secret():
+    """Without a runtime directory, nothing refuses these restarts."""
+    with Scenario() as cluster:
+        call_ids = cluster.create_calls("call", 20000, 5)
+        relay_indexes = cluster.list_indexes_by_role()
+        (cluster.directory / "cluster.secret").write_text(os.urandom(16).hex())
+        for index in reversed(relay_indexes):
+            cluster.restart_relay(index)
+            assert poll_until(lambda: cluster.get_status(index), 10)
+        for index in range(cluster.engine_count):
+            cluster.stop_process(f"agent-{index}")
+            cluster.start_process(f"engine{index}", f"agent-{index}",
+                                  f"{BIN_DIRECTORY}/pomona agent --config {cluster.directory}/agent-{index}.toml")
+        assert poll_until(cluster.is_complete, 30), cluster.describe_roles()
+        assert cluster.count_existing_calls(call_ids) == len(call_ids)
