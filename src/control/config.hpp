@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,16 +17,14 @@ namespace pomona::control {
 struct Config {
   // Names this relay and its group.
   replication::Config replication;
-  // The other relays of the group.
-  std::set<RelayId> peers;
   // The cluster secret, which makes pin tokens unpredictable.
   ClusterSecret secret;
   Ipv4Address media_address{};
   VirtualEndpointSpace virtual_endpoints;
   // Of this group and of the others.
   std::vector<GroupPrefix> group_prefixes;
-  // An engine with one of these as its media address fails together with this relay.
-  std::vector<Ipv4Address> host_addresses;
+  // The first virtual IP of each group. If it is empty, groups exchange no claims.
+  std::map<GroupId, Ipv4Address> group_addresses;
 
   // The longest time that a packet may take from the relay to an SBC.
   Duration drain_interval = 100ms;
