@@ -1,7 +1,7 @@
 #include "relay/control_loop.hpp"
 
 #include "common/cpu_time.hpp"
-#include "relay/poll_loop.hpp"
+#include "net/poll_loop.hpp"
 
 namespace pomona::relay {
 
@@ -12,7 +12,7 @@ ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& datapl
       busy_poll_policy_(config.control_busy_poll_duration, [] { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }) {}
 
 void ControlLoop::run(const std::stop_token& stop_token) {
-  run_poll_loop(loop_, stop_token, [&] { return poll_for_input(iteration_.run_iteration()); });
+  net::run_poll_loop(loop_, stop_token, [&] { return poll_for_input(iteration_.run_iteration()); });
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {

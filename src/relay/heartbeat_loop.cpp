@@ -49,11 +49,11 @@ witness::VoteSocket::Handler HeartbeatLoop::make_datagram_handler() {
 }
 
 void HeartbeatLoop::run(const std::stop_token& stop_token) {
-  run_poll_loop(loop_, stop_token, [this] { return run_iteration(); });
+  net::run_poll_loop(loop_, stop_token, [this] { return run_iteration(); });
 }
 
 void HeartbeatLoop::run_renewals(const std::stop_token& stop_token) {
-  run_poll_loop(renewal_loop_, stop_token, [this] { return core_.run_renewal_iteration(); });
+  net::run_poll_loop(renewal_loop_, stop_token, [this] { return core_.run_renewal_iteration(); });
 }
 
 void HeartbeatLoop::post_progress(failover::Progress progress) {

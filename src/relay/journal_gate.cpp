@@ -6,9 +6,8 @@ using control::Outcome;
 
 void JournalGate::handle_assignment(const failover::Assignment& assignment) {
   is_active_ = assignment.role == failover::Role::active;
-  if (!is_active_) return;
-  needs_sync_ =
-      std::ranges::count(assignment.followers, failover::FollowerStage::listed, &failover::Follower::stage) == 0;
+  // Responses that are held at a step-down keep their condition.
+  if (is_active_) needs_sync_ = assignment.needs_sync;
 }
 
 std::uint64_t JournalGate::get_saved_version() const {

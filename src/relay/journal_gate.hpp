@@ -38,7 +38,6 @@ class JournalGate {
   const replication::Journal& journal_;
   RequestQueue& requests_;
   bool is_active_ = false;
-  // No other voter has the changes, so only the disk copy lets them survive a power loss.
   bool needs_sync_ = false;
   std::uint64_t requested_version_ = 0;
   std::deque<HeldResponse> held_responses_;

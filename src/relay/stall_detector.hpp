@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "relay/poll_loop.hpp"
+#include "net/poll_loop.hpp"
 
 namespace pomona::relay {
 
@@ -13,9 +13,9 @@ class StallDetector {
   explicit StallDetector(Duration timeout) : timeout_(timeout) {}
 
   // Returns whether `progress_time`, which the observed thread updates, has not changed for the timeout. A longer
-  // interval between two calls than kMaxPollInterval was a stall of the caller, so it counts only as that much.
+  // interval between two calls than net::kMaxPollInterval was a stall of the caller, so it counts only as that much.
   bool check_stalled(TimePoint progress_time, TimePoint now) {
-    const Duration elapsed = std::min(now - std::exchange(last_check_time_, now), kMaxPollInterval);
+    const Duration elapsed = std::min(now - std::exchange(last_check_time_, now), net::kMaxPollInterval);
     const bool has_progressed = std::exchange(progress_time_, progress_time) != progress_time;
     stall_duration_ = has_progressed ? Duration::zero() : stall_duration_ + elapsed;
     return stall_duration_ >= timeout_;

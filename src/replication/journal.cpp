@@ -14,6 +14,12 @@ constexpr std::size_t kMaxWriteSize = 256 << 10;
 
 }  // namespace
 
+JournalConfig make_journal_config(const VirtualEndpointSpace& virtual_endpoints) {
+  return {.scope = fmt::format("first_address={} first_port={} port_count={}", to_string(virtual_endpoints.first_address),
+                               virtual_endpoints.first_port, virtual_endpoints.port_count),
+          .capacity = virtual_endpoints.get_slot_count()};
+}
+
 std::optional<LogIndex> Journal::FileState::find_match(const Log& log) const {
   const std::optional<LogIndex> match = log.find_match(term_ends);
   return match >= applied_index ? match : std::nullopt;
@@ -85,7 +91,7 @@ void Journal::finish_load(ReplicaState& state) {
   }
   if (status_.origin == JournalOrigin::runtime_file && reader_->get_capacity() == config_.capacity) {
     status_.id = reader_->get_journal_id();
-    current_ = {runtime_file_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index};
+    current_ = {runtime_file_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index, state.metadata};
   } else {
     status_.id = Incarnation{to_underlying(state.config.self.incarnation) + new_id_count_++};
     storage_.remove_file(File::current);
@@ -97,6 +103,10 @@ void Journal::finish_load(ReplicaState& state) {
 }
 
 LogIndex Journal::write_entries(const ReplicaState& state, bool is_active) {
+  if (state.metadata != metadata_) {
+    metadata_ = state.metadata;
+    ++log_version_;
+  }
   if (state.is_restoring) return 0;
   const EntryId end = state.log.get_term_ends().back();
   if (end.index != log_end_.index || end.term != log_end_.term) ++log_version_;
@@ -122,6 +132,7 @@ bool Journal::write_log_changes(File file, FileState& file_state, const ReplicaS
   const Log& log = state.log;
   const std::optional<LogIndex> match = file_state.find_match(log);
   if (!match) return false;
+  if (file_state.metadata != metadata_) append_journal_record({.type = Type::metadata, .payload = metadata_}, buffer_);
   if (*match < file_state.term_ends.back().index) append_journal_record({Type::truncation, {.index = *match}}, buffer_);
   for (LogIndex index = *match; index < log.get_last_index() || !buffer_.empty();) {
     while (index < log.get_last_index() && buffer_.size() < kMaxWriteSize) {
@@ -131,6 +142,7 @@ bool Journal::write_log_changes(File file, FileState& file_state, const ReplicaS
                             buffer_);
     }
     if (!write_buffer(file, file_state)) return false;
+    file_state.metadata = metadata_;
     file_state.term_ends = log.get_term_ends();
     while (file_state.term_ends.back().term != log.get_term_end(index).term) file_state.term_ends.pop_back();
     file_state.term_ends.back().index = index;
@@ -201,9 +213,11 @@ void Journal::append_chunk(std::string_view chunk) {
 }
 
 void Journal::finish_snapshot() {
+  append_to_next_file({.type = Type::metadata, .payload = metadata_});
   append_to_next_file({Type::snapshot_end});
   if (next_ && check_result(storage_.replace_current_file())) {
     current_ = std::exchange(next_, std::nullopt);
+    current_->metadata = metadata_;
     status_.write_error.clear();
     ++status_.compaction_count;
   }

@@ -1,6 +1,7 @@
 // Keeps a replica's state across restarts: a snapshot, and the entries since (docs/recovery.md). No I/O and no clock.
 #pragma once
 
+#include "common/virtual_endpoint_space.hpp"
 #include "replication/journal_reader.hpp"
 #include "replication/journal_storage.hpp"
 
@@ -32,6 +33,9 @@ struct JournalStatus {
   std::uint64_t compaction_count = 0;
 };
 
+// Rules hold only slots, which keep their endpoints if only `address_count` increases.
+JournalConfig make_journal_config(const VirtualEndpointSpace& virtual_endpoints);
+
 class Journal {
  public:
   // `storage` outlives the journal. The journal must be destroyed before the state machine that it compacts.
@@ -42,7 +46,7 @@ class Journal {
   // after an incomplete snapshot. `state` ends up complete, and empty if there is no usable file.
   bool load_records(ReplicaState& state);
 
-  // Writes the changes of the log. Returns the index up to which a restart would find it, which is all that a follower
+  // Writes the changes of the metadata and the log. Returns the index up to which a restart would find it, which is all that a follower
   // may confirm. With `is_active`, it removes a file that cannot follow, so the caller may go on from memory.
   LogIndex write_entries(const ReplicaState& state, bool is_active);
   // Continues to replace a file that is missing, large or unable to follow. The state machine must reflect exactly
@@ -55,7 +59,7 @@ class Journal {
   void append_chunk(std::string_view chunk);
   void finish_snapshot();
 
-  // Versions count the changes of the log that write_entries has seen.
+  // Versions count the changes of the log and the metadata that write_entries has seen.
   std::uint64_t get_log_version() const { return log_version_; }
   std::uint64_t get_written_version() const { return written_version_; }
   // True if the file lags behind the log because of an error.
@@ -73,6 +77,7 @@ class Journal {
     std::vector<EntryId> term_ends;
     // A load applies the entries up to this index, so no later record can truncate them.
     LogIndex applied_index = 0;
+    std::string metadata;
 
     // Returns the index from which records can make the file equal to `log`.
     std::optional<LogIndex> find_match(const Log& log) const;
@@ -110,7 +115,9 @@ class Journal {
   std::optional<TimePoint> compaction_time_;
   std::string buffer_;
 
+  // As write_entries has last seen them.
   EntryId log_end_;
+  std::string metadata_;
   std::uint64_t log_version_ = 1;
   std::uint64_t written_version_ = 0;
 };

@@ -18,9 +18,11 @@ struct JournalRecord {
     snapshot_begin = 2,
     snapshot_chunk = 3,
     snapshot_end = 4,
-    // These two may also precede snapshot_end. A truncation discards the entries after `id.index`.
+    // The rest may also precede snapshot_end. A truncation discards the entries after `id.index`.
     entry = 5,
     truncation = 6,
+    // `payload` replaces ReplicaState::metadata.
+    metadata = 7,
   };
 
   Type type{};

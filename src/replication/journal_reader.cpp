@@ -48,6 +48,8 @@ Result<> JournalReader::replay_record(const JournalRecord& record, ReplicaState&
   } else if (record.type == Type::truncation && has_reset_state() && index <= state.log.get_last_index() &&
              index >= std::max(state.applied_index, state.commit_index)) {
     state.log.truncate_after(index);
+  } else if (record.type == Type::metadata && has_reset_state()) {
+    state.metadata = record.payload;
   } else {
     return make_error("a record of type {} and index {} is out of order", to_underlying(record.type), index);
   }
@@ -56,8 +58,7 @@ Result<> JournalReader::replay_record(const JournalRecord& record, ReplicaState&
 
 Result<> JournalReader::read_header(const JournalRecord& record) {
   if (record.id.index != kJournalFormatVersion) {
-    throw std::runtime_error(fmt::format("the journal has format version {}, expected {}; a later release wrote it",
-                                         record.id.index, kJournalFormatVersion));
+    return make_error("its format version is {}, expected {}", record.id.index, kJournalFormatVersion);
   }
   if (record.payload != scope_) return make_error("it is for {:?}, expected {:?}", record.payload, scope_);
   capacity_ = record.commit_index;

@@ -13,7 +13,7 @@ class JournalReader {
   JournalReader(std::string_view records, std::string_view scope, std::uint64_t max_capacity) : unread_records_(records), scope_(scope), max_capacity_(max_capacity) {}
 
   // Replays about one snapshot chunk's worth of records, and returns whether the file has ended. An error also ends
-  // it. Throws std::runtime_error for the format of a later release, which this one must not overwrite.
+  // it.
   Result<bool> replay_records(ReplicaState& state);
 
   // True once the state is a complete snapshot and a prefix of the entries after it.

@@ -18,6 +18,7 @@ void reload_secret(const std::string& config_path, const ClusterSecret& secret) 
 
 void run_witness(const std::string& config_path) {
   const Config config = get_value_or_throw(config::read_file(config_path, read_config));
+  port::reserve_descriptor_table();
   const SignalWaiter signals({SIGTERM, SIGINT, SIGHUP});
   const net::LoggingScope logging(config.log_level);
   const Server server(config.server, config.secret);
@@ -32,7 +33,7 @@ void run_witness(const std::string& config_path) {
 }  // namespace
 
 void add_witness_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("witness", "Vote in the elections of relay groups. SIGHUP reloads the secret");
+  CLI::App* command = app.add_subcommand("witness", "Vote in relay groups, and journal their calls. SIGHUP reloads the secret");
   const CLI::Option* config = command->add_option("-c,--config", "Configuration file")->type_name("FILE")->required();
   command->callback([config] { run_witness(config->as<std::string>()); });
 }

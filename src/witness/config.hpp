@@ -10,7 +10,7 @@ namespace pomona::witness {
 
 struct ServerConfig {
   VoterDirectories directories;
-  // The kernel's sockets, usually one on each network.
+  // The kernel's sockets, UDP and TCP, usually one on each network.
   std::vector<Endpoint> listen_endpoints;
   // For a media network on which the kernel has no address, such as the lab's segment.
   std::optional<port::PortConfig> port;

@@ -59,4 +59,8 @@ void sync_parent_directory(const std::filesystem::path& path) {
 
 std::string read_boot_id() { return get_value_or_throw(config::load_trimmed_file("/proc/sys/kernel/random/boot_id")); }
 
+Duration read_wall_clock_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+}
+
 }  // namespace pomona::witness

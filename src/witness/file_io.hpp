@@ -39,6 +39,8 @@ void write_bytes(const port::Descriptor& descriptor, const std::string& path, st
 // Makes the name of the file `path` survive a power loss.
 void sync_parent_directory(const std::filesystem::path& path);
 std::string read_boot_id();
+// For replication::Config.
+Duration read_wall_clock_offset();
 
 // Returns the value of `function`, or the message of the std::runtime_error that it throws.
 template <typename Function>

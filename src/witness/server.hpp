@@ -6,7 +6,8 @@
 
 namespace pomona::witness {
 
-// Runs failover::Witness on a real-time thread of its own, so that other work in the process delays no grant.
+// Runs failover::Witness on a real-time thread of its own, so that other work in the process delays no grant, and
+// follows the groups' logs on another.
 class Server {
  public:
   // Throws std::runtime_error if it cannot listen, or cannot write to the state directory.

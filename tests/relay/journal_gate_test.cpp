@@ -18,7 +18,7 @@ class JournalGateTest : public testing::Test {
   JournalGateTest() {
     storage.syncs_on_request = false;
     voter.finish_compaction();
-    gate.handle_assignment({.role = failover::Role::active});
+    gate.handle_assignment({.role = failover::Role::active, .needs_sync = true});
   }
 
   // Executes `request` unless the gate refuses it. Each one changes the log.
@@ -43,8 +43,8 @@ class JournalGateTest : public testing::Test {
     requests.deliver_responses();
   }
 
-  void list_follower() {
-    gate.handle_assignment({.role = failover::Role::active, .followers = {{.stage = failover::FollowerStage::listed}}});
+  void add_voters() {
+    gate.handle_assignment({.role = failover::Role::active});
   }
 
   replication::MemoryJournalStorage storage;
@@ -73,8 +73,8 @@ TEST_F(JournalGateTest, ListingAndSpeculativeReadDoNotWait) {
   EXPECT_THAT(outcomes, ElementsAre(Outcome::ok, Outcome::ok));
 }
 
-TEST_F(JournalGateTest, ActiveWithAListedFollowerDoesNotDependOnItsDisk) {
-  list_follower();
+TEST_F(JournalGateTest, ActiveOfSeveralVotersDoesNotDependOnItsDisk) {
+  add_voters();
   storage.sync_error = "Input/output error";
   execute_request(control::CreateCall{});
   EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
@@ -93,7 +93,7 @@ TEST_F(JournalGateTest, FailedDiskRefusesSetupsAndLeavesTheOutcomeOfATeardownOpe
 }
 
 TEST_F(JournalGateTest, ChangeIsAcknowledgedOnlyOnceTheRuntimeFileHasIt) {
-  list_follower();
+  add_voters();
   storage.capacity = 0;
   execute_request(control::CreateCall{});
   execute_request(control::CreateCall{});

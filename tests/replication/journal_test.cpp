@@ -75,6 +75,17 @@ TEST_F(JournalTest, RestartKeepsTheIdentifierAndAppliesOnlyCommittedEntries) {
   EXPECT_THAT(voter->list_values(), ElementsAre("0", "1", "uncommitted"));
 }
 
+TEST_F(JournalTest, MetadataSurvivesARestartWithoutAnEntryAndASnapshot) {
+  voter->state.metadata = "epoch 2";
+  voter->journal.write_entries(voter->state, false);
+  restart_process();
+  EXPECT_EQ(voter->state.metadata, "epoch 2");
+  begin_snapshot({{Epoch{2}, Incarnation{2}}, 7}, "x,y");
+  voter->journal.finish_snapshot();
+  restart_process();
+  EXPECT_EQ(voter->state.metadata, "epoch 2");
+}
+
 TEST_F(JournalTest, TruncatedEntriesDoNotReturn) {
   for (const char* value : {"a", "b", "c"}) voter->append_value(value);
   voter->state.log.truncate_after(1);
@@ -166,12 +177,12 @@ TEST_F(JournalTest, StateSurvivesAnIncreaseOfTheCapacityButNoDecrease) {
   EXPECT_THAT(voter->list_values(), IsEmpty());
 }
 
-TEST_F(JournalTest, FileOfALaterReleaseIsRefusedInsteadOfOverwritten) {
+TEST_F(JournalTest, FileOfALaterFormatIsNotLoaded) {
   std::string records;
   append_journal_record({JournalRecord::Type::header, {.index = kJournalFormatVersion + 1}}, records);
   get_runtime_file() = encode_journal_preamble(kJournalPreambleSize + records.size()) + records;
-  EXPECT_THAT([&] { restart_process(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("format version 2")));
-  EXPECT_TRUE(storage.get_file(File::current));
+  restart_process();
+  EXPECT_THAT(get_status().load_error, HasSubstr("its format version is 2, expected 1"));
 }
 
 TEST_F(JournalTest, CompactionTakesOneChunkPerIntervalAndKeepsTheEntriesOfItsDuration) {

@@ -4,13 +4,13 @@
 
 #include "net/event_loop.hpp"
 
-namespace pomona::relay {
+namespace pomona::net {
 
 inline constexpr Duration kMaxPollInterval = 10ms;
 
 // Until a stop is requested, calls `run_iteration` after each batch of the handlers of `loop`, at the time that it
 // last returned, and at least every kMaxPollInterval.
-void run_poll_loop(net::EventLoop& loop, const std::stop_token& stop_token,
+void run_poll_loop(EventLoop& loop, const std::stop_token& stop_token,
                    const std::function<TimePoint()>& run_iteration);
 
-}  // namespace pomona::relay
+}  // namespace pomona::net

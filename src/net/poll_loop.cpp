@@ -1,15 +1,15 @@
-#include "relay/poll_loop.hpp"
+#include "net/poll_loop.hpp"
 
 #include <algorithm>
 
-namespace pomona::relay {
+namespace pomona::net {
 
-void run_poll_loop(net::EventLoop& loop, const std::stop_token& stop_token,
+void run_poll_loop(EventLoop& loop, const std::stop_token& stop_token,
                    const std::function<TimePoint()>& run_iteration) {
   // A timer, because the event loop rounds its own timeout up to whole milliseconds. Setting it is a system call, so
   // it is only ever moved earlier.
   TimePoint timer_deadline = TimePoint::max();
-  net::Timer timer(loop, [&] { timer_deadline = TimePoint::max(); });
+  Timer timer(loop, [&] { timer_deadline = TimePoint::max(); });
   while (!stop_token.stop_requested()) {
     const TimePoint next_time = run_iteration();
     const TimePoint now = Clock::now();
@@ -19,4 +19,4 @@ void run_poll_loop(net::EventLoop& loop, const std::stop_token& stop_token,
   }
 }
 
-}  // namespace pomona::relay
+}  // namespace pomona::net
