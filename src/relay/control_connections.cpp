@@ -5,8 +5,6 @@
 namespace pomona::relay {
 namespace {
 
-constexpr std::size_t kMaxPeerConnectionCount = 64;
-
 net::TransportHandlers make_handlers(ControlLinks& links, decltype(net::TransportHandlers::handle_open) handle_open) {
   return {std::move(handle_open),
           [&links](net::ConnectionId id, Bytes frame) { links.handle_frame(id, to_string_view(frame)); },

@@ -185,7 +185,7 @@ void read_peer(const Table& table, RelayConfig& config) {
     table.report_error("id", fmt::format("{} is the id of this relay or of another peer", to_underlying(id)));
   }
   const Endpoint heartbeat = table.get_parsed("heartbeat", kRequired, parse_endpoint);
-  config.peers.push_back({id, table.get_parsed("replication", kRequired, parse_endpoint)});
+  config.peers.push_back({failover::to_voter_id(id), table.get_parsed("replication", kRequired, parse_endpoint)});
   config.api.relays.push_back({id, format_relay_name(id), table.get_parsed("api_url", kRequired, parse_api_url)});
 
   const Ipv4Address address = table.get_parsed("media_address", kRequired, parse_ipv4_address);
@@ -289,6 +289,9 @@ RelayConfig read_relay_config(const Table& root) {
   read_api(root.get_table("api"), config);
   read_peers(root, config);
   read_witnesses(root, config.failover.voters);
+  for (const auto& [id, control, media] : config.failover.voters) {
+    if (is_witness(id)) config.peers.push_back({id, control, media});
+  }
   config.runtime_directory = witness::read_runtime_directory(root);
   config.state_directory = witness::read_state_directory(root);
   if (config.failover.voters.size() == 1) {
@@ -301,6 +304,8 @@ RelayConfig read_relay_config(const Table& root) {
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
+  config.failover.port_quarantine = config.control.port_quarantine;
+  config.failover.tombstone_lifetime = config.control.tombstone_lifetime;
   config.dataplane.hold_timeout = config.control.hold_timeout;
   // An ng request can wait for the drain interval on the previous active, and again once forwarded to the successor.
   config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;

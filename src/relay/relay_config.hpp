@@ -13,9 +13,12 @@
 
 namespace pomona::relay {
 
+// Another voter, to which this relay sends the log.
 struct PeerConfig {
-  RelayId id{};
+  failover::VoterId id{};
   Endpoint replication;
+  // Only of a witness, which does not know it. A relay states its own when a link starts.
+  std::optional<Endpoint> media;
 
   bool operator==(const PeerConfig&) const = default;
 };
@@ -23,7 +26,7 @@ struct PeerConfig {
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
-  // Each may be empty. The first lasts until the host reboots; the second holds this relay's vote.
+  // Each may be empty. The first holds the journal until the host reboots; the second holds its copy and the vote.
   std::filesystem::path runtime_directory;
   std::filesystem::path state_directory;
   Endpoint heartbeat_listen;

@@ -12,6 +12,8 @@ namespace pomona::replication {
 struct JournalConfig {
   // What the state is valid for, such as the group's virtual endpoints. A file with another scope is not loaded.
   std::string scope;
+  // Such as the number of slots. The state of a file with a lower capacity is loaded, but under a new identifier.
+  std::uint64_t capacity = 0;
   // A new snapshot is due once the entries exceed both this size and half of the last snapshot.
   std::size_t min_compaction_size = std::size_t{2} << 20;
   // These two bound the share of the thread's time that compaction takes.

@@ -15,9 +15,10 @@ constexpr std::size_t kMaxWriteSize = 256 << 10;
 }  // namespace
 
 JournalConfig make_journal_config(const VirtualEndpointSpace& virtual_endpoints) {
-  return {.scope = fmt::format("first_address={} first_port={} port_count={}", to_string(virtual_endpoints.first_address),
-                               virtual_endpoints.first_port, virtual_endpoints.port_count),
-          .capacity = virtual_endpoints.get_slot_count()};
+  return {
+      .scope = fmt::format("first_address={} first_port={} port_count={}", to_string(virtual_endpoints.first_address),
+                           virtual_endpoints.first_port, virtual_endpoints.port_count),
+      .capacity = virtual_endpoints.get_slot_count()};
 }
 
 std::optional<LogIndex> Journal::FileState::find_match(const Log& log) const {
@@ -91,7 +92,8 @@ void Journal::finish_load(ReplicaState& state) {
   }
   if (status_.origin == JournalOrigin::runtime_file && reader_->get_capacity() == config_.capacity) {
     status_.id = reader_->get_journal_id();
-    current_ = {runtime_file_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index, state.metadata};
+    current_ = {runtime_file_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index,
+                state.metadata};
   } else {
     status_.id = Incarnation{to_underlying(state.config.self.incarnation) + new_id_count_++};
     storage_.remove_file(File::current);
@@ -203,7 +205,8 @@ void Journal::begin_snapshot(EntryId base) {
   remove_next_file();
   if (!check_result(storage_.create_next_file())) return;
   next_ = {.size = kJournalPreambleSize, .term_ends = {base}, .applied_index = base.index};
-  append_to_next_file({Type::header, {{.incarnation = status_.id}, kJournalFormatVersion}, config_.capacity, config_.scope});
+  append_to_next_file(
+      {Type::header, {{.incarnation = status_.id}, kJournalFormatVersion}, config_.capacity, config_.scope});
   append_to_next_file({Type::snapshot_begin, base});
 }
 

@@ -34,8 +34,9 @@ class Journal {
   // after an incomplete snapshot. `state` ends up complete, and empty if there is no usable file.
   bool load_records(ReplicaState& state);
 
-  // Writes the changes of the metadata and the log. Returns the index up to which a restart would find it, which is all that a follower
-  // may confirm. With `is_active`, it removes a file that cannot follow, so the caller may go on from memory.
+  // Writes the changes of the metadata and the log. Returns the index up to which a restart would find it, which is all
+  // that a follower may confirm. With `is_active`, it removes a file that cannot follow, so the caller may go on from
+  // memory.
   LogIndex write_entries(const ReplicaState& state, bool is_active);
   // Continues to replace a file that is missing, large or unable to follow. The state machine must reflect exactly
   // `state.applied_index`. Call write_entries afterwards. Returns the time of the next call, unless the log changes.

@@ -10,7 +10,8 @@ class JournalReader {
  public:
   // `records` is the file after its preamble, and outlives the reader. So does `scope`, which the header must have,
   // with at most `max_capacity`.
-  JournalReader(std::string_view records, std::string_view scope, std::uint64_t max_capacity) : unread_records_(records), scope_(scope), max_capacity_(max_capacity) {}
+  JournalReader(std::string_view records, std::string_view scope, std::uint64_t max_capacity)
+      : unread_records_(records), scope_(scope), max_capacity_(max_capacity) {}
 
   // Replays about one snapshot chunk's worth of records, and returns whether the file has ended. An error also ends
   // it.

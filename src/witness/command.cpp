@@ -33,7 +33,8 @@ void run_witness(const std::string& config_path) {
 }  // namespace
 
 void add_witness_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("witness", "Vote in relay groups, and journal their calls. SIGHUP reloads the secret");
+  CLI::App* command =
+      app.add_subcommand("witness", "Vote in relay groups, and journal their calls. SIGHUP reloads the secret");
   const CLI::Option* config = command->add_option("-c,--config", "Configuration file")->type_name("FILE")->required();
   command->callback([config] { run_witness(config->as<std::string>()); });
 }

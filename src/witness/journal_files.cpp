@@ -27,7 +27,9 @@ void check_runtime_directory(const std::string& directory) {
   if (directory.empty()) {
     spdlog::warn("event=journal_not_stored reason=\"without runtime_directory, each restart loses the journal\"");
   } else if (statfs(directory.c_str(), &status) == 0 && status.f_type != TMPFS_MAGIC) {
-    spdlog::warn("event=journal_on_disk directory={:?} reason=\"a disk can delay commits; set runtime_directory to a tmpfs\"", directory);
+    spdlog::warn(
+        "event=journal_on_disk directory={:?} reason=\"a disk can delay commits; set runtime_directory to a tmpfs\"",
+        directory);
   }
 }
 

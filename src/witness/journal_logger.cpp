@@ -13,7 +13,8 @@ void JournalLogger::log_changes(const replication::JournalStatus& status, TimePo
   if (!is_loaded_) {
     load_start_time_ = load_start_time_.value_or(now);
   } else if (!was_loaded) {
-    if (!status.load_error.empty()) spdlog::warn("event=journal_damaged group={} reason={:?}", group, status.load_error);
+    if (!status.load_error.empty())
+      spdlog::warn("event=journal_damaged group={} reason={:?}", group, status.load_error);
     spdlog::info("event=journal_loaded group={} origin={} journal={:016x} duration_ms={:.0f}", group,
                  kOriginNames.at(to_underlying(status.origin)), to_underlying(status.id),
                  to_milliseconds(now - std::exchange(load_start_time_, std::nullopt).value_or(now)));

@@ -83,7 +83,7 @@ void LogFollower::add_group(const failover::FollowOrder& order, replication::Jou
       replication::Config{.group = order.group,
                           .self = {.incarnation = incarnation_},
                           .journal_storage = storage,
-                          .journal = {.scope = failover::format_endpoint_space(order.virtual_endpoints)},
+                          .journal = replication::make_journal_config(order.virtual_endpoints),
                           .read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_)});
 }
 

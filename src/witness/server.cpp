@@ -21,12 +21,12 @@ class Server::State final : private failover::Witness::Storage {
       port::check_system_call(access(directory.c_str(), W_OK), "write to state_directory " + directory);
     }
     for (const Endpoint endpoint : config.listen_endpoints) {
-      sockets_.emplace_back(loop_, endpoint, "witness.listen",
-std::bind_front(&State::handle_socket_datagram, this));
+      sockets_.emplace_back(loop_, endpoint, "witness.listen", std::bind_front(&State::handle_socket_datagram, this));
     }
     if (config.port) port_ = get_value_or_throw(port::open_port(*config.port));
     log_server_.emplace(config, secret, incarnation_,
-                        LogServer::Handlers{std::bind_front(&State::post_link_datagram, this), std::bind_front(&State::report_journal, this)});
+                        LogServer::Handlers{std::bind_front(&State::post_link_datagram, this),
+                                            std::bind_front(&State::report_journal, this)});
     if (port_) port_thread_ = std::jthread(std::bind_front(&State::serve_port, this));
     loop_.post_task(raise_priority);
     socket_thread_ = loop_.start_thread("witness");
@@ -142,7 +142,8 @@ std::bind_front(&State::handle_socket_datagram, this));
   ReturnPaths<VoteSocket*> return_sockets_;
   std::unique_ptr<port::Port> port_;
   // Each of the two threads gets every datagram of the links, and sends it if it has a return path.
-  BatchQueue<Datagram> socket_datagrams_{kQueueCapacity, [this] { loop_.post_task([this] { send_socket_datagrams(); }); }};
+  BatchQueue<Datagram> socket_datagrams_{kQueueCapacity,
+                                         [this] { loop_.post_task([this] { send_socket_datagrams(); }); }};
   BatchQueue<Datagram> port_datagrams_{kQueueCapacity, [this] { port_->get_queue(0).wake(); }};
   std::optional<LogServer> log_server_;
   // Last, so that they stop before anything that they use is destroyed.

@@ -43,9 +43,7 @@ class JournalGateTest : public testing::Test {
     requests.deliver_responses();
   }
 
-  void add_voters() {
-    gate.handle_assignment({.role = failover::Role::active});
-  }
+  void add_voters() { gate.handle_assignment({.role = failover::Role::active}); }
 
   replication::MemoryJournalStorage storage;
   replication::JournaledList voter{storage, 1};
