@@ -400,7 +400,7 @@ components:
         standbys: {type: array, items: {type: string}}
         unhealthy_standbys: {type: array, items: {type: string}, description: Standbys that could not forward media now.}
         joining: {type: array, items: {type: string}}
-        disk_error: {type: [string, "null"], description: Why this relay cannot store its vote.}
+        disk_error: {type: [string, "null"], description: Why this relay cannot store its vote or its journal.}
         relays:
           type: array
           description: The configured relays of the group, this one first.
@@ -416,6 +416,7 @@ components:
       properties:
         name: {type: string}
         state: {enum: [voting, joining, disk_failed, unreachable], description: A joining voter answers but has no vote yet.}
+        listed: {type: boolean, description: Its journal has every committed change.}
         control_reachable: {type: boolean}
         media_reachable: {type: boolean}
         round_trip_ms: {type: number}

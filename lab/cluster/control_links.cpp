@@ -45,8 +45,10 @@ std::vector<ControlLink> list_proxied_links(const ClusterPlan& plan) {
       }
     }
     if (node->type != NodeType::relay) continue;
-    for (const WitnessPlan& witness : plan.groups[node->groups.front()].witnesses)
-      add_link(*node, witness, witness.endpoint, true);
+    for (const WitnessPlan& witness : plan.groups[node->groups.front()].witnesses) {
+      // Heartbeats and the log have one port number, and so one route.
+      for (const bool is_udp : {true, false}) add_link(*node, witness, witness.endpoint, is_udp);
+    }
   }
   for (const BorderPlan& border : plan.borders) {
     for (const GroupPlan& group : plan.list_serving_groups(border)) {

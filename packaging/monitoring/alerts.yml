@@ -68,6 +68,13 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Voter {{ $labels.voter }} of group {{ $labels.group }} is {{ $labels.state }}"}
+      - alert: PomonaVoterNotListed
+        expr: >-
+          pomona_voter_listed == 0 and on (group, instance, voter) pomona_voter_state{state="voting"} == 1
+          and on (group, instance) pomona_serving == 1 and on (group, instance) pomona_feature_level > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Voter {{ $labels.voter }} of group {{ $labels.group }} does not keep up with the log"}
       - alert: PomonaRelayUnhealthy
         expr: pomona_health{health!="healthy"} == 1
         for: 30s
@@ -77,7 +84,7 @@ groups:
         expr: pomona_disk_failed == 1
         for: 30s
         labels: {severity: warning}
-        annotations: {summary: "Relay {{ $labels.instance }} cannot store its vote"}
+        annotations: {summary: "Relay {{ $labels.instance }} cannot store its vote or its journal"}
       - alert: PomonaFrequentFailovers
         expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
         labels: {severity: warning}

@@ -49,7 +49,7 @@ struct RelayStatus {
   std::string active;
   std::vector<std::string> standbys;
   std::vector<std::string> joining;
-  // Why this relay cannot store its vote; otherwise empty.
+  // Why this relay cannot store its vote or its journal; otherwise empty.
   std::string disk_error;
   control::Status control;
   failover::QuorumStatus quorum;

@@ -30,6 +30,7 @@ json::object format_relay(const RelayDescription& relay) { return {{"name", rela
 json::object format_voter(const failover::VoterStatus& voter) {
   return {{"name", voter.name},
           {"state", to_string(voter.stage)},
+          {"listed", voter.is_listed},
           {"control_reachable", voter.is_control_reachable},
           {"media_reachable", voter.is_media_reachable},
           {"round_trip_ms", to_milliseconds(std::chrono::round<std::chrono::microseconds>(voter.round_trip))}};

@@ -1,6 +1,7 @@
 #include "relay/control_connections.hpp"
 
 #include "common/engine_protocol.hpp"
+#include "witness/log_transport.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -14,14 +15,9 @@ net::TransportHandlers make_handlers(ControlLinks& links, decltype(net::Transpor
 }  // namespace
 
 ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& config, ControlLinks& links)
-    : peer_transport_(
-          loop,
-          {.secret = config.control.secret,
-           .purpose = "replication",
-           .max_message_size = replication::kMaxMessageSize,
-           .max_queued_size = 2 * replication::kMaxMessageSize,
-           .max_connection_count = kMaxPeerConnectionCount,
-           .flushes_automatically = false},
+    : links_(links),
+      peer_transport_(
+          loop, witness::make_log_transport_options(config.control.secret, witness::kMaxLogConnectionsPerGroup),
           make_handlers(links,
                         [&links](net::ConnectionId id, std::optional<net::DialerId> dialer) {
                           links.handle_peer_open(
@@ -36,15 +32,28 @@ ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& 
 }
 
 void ControlConnections::set_peers(const std::vector<PeerConfig>& peers) {
-  for (const PeerConfig& peer : peers_) {
-    if (std::ranges::count(peers, peer) == 0) peer_transport_.remove_dialer(static_cast<net::DialerId>(peer.id));
-  }
+  configured_peers_ = peers;
   for (const PeerConfig& peer : peers) {
-    if (std::ranges::count(peers_, peer) == 0) {
+    links_.set_media_endpoint(peer.id, peer.media.value_or(Endpoint{}));
+    if (std::exchange(dialed_endpoints_[peer.id], peer.replication) != peer.replication) {
       peer_transport_.add_dialer(static_cast<net::DialerId>(peer.id), peer.replication);
     }
   }
-  peers_ = peers;
+  remove_unused_dialers();
+}
+
+void ControlConnections::set_voters(const std::vector<failover::VoterId>& voters) {
+  voters_ = voters;
+  remove_unused_dialers();
+}
+
+void ControlConnections::remove_unused_dialers() {
+  std::erase_if(dialed_endpoints_, [&](const auto& entry) {
+    const failover::VoterId id = entry.first;
+    if (std::ranges::count(voters_, id) + std::ranges::count(configured_peers_, id, &PeerConfig::id) != 0) return false;
+    peer_transport_.remove_dialer(static_cast<net::DialerId>(id));
+    return true;
+  });
 }
 
 // Each transport ignores the other's connections.

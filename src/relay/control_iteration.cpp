@@ -30,7 +30,9 @@ ControlIteration::ControlIteration(const control::Config& config, dataplane::Dat
       datagrams_(kDatagramQueueCapacity, [&io] { io.wake_thread(); }),
       controller_(config, *this),
       links_(config, controller_, io),
-      first_view_deadline_(now + kFirstViewTimeout) {}
+      first_view_deadline_(now + kFirstViewTimeout) {
+  if (const auto* journal = controller_.get_replica().get_journal()) journal_gate_.emplace(*journal, requests_);
+}
 
 TimePoint ControlIteration::run_iteration() {
   dataplane_.poll_events(dataplane_events_);
@@ -40,6 +42,7 @@ TimePoint ControlIteration::run_iteration() {
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
+  if (journal_gate_) journal_gate_->refuse_setups(request_batch_);
   controller_.handle_requests(request_batch_, now);
   const TimePoint controller_time = controller_.poll(io_.read_clock());
   const TimePoint next_poll_time = std::min(controller_time, links_.poll(io_.read_clock()));
@@ -48,6 +51,7 @@ TimePoint ControlIteration::run_iteration() {
   // commands without a wake-up when a packet arrives.
   io_.flush_peer_messages(now);
   io_.flush_engine_messages();
+  if (journal_gate_) journal_gate_->release_responses(now);
   requests_.count_responses();
   publish_status(now);
   requests_.deliver_responses();
@@ -60,6 +64,7 @@ TimePoint ControlIteration::run_iteration() {
 void ControlIteration::handle_assignment(const failover::Assignment& assignment) {
   epoch_ = assignment.epoch;
   if (assignment.active) first_view_deadline_ = TimePoint::min();
+  if (journal_gate_) journal_gate_->handle_assignment(assignment);
   controller_.handle_assignment(assignment, io_.read_clock());
 }
 
@@ -85,7 +90,12 @@ void ControlIteration::publish_status(TimePoint now) {
   if (now < status_budget_time_ || (!has_output && now < status_time_ + kMaxStatusAge)) return;
   status_time_ = now;
   status_budget_time_ = std::max(status_budget_time_, now - kStatusBudget) + kStatusCost;
-  status_.store({controller_.get_status(), requests_.get_counters()});
+  ControlStatus status{controller_.get_status(), requests_.get_counters()};
+  if (const replication::Journal* journal = controller_.get_replica().get_journal()) {
+    status.journal = journal->get_status();
+    status.sync_error = journal->get_storage().get_sync_error();
+  }
+  status_.store(std::move(status));
 }
 
 void ControlIteration::submit_datagrams() {
@@ -99,6 +109,7 @@ void ControlIteration::send_to_engine(control::ConnectionId connection, std::str
 }
 
 void ControlIteration::send_response(control::RequestId request, control::Response response) {
+  if (journal_gate_) return journal_gate_->submit_response(request, std::move(response));
   requests_.queue_response(request, std::move(response));
 }
 

@@ -7,7 +7,7 @@
 #include "control/controller.hpp"
 #include "dataplane/dataplane.hpp"
 #include "relay/control_links.hpp"
-#include "relay/request_queue.hpp"
+#include "relay/journal_gate.hpp"
 #include "relay/shared_value.hpp"
 
 namespace pomona::relay {
@@ -15,6 +15,9 @@ namespace pomona::relay {
 struct ControlStatus {
   control::Status controller;
   RequestCounters requests;
+  replication::JournalStatus journal;
+  // Why the journal's disk copy does not follow; otherwise empty.
+  std::string sync_error;
 };
 
 // What the control thread passes to the relay's other threads. None may block.
@@ -66,6 +69,8 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   BatchQueue<dataplane::ControlDatagram> datagrams_;
   control::Controller controller_;
   ControlLinks links_;
+  // Empty without replication::Config::journal_storage.
+  std::optional<JournalGate> journal_gate_;
 
   // A relay that has just started holds requests until it can redirect them, or until this time.
   TimePoint first_view_deadline_;

@@ -14,10 +14,7 @@ ControlLinks::ControlLinks(const control::Config& config, control::Controller& c
       local_{config.media_address, dataplane::kLinkPort},
       transport_(local_, config.secret,
                  {.send_frame = std::bind_front(&ControlIo::send_frame, &io),
-                  .send_datagram =
-                      [this](net::ConnectionId, Endpoint remote, std::string datagram) {
-                        io_.send_to_dataplane(dataplane::ControlDatagram{local_, remote, std::move(datagram)});
-                      },
+                  .send_datagram = std::bind_front(&ControlLinks::send_datagram, this),
                   .handle_message = std::bind_front(&ControlLinks::handle_message, this),
                   .handle_close = [this](net::ConnectionId id, std::string_view) { handle_link_close(id); }}) {}
 
@@ -49,6 +46,13 @@ void ControlLinks::handle_message(net::ConnectionId id, std::string_view message
   if (result) return;
   io_.report_invalid_message(result.error());
   transport_.close_link(id, result.error());
+}
+
+void ControlLinks::send_datagram(net::ConnectionId id, Endpoint remote, std::string datagram) {
+  for (const auto& [peer, link] : peer_links_) {
+    if (link == id && !remote.is_specified()) remote = media_endpoints_[peer];
+  }
+  if (remote.is_specified()) io_.send_to_dataplane(dataplane::ControlDatagram{local_, remote, std::move(datagram)});
 }
 
 void ControlLinks::handle_link_close(net::ConnectionId id) {

@@ -1,4 +1,4 @@
-// Joins the controller to its links with the other relays and the engines. No I/O and no clock.
+// Joins the controller to its links with the other voters and the engines. No I/O and no clock.
 #pragma once
 
 #include <map>
@@ -10,10 +10,14 @@
 
 namespace pomona::relay {
 
-// A relay sends to a peer on the link that it dialed, and receives on those that it accepted.
+// A relay sends to a peer on the link that it dialed, and receives on those that it accepted. A witness dials no
+// link, and answers on the relay's.
 class ControlLinks {
  public:
   ControlLinks(const control::Config& config, control::Controller& controller, ControlIo& io);
+
+  // For the datagrams of a link on which `peer` states no endpoint.
+  void set_media_endpoint(failover::VoterId peer, Endpoint endpoint) { media_endpoints_[peer] = endpoint; }
 
   // The events of the connections. `dialed_peer` is empty for one that was accepted.
   void handle_peer_open(net::ConnectionId id, std::optional<failover::VoterId> dialed_peer);
@@ -39,6 +43,7 @@ class ControlLinks {
 
  private:
   void handle_message(net::ConnectionId id, std::string_view message);
+  void send_datagram(net::ConnectionId id, Endpoint remote, std::string datagram);
   void handle_link_close(net::ConnectionId id);
 
   control::Controller& controller_;
@@ -46,6 +51,7 @@ class ControlLinks {
   Endpoint local_;
   net::MultipathTransport transport_;
   std::map<failover::VoterId, net::ConnectionId> peer_links_;
+  std::map<failover::VoterId, Endpoint> media_endpoints_;
   std::set<net::ConnectionId> engine_links_;
 };
 

@@ -4,15 +4,33 @@
 #include "net/poll_loop.hpp"
 
 namespace pomona::relay {
+namespace {
+
+control::Config complete_config(control::Config config, replication::JournalStorage& storage) {
+  config.replication.journal_storage = &storage;
+  config.replication.journal = replication::make_journal_config(config.virtual_endpoints);
+  config.replication.read_wall_clock_offset = witness::read_wall_clock_offset;
+  return config;
+}
+
+}  // namespace
 
 ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, ControlOutputs outputs)
     : dataplane_(dataplane),
-      iteration_(config.control, dataplane, *this, std::move(outputs), Clock::now()),
+      journal_files_({config.state_directory, config.runtime_directory}, config.failover.group,
+                     failover::to_voter_id(config.failover.self.relay), [this] { wake_thread(); }),
+      journal_logger_(config.failover.group),
+      iteration_(complete_config(config.control, journal_files_), dataplane, *this, std::move(outputs), Clock::now()),
       connections_(loop_, config, iteration_.get_links()),
       busy_poll_policy_(config.control_busy_poll_duration, [] { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }) {}
 
 void ControlLoop::run(const std::stop_token& stop_token) {
-  net::run_poll_loop(loop_, stop_token, [&] { return poll_for_input(iteration_.run_iteration()); });
+  net::run_poll_loop(loop_, stop_token, [&] {
+    const TimePoint next_time = iteration_.run_iteration();
+    const replication::Journal& journal = *iteration_.get_controller().get_replica().get_journal();
+    journal_logger_.log_changes(journal.get_status(), get_progress_time());
+    return poll_for_input(next_time);
+  });
 }
 
 void ControlLoop::submit_request(control::Request request, api::ResponseHandler handler) {
@@ -20,7 +38,10 @@ void ControlLoop::submit_request(control::Request request, api::ResponseHandler 
 }
 
 void ControlLoop::post_assignment(failover::Assignment assignment) {
-  loop_.post_task([this, assignment = std::move(assignment)] { iteration_.handle_assignment(assignment); });
+  loop_.post_task([this, assignment = std::move(assignment)] {
+    iteration_.handle_assignment(assignment);
+    connections_.set_voters(assignment.voters);
+  });
 }
 
 void ControlLoop::post_config(const RelayConfig& config) {

@@ -1,4 +1,4 @@
-// The control thread: runs ControlIteration on an event loop and TCP connections.
+// The control thread: runs ControlIteration on an event loop, TCP connections and the journal's files.
 #pragma once
 
 #include <stop_token>
@@ -6,6 +6,8 @@
 #include "relay/busy_poll_policy.hpp"
 #include "relay/control_connections.hpp"
 #include "relay/control_iteration.hpp"
+#include "witness/journal_files.hpp"
+#include "witness/journal_logger.hpp"
 
 namespace pomona::relay {
 
@@ -43,6 +45,8 @@ class ControlLoop final : private ControlIo {
 
   dataplane::Dataplane& dataplane_;
   net::EventLoop loop_;
+  witness::JournalFiles journal_files_;
+  witness::JournalLogger journal_logger_;
   ControlIteration iteration_;
   ControlConnections connections_;
   BusyPollPolicy busy_poll_policy_;

@@ -68,7 +68,8 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
                  to_seconds(status.lease_duration));
   list.add_gauge("pomona_table_lost", "1 if the group waits for voters or for an operator",
                  status.is_waiting_for_voters);
-  list.add_gauge("pomona_disk_failed", "1 if this relay cannot store its vote", !status.disk_error.empty());
+  list.add_gauge("pomona_disk_failed", "1 if this relay cannot store its vote or its journal",
+                 !status.disk_error.empty());
   list.add_gauge("pomona_feature_level", "Feature level of the view", to_underlying(view.feature_level));
   for (const failover::PeerStatus& peer : status.peers) {
     const Labels labels{{"peer", std::to_string(to_underlying(peer.member.relay))}};
@@ -90,6 +91,8 @@ void add_quorum_metrics(MetricList& list, const failover::QuorumStatus& status) 
       list.add_gauge("pomona_voter_state", "1 for the state of the voter", voter.stage == stage,
                      {{"voter", voter.name}, {"state", std::string(to_string(stage))}});
     }
+    list.add_gauge("pomona_voter_listed", "1 if commits wait for the journal of the voter", voter.is_listed,
+                   {{"voter", voter.name}});
     for (const auto& [network, is_reachable] :
          {std::pair("control", voter.is_control_reachable), std::pair("media", voter.is_media_reachable)}) {
       list.add_gauge("pomona_voter_reachable", "1 if the voter answers on the network", is_reachable,
@@ -103,6 +106,12 @@ void add_quorum_metrics(MetricList& list, const failover::QuorumStatus& status) 
     list.add_gauge("pomona_survives_failure", "1 if the group would have an active after the failure", is_survived,
                    {{"failure", std::string(failure)}});
   }
+}
+
+void add_journal_metrics(MetricList& list, const replication::JournalStatus& status) {
+  list.add_gauge("pomona_journal_bytes", "Size of the journal in the runtime directory", status.file_size);
+  list.add_counter("pomona_journal_snapshots_total", "Times that a snapshot has replaced the journal",
+                   status.compaction_count);
 }
 
 void add_call_metrics(MetricList& list, const control::Status& status) {
@@ -195,6 +204,7 @@ std::string format_metrics(const MetricSources& sources) {
   MetricList list(sources.group);
   add_failover_metrics(list, sources.failover);
   add_quorum_metrics(list, sources.failover.quorum);
+  add_journal_metrics(list, sources.journal);
   add_call_metrics(list, sources.control);
   for (const control::EngineStatus& engine : sources.control.engines) add_engine_metrics(list, engine);
   add_request_metrics(list, sources.requests, sources.ng);

@@ -7,6 +7,7 @@
 #include "ng/service.hpp"
 #include "port/port.hpp"
 #include "relay/request_queue.hpp"
+#include "replication/journal.hpp"
 
 namespace pomona::relay {
 
@@ -18,6 +19,7 @@ struct MetricSources {
   dataplane::Counters dataplane;
   port::PortCounters port;
   ng::Counters ng;
+  replication::JournalStatus journal;
 };
 
 std::string format_metrics(const MetricSources& sources);

@@ -31,6 +31,12 @@ api::Role get_api_role(const failover::Status& status) {
   return status.role == failover::Role::standby ? api::Role::standby : api::Role::joining;
 }
 
+// Returns why the vote, the journal or its disk copy cannot be written, or an empty string.
+std::string describe_disk_error(const failover::Status& failover, const ControlStatus& control) {
+  if (!failover.disk_error.empty()) return failover.disk_error;
+  return control.journal.write_error.empty() ? control.sync_error : control.journal.write_error;
+}
+
 }  // namespace
 
 Relay::Relay(RelayConfig config)
@@ -120,14 +126,15 @@ ControlStatus Relay::get_control_status(const failover::Status& failover) const 
 api::RelayStatus Relay::get_status() {
   const failover::Status failover = heartbeat_.get_status();
   const failover::View view = failover.view.value_or(failover::View{});
+  const ControlStatus control = get_control_status(failover);
   api::RelayStatus status{.name = format_relay_name(config_.failover.self.relay),
                           .group = config_.failover.group,
                           .role = get_api_role(failover),
                           .epoch = view.epoch,
                           .feature_level = view.feature_level,
                           .active = failover.view ? format_relay_name(view.active.relay) : "",
-                          .disk_error = failover.disk_error,
-                          .control = get_control_status(failover).controller,
+                          .disk_error = describe_disk_error(failover, control),
+                          .control = control.controller,
                           .quorum = failover.quorum};
   for (const failover::Member& standby : view.standbys) {
     status.standbys.push_back(format_relay_name(standby.relay));
@@ -145,10 +152,12 @@ api::RelayStatus Relay::get_status() {
 }
 
 std::string Relay::collect_metrics() {
-  const failover::Status failover = heartbeat_.get_status();
+  failover::Status failover = heartbeat_.get_status();
   ControlStatus control = get_control_status(failover);
+  failover.disk_error = describe_disk_error(failover, control);
   return format_metrics({config_.failover.group, failover, std::move(control.controller), control.requests,
-                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters()});
+                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters(),
+                         control.journal});
 }
 
 void Relay::request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) {

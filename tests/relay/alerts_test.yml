@@ -167,3 +167,13 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PomonaVoterDown"})', eval_time: 100m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PomonaVoterDown",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_feature_level{group="0",instance="a"}', values: 0x50 1x70}
+      - {series: 'pomona_voter_state{group="0",instance="a",voter="witness-0",state="voting"}', values: 1x120}
+      - {series: 'pomona_voter_listed{group="0",instance="a",voter="witness-0"}', values: 0x50 1x49 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaVoterNotListed"})', eval_time: 40m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaVoterNotListed"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaVoterNotListed",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}

@@ -1,7 +1,5 @@
 #include "tests/simulation/witness_process.hpp"
 
-#include "witness/frame_responder.hpp"
-
 namespace pomona::simulation {
 
 WitnessProcess::WitnessProcess(Environment& environment, HostIndex witness_host)
@@ -18,8 +16,7 @@ WitnessProcess::WitnessProcess(Environment& environment, HostIndex witness_host)
 }
 
 Duration WitnessProcess::poll_port() {
-  const bool had_frames = witness::answer_frames(port_, get_heartbeat_endpoint(host),
-                                                 [this](Bytes request, Endpoint) { return answer_request(request); });
+  const bool had_frames = responder_.answer_frames();
   for (Frame& frame : port_.take_transmitted_frames()) environment_.send_frame(host, std::move(frame));
   return had_frames ? 0s : 1s;
 }

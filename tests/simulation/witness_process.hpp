@@ -3,6 +3,7 @@
 #include "failover/witness.hpp"
 #include "tests/simulation/environment.hpp"
 #include "tests/support/memory_port.hpp"
+#include "witness/frame_responder.hpp"
 
 namespace pomona::simulation {
 
@@ -21,6 +22,9 @@ class WitnessProcess final : public Process, private failover::Witness::Storage 
 
   Environment& environment_;
   port::MemoryPort port_{get_host_mac(host), 1};
+  witness::FrameResponder responder_{port_, get_heartbeat_endpoint(host), [this](Bytes request, Endpoint) {
+                                       return std::optional(*answer_request(request));
+                                     }};
   failover::Witness witness_{kClusterSecret, Incarnation{scheduler.draw_number() | 1}, *this};
   Thread thread_{*this, [this] { return poll_port(); }};
 };
