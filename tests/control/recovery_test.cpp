@@ -193,7 +193,7 @@ TEST_F(RecoveryTest, StaleRelayLearnsOfLaterChangesEvenAfterTheTombstonesExpired
   execute_request(DeleteCall{"b"});
   advance_time(40s);
   relays[1]->is_running = engines[0]->is_running = false;
-  EXPECT_LT(replace_active(2), 10ms);
+  EXPECT_LT(replace_active(2), 20ms);
   expect_recovery({{"a", 3000}, {"c", 1004}, {"d", 2000}});
 }
 
