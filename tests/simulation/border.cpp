@@ -90,6 +90,8 @@ void Border::audit_call(CallNumber number) {
   ng_client_.negotiate_media(
       call.description, 1, [this, number, &call, request_time = scheduler_.get_time()](const Response& response) {
         call.is_negotiating = false;
+        if (std::exchange(call.may_lack_offer, false) && response.outcome == Outcome::invalid && !call.is_abandoned)
+          return;
         call.is_abandoned ? delete_call(number) : check_audit(number, Signaling::ng, request_time, response);
       });
 }
@@ -109,13 +111,27 @@ void Border::audit_table() {
       });
 }
 
-void Border::abandon_call(CallNumber number) {
-  calls_[number].is_abandoned = true;
+void Border::abandon_call(CallNumber number, Duration delay) {
+  Call& call = calls_[number];
+  call.is_abandoned = true;
   environment_.checker.record_call_loss(number);
-  if (!live_calls_.contains(number)) return;
-  scheduler_.add_trace("no copy of call {} is left", number);
-  stop_media(number);
-  if (!calls_[number].is_negotiating) delete_call(number);
+  if (live_calls_.erase(number) == 0) return;
+  scheduler_.add_trace("call {} may be lost", number);
+  environment_.checker.record_call_end(number);
+  if (!call.is_negotiating) scheduler_.schedule_task(delay, [this, number] { delete_call(number); });
+}
+
+void Border::record_change_loss(TimePoint durable_time) {
+  for (auto& [number, call] : calls_) {
+    environment_.checker.record_deletion_loss(number, durable_time);
+    call.may_lack_offer = call.is_negotiating;
+    if (call.acknowledgment_time >= durable_time) abandon_call(number, scheduler_.draw_duration(300ms));
+  }
+  if (calls_.empty()) return;
+  // The end of a drain may be lost too.
+  for (std::size_t index = 0; index < environment_.topology.engine_capacities.size(); ++index) {
+    repeat_request(control::SetEngineDraining{fmt::format("engine-{}", index), false}, [](const Response&) {});
+  }
 }
 
 std::vector<CallNumber> Border::list_started_calls() const {
@@ -131,11 +147,13 @@ void Border::repeat_request(const control::Request& request, const ResponseHandl
 
 void Border::finish_setup(CallNumber number, const Response& response) {
   Call& call = calls_[number];
-  call.is_negotiating = false;
+  call.is_negotiating = call.may_lack_offer = false;
   if (response.outcome != Outcome::ok) scheduler_.add_trace("call {} is refused: {}", number, response.message);
   // Another copy of a refused setup may still succeed.
   if (response.outcome != Outcome::ok || call.is_abandoned) return delete_call(number);
   call.record = response.calls.at(0);
+  call.acknowledgment_time = scheduler_.get_time();
+  call.sends_media = true;
   scheduler_.add_trace("call {} starts on port {} with {}", number, call.remotes[0].port,
                        call.signaling == Signaling::ng ? "ng" : call.record.engine_name);
   environment_.checker.record_acknowledgment(number, call.remotes, call.record,
@@ -156,11 +174,13 @@ void Border::check_audit(CallNumber number, Signaling signaling, TimePoint reque
 void Border::stop_media(CallNumber number) {
   scheduler_.add_trace("call {} ends", number);
   live_calls_.erase(number);
+  calls_[number].sends_media = false;
   environment_.checker.record_call_end(number);
 }
 
 void Border::delete_call(CallNumber number) {
-  const Call& call = calls_[number];
+  Call& call = calls_[number];
+  call.sends_media = false;
   const auto handle_response = [this, number, &call, request_time = scheduler_.get_time()](const Response& response) {
     // A SIP proxy does not repeat a refused ng delete.
     if (control::is_refusal(response.outcome)) {
@@ -182,9 +202,9 @@ void Border::release_ports(const Call& call) {
 }
 
 void Border::send_media(CallNumber number) {
-  if (!live_calls_.contains(number)) return;
-  scheduler_.schedule_task(kPtime, [this, number] { send_media(number); });
   Call& call = calls_[number];
+  if (!call.sends_media) return;
+  scheduler_.schedule_task(kPtime, [this, number] { send_media(number); });
   for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) {
     Endpoint source = call.remotes[leg];
     Endpoint destination = call.record.legs[leg].local;

@@ -31,8 +31,11 @@ class Border {
   void send_request(const control::Request& request, ResponseHandler handle_response) {
     api_client_.send_request(request, std::move(handle_response));
   }
-  // For a call of which no copy is left: accepts any answer to its pending request, and then deletes it.
-  void abandon_call(CallNumber number);
+  // For a call that may be gone: accepts any answer to its pending request, and deletes it after `delay`. Its media
+  // continues until then.
+  void abandon_call(CallNumber number, Duration delay = {});
+  // The group may have lost every change that it has acknowledged since `durable_time`.
+  void record_change_loss(TimePoint durable_time);
 
   // Includes those that have ended.
   std::vector<CallNumber> list_started_calls() const;
@@ -56,6 +59,10 @@ class Border {
     // Its setup or a re-INVITE is pending.
     bool is_negotiating = true;
     bool is_abandoned = false;
+    bool sends_media = false;
+    // The group may have lost the offer of its pending re-INVITE.
+    bool may_lack_offer = false;
+    TimePoint acknowledgment_time = TimePoint::max();
   };
 
   // Like send_request, but also repeats `request` after a refusal.

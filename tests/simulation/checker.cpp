@@ -59,12 +59,15 @@ void Checker::record_deletion(CallNumber call, bool is_drained) {
   calls_[call].deletion_time = scheduler_.get_time();
 }
 
-void Checker::record_state_loss(CallNumber call) { calls_[call].deletion_time.reset(); }
+void Checker::record_mapping_loss(CallNumber call, TimePoint durable_time) {
+  for (Leg& leg : calls_[call].legs) {
+    if (leg.mapping_time >= durable_time) leg.continuity.forget_position();
+  }
+}
 
-void Checker::record_merge(CallNumber call, bool has_lost_state) {
-  if (may_miss_engines_ && calls_[call].leg_count == 0) calls_[call].legs = {};
-  if (!has_lost_state) return;
-  for (Leg& leg : calls_[call].legs) leg.continuity.forget_position();
+void Checker::record_deletion_loss(CallNumber call, TimePoint durable_time) {
+  std::optional<TimePoint>& deletion_time = calls_[call].deletion_time;
+  if (deletion_time >= durable_time) deletion_time.reset();
 }
 
 void Checker::check_listed_call(CallNumber call, TimePoint request_time) {
@@ -85,6 +88,11 @@ void Checker::record_reaping(CallNumber call) {
 void Checker::record_stored_epoch(std::size_t group, std::uint16_t epoch) {
   TimePoint& replacement_time = epoch_times_[{group, epoch - 1}].replacement_time;
   replacement_time = std::min(replacement_time, scheduler_.get_time());
+}
+
+void Checker::forget_epochs(std::size_t group) {
+  highest_epochs_.erase(group);
+  std::erase_if(epoch_times_, [&](const auto& entry) { return entry.first.first == group; });
 }
 
 void Checker::check_epoch(std::size_t group, std::uint16_t epoch) {
@@ -160,15 +168,14 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
   if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 
-bool names_engine_outage(const control::Response& response) {
-  return response.message.ends_with("no engine could store the change") ||
-         response.message.ends_with("no engine answers the new active");
+std::optional<Outage> find_outage(std::string_view message) {
+  if (message.ends_with("no engine answers the new active")) return Outage::engines;
+  if (message.ends_with("the new active is fetching the log")) return Outage::voters;
+  return std::nullopt;
 }
 
 void Checker::check_refusal(const control::Response& response) const {
-  const bool names_missing_engine =
-      names_engine_outage(response) || response.message.ends_with("has not reported its calls yet");
-  check_promise(!expectations_.forbids_refusals && may_miss_engines_ && names_missing_engine,
+  check_promise(!expectations_.forbids_refusals && permits_outages_ && find_outage(response.message).has_value(),
                 "liveness: a request was refused: {}", response.message);
 }
 

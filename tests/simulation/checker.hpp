@@ -17,8 +17,10 @@ struct Expectations {
   bool forbids_refusals = false;
 };
 
-// Returns whether the relay names the lack of any working engine as the cause of the refusal `response`.
-bool names_engine_outage(const control::Response& response);
+enum class Outage : std::uint8_t { engines, voters };
+
+// Returns the outage that the text of a refusal names.
+std::optional<Outage> find_outage(std::string_view message);
 
 class Checker {
  public:
@@ -36,19 +38,24 @@ class Checker {
   // With `is_drained`, the acknowledgment promises that no packet follows it. Otherwise none may follow the drain
   // interval.
   void record_deletion(CallNumber call, bool is_drained);
-  // The call's engine and all listed relays are dead, so its newest state may exist nowhere.
-  void record_state_loss(CallNumber call);
-  // Says whether the present faults can keep an engine out of a merge, or cut the active off from all engines.
-  void set_may_miss_engines(bool may_miss_engines) { may_miss_engines_ = may_miss_engines; }
-  // If the merge misses the engine of an unacknowledged setup, the retry of that setup starts another stream.
-  // With `has_lost_state`, at most a stale copy of the call's anchors is left.
-  void record_merge(CallNumber call, bool has_lost_state);
-  // No copy of the call is left. A pending request may create it again, with other virtual endpoints and SSRCs.
+  // Says whether the present faults can cut an active off from all engines, or from every voter that has the log.
+  void set_permits_outages(bool permits_outages) { permits_outages_ = permits_outages; }
+  // An active has installed a mapping of that leg.
+  void record_mapping(CallNumber call, std::size_t leg) {
+    calls_[call].legs.at(leg).mapping_time = scheduler_.get_time();
+  }
+  // The next two take the time since which the group may have lost its log entries.
+  // No node knows the counters of a leg whose mapping has changed since then.
+  void record_mapping_loss(CallNumber call, TimePoint durable_time);
+  // A call that was deleted since then may be listed again, but must still send nothing.
+  void record_deletion_loss(CallNumber call, TimePoint durable_time);
+  // The call may be gone. A pending request may create it again, with other virtual endpoints and SSRCs.
   void record_call_loss(CallNumber call) { calls_[call].is_lost = true; }
   // The sender has given the relay a reason to hold the packet that is due now for up to `delay`.
   void record_sender_delay(CallNumber call, std::size_t leg, Duration delay);
   void record_reaping(CallNumber call);
   void record_stored_epoch(std::size_t group, std::uint16_t epoch);
+  void forget_epochs(std::size_t group);
 
   // A frame from a virtual IP of `group` has passed the guard.
   void check_epoch(std::size_t group, std::uint16_t epoch);
@@ -60,7 +67,7 @@ class Checker {
   void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
   // A listing that was requested at `request_time` has the call.
   void check_listed_call(CallNumber call, TimePoint request_time);
-  // For a request other than a setup, which may be refused only while no engine is up or a merge lacks one.
+  // For a request other than a setup, which may be refused only for an Outage.
   void check_refusal(const control::Response& response) const;
   // Checks the gaps that no packet has ended yet.
   void check_running_gaps() const;
@@ -86,6 +93,7 @@ class Checker {
     std::optional<Ssrc> ssrc;
     // Of the last packet, if that preceded the acknowledgment.
     std::optional<Ssrc> early_ssrc;
+    TimePoint mapping_time = TimePoint::min();
     Stream to_border;
     Stream to_engine;
     ContinuityChecker continuity;
@@ -118,7 +126,7 @@ class Checker {
 
   Scheduler& scheduler_;
   Expectations expectations_;
-  bool may_miss_engines_ = true;
+  bool permits_outages_ = true;
   TimePoint expectations_time_;
   std::map<CallNumber, Call> calls_;
   std::set<CallNumber> live_calls_;

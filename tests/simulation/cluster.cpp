@@ -3,11 +3,21 @@
 #include <algorithm>
 
 namespace pomona::simulation {
+namespace {
+
+constexpr Duration kDialInterval = 20ms;
+
+}  // namespace
 
 Cluster::Cluster(Scheduler& scheduler, Topology topology)
     : environment(scheduler, std::move(topology)),
       relays_(environment.topology.get_engine_host(0)),
       engines_(environment.topology.engine_capacities.size()) {
+  for (std::size_t group = 0; group < environment.topology.group_count; ++group) {
+    for (const HostIndex host : environment.topology.list_voter_hosts(group)) {
+      environment.voter_files[host].try_emplace(static_cast<GroupId>(group));
+    }
+  }
   for (HostIndex host = 0; host < environment.topology.get_border_host(0); ++host) start_process(host);
   for (std::size_t group = 0; group < environment.topology.group_count; ++group) {
     borders_.emplace_back(environment, relays_, group);
@@ -16,7 +26,8 @@ Cluster::Cluster(Scheduler& scheduler, Topology topology)
   environment.handle_unreachable_call = [this](std::size_t group, CallNumber call) {
     borders_[group].abandon_call(call);
   };
-  environment.handle_view_change = [this](std::size_t group) { detect_log_loss(group); };
+  environment.handle_view_change = [this](std::size_t group) { state_losses.record_view(group); };
+  environment.handle_incomplete_start = std::bind_front(&StateLossTracker::record_incomplete_start, &state_losses);
 }
 
 Process& Cluster::get_process(HostIndex host) const {
@@ -28,10 +39,17 @@ Process& Cluster::get_process(HostIndex host) const {
 void Cluster::kill_process(HostIndex host) {
   environment.scheduler.add_trace("kill host {}", host);
   get_process(host).is_alive = false;
-  if (environment.topology.is_relay(host)) return detect_log_loss(host / environment.topology.relay_count);
-  if (environment.topology.is_witness(host)) return;
-  state_losses.record_engine_kill(host - relays_.size());
-  state_losses.report_losses();
+}
+
+void Cluster::change_files(HostIndex host, const std::function<void(VoterFiles&)>& change) {
+  for (auto& [group, files] : environment.voter_files[host]) {
+    change(files);
+    const auto is_empty = [&, id = group](HostIndex voter) { return environment.voter_files[voter][id].is_empty(); };
+    if (std::ranges::all_of(environment.topology.list_voter_hosts(to_underlying(group)), is_empty)) {
+      environment.forget_views(to_underlying(group));
+    }
+  }
+  state_losses.record_file_changes();
 }
 
 void Cluster::start_process(HostIndex host, bool is_reboot) {
@@ -40,10 +58,10 @@ void Cluster::start_process(HostIndex host, bool is_reboot) {
   if (is_restart) {
     if (get_process(host).is_alive) return;
     environment.scheduler.add_trace("{} host {}", is_reboot ? "boot" : "start", host);
-    for (auto& [group, disk] : environment.disks[host]) {
-      if (is_reboot)
-        disk.lose_power(static_cast<failover::SimulatedDisk::UnsyncedWrite>(environment.scheduler.draw_index(3)));
-    }
+    RandomStream& random = environment.disk_random;
+    change_files(host,
+                 [&](VoterFiles& files) { is_reboot ? files.lose_power(random) : files.restart_process(random); });
+    if (is_reboot) environment.reboot_clocks(host);
     reset_connections(host);
   }
   if (topology.is_relay(host)) {
@@ -112,6 +130,11 @@ bool Cluster::is_group_settled(std::size_t group) const {
                     environment.topology.get_voter_count())) {
     return false;
   }
+  for (const HostIndex host : environment.topology.list_voter_hosts(group)) {
+    const VoterFiles& files = environment.voter_files.at(host).at(static_cast<GroupId>(group));
+    if (!environment.chosen_views[group].has_journal(environment.topology.get_voter_id(host), files.journal_id))
+      return false;
+  }
   control::Status status = active.get_status();
   // An engine that chooses other groups after a restart is listed as down until its next visit.
   if (environment.topology.group_count > environment.topology.max_served_group_count) {
@@ -137,35 +160,30 @@ bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashe
   return free_cost < max_capacity + cost;
 }
 
-void Cluster::detect_log_loss(std::size_t group) {
-  const failover::View& view = environment.chosen_views[group];
-  const bool starts_merge = std::exchange(epochs_[group], view.epoch) != view.epoch && is_recovery(view.cause);
-  if (count_table_holders(group) == 0 || starts_merge) state_losses.record_log_loss(group);
-  state_losses.report_losses();
-  if (!starts_merge) return;
-  ++merge_counts_[group];
-  for (const CallNumber call : borders_[group].list_started_calls()) {
-    environment.checker.record_merge(call, state_losses.has_lost_engine(call));
-  }
-}
-
 Duration Cluster::maintain_connections() {
-  constexpr Duration kInterval = 20ms;
-  const Topology& topology = environment.topology;
-  for (RelayProcess* source : relays_) {
-    for (RelayProcess* destination : relays_) {
-      if (source == destination || source->host / topology.relay_count != destination->host / topology.relay_count)
-        continue;
-      std::shared_ptr<Connection>& connection = peer_connections_[{source->host, destination->host}];
-      if (connection && connection->check_keepalive(kInterval)) continue;
-      if (source->is_running() && destination->is_running() &&
-          environment.network.is_connected(Plane::control, source->host, destination->host)) {
-        connection = source->get_control_thread().connect_to_peer(destination->get_control_thread(), Plane::control);
-      }
+  for (RelayProcess* relay : relays_) {
+    for (const HostIndex host : environment.topology.list_voter_hosts(relay->host / environment.topology.relay_count)) {
+      if (host != relay->host) maintain_connection(*relay, host);
     }
   }
-  for (EngineProcess* engine : engines_) engine->maintain_connections(kInterval);
-  return kInterval;
+  for (EngineProcess* engine : engines_) engine->maintain_connections(kDialInterval);
+  return kDialInterval;
+}
+
+void Cluster::maintain_connection(RelayProcess& relay, HostIndex voter_host) {
+  const bool is_witness = environment.topology.is_witness(voter_host);
+  const bool is_needed = !is_witness || relay.needs_witness(voter_host);
+  std::shared_ptr<Connection>& connection = peer_connections_[{relay.host, voter_host}];
+  if (connection && !is_needed) connection->reset_connection();
+  if ((connection && connection->check_keepalive(kDialInterval)) || !is_needed || !relay.is_running() ||
+      !get_process(voter_host).is_running() ||
+      !environment.network.is_connected(Plane::control, relay.host, voter_host)) {
+    return;
+  }
+  ControlThread& thread = relay.get_control_thread();
+  connection = is_witness
+                   ? thread.connect_to_witness(get_witness(voter_host), environment.topology.get_voter_id(voter_host))
+                   : thread.connect_to_peer(get_relay(voter_host).get_control_thread(), Plane::control);
 }
 
 }  // namespace pomona::simulation

@@ -15,8 +15,11 @@ class Cluster {
   // The next three take the host of a relay, an engine or a witness.
   Process& get_process(HostIndex host) const;
   void kill_process(HostIndex host);
-  // Does nothing if the host's process is alive. In a reboot, an unsynced vote is lost, kept or torn.
+  // Does nothing if the host's process is alive. A reboot loses the runtime files and any unsynced write.
   void start_process(HostIndex host, bool is_reboot = false);
+
+  // Applies `change` to the files of each voter on `host`, whose process is dead.
+  void change_files(HostIndex host, const std::function<void(VoterFiles&)>& change);
 
   RelayProcess& get_relay(HostIndex host) const { return *relays_.at(host); }
   EngineProcess& get_engine(std::size_t index) const { return *engines_.at(index); }
@@ -29,10 +32,8 @@ class Cluster {
   std::vector<HostIndex> list_standby_hosts(std::size_t group = 0) const;
   // Returns the number of processes in the view that are alive.
   std::size_t count_table_holders(std::size_t group) const;
-  // Of the views that needed a merge.
-  std::size_t get_merge_count(std::size_t group) const { return merge_counts_.at(group); }
 
-  // Every group has all its relays and voters in the view and all its engines up, and every call has media.
+  // Every group has all its relays, voters and journals in the view and all its engines up, and every call has media.
   bool is_settled() const;
   void trace_status() const;
   // With a further `cost`, less than the capacity of the largest engine would be free. `crashed_engine_index` does not
@@ -43,8 +44,8 @@ class Cluster {
   StateLossTracker state_losses{*this};
 
  private:
-  void detect_log_loss(std::size_t group);
   Duration maintain_connections();
+  void maintain_connection(RelayProcess& relay, HostIndex voter_host);
   bool is_group_settled(std::size_t group) const;
 
   std::deque<RelayProcess> relay_processes_;
@@ -54,8 +55,6 @@ class Cluster {
   RelayProcess::RelayTable relays_;
   std::vector<EngineProcess*> engines_;
   std::deque<Border> borders_;
-  std::map<std::size_t, Epoch> epochs_;
-  std::vector<std::size_t> merge_counts_ = std::vector<std::size_t>(environment.topology.group_count);
   std::map<std::pair<HostIndex, HostIndex>, std::shared_ptr<Connection>> peer_connections_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "ng/front_end.hpp"
 #include "tests/simulation/violation.hpp"
+#include "tests/simulation/witness_process.hpp"
 
 namespace pomona::simulation {
 
@@ -10,6 +11,7 @@ ControlThread::ControlThread(Process& process, Network& network, const control::
     : Thread(process,
              [this] {
                const TimePoint next_time = iteration_.run_iteration();
+               outputs_.finish_iteration();
                return next_time - read_clock();
              }),
       network_(network),
@@ -41,6 +43,14 @@ std::shared_ptr<Connection> ControlThread::connect_to_peer(ControlThread& peer, 
   });
   peer.post_task([&peer, id = peer.add_socket({connection, Connection::server, &peer.peer_outbox_})] {
     peer.iteration_.get_links().handle_peer_open(id, std::nullopt);
+  });
+  return connection;
+}
+
+std::shared_ptr<Connection> ControlThread::connect_to_witness(WitnessProcess& witness, failover::VoterId voter) {
+  auto connection = witness.accept_relay(make_end());
+  post_task([this, id = add_socket({connection, Connection::client, &peer_outbox_}), voter] {
+    iteration_.get_links().handle_peer_open(id, voter);
   });
   return connection;
 }

@@ -9,6 +9,8 @@ class FrontEnd;
 
 namespace pomona::simulation {
 
+class WitnessProcess;
+
 using ResponseHandler = std::function<void(const control::Response&)>;
 
 // Runs the daemon's control iteration on simulated connections. It also runs the ng front end, as the daemon's control
@@ -20,6 +22,7 @@ class ControlThread final : public Thread, private relay::ControlIo {
     relay::ControlOutputs iteration;
     std::function<void(const dataplane::Command&)> observe_command;
     Task wake_workers;
+    Task finish_iteration;
   };
 
   ControlThread(Process& process, Network& network, const control::Config& config, dataplane::Dataplane& dataplane,
@@ -31,8 +34,9 @@ class ControlThread final : public Thread, private relay::ControlIo {
   void wake_thread() override { Thread::wake_thread(); }
   void submit_request(const control::Request& request, ResponseHandler handle_response);
 
-  // Both return the new connection, which this side learns of in order with its messages.
+  // These return the new connection, which this side learns of in order with its messages.
   std::shared_ptr<Connection> connect_to_peer(ControlThread& peer, Plane plane);
+  std::shared_ptr<Connection> connect_to_witness(WitnessProcess& witness, failover::VoterId voter);
   std::shared_ptr<Connection> accept_engine(Connection::End engine_end, Plane plane);
 
  private:

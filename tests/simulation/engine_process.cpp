@@ -23,7 +23,8 @@ bool is_answered(const proto::Call& call) {
 }  // namespace
 
 EngineProcess::EngineProcess(Environment& environment, const RelayProcess::RelayTable& relays, std::size_t engine_index)
-    : Process(environment.scheduler, environment.topology.get_engine_host(engine_index)),
+    : Process(environment.scheduler, environment.topology.get_engine_host(engine_index),
+              environment.get_clocks(environment.topology.get_engine_host(engine_index)).monotonic_offset),
       environment_(environment),
       relays_(relays),
       capacity_(environment.topology.engine_capacities[engine_index]),

@@ -32,7 +32,22 @@ Environment::Environment(Scheduler& simulation_scheduler, Topology cluster_topol
       topology(std::move(cluster_topology)),
       frame_receivers(topology.get_host_count()),
       chosen_views(topology.group_count),
-      guard_(list_guarded_groups(topology)) {}
+      clocks_(topology.get_host_count()),
+      guard_(list_guarded_groups(topology)) {
+  for (HostIndex host = 0; host < topology.get_host_count(); ++host) {
+    // The wall clocks differ by anything from microseconds to a year.
+    const Duration max_error = scheduler.draw_event(0.5) ? Duration(1min) : std::chrono::years(1);
+    wall_clock_errors_.push_back(scheduler.draw_scaled_duration(max_error));
+    reboot_clocks(host);
+  }
+}
+
+void Environment::reboot_clocks(HostIndex host) {
+  constexpr Duration kMaxWallClockStep = 20ms;
+  clocks_.at(host) = {
+      .monotonic_offset = 1h + scheduler.draw_duration(1000h),
+      .wall_offset = std::chrono::years(10) + wall_clock_errors_.at(host) + scheduler.draw_duration(kMaxWallClockStep)};
+}
 
 void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_delay) {
   if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) {
@@ -82,12 +97,18 @@ void Environment::record_chosen_view(std::size_t group, const failover::View& vi
   handle_view_change(group);
 }
 
+void Environment::forget_views(std::size_t group) {
+  scheduler.add_trace("group {} has lost all files", group);
+  chosen_views[group] = {};
+  checker.forget_epochs(group);
+}
+
 void Environment::write_vote(Thread& thread, GroupId group, const failover::Vote& vote,
                              const std::function<void(Result<>)>& handle_result) {
   if (!thread.get_process().is_alive) return;
-  failover::SimulatedDisk& disk = disks[thread.get_process().host][group];
-  disk.start_write(vote);
-  scheduler.schedule_task(scheduler.draw_duration(max_sync_duration) + disk.sync_delay, [=, &thread, &disk] {
+  VoterFiles& files = voter_files[thread.get_process().host][group];
+  files.vote.start_write(vote);
+  scheduler.schedule_task(draw_sync_duration(files), [=, &thread, &disk = files.vote] {
     if (thread.get_process().is_alive) thread.post_task(std::bind_front(handle_result, disk.finish_write()));
   });
 }

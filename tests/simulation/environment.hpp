@@ -4,15 +4,23 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "guard/epoch_filter.hpp"
-#include "tests/failover/simulated_disk.hpp"
 #include "tests/simulation/checker.hpp"
 #include "tests/simulation/digit_source.hpp"
 #include "tests/simulation/network.hpp"
 #include "tests/simulation/topology.hpp"
+#include "tests/simulation/voter_files.hpp"
 
 namespace pomona::simulation {
 
 using Frame = std::vector<std::uint8_t>;
+
+// The clocks of one boot of a host, as offsets from the scheduler's time.
+struct HostClocks {
+  Duration monotonic_offset{};
+  Duration wall_offset{};
+
+  Duration get_wall_clock_offset() const { return wall_offset - monotonic_offset; }
+};
 
 class Environment {
  public:
@@ -24,12 +32,18 @@ class Environment {
   // Over the control network.
   void send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload);
   void record_chosen_view(std::size_t group, const failover::View& view);
+  // For a group in which no voter has any trace of its history.
+  void forget_views(std::size_t group);
+  const HostClocks& get_clocks(HostIndex host) const { return clocks_.at(host); }
+  void reboot_clocks(HostIndex host);
+  Duration draw_sync_duration(const VoterFiles& files) {
+    return disk_random.draw_duration(max_sync_duration) + files.vote.sync_delay;
+  }
   // Posts `handle_result` to `thread` once the vote is synced, unless its process ends first.
   void write_vote(Thread& thread, GroupId group, const failover::Vote& vote,
                   const std::function<void(Result<>)>& handle_result);
-  // With duplicate_probability, repeats a client's request up to 2 s later, unless the group loses state by then.
-  // Nor does an emergency setup's copy follow a merge: one that misses an engine admits it, and cannot know it for a
-  // copy.
+  // With duplicate_probability, repeats a client's request up to 2 s later, unless the group may lose changes by then.
+  // It could not tell that copy from a new request.
   void schedule_duplicate(std::size_t group, const Task& send_request);
 
   Scheduler& scheduler;
@@ -39,15 +53,15 @@ class Environment {
   // By host.
   std::vector<std::function<void(const Frame&)>> frame_receivers;
   std::map<Endpoint, std::function<void(Endpoint source, std::string payload)>> heartbeat_receivers;
-  // The vote files of each host.
-  std::map<HostIndex, std::map<GroupId, failover::SimulatedDisk>> disks;
+  RandomStream disk_random = scheduler.derive_stream("disks");
+  std::map<HostIndex, std::map<GroupId, VoterFiles>> voter_files;
   // Pairs of a relay and a witness that its configuration omits.
   std::multiset<std::pair<HostIndex, HostIndex>> omitted_witnesses;
   // By group: the newest that a relay knows the voters to have chosen.
   std::vector<failover::View> chosen_views;
   // By call and leg.
   std::map<std::pair<CallNumber, std::size_t>, DigitSource> digit_sources;
-  // By group: when the newest state of a call, which may be its tombstone, last died with all its holders.
+  // By group: when it last was without any listed journal.
   std::map<std::size_t, TimePoint> state_loss_times;
   // By relay and call: when the last RTP or RTCP packet of the border arrived.
   std::map<std::pair<HostIndex, CallNumber>, TimePoint> last_border_packet_times;
@@ -58,6 +72,8 @@ class Environment {
   TimePoint silent_until;
   bool changes_source_during_digits = true;
   std::function<void(std::size_t group)> handle_view_change;
+  // An active reports that its log may lack changes.
+  std::function<void(std::size_t group, Epoch)> handle_incomplete_start;
   // A relay has reaped a call whose SBC has not reached it for the idle timeout. No promise covers such an outage.
   std::function<void(std::size_t group, CallNumber call)> handle_unreachable_call;
   // For the refusal of a request other than a setup.
@@ -71,6 +87,9 @@ class Environment {
   // Returns whether a relay's `frame` passes the guard, and if so shows it to the checker.
   bool admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay);
 
+  // By host: how far its time source is off.
+  std::vector<Duration> wall_clock_errors_;
+  std::vector<HostClocks> clocks_;
   guard::EpochFilter guard_;
   // The switch's MAC table.
   absl::flat_hash_map<MacAddress, HostIndex> learned_hosts_;

@@ -15,28 +15,33 @@ constexpr Duration kLongFaultDuration = 900ms;
 
 std::span<const Episode::Kind> Episode::list_kinds() {
   static constexpr auto kKinds = std::to_array<Kind>({
-      {"chaotic", &Episode::inject_random_faults},
-      {"chaotic_restart", &Episode::restart_all_relays_among_random_faults},
+      {"chaotic", &Episode::inject_random_faults, false, false},
+      {"chaotic_restart", &Episode::restart_all_relays_among_random_faults, false, false},
       {"active_crash", &Episode::crash_active},
       {"standby_crash", &Episode::crash_standby},
       {"two_relay_crash", &Episode::crash_two_relays},
-      {"engine_crash", &Episode::crash_engine, true},
+      {"engine_crash", &Episode::crash_engine, true, false},
       {"active_and_engine_crash", &Episode::crash_active_and_engine, true},
       {"active_crash_with_slow_disks", &Episode::crash_active_with_slow_disks},
+      {"witness_crash", &Episode::crash_witness, false, false},
       {"two_voter_crash", &Episode::crash_two_voters},
       {"machine_crash", &Episode::crash_machine, true},
       {"disk_stall", &Episode::stall_disks},
       {"disk_loss", &Episode::replace_disk},
-      {"voter_change", &Episode::change_voters},
+      {"journal_damage", &Episode::damage_journal},
+      {"full_runtime_directory", &Episode::fill_runtime_directory},
+      {"voter_change", &Episode::change_voters, false, false},
       {"switchover", &Episode::switch_over},
-      {"drain", &Episode::drain_engine, true},
-      {"control_outage", &Episode::cut_control_network},
+      {"drain", &Episode::drain_engine, true, false},
+      {"control_outage", &Episode::cut_control_network, false, false},
       {"crash_after_loss", &Episode::degrade_and_kill_active},
       {"crash_after_control_outage", &Episode::cut_control_network_and_kill_active},
       {"crash_after_standby_pause", &Episode::pause_standbys_and_kill_active},
       {"crash_after_standby_restart", &Episode::restart_standbys_and_kill_active},
-      {"all_relay_restart", &Episode::restart_all_relays},
-      {"all_voter_reboot", &Episode::reboot_all_voters},
+      {"all_relay_restart", &Episode::restart_all_relays, false, false},
+      {"all_voter_reboot", &Episode::reboot_all_voters, false, false},
+      {"power_loss", &Episode::cut_power, false, false},
+      {"operator_recovery", &Episode::recover_group, false, false},
   });
   return kKinds;
 }
@@ -47,13 +52,13 @@ Episode::Episode(Cluster& cluster, FaultInjector& faults)
       group_(scheduler_.draw_index(topology_.group_count)),
       active_(cluster.get_active_host(group_)),
       standbys_(cluster.list_standby_hosts(group_)),
-      standby_(standbys_.at(scheduler_.draw_index(standbys_.size()))),
+      standby_(standbys_.empty() ? active_ : standbys_.at(scheduler_.draw_index(standbys_.size()))),
       engine_index_(scheduler_.draw_index(topology_.engine_capacities.size())),
       duration_(scheduler_.draw_event(0.5) ? kLongFaultDuration : scheduler_.draw_duration(60ms)) {}
 
 void Episode::inject_random_faults() {
   expect_service(kNoDeadline);
-  cluster_.environment.checker.set_may_miss_engines(true);
+  cluster_.environment.checker.set_permits_outages(true);
   // As tasks, the faults also begin while a thread is preempted.
   Duration delay{};
   for (std::size_t count = 2 + scheduler_.draw_index(7); count > 0; --count) {
@@ -92,8 +97,14 @@ void Episode::crash_engine() {
 void Episode::crash_active_and_engine() { crash_both(active_, topology_.get_engine_host(engine_index_)); }
 
 void Episode::crash_active_with_slow_disks() {
-  for (const auto& [host, files] : cluster_.environment.disks) faults_.slow_disk(host, 30ms, kLongFaultDuration);
+  for (const auto& [host, files] : cluster_.environment.voter_files) faults_.slow_disk(host, 30ms, kLongFaultDuration);
   crash_active();
+}
+
+void Episode::crash_witness() {
+  if (topology_.witness_count == 0) return inject_random_faults();
+  expect_service_without(1, kUnaffectedGap, /*forbids_refusals=*/true);
+  faults_.crash_host(topology_.get_witness_host(scheduler_.draw_index(topology_.witness_count)), duration_);
 }
 
 void Episode::crash_two_voters() {
@@ -117,18 +128,16 @@ void Episode::crash_machine() {
 
 // Renewals do not sync, so the service is not affected.
 void Episode::stall_disks() {
-  for (const auto& [host, files] : cluster_.environment.disks) {
+  for (const auto& [host, files] : cluster_.environment.voter_files) {
     scheduler_.draw_event(0.5) ? faults_.slow_disk(host, 1s, duration_) : faults_.fill_disk(host, duration_);
   }
 }
 
-void Episode::replace_disk() {
-  const bool is_active = scheduler_.draw_event(0.3);
-  const bool is_witness = topology_.witness_count > 0 && scheduler_.draw_event(0.5);
-  const HostIndex other_host = is_witness ? topology_.get_witness_host(0) : standby_;
-  expect_service_without(1, is_active ? kRelayDeadline : kUnaffectedGap);
-  faults_.replace_disk(is_active ? active_ : other_host, duration_);
-}
+void Episode::replace_disk() { faults_.replace_disk(draw_failing_voter(), duration_); }
+
+void Episode::damage_journal() { faults_.damage_journal(draw_failing_voter(), duration_); }
+
+void Episode::fill_runtime_directory() { faults_.fill_runtime_directory(draw_failing_voter(), duration_); }
 
 // The service is not affected.
 void Episode::change_voters() {
@@ -197,6 +206,52 @@ void Episode::reboot_all_voters() {
     faults_.restart_host(topology_.get_witness_host(witness), duration_, /*is_reboot=*/true);
   }
   restart_all_relays();
+}
+
+void Episode::cut_power() {
+  expect_service(kNoDeadline);
+  cluster_.environment.checker.set_permits_outages(true);
+  std::vector<HostIndex> hosts = topology_.list_voter_hosts(group_);
+  if (scheduler_.draw_event(0.5)) std::erase_if(hosts, [this](HostIndex) { return scheduler_.draw_event(0.3); });
+  faults_.cut_power(hosts, duration_);
+  scheduler_.advance_time(faults_.get_remaining_time());
+  expect_service(kRestartDeadline);
+}
+
+// The operator's word is true: the voters that do not answer have ended, and later return with empty disks.
+void Episode::recover_group() {
+  std::vector<HostIndex> survivors = topology_.list_voter_hosts(group_);
+  if (survivors.size() == 1) return inject_random_faults();
+  expect_service(kNoDeadline);
+  cluster_.environment.checker.set_permits_outages(true);
+  std::swap(survivors[0], survivors[scheduler_.draw_index(topology_.relay_count)]);
+  std::vector<HostIndex> destroyed_hosts;
+  for (const std::size_t count = 1 + scheduler_.draw_index(survivors.size() / 2); survivors.size() > count;) {
+    const auto host = survivors.begin() + 1 + static_cast<std::ptrdiff_t>(scheduler_.draw_index(survivors.size() - 1));
+    faults_.destroy_host(destroyed_hosts.emplace_back(*host));
+    survivors.erase(host);
+  }
+  RelayProcess& relay = cluster_.get_relay(survivors[0]);
+  check_promise(scheduler_.wait_until([&] { return relay.get_failover_status().is_waiting_for_voters; }, 3s),
+                "liveness: host {} does not report that it lacks voters", relay.host);
+  scheduler_.advance_time(scheduler_.draw_duration(1s));
+  relay.request_recovery();
+  const auto is_serving = [&] {
+    RelayProcess& active = cluster_.get_relay(cluster_.get_active_host(group_));
+    return active.is_alive && active.get_failover_status().has_lease && active.get_status().is_serving;
+  };
+  check_promise(scheduler_.wait_until(is_serving, 3s), "liveness: the group does not serve 3 s after a recovery");
+  for (const HostIndex host : destroyed_hosts) {
+    faults_.restart_host(host, scheduler_.draw_duration(duration_), /*is_reboot=*/true);
+  }
+}
+
+HostIndex Episode::draw_failing_voter() {
+  const bool is_active = scheduler_.draw_event(0.3);
+  const bool is_witness = topology_.witness_count > 0 && scheduler_.draw_event(0.5);
+  expect_service_without(1, is_active ? kRelayDeadline : kUnaffectedGap);
+  if (is_active) return active_;
+  return is_witness ? topology_.get_witness_host(0) : standby_;
 }
 
 void Episode::crash_both(HostIndex first, HostIndex second) {

@@ -15,6 +15,7 @@ class Episode {
     void (Episode::*start_faults)();
     // Its deadline holds only if the other engines have room for one engine's calls.
     bool needs_capacity = false;
+    bool needs_standby = true;
   };
 
   // The first is the chaotic one.
@@ -34,10 +35,13 @@ class Episode {
   void crash_engine();
   void crash_active_and_engine();
   void crash_active_with_slow_disks();
+  void crash_witness();
   void crash_two_voters();
   void crash_machine();
   void stall_disks();
   void replace_disk();
+  void damage_journal();
+  void fill_runtime_directory();
   void change_voters();
   void switch_over();
   void drain_engine();
@@ -48,7 +52,11 @@ class Episode {
   void restart_standbys_and_kill_active();
   void restart_all_relays();
   void reboot_all_voters();
+  void cut_power();
+  void recover_group();
 
+  // Draws the voter of a single fault, and sets the deadline for its crash.
+  HostIndex draw_failing_voter();
   void crash_both(HostIndex first, HostIndex second);
   // Kills the active after `delay`. The deadline counts from then, or from `standby_delay` if that is later.
   void kill_active(Duration delay, Duration standby_delay = {});

@@ -69,24 +69,73 @@ void FaultInjector::drain_engine(std::size_t group, std::size_t engine_index, Du
   });
 }
 
+void FaultInjector::restart_with_changed_files(HostIndex host, Duration duration,
+                                               const std::function<void(VoterFiles&)>& change) {
+  cluster_.kill_process(host);
+  schedule_end(duration, [this, host, change, is_reboot = scheduler_.draw_event(0.5)] {
+    cluster_.kill_process(host);
+    cluster_.change_files(host, change);
+    cluster_.start_process(host, is_reboot);
+  });
+}
+
 void FaultInjector::replace_disk(HostIndex host, Duration duration) {
   const bool has_backup = scheduler_.draw_event(0.5);
+  scheduler_.add_trace("{} the disk of host {} in {} ms", has_backup ? "restore" : "erase", host,
+                       to_milliseconds(duration));
+  restart_with_changed_files(host, duration, has_backup ? &VoterFiles::restore_backup : &VoterFiles::erase_disk);
+}
+
+void FaultInjector::destroy_host(HostIndex host) {
+  scheduler_.add_trace("destroy host {}", host);
   cluster_.kill_process(host);
-  schedule_end(duration, [this, host, has_backup, backups = environment_.disks[host]] {
-    scheduler_.add_trace("{} the disk of host {}", has_backup ? "restore" : "erase", host);
-    cluster_.kill_process(host);
-    for (auto& [group, disk] : environment_.disks[host]) {
-      disk.restore_backup(has_backup && backups.contains(group) ? backups.at(group).load_vote() : failover::Vote{});
-    }
-    cluster_.start_process(host);
+  cluster_.change_files(host, [this](VoterFiles& files) {
+    files.lose_power(environment_.disk_random);
+    files.erase_disk();
   });
+}
+
+void FaultInjector::damage_journal(HostIndex host, Duration duration) {
+  constexpr auto kNames = std::to_array<std::string_view>({"runtime file", "disk copy", "runtime file and disk copy"});
+  const std::size_t kind = scheduler_.draw_index(kNames.size());
+  scheduler_.add_trace("damage the {} of host {} in {} ms", kNames[kind], host, to_milliseconds(duration));
+  restart_with_changed_files(host, duration, [this, kind](VoterFiles& files) {
+    if (kind != 1) files.damage_runtime_file(environment_.disk_random);
+    if (kind != 0) files.damage_disk_copy(environment_.disk_random);
+  });
+}
+
+void FaultInjector::fill_runtime_directory(HostIndex host, Duration duration) {
+  scheduler_.add_trace("fill the runtime directory of host {} for {} ms", host, to_milliseconds(duration));
+  for (auto& [group, files] : environment_.voter_files[host]) {
+    files.limit_runtime_size(scheduler_.draw_index(500));
+    schedule_end(duration, [&storage = files.journal] { storage.capacity = SIZE_MAX; });
+  }
+}
+
+void FaultInjector::cut_power(const std::vector<HostIndex>& hosts, Duration max_duration) {
+  for (const HostIndex host : hosts) restart_host(host, scheduler_.draw_duration(max_duration), /*is_reboot=*/true);
+}
+
+void FaultInjector::restart_with_slow_load(HostIndex host, Duration duration) {
+  const Topology& topology = environment_.topology;
+  const Duration delay = scheduler_.draw_scaled_duration(200ms);
+  restart_host(host, delay, /*is_reboot=*/scheduler_.draw_event(0.5));
+  if (!topology.is_relay(host) && !topology.is_witness(host)) return;
+  schedule_end(delay, [this, host, duration, is_relay = topology.is_relay(host)] {
+    scheduler_.add_trace("delay the load of host {} by {} ms", host, to_milliseconds(duration));
+    is_relay ? cluster_.get_relay(host).stall_control_thread(duration)
+             : cluster_.get_witness(host).get_log_thread().stall_thread(duration);
+  });
+  schedule_end(delay + duration, [] {});
 }
 
 void FaultInjector::slow_disk(HostIndex host, Duration max_sync_delay, Duration duration) {
   const Duration delay = scheduler_.draw_duration(max_sync_delay);
   scheduler_.add_trace("slow the disk of host {} by {} ms for {} ms", host, to_milliseconds(delay),
                        to_milliseconds(duration));
-  for (auto& [group, disk] : environment_.disks[host]) {
+  for (auto& [group, files] : environment_.voter_files[host]) {
+    failover::SimulatedDisk& disk = files.vote;
     disk.sync_delay += delay;
     schedule_end(duration, [&slow_disk = disk, delay] { slow_disk.sync_delay -= delay; });
     schedule_end(duration + disk.sync_delay, [] {});
@@ -95,29 +144,36 @@ void FaultInjector::slow_disk(HostIndex host, Duration max_sync_delay, Duration 
 
 void FaultInjector::fill_disk(HostIndex host, Duration duration) {
   scheduler_.add_trace("fill the disk of host {} for {} ms", host, to_milliseconds(duration));
-  for (auto& [group, disk] : environment_.disks[host]) {
-    disk.is_full = true;
-    schedule_end(duration, [&full_disk = disk] { full_disk.is_full = false; });
+  for (auto& [group, files] : environment_.voter_files[host]) {
+    files.vote.is_full = true;
+    schedule_end(duration, [&disk = files.vote] { disk.is_full = false; });
   }
 }
 
 void FaultInjector::inject_disk_fault(HostIndex host, Duration duration) {
-  const std::size_t kind = scheduler_.draw_index(3);
-  const bool is_shared = kind != 0 && scheduler_.draw_event(0.3);
-  for (const auto& [other, files] : environment_.disks) {
-    if (files.empty() || (other != host && !is_shared)) continue;
+  const std::size_t kind = scheduler_.draw_index(5);
+  // The share of the other voters that have the same fault.
+  const double share = scheduler_.draw_event(0.3) ? (scheduler_.draw_event(0.5) ? 1 : 0.5) : 0;
+  for (const auto& [other, files] : environment_.voter_files) {
+    if (files.empty() || (other != host && !scheduler_.draw_event(share))) continue;
     if (kind == 0) replace_disk(other, duration);
     if (kind == 1) slow_disk(other, scheduler_.draw_scaled_duration(1s), duration);
     if (kind == 2) fill_disk(other, duration);
+    if (kind == 3) damage_journal(other, duration);
+    if (kind == 4) fill_runtime_directory(other, duration);
   }
 }
 
 void FaultInjector::reboot_voters(Duration duration) {
+  const Topology& topology = environment_.topology;
   const double probability = scheduler_.draw_event(0.4) ? 1 : 0.6;
-  for (const auto& [host, files] : environment_.disks) {
-    if (files.empty() || !scheduler_.draw_event(probability)) continue;
-    restart_host(host, scheduler_.draw_duration(duration), /*is_reboot=*/true);
+  const bool includes_engines = scheduler_.draw_event(0.3);
+  std::vector<HostIndex> hosts;
+  for (HostIndex host = 0; host < topology.get_border_host(0); ++host) {
+    const bool is_candidate = includes_engines || topology.is_relay(host) || topology.is_witness(host);
+    if (is_candidate && scheduler_.draw_event(probability)) hosts.push_back(host);
   }
+  cut_power(hosts, duration);
 }
 
 void FaultInjector::omit_witness(std::size_t group, HostIndex witness, Duration duration) {
@@ -146,7 +202,7 @@ void FaultInjector::crash_host(HostIndex host, Duration duration) {
     case 2:
       return isolate_host(host, Plane::media, duration);
     case 3:
-      if (topology.is_witness(host)) return pause_host(host, duration);
+      if (topology.is_witness(host)) return stall_witness(host, duration);
       if (!topology.is_relay(host)) return stall_media(host - topology.get_engine_host(0), duration);
       scheduler_.add_trace("stall thread {} of host {} for {} ms",
                            cluster_.get_relay(host).stall_random_thread(duration), host, to_milliseconds(duration));
@@ -154,6 +210,13 @@ void FaultInjector::crash_host(HostIndex host, Duration duration) {
     default:
       return restart_host(host, duration, /*is_reboot=*/scheduler_.draw_event(0.5));
   }
+}
+
+void FaultInjector::stall_witness(HostIndex host, Duration duration) {
+  const std::size_t thread_index = cluster_.get_witness(host).draw_thread_index();
+  scheduler_.add_trace("stall thread {} of host {} for {} ms", thread_index, host, to_milliseconds(duration));
+  cluster_.get_witness(host).get_thread(thread_index).stall_thread(duration);
+  schedule_end(duration, [] {});
 }
 
 void FaultInjector::inject_random_fault() {
@@ -167,7 +230,7 @@ void FaultInjector::inject_random_fault() {
       scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_host_count());
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
   constexpr std::size_t kFirstCompoundFaultIndex = 16;
-  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 36);
+  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 41);
   if (has_only_basic_faults_ && fault_index >= kFirstCompoundFaultIndex) return crash_host(process_host, duration);
   switch (fault_index) {
     case 0:
@@ -181,6 +244,8 @@ void FaultInjector::inject_random_fault() {
       return impair_host(scheduler_.draw_event(0.8) ? process_host : topology.get_border_host(group), duration);
     case 4:
     case 5:
+    case 30:
+    case 31:
       return inject_disk_fault(process_host, duration);
     case 6:
       return drop_announcements(group, duration);
@@ -226,7 +291,10 @@ void FaultInjector::inject_random_fault() {
       }
       return;
     case 27:
+    case 32:
       return reboot_voters(duration);
+    case 33:
+      return restart_with_slow_load(process_host, duration);
     case 28:
     case 29:
       for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
@@ -273,7 +341,8 @@ void FaultInjector::preempt_host(HostIndex host, Duration duration) {
   if (topology.is_relay(host)) {
     thread_index = cluster_.get_relay(host).preempt_random_thread(duration);
   } else if (topology.is_witness(host)) {
-    cluster_.get_witness(host).get_thread().preempt_thread(duration);
+    thread_index = cluster_.get_witness(host).draw_thread_index();
+    cluster_.get_witness(host).get_thread(thread_index).preempt_thread(duration);
   } else {
     cluster_.get_engine(host - topology.get_engine_host(0)).preempt_thread(duration);
   }

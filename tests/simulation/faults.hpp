@@ -29,8 +29,15 @@ class FaultInjector {
   void stall_media(std::size_t engine_index, Duration duration);
   void drop_announcements(std::size_t group, Duration duration);
   void drain_engine(std::size_t group, std::size_t engine_index, Duration duration);
-  // Restarts a relay or a witness on an empty disk, or on a backup of the present one.
+  // Restarts a relay or a witness on an empty disk, or on an earlier backup. Half of the restarts are reboots.
   void replace_disk(HostIndex host, Duration duration);
+  // Kills a relay or a witness, and erases all its files. It stays dead until restart_host.
+  void destroy_host(HostIndex host);
+  // Restarts a relay or a witness with a damaged runtime file, disk copy, or both.
+  void damage_journal(HostIndex host, Duration duration);
+  void fill_runtime_directory(HostIndex host, Duration duration);
+  // Each of `hosts` loses power now, and boots within `max_duration`.
+  void cut_power(const std::vector<HostIndex>& hosts, Duration max_duration);
   // Each sync of the host takes up to `max_sync_delay` longer.
   void slow_disk(HostIndex host, Duration max_sync_delay, Duration duration);
   void fill_disk(HostIndex host, Duration duration);
@@ -50,12 +57,17 @@ class FaultInjector {
   void degrade_and_restart_host(HostIndex host, Duration duration);
   // Restarts a random set of the group's relays, listed or not, some of them in the middle of a control iteration.
   void restart_relays(std::size_t group, Duration duration);
+  void stall_witness(HostIndex host, Duration duration);
   void preempt_host(HostIndex host, Duration duration);
   void preempt_next_active(std::size_t group, Duration duration);
   void silence_engines(Duration duration);
   void inject_disk_fault(HostIndex host, Duration duration);
-  // A random set of the relays and witnesses loses power at once.
+  // A random set of the relays and witnesses, and sometimes of the engines, loses power at once.
   void reboot_voters(Duration duration);
+  // Restarts a relay or a witness whose log thread then takes up to `duration` to load its journal.
+  void restart_with_slow_load(HostIndex host, Duration duration);
+  // Applies `change` to the files of `host` just before it restarts.
+  void restart_with_changed_files(HostIndex host, Duration duration, const std::function<void(VoterFiles&)>& change);
   void schedule_restart(HostIndex host, Duration delay, Duration duration);
   void schedule_end(Duration duration, Task end_fault);
   // Favors durations near the timeouts. One in ten may last seconds, and a few of those over a minute.

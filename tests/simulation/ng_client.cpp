@@ -34,15 +34,11 @@ std::string get_text(const json::object& reply, std::string_view key) {
 }
 
 Response to_response(const json::object& reply) {
-  const std::string warning = get_text(reply, "warning");
-  if (warning.ends_with("could store the change")) return {Outcome::overloaded, warning};
   if (get_text(reply, "result") == "ok") return {};
   if (get_text(reply, "result") == "load limit") return {Outcome::no_capacity, get_text(reply, "message")};
   // Within a dialog, only its text tells a refusal from other errors.
   const std::string reason = get_text(reply, "error-reason");
-  const bool is_refusal = reason.ends_with("was refused before") || reason.ends_with("could store the change") ||
-                          reason.ends_with("has not reported its calls yet") ||
-                          reason.ends_with("answers the new active");
+  const bool is_refusal = reason.ends_with("was refused before") || find_outage(reason).has_value();
   return {is_refusal ? Outcome::overloaded : Outcome::invalid, reason};
 }
 

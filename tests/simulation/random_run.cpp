@@ -1,7 +1,7 @@
 #include "tests/simulation/random_run.hpp"
 
-#include "tests/simulation/engine_outage_tracker.hpp"
 #include "tests/simulation/episode.hpp"
+#include "tests/simulation/refusal_checker.hpp"
 
 namespace pomona::simulation {
 namespace {
@@ -24,6 +24,10 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions 
                     .has_guard = scheduler.draw_event(options.has_only_basic_faults ? 0.7 : 0.2),
                     .virtual_port_count = 8192,
                     .has_mixed_media = true};
+  if (scheduler.draw_event(0.1)) {
+    topology.relay_count = 1;
+    if (scheduler.draw_event(0.5)) topology.witness_count = 0;
+  }
   topology.shares_machines = topology.group_count == 1 && topology.relay_count == 3 && scheduler.draw_event(0.4);
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
@@ -53,7 +57,7 @@ class RandomRun {
     cluster_.environment.check_refusal = [this](std::size_t group, const control::Response& response,
                                                 TimePoint request_time) {
       checker_.check_refusal(response);
-      engine_outages_.check_refusal(group, response, request_time);
+      refusals_.check_refusal(group, response, request_time);
     };
   }
 
@@ -82,26 +86,34 @@ class RandomRun {
 
  private:
   void expect_full_service() {
-    checker_.set_may_miss_engines(false);
+    checker_.set_permits_outages(false);
     checker_.set_expectations({kJitter, /*forbids_loss=*/true, /*forbids_refusals=*/true});
   }
 
   const Episode::Kind& select_episode_kind(std::string_view name) {
     const std::span<const Episode::Kind> kinds = Episode::list_kinds();
-    if (!name.empty()) return *std::ranges::find(kinds, name, &Episode::Kind::name);
+    if (!name.empty()) {
+      const Episode::Kind& kind = *std::ranges::find(kinds, name, &Episode::Kind::name);
+      return is_applicable(kind) ? kind : kinds.front();
+    }
     if (options_.has_only_basic_faults) return scheduler_.draw_event(0.5) ? kinds.front() : draw_basic_timed_kind();
     if (scheduler_.draw_event(0.45)) return kinds.front();
     const Episode::Kind& kind = kinds[scheduler_.draw_index(kinds.size())];
-    return kind.needs_capacity && is_capacity_short_ ? kinds.front() : kind;
+    return is_applicable(kind) ? kind : kinds.front();
+  }
+
+  bool is_applicable(const Episode::Kind& kind) const {
+    return !(kind.needs_capacity && is_capacity_short_) && !(kind.needs_standby && topology_.relay_count == 1);
   }
 
   const Episode::Kind& draw_basic_timed_kind() {
     std::vector<const Episode::Kind*> candidates;
     for (const Episode::Kind& kind : Episode::list_kinds()) {
-      if (kind.needs_capacity && is_capacity_short_) continue;
+      if (!is_applicable(kind)) continue;
       if (std::ranges::count(kBasicEpisodeNames, kind.name) > 0) candidates.push_back(&kind);
     }
-    return *candidates.at(scheduler_.draw_index(candidates.size()));
+    return candidates.empty() ? Episode::list_kinds().front()
+                              : *candidates.at(scheduler_.draw_index(candidates.size()));
   }
 
   Duration change_calls(Border& border) {
@@ -154,8 +166,6 @@ class RandomRun {
     check_promise(has_settled,
                   "liveness: the cluster has not settled {} ms after the last fault; longest silence {} ms",
                   to_milliseconds(kRecoveryTimeout), to_milliseconds(checker_.get_longest_silence()));
-    cluster_.state_losses.record_recovery();
-    engine_outages_.record_recovery();
   }
 
   void audit_all_calls() {
@@ -174,7 +184,7 @@ class RandomRun {
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;
-  EngineOutageTracker engine_outages_{cluster_};
+  RefusalChecker refusals_{cluster_};
   FaultInjector faults_{cluster_, options_.has_only_basic_faults};
   std::optional<Episode> episode_;
 };

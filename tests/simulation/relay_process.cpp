@@ -1,5 +1,7 @@
 #include "tests/simulation/relay_process.hpp"
 
+#include <absl/strings/numbers.h>
+
 #include <utility>
 
 namespace pomona::simulation {
@@ -26,16 +28,10 @@ dataplane::DataplaneConfig make_dataplane_config(const Topology& topology, std::
 std::vector<failover::VoterAddress> list_voters(const Environment& environment, std::size_t group, HostIndex host) {
   const Topology& topology = environment.topology;
   std::vector<failover::VoterAddress> voters;
-  const auto add_voter = [&](failover::VoterId id, HostIndex voter_host) {
+  for (const HostIndex voter_host : topology.list_voter_hosts(group)) {
+    if (voter_host == host || environment.omitted_witnesses.contains({host, voter_host})) continue;
     const Endpoint endpoint = get_heartbeat_endpoint(voter_host);
-    if (voter_host != host && !environment.omitted_witnesses.contains({host, voter_host}))
-      voters.push_back({id, endpoint, endpoint});
-  };
-  for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
-    add_voter(static_cast<failover::VoterId>(relay), topology.get_relay_host(group, relay));
-  }
-  for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
-    add_voter(failover::make_witness_id(witness), topology.get_witness_host(witness));
+    voters.push_back({topology.get_voter_id(voter_host), endpoint, endpoint});
   }
   return voters;
 }
@@ -47,25 +43,30 @@ failover::Config make_failover_config(Environment& environment, std::size_t grou
                           .self = self,
                           .cluster_secret = std::string(kClusterSecret),
                           .media_mac = get_host_mac(host),
-                          .stored_vote = environment.disks[host][static_cast<GroupId>(group)].load_vote()};
-  // The wall clocks differ by anything from microseconds to a year.
-  const Duration max_clock_error = environment.scheduler.draw_event(0.5) ? Duration(1min) : std::chrono::years(1);
-  config.initial_group_time =
-      std::chrono::floor<GroupTime>(environment.scheduler.get_time().time_since_epoch() + std::chrono::years(10) +
-                                    environment.scheduler.draw_scaled_duration(max_clock_error));
+                          .stored_vote = environment.voter_files[host][static_cast<GroupId>(group)].vote.load_vote()};
+  config.initial_group_time = std::chrono::floor<GroupTime>(environment.scheduler.get_time().time_since_epoch() +
+                                                            environment.get_clocks(host).wall_offset);
+  config.virtual_endpoints = topology.get_endpoint_space(group);
+  config.port_quarantine = control::Config{}.port_quarantine;
+  config.tombstone_lifetime = control::Config{}.tombstone_lifetime;
   config.voters = list_voters(environment, group, host);
   return config;
 }
 
-control::Config make_control_config(const Topology& topology, std::size_t group, failover::Member self) {
+control::Config make_control_config(Environment& environment, std::size_t group, failover::Member self) {
+  const Topology& topology = environment.topology;
+  const HostIndex host = topology.get_relay_host(group, to_underlying(self.relay));
   control::Config config{.replication = {.group = static_cast<GroupId>(group), .self = self},
                          .secret = std::string(kClusterSecret),
-                         .media_address = get_host_address(topology.get_relay_host(group, to_underlying(self.relay))),
+                         .media_address = get_host_address(host),
                          .virtual_endpoints = topology.get_endpoint_space(group),
                          .max_packet_rate = topology.max_packet_rate};
-  // In proportion to the few calls, so that windows fill and a returning follower sometimes needs a snapshot.
-  config.replication.window_size = 2048;
-  config.replication.retention_size = 4096;
+  config.replication.journal_storage = &environment.voter_files[host][static_cast<GroupId>(group)].journal;
+  config.replication.journal = replication::make_journal_config(config.virtual_endpoints);
+  config.replication.read_wall_clock_offset = [&environment, host] {
+    return environment.get_clocks(host).get_wall_clock_offset();
+  };
+  reduce_log_sizes(config.replication);
   for (std::size_t other = 0; other < topology.group_count; ++other) {
     config.group_prefixes.push_back(
         {{get_host_address(topology.get_border_host(other)), 32}, static_cast<GroupId>(other)});
@@ -76,7 +77,8 @@ control::Config make_control_config(const Topology& topology, std::size_t group,
 }  // namespace
 
 RelayProcess::RelayProcess(Environment& environment, std::size_t group, std::size_t relay_index)
-    : Process(environment.scheduler, environment.topology.get_relay_host(group, relay_index)),
+    : Process(environment.scheduler, environment.topology.get_relay_host(group, relay_index),
+              environment.get_clocks(environment.topology.get_relay_host(group, relay_index)).monotonic_offset),
       environment_(environment),
       group_(group),
       member_{static_cast<RelayId>(relay_index), Incarnation{scheduler.draw_number() | 1}},
@@ -89,8 +91,10 @@ RelayProcess::RelayProcess(Environment& environment, std::size_t group, std::siz
           [this] { return read_clock(); }, *this),
       heartbeat_thread_(*this, [this] { return poll_heartbeat_thread(); }),
       renewal_thread_(*this, [this] { return compute_sleep_duration(heartbeat_core_.run_renewal_iteration()); }),
-      control_thread_(*this, environment.network, make_control_config(environment.topology, group, member_), dataplane_,
-                      make_control_outputs()) {
+      control_thread_(*this, environment.network, make_control_config(environment, group, member_), dataplane_,
+                      make_control_outputs()),
+      journal_syncer_(environment, control_thread_, static_cast<GroupId>(group), failover::to_voter_id(member_.relay),
+                      *control_thread_.get_controller().get_replica().get_journal()) {
   for (std::size_t index = 0; index < environment.topology.worker_count; ++index) {
     threads_.push_back(&workers_.emplace_back(*this, [this, index] { return poll_worker(index); }));
   }
@@ -136,6 +140,21 @@ void RelayProcess::request_switchover() {
   });
 }
 
+void RelayProcess::request_recovery() {
+  heartbeat_thread_.post_task([this] {
+    if (const Result<> result = coordinator_.recover_group(read_clock()); !result) report_recovery_result(result);
+  });
+}
+
+void RelayProcess::report_recovery_result(const Result<>& result) {
+  scheduler.add_trace("the recovery on host {} {}", host, result ? "has succeeded" : "fails: " + result.error());
+}
+
+bool RelayProcess::needs_witness(HostIndex witness) const {
+  return !environment_.omitted_witnesses.contains({host, witness}) ||
+         std::ranges::count(assignment_.voters, environment_.topology.get_voter_id(witness)) > 0;
+}
+
 void RelayProcess::reload_voters() {
   heartbeat_thread_.post_task(
       [this] { check_accepted(coordinator_.set_voters(list_voters(environment_, group_, host))); });
@@ -153,7 +172,8 @@ ControlThread::Outputs RelayProcess::make_control_outputs() {
   outputs.report_higher_epoch = [this](Epoch epoch) {
     heartbeat_thread_.post_task([this, epoch] { coordinator_.handle_epoch_hint(epoch, read_clock()); });
   };
-  return {outputs, std::bind_front(&RelayProcess::observe_command, this), [this] { wake_workers(); }};
+  return {outputs, std::bind_front(&RelayProcess::observe_command, this), [this] { wake_workers(); },
+          [this] { journal_syncer_.observe_journal(); }};
 }
 
 Duration RelayProcess::poll_heartbeat_thread() {
@@ -161,10 +181,6 @@ Duration RelayProcess::poll_heartbeat_thread() {
   if (coordinator_.get_view()) environment_.record_chosen_view(group_, *coordinator_.get_view());
   if (dataplane_.get_vote_channel().has_outgoing_datagrams()) workers_[0].wake_thread();
   return compute_sleep_duration(deadline);
-}
-
-Duration RelayProcess::compute_sleep_duration(TimePoint deadline) const {
-  return std::max(deadline - (scheduler.get_time() + clock_offset), Duration::zero());
 }
 
 void RelayProcess::start_vote_write(const failover::Vote& vote) {
@@ -181,6 +197,12 @@ void RelayProcess::send_renewal_datagram(const failover::Datagram& datagram) {
 }
 
 void RelayProcess::post_assignment(failover::Assignment assignment) {
+  const failover::Assignment previous = std::exchange(assignment_, assignment);
+  const bool was_active = previous.role == failover::Role::active && previous.epoch == assignment.epoch;
+  if (assignment.role == failover::Role::active && !was_active && assignment.may_lack_changes) {
+    environment_.record_chosen_view(group_, coordinator_.get_view().value());
+    environment_.handle_incomplete_start(group_, assignment.epoch);
+  }
   control_thread_.post_task([this, assignment] { control_thread_.get_iteration().handle_assignment(assignment); });
 }
 
@@ -219,7 +241,18 @@ void RelayProcess::observe_command(const dataplane::Command& command) {
   if (role_change_preemption && std::holds_alternative<dataplane::SetRole>(command)) {
     workers_[scheduler.draw_index(workers_.size())].preempt_thread(*std::exchange(role_change_preemption, {}));
   }
+  if (const auto* body = std::get_if<dataplane::SetMapping>(&command);
+      body && assignment_.role == failover::Role::active) {
+    record_mapping(body->slot);
+  }
   if (const auto* body = std::get_if<dataplane::ExpectRepin>(&command)) held_engines.push_back(body->engine);
+}
+
+void RelayProcess::record_mapping(LegSlot slot) {
+  const rules::Rule* rule = control_thread_.get_controller().get_table().find_rule(slot);
+  CallNumber call = 0;
+  if (rule == nullptr || !absl::SimpleAtoi(std::string(rule->get_id()), &call)) return;
+  environment_.checker.record_mapping(call, slot == rule->get_first_slot() ? 0 : 1);
 }
 
 void RelayProcess::record_event(control::Event event) {

@@ -3,7 +3,7 @@
 #include "dataplane/dataplane.hpp"
 #include "relay/heartbeat_core.hpp"
 #include "tests/simulation/control_thread.hpp"
-#include "tests/simulation/environment.hpp"
+#include "tests/simulation/journal_syncer.hpp"
 #include "tests/support/memory_port.hpp"
 
 namespace pomona::simulation {
@@ -34,6 +34,10 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
     control_thread_.submit_request(request, handle_response);
   }
   void request_switchover();
+  // As `ctl recover` does.
+  void request_recovery();
+  // Returns whether its configuration or a view names that witness.
+  bool needs_witness(HostIndex witness) const;
   // Applies Environment::omitted_witnesses.
   void reload_voters();
   // As SIGTERM does, but the process does not exit.
@@ -52,16 +56,16 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
   void send_transmitted_frames();
   void wake_workers();
   void observe_command(const dataplane::Command& command);
+  void record_mapping(LegSlot slot);
   void record_event(control::Event event);
   Endpoint get_renewal_endpoint() const { return {get_host_address(host), 1}; }
-  // Returns how long a thread may sleep until `deadline`.
-  Duration compute_sleep_duration(TimePoint deadline) const;
 
   TimePoint get_control_progress_time() override { return control_thread_.get_iteration().get_progress_time(); }
   void start_vote_write(const failover::Vote& vote) override;
   void send_control_datagram(const failover::Datagram& datagram) override;
   void post_assignment(failover::Assignment assignment) override;
   void report_notice(const failover::Notice& notice) override { scheduler.add_trace("host {}: {}", host, notice.text); }
+  void report_recovery_result(const Result<>& result) override;
   void report_invalid_datagram(Endpoint source, const std::string& reason) override;
   void send_renewal_datagram(const failover::Datagram& datagram) override;
 
@@ -78,10 +82,13 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
   Thread heartbeat_thread_;
   Thread renewal_thread_;
   ControlThread control_thread_;
+  JournalSyncer journal_syncer_;
   std::deque<Thread> workers_;
   // All of the above.
   std::vector<Thread*> threads_{&heartbeat_thread_, &renewal_thread_, &control_thread_};
 
+  // The last one that was posted to the control thread.
+  failover::Assignment assignment_;
   std::vector<control::Event> events_;
 };
 

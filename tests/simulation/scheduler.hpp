@@ -63,11 +63,16 @@ class Thread;
 
 // One run of a program on a host. Killed processes stay allocated, so tasks may refer to them.
 struct Process {
-  Process(Scheduler& process_scheduler, HostIndex process_host)
-      : scheduler(process_scheduler), host(process_host), clock_offset(1h + scheduler.draw_duration(1000h)) {}
+  Process(Scheduler& process_scheduler, HostIndex process_host, Duration monotonic_offset)
+      : scheduler(process_scheduler), host(process_host), clock_offset(monotonic_offset) {}
 
   // The running thread may be preempted just before and just after it samples the clock.
   TimePoint read_clock() const;
+  // Returns how long a thread may sleep until `deadline`.
+  Duration compute_sleep_duration(TimePoint deadline) const {
+    const TimePoint now = scheduler.get_time() + clock_offset;
+    return std::max(deadline, now) - now;
+  }
   bool is_running() const { return is_alive && scheduler.get_time() >= paused_until; }
 
   Scheduler& scheduler;

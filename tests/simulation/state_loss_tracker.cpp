@@ -3,68 +3,66 @@
 #include "tests/simulation/cluster.hpp"
 
 namespace pomona::simulation {
-namespace {
 
-bool has_rule(RelayProcess& relay, CallNumber call) {
-  return relay.get_control_thread().get_controller().get_table().find_rule(std::to_string(call)) != nullptr;
-}
+StateLossTracker::StateLossTracker(Cluster& cluster)
+    : cluster_(cluster), groups_(cluster.environment.topology.group_count) {}
 
-}  // namespace
-
-void StateLossTracker::record_engine_kill(std::size_t engine_index) {
-  for (std::size_t group = 0; group < cluster_.environment.topology.group_count; ++group) {
-    const std::vector<CallNumber> live_calls = cluster_.get_border(group).list_live_calls();
-    for (const CallNumber call : cluster_.get_border(group).list_started_calls()) {
-      std::set<PinToken> tokens = list_pin_tokens(call);
-      // Any engine may hold the rule of a call that has no session, or the tombstone of one that has ended.
-      if (tokens.empty() || !std::ranges::binary_search(live_calls, call) ||
-          cluster_.get_engine(engine_index).find_session(call) != nullptr) {
-        stale_pin_tokens_[call] = std::move(tokens);
-      }
-    }
+void StateLossTracker::record_view(std::size_t group) {
+  const failover::View& view = cluster_.environment.chosen_views[group];
+  Group& state = groups_[group];
+  if (view.voters.list_members().size() > 1) {
+    state.single_voter_time.reset();
+  } else if (!state.single_voter_time) {
+    state.single_voter_time = cluster_.environment.scheduler.get_time();
   }
+  if (view.journals.empty()) return;
+  check_promise(view.voters.has_quorum([&](failover::VoterMember voter) { return view.journals.contains(voter.id); }),
+                "P1: the journals of view {} are no quorum", view.sequence);
+  state.journals = view.journals;
+  record_file_changes();
 }
 
-void StateLossTracker::report_losses() {
+void StateLossTracker::record_file_changes() {
   Environment& environment = cluster_.environment;
-  for (const std::size_t group : groups_without_log_) {
-    Border& border = cluster_.get_border(group);
-    for (const CallNumber call : border.list_started_calls()) {
-      if (!has_lost_engine(call)) continue;
-      environment.state_loss_times[group] = environment.scheduler.get_time();
-      environment.checker.record_state_loss(call);
-      if (!has_relay_copy(group, call)) border.abandon_call(call);
-    }
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    if (!has_listed_journal(group)) environment.state_loss_times[group] = environment.scheduler.get_time();
   }
 }
 
-void StateLossTracker::record_recovery() {
-  groups_without_log_.clear();
-  stale_pin_tokens_.clear();
-}
-
-std::set<PinToken> StateLossTracker::list_pin_tokens(CallNumber call) const {
-  std::set<PinToken> tokens;
-  for (std::size_t index = 0; index < cluster_.environment.topology.engine_capacities.size(); ++index) {
-    const EngineProcess& engine = cluster_.get_engine(index);
-    const engine::SessionDescription* session = engine.find_session(call);
-    if (engine.is_alive && session != nullptr) tokens.insert(session->address.pin_token);
+void StateLossTracker::record_incomplete_start(std::size_t group, Epoch epoch) {
+  Environment& environment = cluster_.environment;
+  const Group& state = groups_[group];
+  if (has_listed_journal(group)) {
+    // A founding lists no journals, and takes the newest log.
+    const failover::View& view = environment.chosen_views[group];
+    return check_promise(view.epoch != epoch || view.journals.empty(),
+                         "P1: epoch {} starts from a copy, although a listed journal is intact", to_underlying(epoch));
   }
-  return tokens;
-}
-
-bool StateLossTracker::has_lost_engine(CallNumber call) const {
-  const auto entry = stale_pin_tokens_.find(call);
-  return entry != stale_pin_tokens_.end() && std::ranges::includes(entry->second, list_pin_tokens(call));
-}
-
-bool StateLossTracker::has_relay_copy(std::size_t group, CallNumber call) const {
-  const Topology& topology = cluster_.environment.topology;
-  for (std::size_t index = 0; index < topology.relay_count; ++index) {
-    RelayProcess& relay = cluster_.get_relay(topology.get_relay_host(group, index));
-    if (relay.is_alive && has_rule(relay, call)) return true;
+  const TimePoint now = environment.scheduler.get_time();
+  TimePoint durable_time = TimePoint::min();
+  for (const auto& [voter, journal] : state.journals) {
+    durable_time = std::max(durable_time, get_files(group, voter).durable_time);
   }
-  return false;
+  const bool keeps_acknowledged_changes = state.single_voter_time && durable_time > *state.single_voter_time;
+  environment.scheduler.add_trace("group {} may have lost the {} since {:.3f} ms", group,
+                                  keeps_acknowledged_changes ? "mappings" : "changes",
+                                  to_milliseconds(std::max(durable_time, TimePoint{}).time_since_epoch()));
+  Border& border = cluster_.get_border(group);
+  for (const CallNumber call : border.list_started_calls()) environment.checker.record_mapping_loss(call, durable_time);
+  if (keeps_acknowledged_changes) return;
+  environment.state_loss_times[group] = now;
+  border.record_change_loss(durable_time);
+}
+
+VoterFiles& StateLossTracker::get_files(std::size_t group, failover::VoterId voter) const {
+  Environment& environment = cluster_.environment;
+  return environment.voter_files[environment.topology.get_voter_host(group, voter)][static_cast<GroupId>(group)];
+}
+
+bool StateLossTracker::has_listed_journal(std::size_t group) const {
+  return std::ranges::any_of(groups_[group].journals, [&](const auto& entry) {
+    return get_files(group, entry.first).journal_id == entry.second;
+  });
 }
 
 }  // namespace pomona::simulation

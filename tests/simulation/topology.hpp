@@ -3,6 +3,7 @@
 
 #include "common/virtual_endpoint_space.hpp"
 #include "dataplane/vote_channel.hpp"
+#include "failover/voter_sets.hpp"
 #include "tests/simulation/scheduler.hpp"
 
 namespace pomona::simulation {
@@ -43,6 +44,23 @@ struct Topology {
   std::size_t get_voter_count() const { return relay_count + witness_count; }
   bool is_relay(HostIndex host) const { return host < get_engine_host(0); }
   bool is_witness(HostIndex host) const { return host >= get_witness_host(0) && host < get_border_host(0); }
+
+  HostIndex get_voter_host(std::size_t group, failover::VoterId voter) const {
+    return failover::is_witness(voter) ? get_witness_host(to_underlying(voter) - to_underlying(failover::kFirstWitness))
+                                       : get_relay_host(group, to_underlying(voter));
+  }
+  failover::VoterId get_voter_id(HostIndex host) const {
+    return is_witness(host) ? failover::make_witness_id(host - get_witness_host(0))
+                            : static_cast<failover::VoterId>(host % relay_count);
+  }
+  // The relays come first.
+  std::vector<HostIndex> list_voter_hosts(std::size_t group) const {
+    std::vector<HostIndex> hosts(get_voter_count());
+    for (std::size_t index = 0; index < hosts.size(); ++index) {
+      hosts[index] = index < relay_count ? get_relay_host(group, index) : get_witness_host(index - relay_count);
+    }
+    return hosts;
+  }
 
   // Returns the relays, engines and witnesses on the machine of `host`, itself included.
   std::vector<HostIndex> list_machine_hosts(HostIndex host) const {

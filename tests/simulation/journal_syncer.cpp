@@ -1,0 +1,63 @@
+#include "tests/simulation/journal_syncer.hpp"
+
+namespace pomona::simulation {
+namespace {
+
+constexpr Duration kSyncInterval = 100ms;
+// Per sync.
+constexpr double kBackupProbability = 0.1;
+
+}  // namespace
+
+JournalSyncer::JournalSyncer(Environment& environment, Thread& owner, GroupId group, failover::VoterId voter,
+                             const replication::Journal& journal)
+    : environment_(environment), owner_(owner), group_(group), voter_(voter), journal_(journal) {
+  schedule_periodic_sync();
+}
+
+void JournalSyncer::observe_journal() {
+  const failover::JournalId id = journal_.get_status().id;
+  if (id == failover::JournalId{}) return;
+  check_promise(files_.journal_id == failover::JournalId{} || files_.journal_id == id,
+                "P1: host {} has discarded an intact journal: {}", process_.host, journal_.get_status().load_error);
+  files_.journal_id = files_.has_runtime_file() ? id : failover::JournalId{};
+  if (files_.journal.is_sync_requested) start_sync();
+}
+
+void JournalSyncer::schedule_periodic_sync() {
+  environment_.scheduler.schedule_task(kSyncInterval, [this] {
+    if (!process_.is_alive) return;
+    start_sync();
+    schedule_periodic_sync();
+  });
+}
+
+void JournalSyncer::start_sync() {
+  if (!process_.is_running() || std::exchange(is_syncing_, true)) return;
+  environment_.scheduler.schedule_task(environment_.draw_sync_duration(files_), [this] { finish_sync(); });
+}
+
+void JournalSyncer::finish_sync() {
+  is_syncing_ = false;
+  if (!process_.is_alive) return;
+  replication::MemoryJournalStorage& storage = files_.journal;
+  storage.sync_error = files_.vote.is_full ? "No space left on device" : "";
+  storage.sync_disk_copy();
+  storage.is_sync_requested = false;
+  const bool is_listed = environment_.chosen_views[to_underlying(group_)].has_journal(voter_, files_.journal_id);
+  if (is_listed && files_.has_runtime_file() && storage.get_synced_version() > 0 &&
+      storage.get_synced_version() == journal_.get_written_version()) {
+    files_.durable_time = environment_.scheduler.get_time();
+  }
+  if (environment_.disk_random.draw_event(kBackupProbability)) files_.take_backup();
+  owner_.wake_thread();
+}
+
+void reduce_log_sizes(replication::Config& config) {
+  config.window_size = 2048;
+  config.retention_size = 4096;
+  config.journal.min_compaction_size = 8192;
+  config.journal.compaction_interval = 200ms;
+}
+
+}  // namespace pomona::simulation
