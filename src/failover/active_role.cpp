@@ -78,11 +78,18 @@ const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const 
 
 void ActiveRole::make_decisions(bool has_lease) {
   if (state_.media_loss_permille == 0) lossless_time_ = state_.now;
-  followers_.update_unlisted_followers();
+  if (!log_recovery_.poll()) {
+    if (const auto replacement = log_recovery_.find_replacement(); replacement && has_lease && !state_.proposal) {
+      state_.add_notice(Notice::Severity::warning, "event=handover cause=log_unavailable");
+      state_.proposal = state_.make_successor_view(*state_.view, *replacement, EpochCause::recovery);
+    }
+    return;
+  }
+  followers_.update_followers();
   // Each step may propose a view, and only one proposal can be pending.
   if (has_lease && !state_.proposal && has_writable_quorum(state_, state_.view->voters)) consider_handover();
   if (has_lease && !state_.proposal) consider_engine_switchover();
-  if (has_lease && !state_.proposal) followers_.propose_standbys();
+  if (has_lease && !state_.proposal) followers_.propose_followers();
   if (has_lease && !state_.proposal) propose_voters();
   if (switchover_ || (state_.is_leaving && start_switchover(std::nullopt))) advance_switchover(has_lease);
 }
@@ -134,6 +141,8 @@ void ActiveRole::consider_handover() {
     state_.add_notice(Notice::Severity::warning, "event=handover cause=standbys_unreachable");
     state_.proposal = state_.make_successor_view(view, view.standbys.front(), EpochCause::active_unhealthy);
     state_.proposal->standbys.assign(view.standbys.begin() + 1, view.standbys.end());
+    state_.proposal->journals = view.journals;
+    state_.proposal->remove_journals(std::bind_front(std::equal_to(), state_.get_own_id()));
     return;
   }
   const VoterLink* successor = find_successor(std::nullopt);
@@ -228,9 +237,10 @@ bool ActiveRole::is_cut_off_from_standbys() const {
 }
 
 void ActiveRole::fill_assignment(Assignment& assignment) const {
+  log_recovery_.fill_assignment(assignment);
+  if (!log_recovery_.is_complete()) return;
   assignment.role = Role::active;
-  assignment.followers = followers_.get_followers();
-  assignment.may_lack_changes = is_recovery(state_.view->cause);
+  followers_.fill_assignment(assignment);
   assignment.last_heartbeat_time = previous_heartbeat_time_;
   if (switchover_ && switchover_->is_draining) {
     assignment.switchover_phase = SwitchoverPhase::draining;

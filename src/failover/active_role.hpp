@@ -3,25 +3,28 @@
 #include <optional>
 
 #include "failover/follower_set.hpp"
+#include "failover/log_recovery.hpp"
 
 namespace pomona::failover {
 
 // A switchover that has not proposed its view after this long is cancelled.
 inline constexpr Duration kSwitchoverTimeout = 500ms;
 
-// The active relay, for one epoch: it changes the standbys and the voters, and gives up the role when asked or
+// The winner of one epoch: it obtains the log, changes the followers and the voters, and gives up the role when asked or
 // unhealthy.
 class ActiveRole {
  public:
   ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);
 
   // Returns the number of standbys that the new view has evicted.
-  std::size_t handle_view_change() { return followers_.handle_view_change(); }
+  std::size_t handle_view_change() { return followers_.update_followers(); }
   Result<> start_switchover(std::optional<RelayId> successor);
   // Without a lease it proposes nothing: the trouble may be its own, and a proposal cannot be withdrawn.
   void make_decisions(bool has_lease);
   void fill_assignment(Assignment& assignment) const;
 
+  LogRecovery& get_log_recovery() { return log_recovery_; }
+  bool is_waiting_for_journals() const { return log_recovery_.is_waiting(); }
   // Set during a switchover.
   std::optional<Member> get_successor() const;
   // Returns RelayState::switchover_id for `relay`.
@@ -55,6 +58,7 @@ class ActiveRole {
   bool is_cut_off_from_standbys() const;
 
   GroupState& state_;
+  LogRecovery log_recovery_{state_};
   FollowerSet followers_;
   RunningTime start_time_;
   TimePoint previous_heartbeat_time_;

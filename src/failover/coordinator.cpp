@@ -14,12 +14,17 @@ constexpr double kMaxHealthyLoss = 0.25;
 Coordinator::Coordinator(Config config, TimePoint now)
     : state_(std::move(config), now), codec_(state_.config.cluster_secret) {
   check_invariant(validate_config(state_.config).has_value(), "config passes validate_config");
-  clock_tracker_.set_clock({now - state_.config.initial_group_time});
-  clock_tracker_.invalidate_clock();
+  state_.clock_tracker.set_clock({now - state_.config.initial_group_time});
+  state_.clock_tracker.invalidate_clock();
   poll_own_voter();
 }
 
 void Coordinator::handle_progress(Progress progress) {
+  if (progress.journal != state_.voter.get_journal()) {
+    state_.voter.set_journal(progress.journal);
+    state_.links.at(state_.get_own_id()).request_heartbeat();
+  }
+  state_.journal_clock = progress.group_clock;
   if (progress.assignment_version == assignment_.version) state_.progress = std::move(progress);
 }
 
@@ -46,10 +51,13 @@ Result<> Coordinator::start_switchover(std::optional<RelayId> successor, TimePoi
 
 Result<> Coordinator::recover_group(TimePoint now) {
   state_.advance_time(now);
-  if (election_.is_waiting_for_voters() && state_.now < refusal_time_ + kAbsenceTimeout) {
+  const bool is_waiting = election_.is_waiting_for_voters() || is_waiting_for_journals();
+  if (is_waiting && state_.now < refusal_time_ + kAbsenceTimeout) {
     return make_error("another relay is still running, but its heartbeats are refused, from {}", refusal_reason_);
   }
-  return election_.start_recovery();
+  return election_.start_recovery(is_waiting).map([&] {
+    if (is_waiting_for_journals()) active_role_->get_log_recovery().force_start();
+  });
 }
 
 void Coordinator::leave_group(ExitCondition condition) {
@@ -76,9 +84,12 @@ void Coordinator::learn_view(const View& view) {
   state_.proposal.reset();
   std::vector<int> standbys(view.standbys.size());
   std::ranges::transform(view.standbys, standbys.begin(), [](Member standby) { return to_underlying(standby.relay); });
-  state_.add_notice(Notice::Severity::info, "event=view epoch={} sequence={} cause={} active={} standbys={}",
+  std::vector<VoterMember> journal_voters;
+  journal_voters.reserve(view.journals.size());
+  for (const auto& [id, journal] : view.journals) journal_voters.push_back({id});
+  state_.add_notice(Notice::Severity::info, "event=view epoch={} sequence={} cause={} active={} standbys={} journals={}",
                     to_underlying(view.epoch), view.sequence, to_string(view.cause), to_underlying(view.active.relay),
-                    fmt::join(standbys, ","));
+                    fmt::join(standbys, ","), format_voter_names(journal_voters));
   if (!previous || previous->voters != view.voters) {
     state_.add_notice(Notice::Severity::info, "event=voter_set voters={} next_voters={}",
                       format_voter_names(view.voters.current), format_voter_names(view.voters.next));
@@ -98,7 +109,7 @@ void Coordinator::begin_epoch(const std::optional<View>& previous_view) {
   }
   if (view.active != state_.config.self) {
     // Only a listed standby knows that no active has brought a clock of its own in between.
-    if (!state_.is_in_view()) clock_tracker_.invalidate_clock();
+    if (!state_.is_in_view()) state_.clock_tracker.invalidate_clock();
     return;
   }
   if (state_.hinted_epoch > view.epoch) return proposer_.abandon_ballot();
@@ -165,6 +176,8 @@ void Coordinator::make_decisions() {
     active_role_->make_decisions(has_lease);
     if (!election_.poll_as_active()) {
       step_down("newer_view");
+    } else if (active_role_->get_log_recovery().has_lost_journal()) {
+      step_down("journal_lost");
     } else if (state_.check_timeout(last_lease_time_, kAbsenceTimeout)) {
       step_down("no_lease");
     }
@@ -203,7 +216,10 @@ std::uint64_t Coordinator::get_offered_switchover_id() const {
 }
 
 Assignment Coordinator::make_assignment() const {
-  Assignment assignment{.version = assignment_.version, .clock = clock_tracker_.get_clock()};
+  Assignment assignment{.version = assignment_.version, .clock = state_.clock_tracker.get_clock()};
+  for (const auto& [id, link] : state_.links) {
+    if (id != state_.get_own_id()) assignment.voters.push_back(id);
+  }
   if (const std::optional<View>& view = state_.view) {
     assignment.epoch = view->epoch;
     assignment.cause = view->cause;
@@ -253,7 +269,7 @@ Status Coordinator::get_status() const {
                 .has_lease = state_.now < get_lease_deadline(),
                 .lease_duration = state_.lease_duration,
                 .disk_error = state_.voter.describe_disk_error(state_.now),
-                .is_waiting_for_voters = election_.is_waiting_for_voters(),
+                .is_waiting_for_voters = election_.is_waiting_for_voters() || is_waiting_for_journals(),
                 .is_switchover_in_progress = active_role_ && active_role_->get_successor(),
                 .quorum = make_quorum_status(state_),
                 .counters = counters_};

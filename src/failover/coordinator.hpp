@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "common/clock_tracker.hpp"
 #include "failover/active_role.hpp"
 #include "failover/election.hpp"
 
@@ -61,7 +60,7 @@ class Coordinator {
   // Starts a switchover to `successor`, or to the healthiest standby. Fails unless this relay is active and such a
   // standby is listed. It has ended when Status::is_switchover_in_progress is false; the role then tells the outcome.
   Result<> start_switchover(std::optional<RelayId> successor, TimePoint now);
-  // Declares that the silent voters have ended, and continues without them. Needs Status::is_waiting_for_voters,
+  // Declares that the silent voters have ended, and continues without their votes or journals. Needs Status::is_waiting_for_voters,
   // and a second without a refused heartbeat.
   // Unless it fails at once, Effects::recovery_result follows within 3 s.
   Result<> recover_group(TimePoint now);
@@ -110,6 +109,7 @@ class Coordinator {
   Assignment make_assignment() const;
   // Returns the assignment if it has changed.
   std::optional<Assignment> update_assignment();
+  bool is_waiting_for_journals() const { return active_role_ && active_role_->is_waiting_for_journals(); }
   bool may_hold_lease() const;
   TimePoint get_lease_deadline() const;
 
@@ -117,7 +117,6 @@ class Coordinator {
   HeartbeatCodec codec_;
   Proposer proposer_{state_};
   Election election_{state_, proposer_};
-  ClockTracker clock_tracker_;
   std::optional<ActiveRole> active_role_;
   // When the active role began or last had a lease.
   RunningTime last_lease_time_;

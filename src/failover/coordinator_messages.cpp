@@ -71,6 +71,7 @@ void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network 
   handle_epoch_hint(link.get_vote().min_epoch, state_.now);
   proposer_.handle_reply(link);
   handle_relay_state(link, reply);
+  handle_epoch_hint(link.get_journal().epoch, state_.now);
 }
 
 void Coordinator::handle_relay_state(VoterLink& link, const Heartbeat& heartbeat) {
@@ -78,9 +79,9 @@ void Coordinator::handle_relay_state(VoterLink& link, const Heartbeat& heartbeat
   learn_view(*heartbeat.relay->view);
   // A heartbeat that waited in the socket during a pause would set the clock back.
   if (link.get_member() == state_.view->active && link.get_member() != state_.config.self &&
-      heartbeat.relay->view->epoch == state_.view->epoch &&
+      heartbeat.relay->view->epoch == state_.view->epoch && heartbeat.relay->group_time != GroupTime::zero() &&
       state_.now - heartbeat.echo <= state_.lease_duration + link.get_round_trip()) {
-    clock_tracker_.add_sample(heartbeat.relay->group_time, state_.now);
+    state_.clock_tracker.add_sample(heartbeat.relay->group_time, state_.now);
   }
 }
 
@@ -112,8 +113,8 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .media_mac = config.media_mac,
                    .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
                    .configured_voters = state_.list_configured_voters()};
-  if (state_.view && state_.view->active == config.self) {
-    relay.group_time = std::max(clock_tracker_.get_clock().to_group_time(state_.now), GroupTime::zero());
+  if (state_.view && state_.view->active == config.self && state_.clock_tracker.is_valid()) {
+    relay.group_time = std::max(state_.clock_tracker.get_clock().to_group_time(state_.now), GroupTime(1));
   }
   if (active_role_) {
     relay.switchover_id = active_role_->get_switchover_id(destination.get_member());

@@ -137,21 +137,24 @@ bool Election::has_stable_connectivity() {
 Duration Election::get_candidate_delay() const {
   const View* latest = find_latest_view(state_);
   const std::vector<Member> listed = latest != nullptr ? latest->get_members() : std::vector<Member>{};
-  const auto get_fitness = [&](Member member, Health health, bool is_leaving) {
-    // A merge costs less than a relay that cannot forward, provided that its reports can arrive.
-    const bool is_listed = std::ranges::count(listed, member) != 0;
-    // A listed relay that is leaving can still pass its table to a successor.
-    return std::tuple(health >= (is_listed ? Health::lossy_media : Health::healthy), is_listed, !is_leaving);
+  const auto has_log = [&](const VoterLink& link) {
+    return std::ranges::count(listed, link.get_member()) != 0 ||
+           (latest != nullptr && latest->has_journal(link.address.id, link.get_journal().id));
   };
-  const Member self = state_.config.self;
-  const auto fitness = get_fitness(self, state_.health, state_.is_leaving);
-  // Equal candidates go in turn. Those that must merge are far apart, because a second attempt repeats the merge.
-  const Duration turn = std::ranges::count(listed, self) != 0 ? state_.config.timers.heartbeat_interval : kNoiseLimit;
+  const auto get_fitness = [&](const VoterLink& link, Health health, bool is_leaving) {
+    // A fetch costs less than a relay that cannot forward. A relay that is leaving can still pass its log on.
+    return std::tuple(health >= (has_log(link) ? Health::lossy_media : Health::healthy),
+                      std::ranges::count(listed, link.get_member()) != 0, has_log(link), !is_leaving);
+  };
+  const VoterLink& own_link = state_.links.at(state_.get_own_id());
+  const auto fitness = get_fitness(own_link, state_.health, state_.is_leaving);
+  // Equal candidates go in turn. Those that must fetch are far apart, because a second attempt repeats the fetch.
+  const Duration turn = has_log(own_link) ? state_.config.timers.heartbeat_interval : kNoiseLimit;
   Duration delay{};
   for (const auto& [id, link] : state_.links) {
     const RelayState& other = link.get_relay_state();
     if (is_witness(id) || id == state_.get_own_id() || !link.is_known()) continue;
-    const auto other_fitness = get_fitness(link.get_member(), other.health, other.is_leaving);
+    const auto other_fitness = get_fitness(link, other.health, other.is_leaving);
     // A relay that cannot forward may be the one that is cut off.
     if (other_fitness > fitness && (state_.is_reachable(&link) || state_.health <= Health::partial_media)) {
       return kYieldDelay;
@@ -171,17 +174,21 @@ View Election::make_takeover_view(const RegisterValue& value) const {
   const View chosen = state_.view.value_or(View{});
   const Epoch known_epoch = std::max(state_.hinted_epoch, chosen.epoch);
   // Only a voter whose disk has been rolled back undetectably makes the register older than a chosen view.
-  if (value.is_certain() && previous.epoch >= known_epoch &&
-      (previous.epoch > chosen.epoch || previous.sequence >= chosen.sequence)) {
+  const bool is_rolled_back = std::pair(previous.epoch, previous.sequence) < std::pair(chosen.epoch, chosen.sequence);
+  if (value.is_certain() && previous.epoch >= known_epoch && !is_rolled_back) {
     // A handover to this relay, or its own earlier attempt.
     if (previous.active == self && previous.epoch > chosen.epoch) return previous;
-    if (previous.active == self && (!is_recovery(previous.cause) || previous.epoch == state_.last_active_epoch)) {
+    const bool has_recovered = previous.epoch == state_.last_active_epoch && !previous.journals.empty();
+    if (previous.active == self && (!is_recovery(previous.cause) || has_recovered)) {
       return state_.make_successor_view(previous, self, EpochCause::active_without_lease);
     }
     if (previous.has_standby(self)) return state_.make_successor_view(previous, self, EpochCause::active_silent);
   }
   previous.epoch = std::max(previous.epoch, known_epoch);
   EpochCause cause = previous.epoch == Epoch{} ? EpochCause::bootstrap : EpochCause::recovery;
+  if (is_rolled_back) previous.journals = chosen.journals;
+  // A view that was lost may have evicted any of them.
+  if (!value.is_certain() || !previous.has_journal_quorum()) previous.journals.clear();
   if (!value.is_certain()) {
     previous.voters = {value.founders};
     if (cause != EpochCause::bootstrap) previous.epoch = Epoch{to_underlying(previous.epoch) + kSkippedEpochCount};
@@ -230,12 +237,12 @@ void Election::poll_recovery(bool is_active) {
   recovery_deadline_.reset();
 }
 
-Result<> Election::start_recovery() {
+Result<> Election::start_recovery(bool is_waiting) {
   if (recovery_deadline_) return make_error("a recovery is in progress");
   if (const std::string error = state_.voter.describe_disk_error(state_.now); !error.empty()) {
     return make_error("this relay cannot store its vote: {}", error);
   }
-  if (!is_waiting_for_voters_) {
+  if (!is_waiting) {
     return make_error("the group has an active or enough voters, or this relay has only just lost them");
   }
   recovery_deadline_ = state_.now + kRecoveryTimeout;

@@ -19,8 +19,8 @@ class Election {
   // Keeps a ballot, and submits GroupState::proposal. Returns false if the register has moved on without this relay.
   [[nodiscard]] bool poll_as_active();
   void poll_as_candidate();
-  // On an operator's word that the silent voters have ended.
-  Result<> start_recovery();
+  // On an operator's word that the silent voters have ended. Fails unless the group `is_waiting` for them.
+  Result<> start_recovery(bool is_waiting);
   // Returns the outcome of start_recovery, once.
   std::optional<Result<>> take_recovery_result() { return std::exchange(recovery_result_, std::nullopt); }
 

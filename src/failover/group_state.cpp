@@ -83,9 +83,9 @@ const VoterLink* GroupState::find_link(VoterMember member) const {
   return link != nullptr && link->is_known() && link->get_voter() == member ? link : nullptr;
 }
 
-const VoterLink* GroupState::find_link(Member member) const {
-  const VoterLink* link = find_link(to_voter_id(member.relay));
-  return link != nullptr && link->is_known() && link->get_member() == member ? link : nullptr;
+const VoterLink* GroupState::find_link(VoterProcess process) const {
+  const VoterLink* link = find_link(process.id);
+  return link != nullptr && link->is_known() && link->get_process() == process ? link : nullptr;
 }
 
 bool GroupState::is_reachable(const VoterLink* link) const {
@@ -127,16 +127,28 @@ FeatureLevel GroupState::compute_feature_level() const {
 }
 
 View GroupState::make_successor_view(View previous, Member active, EpochCause cause) const {
-  std::erase_if(previous.standbys, [&](Member standby) {
+  View next = std::move(previous);
+  std::erase_if(next.standbys, [&](Member standby) {
     return is_recovery(cause) || standby.relay == active.relay || !is_responsive(find_link(standby));
   });
-  return {Epoch{to_underlying(previous.epoch) + 1},
-          previous.sequence + 1,
-          cause,
-          active,
-          std::move(previous.standbys),
-          std::max(previous.feature_level, compute_feature_level()),
-          std::move(previous.voters)};
+  const auto is_usable = [&](VoterId id) {
+    const VoterLink* link = find_link(id);
+    return is_responsive(link) && next.has_journal(id, link->get_journal().id) && !link->get_journal().has_failed;
+  };
+  // A winner that has to fetch the log needs every source. Any other saves an eviction before its first commit.
+  if (is_usable(to_voter_id(active.relay))) {
+    next.remove_journals(std::not_fn(is_usable));
+    // Only a snapshot can undo what the previous active has applied and not committed.
+    if (next.active.relay != active.relay && (cause != EpochCause::switchover || is_leaving)) {
+      next.remove_journals(std::bind_front(std::equal_to(), to_voter_id(next.active.relay)));
+    }
+  }
+  next.epoch = Epoch{to_underlying(next.epoch) + 1};
+  ++next.sequence;
+  next.cause = cause;
+  next.active = active;
+  next.feature_level = std::max(next.feature_level, compute_feature_level());
+  return next;
 }
 
 }  // namespace pomona::failover

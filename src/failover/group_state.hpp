@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "common/clock_tracker.hpp"
 #include "failover/lease_estimator.hpp"
 #include "failover/voter.hpp"
 #include "failover/voter_link.hpp"
@@ -18,7 +19,7 @@ struct MediaPath {
 
 // When a relay that is leaving its group may exit.
 enum class ExitCondition : std::uint8_t {
-  // No peer depends on it, or none can replace it. In the second case only the engines keep the calls.
+  // No peer depends on it, or none can replace it. In the second case only the journals keep the calls.
   no_dependent_peer,
   // No peer depends on it. So the last holder of the table stays and keeps its lease, even if all relays leave at once.
   unlisted,
@@ -42,12 +43,14 @@ struct GroupState {
 
   VoterId get_own_id() const { return to_voter_id(config.self.relay); }
   bool is_in_view() const { return view && (view->active == config.self || view->has_standby(config.self)); }
+  // Requires a view.
+  bool keeps_journals() const { return view->feature_level >= FeatureLevel::release_0_3; }
   bool may_exit_without_successor() const { return is_leaving && exit_condition == ExitCondition::no_dependent_peer; }
 
   // Return null unless the configuration has that voter, and the given incarnation is the one that answers.
   const VoterLink* find_link(VoterId id) const;
   const VoterLink* find_link(VoterMember member) const;
-  const VoterLink* find_link(Member member) const;
+  const VoterLink* find_link(VoterProcess process) const;
   // `link` may be null. It has answered within silence_timeout.
   bool is_reachable(const VoterLink* link) const;
   // Stricter: not even two requests are unanswered.
@@ -60,7 +63,8 @@ struct GroupState {
   bool was_relay_seen(RelayId relay, TimePoint time) const;
   // Returns the highest level that the known view has, or that every voter has reported.
   FeatureLevel compute_feature_level() const;
-  // Returns a view of the epoch after that of `previous`, with `active` and the other standbys that are responsive.
+  // Returns a view of the epoch after that of `previous`, with `active` and the other standbys and journals that are
+  // responsive.
   View make_successor_view(View previous, Member active, EpochCause cause) const;
 
   template <typename... Arguments>
@@ -84,7 +88,10 @@ struct GroupState {
   Duration lease_duration;
   // A voter that is silent for this long is unreachable. It follows the lease, up to kMaxLeaseExtension.
   Duration silence_timeout = lease_duration;
-  // The highest epoch that engines, announcements or Vote::min_epoch have named.
+  ClockTracker clock_tracker;
+  // The latest Progress::group_clock.
+  std::optional<GroupClock> journal_clock;
+  // The highest epoch that engines, announcements, journals or Vote::min_epoch have named.
   Epoch hinted_epoch{};
   // The latest epoch in which the control thread was told to be active.
   Epoch last_active_epoch{};

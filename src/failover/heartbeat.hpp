@@ -63,6 +63,7 @@ struct RelayState {
   MacAddress media_mac{};
   // The shortest that would have outlasted the stalls which this relay has recently observed.
   Duration lease_duration{};
+  // Zero unless it is the active, and knows the group's clock.
   GroupTime group_time{};
   // Not 0 from the active to its successor, and back once the successor holds frames.
   std::uint64_t switchover_id = 0;

@@ -16,15 +16,17 @@ bool can_forward_media(const GroupState& state, const VoterLink& relay) {
          (!state.is_reachable(active) || get_engine_count(relay) >= get_engine_count(*active));
 }
 
-// Returns whether some relay gets a lease, and can forward, if only the voters that satisfy `remains` go on.
+// Returns whether some relay gets a lease, and can commit and forward, if only the voters that satisfy `remains` go on.
 bool can_continue(const GroupState& state, const VoterSets& voters, const LinkPredicate& remains) {
   const auto can_forward = [&](const auto& entry) {
     const auto& [id, link] = entry;
     return !is_witness(id) && voters.contains(id) && state.is_reachable(&link) && remains(link) &&
            can_forward_media(state, link);
   };
-  return std::ranges::any_of(state.links, can_forward) &&
-         has_quorum(state, voters, [&](const VoterLink& link) { return state.is_writable(&link) && remains(link); });
+  const bool needs_journal = state.view && state.keeps_journals();
+  return std::ranges::any_of(state.links, can_forward) && has_quorum(state, voters, [&](const VoterLink& link) {
+           return state.is_writable(&link) && remains(link) && (!needs_journal || is_journal_listed(state, &link));
+         });
 }
 
 // With every configured voter, the founders include each relay that could hold a lease, and each vote that still
@@ -43,7 +45,7 @@ bool is_unanimous(const GroupState& state, const View* latest, const LinkPredica
 
 VoterStage get_voter_stage(const GroupState& state, const VoterLink& link, const View* latest) {
   if (!state.is_reachable(&link)) return VoterStage::unreachable;
-  if (!state.is_writable(&link)) return VoterStage::disk_failed;
+  if (!state.is_writable(&link) || link.get_journal().has_failed) return VoterStage::disk_failed;
   const bool is_member = latest != nullptr && std::ranges::count(latest->voters.current, link.get_voter()) != 0;
   return is_member ? VoterStage::voting : VoterStage::joining;
 }
@@ -59,6 +61,10 @@ bool has_quorum(const GroupState& state, const VoterSets& voters, const LinkPred
 
 bool has_writable_quorum(const GroupState& state, const VoterSets& voters) {
   return has_quorum(state, voters, [&](const VoterLink& link) { return state.is_writable(&link); });
+}
+
+bool is_journal_listed(const GroupState& state, const VoterLink* link) {
+  return link != nullptr && state.view && state.view->has_journal(link->address.id, link->get_journal().id);
 }
 
 // A voter that has just been configured may hold a vote from another installation. So the search starts at this relay's
@@ -108,7 +114,7 @@ QuorumStatus make_quorum_status(const GroupState& state) {
   for (const auto& [id, link] : state.links) {
     status.voters.push_back({format_voter_name(id), get_voter_stage(state, link, latest),
                              is_reachable_on(link, Network::control), is_reachable_on(link, Network::media),
-                             link.get_round_trip()});
+                             link.get_round_trip(), is_journal_listed(state, &link)});
   }
   status.has_quorum = latest != nullptr && has_writable_quorum(state, latest->voters);
   if (!status.has_quorum) return status;

@@ -24,6 +24,8 @@ struct RegisterValue {
 bool has_quorum(const GroupState& state, const VoterSets& voters, const LinkPredicate& predicate);
 // Returns whether enough voters answer, and have a working disk, to choose a view with `voters`.
 bool has_writable_quorum(const GroupState& state, const VoterSets& voters);
+// `link` may be null.
+bool is_journal_listed(const GroupState& state, const VoterLink* link);
 // Returns the latest view that this relay's voter, or one that satisfies `predicate`, has accepted; or null.
 const View* find_latest_view(const GroupState& state, const LinkPredicate& predicate);
 const View* find_latest_view(const GroupState& state);

@@ -44,7 +44,7 @@ struct PeerStatus {
 
 enum class VoterStage : std::uint8_t {
   unreachable,
-  disk_failed,  // it answers, but cannot change its vote
+  disk_failed,  // it answers, but cannot write its vote or its journal
   joining,      // it answers, but the view does not name its incarnation
   voting,
 };
@@ -92,7 +92,7 @@ struct Status {
   Duration lease_duration{};
   // Why this relay's voter cannot write its vote; otherwise empty.
   std::string disk_error;
-  // Too few voters answer to elect an active. The group waits for them, or for Coordinator::recover_group.
+  // Too few voters answer to elect an active, or to give it the log. The group waits for them, or for Coordinator::recover_group.
   bool is_waiting_for_voters = false;
   bool is_switchover_in_progress = false;
   std::vector<PeerStatus> peers;

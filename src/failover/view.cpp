@@ -24,6 +24,18 @@ bool View::has_journal(VoterId voter, JournalId journal) const {
   return entry != journals.end() && entry->second == journal;
 }
 
+bool View::has_journal_quorum() const {
+  return voters.has_quorum([&](VoterMember voter) { return journals.contains(voter.id); });
+}
+
+bool View::remove_journals(const std::function<bool(VoterId)>& predicate) {
+  if (!voters.has_quorum([&](VoterMember voter) { return journals.contains(voter.id) && !predicate(voter.id); })) {
+    return false;
+  }
+  std::erase_if(journals, [&](const auto& entry) { return predicate(entry.first); });
+  return true;
+}
+
 bool View::has_standby(Member member) const { return std::ranges::count(standbys, member) != 0; }
 
 std::vector<Member> View::get_members() const {

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -87,6 +88,10 @@ struct View {
   std::map<VoterId, JournalId> journals;
 
   bool has_journal(VoterId voter, JournalId journal) const;
+  bool has_journal_quorum() const;
+  // Removes the journals of all voters that satisfy `predicate`, unless the rest would be no quorum. Returns whether it
+  // has.
+  bool remove_journals(const std::function<bool(VoterId)>& predicate);
   bool has_standby(Member member) const;
   // The standbys and the active.
   std::vector<Member> get_members() const;

@@ -61,7 +61,10 @@ std::optional<VoterSets> plan_voter_change(const GroupState& state) {
   if (joint.next.size() < std::min(kMinFaultTolerantVoterCount, state.config.voters.size() + 1)) {
     joint.next = select_voters(state, voters.current, false);
   }
-  if (joint.next == joint.current || !has_writable_quorum(state, joint)) return std::nullopt;
+  if (joint.next == joint.current || !has_writable_quorum(state, joint) ||
+      !joint.has_quorum([&](VoterMember voter) { return is_journal_listed(state, state.find_link(voter.id)); })) {
+    return std::nullopt;
+  }
   return joint;
 }
 

@@ -31,6 +31,11 @@ class VoterLink {
   VoterMember get_voter() const { return {address.id, vote_.incarnation}; }
   // The process of a relay. The incarnation is 0 for a witness, and until the relay has answered.
   Member get_member() const { return {static_cast<RelayId>(address.id), relay_state_.incarnation}; }
+  // The incarnation of a witness is 0 until it has loaded its journal.
+  VoterProcess get_process() const {
+    return {address.id, is_witness(address.id) ? vote_.journal.process : relay_state_.incarnation};
+  }
+  const JournalReport& get_journal() const { return vote_.journal; }
   const RelayState& get_relay_state() const { return relay_state_; }
 
   // The next five describe the newest reply.

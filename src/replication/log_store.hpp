@@ -30,7 +30,10 @@ class LogStore {
   // `time` is what the sender of a message that has just arrived had on its clock.
   void add_clock_sample(GroupTime time);
 
-  bool is_epoch_stored() const { return !journal_ || journal_->get_written_version() >= epoch_version_; }
+  // A restart would find the epoch, or no journal.
+  bool is_epoch_stored() const {
+    return !journal_ || journal_->get_written_version() >= epoch_version_ || journal_->get_status().file_size == 0;
+  }
   std::optional<GroupClock> get_group_clock() const { return group_clock_; }
   // Its id is 0 during a load.
   failover::JournalReport get_report() const;

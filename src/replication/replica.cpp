@@ -152,6 +152,18 @@ Result<> Replica::handle_message(Message message, TimePoint now) {
   return {};
 }
 
+bool Replica::follow_sender(const Message& message, TimePoint now) {
+  const Epoch epoch{message.epoch()};
+  const failover::Member sender{.incarnation = Incarnation{message.sender_incarnation()}};
+  if (epoch < assignment_.epoch || Incarnation{message.destination_incarnation()} != state_.config.self.incarnation) {
+    return false;
+  }
+  if (epoch > assignment_.epoch || sender != assignment_.active) {
+    handle_assignment({.epoch = epoch, .active = sender}, now);
+  }
+  return true;
+}
+
 void Replica::handle_fetch_request(const Message& message) {
   if (receiver_->has_session() || failover::JournalId{message.fetched_journal()} != progress_.journal.id) return;
   store_.abandon_snapshot();

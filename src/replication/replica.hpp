@@ -41,6 +41,9 @@ class Replica {
   // Handles a message from any incoming connection. Stale messages are ignored; the error describes a malformed one.
   Result<> handle_message(std::string_view message, TimePoint now);
   Result<> handle_message(Message message, TimePoint now);
+  // For a witness, which has no assignments: follows the sender of `message` if that has the highest epoch, and returns
+  // whether it does. A relay sends only once its view is chosen, so the message itself proves the epoch.
+  bool follow_sender(const Message& message, TimePoint now);
   // Loads or compacts a part of the journal, and returns the time of the next call. The state machine must reflect
   // exactly the appended entries. During a load the replica ignores messages, and defers its assignment.
   TimePoint poll_journal(TimePoint now);

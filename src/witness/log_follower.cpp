@@ -53,8 +53,8 @@ struct LogFollower::Group {
 
   WitnessTable table;
   replication::Replica replica;
-  failover::Assignment assignment;
-  // The newest on which the followed relay has sent a message.
+  // The relay that it follows, and the newest link on which that has sent a message.
+  std::uint64_t sender = 0;
   net::ConnectionId link{};
   failover::JournalReport report;
 };
@@ -99,18 +99,10 @@ Result<> LogFollower::handle_message(net::ConnectionId id, std::string_view byte
   return replication::decode_message(bytes).and_then([&](replication::Message&& message) -> Result<> {
     const auto entry =
         groups_.find({static_cast<GroupId>(message.group()), static_cast<failover::VoterId>(message.destination())});
-    if (entry == groups_.end() || Incarnation{message.destination_incarnation()} != incarnation_) return {};
+    if (entry == groups_.end() || !entry->second->replica.follow_sender(message, now_)) return {};
     Group& group = *entry->second;
-    // A relay sends only once its view is chosen, so the message itself proves the epoch.
-    const Epoch epoch{message.epoch()};
-    const failover::Member sender{.incarnation = Incarnation{message.sender_incarnation()}};
-    if (epoch < group.assignment.epoch) return {};
-    if (epoch > group.assignment.epoch || sender != group.assignment.active) {
-      group.assignment = {.epoch = epoch, .active = sender};
-      group.replica.handle_assignment(group.assignment, now_);
-      group.link = id;
-    }
-    group.link = std::max(group.link, id);
+    const bool is_new_sender = std::exchange(group.sender, message.sender_incarnation()) != message.sender_incarnation();
+    if (is_new_sender || id > group.link) group.link = id;
     return group.replica.handle_message(std::move(message), now_);
   });
 }
