@@ -48,17 +48,33 @@ void NeighborTable::release_neighbor(NeighborIndex index) {
   if (index != NeighborIndex::none) --get_neighbor(index).reference_count;
 }
 
-void NeighborTable::mark_verified(NeighborIndex index) {
-  get_neighbor(index).verification_deadline = context_.now + kVerificationDuration;
+void NeighborTable::mark_verified(NeighborIndex index, Ipv4Address engine_address) {
+  Neighbor& neighbor = get_neighbor(index);
+  neighbor.verification_deadline = context_.now + kVerificationDuration;
+  neighbor.is_engine |= neighbor.address == engine_address;
+  neighbor.candidate_mac.reset();
+}
+
+void NeighborTable::adopt_candidate(NeighborIndex index) {
+  Neighbor& neighbor = get_neighbor(index);
+  for (std::size_t worker_index = 0; WorkerChannel & channel : context_.shared.channels) {
+    channel.bindings.push({neighbor.address, *neighbor.candidate_mac});
+    context_.shared.port.get_queue(worker_index++).wake();
+  }
+  neighbor.candidate_mac.reset();
 }
 
 bool NeighborTable::admit_binding(const NeighborBinding& binding) {
   const auto found = indexes_.find(binding.address);
   if (found == indexes_.end()) return true;
   Neighbor& neighbor = get_neighbor(found->second);
-  if (binding.mac == neighbor.mac || context_.now >= neighbor.verification_deadline) return true;
-  neighbor.next_request_time = std::min(neighbor.next_request_time, neighbor.verification_deadline);
-  return false;
+  if (binding.mac == neighbor.mac) return true;
+  if (context_.now < neighbor.verification_deadline) {
+    neighbor.next_request_time = std::min(neighbor.next_request_time, neighbor.verification_deadline);
+    return false;
+  }
+  if (neighbor.is_engine) neighbor.candidate_mac = binding.mac;
+  return !neighbor.is_engine;
 }
 
 NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, FrameList& backlog) {
@@ -123,19 +139,21 @@ void NeighborTable::hold_frame(Neighbor& neighbor, Bytes frame) {
 // A neighbor that stops answering keeps its last MAC: sending there is never worse than dropping.
 void NeighborTable::send_due_request(Neighbor& neighbor) {
   if (context_.now < neighbor.next_request_time) return;
-  if (claim_request(neighbor)) send_request(neighbor, packet::kBroadcastMac);
+  const std::optional<Duration> age = find_recent_request_age(neighbor);
+  if (!age) send_request(neighbor, packet::kBroadcastMac);
   neighbor.request_interval = neighbor.is_resolved
                                   ? std::clamp(2 * neighbor.request_interval, kMaxRequestInterval, kRefreshInterval)
                                   : std::clamp(2 * neighbor.request_interval, kMinRequestInterval, kMaxRequestInterval);
-  neighbor.next_request_time = context_.now + neighbor.request_interval;
+  neighbor.next_request_time = context_.now - age.value_or(0ms) + neighbor.request_interval;
 }
 
-// Every worker learns from every reply, so one request per interval serves them all. Returns false if that one has been
-// sent. A hash collision or a race only causes another request.
-bool NeighborTable::claim_request(const Neighbor& neighbor) {
+// Every worker learns from every reply, so one request per interval serves them all. Returns the age of that one, if it
+// has been sent. A hash collision or a race only causes another request.
+std::optional<Duration> NeighborTable::find_recent_request_age(const Neighbor& neighbor) const {
   const RecentArpRequest previous = get_recent_request(context_, neighbor.address);
   const Duration interval = std::max(neighbor.request_interval, neighbor.is_resolved ? kMinRequestInterval : 0ms);
-  return previous.address != neighbor.address || (get_time_ms(context_.now) - previous.time_ms) * 1ms >= interval;
+  const Duration age = (get_time_ms(context_.now) - previous.time_ms) * 1ms;
+  return previous.address == neighbor.address && age < interval ? std::optional(age) : std::nullopt;
 }
 
 }  // namespace pomona::dataplane
