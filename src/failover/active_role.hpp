@@ -10,8 +10,8 @@ namespace pomona::failover {
 // A switchover that has not proposed its view after this long is cancelled.
 inline constexpr Duration kSwitchoverTimeout = 500ms;
 
-// The winner of one epoch: it obtains the log, changes the followers and the voters, and gives up the role when asked or
-// unhealthy.
+// The winner of one epoch: it obtains the log, changes the followers and the voters, and gives up the role when asked
+// or unhealthy.
 class ActiveRole {
  public:
   ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);

@@ -87,7 +87,8 @@ void Coordinator::learn_view(const View& view) {
   std::vector<VoterMember> journal_voters;
   journal_voters.reserve(view.journals.size());
   for (const auto& [id, journal] : view.journals) journal_voters.push_back({id});
-  state_.add_notice(Notice::Severity::info, "event=view epoch={} sequence={} cause={} active={} standbys={} journals={}",
+  state_.add_notice(Notice::Severity::info,
+                    "event=view epoch={} sequence={} cause={} active={} standbys={} journals={}",
                     to_underlying(view.epoch), view.sequence, to_string(view.cause), to_underlying(view.active.relay),
                     fmt::join(standbys, ","), format_voter_names(journal_voters));
   if (!previous || previous->voters != view.voters) {

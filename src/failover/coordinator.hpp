@@ -60,9 +60,9 @@ class Coordinator {
   // Starts a switchover to `successor`, or to the healthiest standby. Fails unless this relay is active and such a
   // standby is listed. It has ended when Status::is_switchover_in_progress is false; the role then tells the outcome.
   Result<> start_switchover(std::optional<RelayId> successor, TimePoint now);
-  // Declares that the silent voters have ended, and continues without their votes or journals. Needs Status::is_waiting_for_voters,
-  // and a second without a refused heartbeat.
-  // Unless it fails at once, Effects::recovery_result follows within 3 s.
+  // Declares that the silent voters have ended, and continues without their votes or journals. Needs
+  // Status::is_waiting_for_voters, and a second without a refused heartbeat. Unless it fails at once,
+  // Effects::recovery_result follows within 3 s.
   Result<> recover_group(TimePoint now);
   // For shutdown: an active switches over, and a standby has itself evicted. Keep polling until can_exit, with a
   // timeout.

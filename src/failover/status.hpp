@@ -92,7 +92,8 @@ struct Status {
   Duration lease_duration{};
   // Why this relay's voter cannot write its vote; otherwise empty.
   std::string disk_error;
-  // Too few voters answer to elect an active, or to give it the log. The group waits for them, or for Coordinator::recover_group.
+  // Too few voters answer to elect an active, or to give it the log. The group waits for them, or for
+  // Coordinator::recover_group.
   bool is_waiting_for_voters = false;
   bool is_switchover_in_progress = false;
   std::vector<PeerStatus> peers;

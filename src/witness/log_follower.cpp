@@ -59,9 +59,11 @@ struct LogFollower::Group {
   failover::JournalReport report;
 };
 
-LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host)
+LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host,
+                         replication::Config limits)
     : incarnation_(incarnation),
       host_(host),
+      limits_(std::move(limits)),
       transport_(media_endpoint, secret,
                  {.send_frame = std::bind_front(&Host::send_frame, &host),
                   .send_datagram = [&host](net::ConnectionId, Endpoint remote,
@@ -78,13 +80,15 @@ LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, E
 LogFollower::~LogFollower() = default;
 
 void LogFollower::add_group(const failover::FollowOrder& order, replication::JournalStorage* storage) {
+  replication::Config config = limits_;
+  config.group = order.group;
+  config.self = {.incarnation = incarnation_};
+  config.journal_storage = storage;
+  config.journal.scope = failover::format_endpoint_space(order.virtual_endpoints);
+  config.read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_);
   groups_[{order.group, order.voter}] = std::make_unique<Group>(
       rules::TableConfig{order.virtual_endpoints.get_slot_count(), order.port_quarantine, order.tombstone_lifetime},
-      replication::Config{.group = order.group,
-                          .self = {.incarnation = incarnation_},
-                          .journal_storage = storage,
-                          .journal = {.scope = failover::format_endpoint_space(order.virtual_endpoints)},
-                          .read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_)});
+      config);
 }
 
 void LogFollower::handle_frame(net::ConnectionId id, std::string_view frame, TimePoint now) {
@@ -101,7 +105,8 @@ Result<> LogFollower::handle_message(net::ConnectionId id, std::string_view byte
         groups_.find({static_cast<GroupId>(message.group()), static_cast<failover::VoterId>(message.destination())});
     if (entry == groups_.end() || !entry->second->replica.follow_sender(message, now_)) return {};
     Group& group = *entry->second;
-    const bool is_new_sender = std::exchange(group.sender, message.sender_incarnation()) != message.sender_incarnation();
+    const bool is_new_sender =
+        std::exchange(group.sender, message.sender_incarnation()) != message.sender_incarnation();
     if (is_new_sender || id > group.link) group.link = id;
     return group.replica.handle_message(std::move(message), now_);
   });

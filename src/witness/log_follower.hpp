@@ -35,7 +35,9 @@ class LogFollower {
   };
 
   // `incarnation` is random. The links' datagrams arrive at `media_endpoint`. `host` outlives this object.
-  LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host);
+  // Only the sizes and intervals of `limits` are used.
+  LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host,
+              replication::Config limits = {});
   ~LogFollower();
 
   // `storage` is replication::Config::journal_storage. The following polls load the journal.
@@ -62,6 +64,7 @@ class LogFollower {
 
   const Incarnation incarnation_;
   Host& host_;
+  const replication::Config limits_;
   net::MultipathTransport transport_;
   std::map<std::pair<GroupId, failover::VoterId>, std::unique_ptr<Group>> groups_;
   // Of the input that is being handled.

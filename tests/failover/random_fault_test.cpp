@@ -128,6 +128,7 @@ class FaultInjector {
         {"slow disk", [this] { override_disks(&SimulatedDisk::sync_delay, group_.draw_duration(10ms), 0ms); }},
         {"stalled disk", [this] { override_disks(&SimulatedDisk::sync_delay, duration_, 0ms); }},
         {"full disk", [this] { override_disks(&SimulatedDisk::is_full, true, false); }},
+        {"full journal", [this] { override_value(group_.journals.at(index_).capacity, std::size_t{0}, SIZE_MAX); }},
     };
   }
 
@@ -150,11 +151,7 @@ class FaultInjector {
         {"pause", [this] { group_.pause_relay(index_, duration_); }},
         {"heartbeat stall", [&] { relay.heartbeat_thread.paused_until = group_.get_time() + duration_; }},
         {"control stall", [&] { relay.control_thread.paused_until = group_.get_time() + duration_; }},
-        {"reconnection",
-         [this] {
-           group_.replace_connection(
-               index_, (index_ + 1 + group_.draw_index(group_.size.relay_count - 1)) % group_.size.relay_count);
-         }},
+        {"reconnection", [this] { group_.replace_connection(index_, peer_); }},
         {"switchover", [&relay, now] { std::ignore = relay.coordinator.start_switchover(std::nullopt, now); }},
         {"epoch hint", [this, &relay, now] { relay.coordinator.handle_epoch_hint(group_.chosen_view.epoch, now); }},
     };
@@ -206,8 +203,9 @@ void run_schedule(std::uint64_t seed, ScheduleKind kind) {
   ASSERT_LT(settling_time, 1s);
   ASSERT_GT(group.acknowledged.size(), acknowledged_count);
   ASSERT_TRUE(has_all_voters(group));
-  for (int index = 0; index < group.size.relay_count; ++index) {
-    ASSERT_EQ(group.get_relay(index).machine.values, group.acknowledged) << "relay " << index;
+  for (int index = 0; index < group.get_node_count(); ++index) {
+    ASSERT_TRUE(group.has_listed_journal(index)) << "node " << index;
+    ASSERT_EQ(group.find_machine(index)->values, group.acknowledged) << "node " << index;
   }
 }
 

@@ -7,6 +7,9 @@ constexpr const char* kSecret = "secret";
 // An endpoint's address is the index of its node.
 constexpr std::uint16_t kHeartbeatPort = 1;
 constexpr std::uint16_t kRenewalPort = 2;
+constexpr Duration kDiskCopyInterval = 100ms;
+
+int get_node_index(VoterId voter) { return to_underlying(voter) % to_underlying(kFirstWitness); }
 
 }  // namespace
 
@@ -19,7 +22,8 @@ SimulatedGroup::Relay::Relay(const Config& config, const replication::Config& re
 
 SimulatedGroup::SimulatedGroup(std::uint64_t seed, GroupSize group_size, const Timers& timers)
     : size(group_size), timers_(timers), random_(seed) {
-  for (int index = 0; index < get_node_count(); ++index) start_node(index);
+  for (int index = 0; index < get_node_count(); ++index) reboot_node(index);
+  is_epoch_lost_ = false;
   run_millisecond_timer();
 }
 
@@ -28,40 +32,78 @@ void SimulatedGroup::start_node(int index) {
   const Incarnation incarnation{random_() | 1};
   if (index >= size.relay_count) {
     witnesses_.at(index).emplace(kSecret, incarnation, static_cast<Witness::Storage&>(*this));
+    for (int peer = 0; peer < size.relay_count; ++peer) replace_connection(peer, index);
     return;
   }
+  const TimePoint local_time = now_ + clock_offsets_.at(index);
   Config config{.self = {static_cast<RelayId>(index), incarnation},
                 .control_address = static_cast<Ipv4Address>(index),
                 .cluster_secret = kSecret,
                 .media_mac = {2, 0, 0, 0, 0, static_cast<std::uint8_t>(index)},
                 .timers = timers_,
-                .stored_vote = disks.at(index).load_vote()};
+                .stored_vote = disks.at(index).load_vote(),
+                .initial_group_time = GroupClock{}.to_group_time(local_time + get_wall_clock_offset(index)),
+                .tombstone_lifetime = 1s};
   config.voters = list_voters(index);
   if (edit_config) edit_config(config);
-  // Small limits, so that short runs fill the window and need snapshots.
-  const replication::Config replication_config{.self = config.self,
-                                               .window_size = 16'000,
-                                               .message_size = 500,
-                                               .backlog_size = 20'000,
-                                               .retention_size = 10'000,
-                                               .catch_up_retention_size = 30'000};
-  const Duration clock_offset = draw_duration(1h);
-  relays_.at(index) = std::make_unique<Relay>(config, replication_config, now_ + clock_offset);
-  get_relay(index).clock_offset = clock_offset;
-  for (int peer = 0; peer < size.relay_count; ++peer) {
+  relays_.at(index) = std::make_unique<Relay>(config, make_replication_config(index, config.self), local_time);
+  get_relay(index).clock_offset = clock_offsets_.at(index);
+  for (int peer = 0; peer < get_node_count(); ++peer) {
     if (peer == index) continue;
-    replace_connection(peer, index);
+    if (peer < size.relay_count) replace_connection(peer, index);
     replace_connection(index, peer);
   }
+}
+
+// Small limits, so that short runs fill the window, need snapshots and compact the journals.
+replication::Config SimulatedGroup::make_replication_config(int index, Member self) {
+  return {.self = self,
+          .window_size = 16'000,
+          .message_size = 500,
+          .backlog_size = 20'000,
+          .retention_size = 10'000,
+          .catch_up_retention_size = 30'000,
+          .journal_storage = &journals.at(index),
+          .journal = {.min_compaction_size = 20'000, .compaction_interval = 300ms},
+          .read_wall_clock_offset = [this, index] { return get_wall_clock_offset(index); }};
+}
+
+void SimulatedGroup::follow_log(const FollowOrder& order) {
+  const int index = receiver_index_;
+  if (order.group != GroupId{} || order.voter != get_voter_id(index)) return;
+  witness_logs_.at(index) =
+      std::make_unique<WitnessLog>(make_replication_config(index, {.incarnation = Incarnation{random_() | 1}}));
+  schedule_task({}, [this, index] { poll_witness_log(index); });
+}
+
+void SimulatedGroup::poll_witness_log(int index) {
+  WitnessLog* log = witness_logs_.at(index).get();
+  if (log == nullptr) return;
+  const TimePoint now = get_witness_time(index);
+  do {
+    for (auto& message : log->replica.take_messages()) send_stream_message(index, log->source, message.payload);
+    log->replica.apply_committed_entries();
+  } while (log->replica.poll_journal(now) <= now || log->replica.has_sendable_chunk());
+  journal_ids_.at(index) = log->replica.get_journal_report().id;
+  witnesses_.at(index)->set_journal({}, get_voter_id(index), log->replica.get_journal_report());
+}
+
+const replication::Replica* SimulatedGroup::find_replica(int index) const {
+  if (is_running(index)) return &get_relay(index).replica;
+  return witness_logs_.at(index) ? &witness_logs_.at(index)->replica : nullptr;
+}
+
+const replication::ListMachine* SimulatedGroup::find_machine(int index) const {
+  if (is_running(index)) return &get_relay(index).machine;
+  return witness_logs_.at(index) ? &witness_logs_.at(index)->machine : nullptr;
 }
 
 std::vector<VoterAddress> SimulatedGroup::list_voters(int relay_index) const {
   std::vector<VoterAddress> voters;
   for (int index = 0; index < get_node_count(); ++index) {
     const Endpoint endpoint{static_cast<Ipv4Address>(index), kHeartbeatPort};
-    const VoterId id = index < size.relay_count ? static_cast<VoterId>(index) : make_witness_id(index);
     if (index != relay_index && !omitted_voters_.contains({relay_index, index}))
-      voters.push_back({id, endpoint, endpoint});
+      voters.push_back({get_voter_id(index), endpoint, endpoint});
   }
   return voters;
 }
@@ -80,10 +122,15 @@ void SimulatedGroup::reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome
 
 void SimulatedGroup::replace_disk(int index, const Vote& backup) {
   disks.at(index).restore_backup(backup);
+  journals.at(index).disk_copy.clear();
   start_after_disk_fault(index);
 }
 
 void SimulatedGroup::start_after_disk_fault(int index) {
+  kill_node(index);
+  journals.at(index).lose_power();
+  journal_ids_.at(index) = {};
+  clock_offsets_.at(index) = draw_duration(1h);
   is_epoch_lost_ |= std::ranges::none_of(disks, &SimulatedDisk::has_view);
   // A relay without a vote, whose file omits the voters that have one, is the start of a new group.
   if (!disks.at(index).has_view())
@@ -95,6 +142,8 @@ void SimulatedGroup::kill_node(int index) {
   ++process_numbers_.at(index);
   relays_.at(index).reset();
   witnesses_.at(index).reset();
+  witness_logs_.at(index).reset();
+  journals.at(index).restart_process();
 }
 
 SimulatedDisk& SimulatedGroup::get_witness_disk(GroupId group, VoterId voter) {
@@ -148,13 +197,15 @@ void SimulatedGroup::replace_connection(int source, int destination) {
   messages.resize(draw_index(static_cast<int>(messages.size()) + 1));
   schedule_task(draw_duration(100ms), [=, this] {
     for (const std::string& message : messages) {
-      deliver_message(destination, message);
+      deliver_message(source, destination, message);
     }
   });
+  // A witness answers on the same connection.
+  if (destination >= size.relay_count) links[destination][source].stream.clear();
   if (is_running(source)) {
     Relay& relay = get_relay(source);
     post_task(relay, &Relay::control_thread, draw_duration(2ms),
-              [&relay, destination] { relay.replica.handle_connected(static_cast<VoterId>(destination)); });
+              [&relay, peer = get_voter_id(destination)] { relay.replica.handle_connected(peer); });
   }
 }
 
@@ -239,7 +290,9 @@ void SimulatedGroup::run_thread(Relay& relay, Thread Relay::*thread) {
 
 // Appends an entry, and resumes the threads whose pause has ended.
 void SimulatedGroup::run_millisecond_timer() {
-  for (int index = 0; index < size.relay_count; ++index) {
+  for (int index = 0; index < get_node_count(); ++index) {
+    if (now_.time_since_epoch() % kDiskCopyInterval == 0s) journals.at(index).sync_disk_copy();
+    poll_witness_log(index);
     if (!is_running(index)) {
       continue;
     }
@@ -331,18 +384,17 @@ void SimulatedGroup::receive_datagram(int index, Route source, const Datagram& d
 }
 
 void SimulatedGroup::record_view(const View& view) {
-  if (view.sequence == 1 && view != chosen_view && std::exchange(is_epoch_lost_, false)) chosen_view = {};
+  if (view.sequence == 1 && view != chosen_view && std::exchange(is_epoch_lost_, false)) {
+    chosen_view = {};
+    loss_epoch_ = acknowledged_epoch_ = {};
+  }
   if (view.epoch == chosen_view.epoch) {
     check_property(view.active == chosen_view.active, "an epoch has two actives");
     check_property(view.sequence != chosen_view.sequence || view == chosen_view, "two views have one sequence");
   }
   if (std::pair(view.epoch, view.sequence) <= std::pair(chosen_view.epoch, chosen_view.sequence)) return;
-  if (view.epoch > chosen_view.epoch && is_recovery(view.cause)) {
-    merge_epoch_ = view.epoch;
-    acknowledged.clear();
-    acknowledged_epoch_ = {};
-    acknowledged_index_ = 0;
-  }
+  check_property(view.journals.empty() || view.has_journal_quorum(), "the listed journals are no quorum");
+  if (!view.journals.empty()) listed_journals_ = view.journals;
   chosen_view = view;
   check_member_logs();
 }
@@ -351,25 +403,42 @@ void SimulatedGroup::handle_assignment(Relay& relay, const Assignment& assignmen
   const Assignment previous = std::exchange(relay.assignment, assignment);
   relay.replica.handle_assignment(assignment, get_local_time(relay.index));
   relay.replica.confirm_switchover();
-  if (assignment.epoch == previous.epoch && assignment.role == previous.role) {
-    return;
+  if (assignment.epoch != previous.epoch || assignment.role != previous.role) relay.unacknowledged.clear();
+}
+
+void SimulatedGroup::check_epoch_start(const Relay& relay) {
+  const Epoch epoch = relay.assignment.epoch;
+  if (epoch < std::max(acknowledged_epoch_, loss_epoch_)) return;
+  const auto first_lost = std::ranges::mismatch(acknowledged, relay.machine.values).in1;
+  const bool has_intact_journal = std::ranges::any_of(listed_journals_, [&](const auto& entry) {
+    return journal_ids_.at(get_node_index(entry.first)) == entry.second;
+  });
+  if (!relay.assignment.may_lack_changes || (has_intact_journal && !allows_loss)) {
+    return check_property(first_lost == acknowledged.end(), "a new active lacks an acknowledged entry");
   }
-  relay.unacknowledged.clear();
-  if (assignment.role != Role::active || assignment.epoch < std::max(acknowledged_epoch_, merge_epoch_)) {
-    return;
-  }
-  check_property(std::ranges::mismatch(acknowledged, relay.machine.values).in1 == acknowledged.end(),
-                 "a new active lacks an acknowledged entry");
+  lost_value_count += acknowledged.end() - first_lost;
+  acknowledged.erase(first_lost, acknowledged.end());
+  acknowledged_index_ = 0;
+  loss_epoch_ = epoch;
+}
+
+void SimulatedGroup::send_stream_message(int source, int destination, std::string message) {
+  Link& link = links[source][destination];
+  link.stream.push_back(std::move(message));
+  schedule_task(link.delay, [=, this] { deliver_stream_message(source, destination); });
 }
 
 void SimulatedGroup::poll_replica(Relay& relay) {
+  const TimePoint now = get_local_time(relay.index);
+  while (relay.replica.poll_journal(now) <= now) continue;
+  if (!relay.replica.is_loading()) journal_ids_.at(relay.index) = relay.replica.get_journal_report().id;
+  if (relay.replica.can_append() &&
+      std::exchange(relay.started_epoch, relay.assignment.epoch) != relay.assignment.epoch) {
+    check_epoch_start(relay);
+  }
   acknowledge_entries(relay);
   for (replication::OutgoingMessage& message : relay.replica.take_messages()) {
-    const int destination = to_underlying(message.destination);
-    Link& link = links[relay.index][destination];
-    link.stream.push_back(std::move(message.payload));
-    schedule_task(link.delay,
-                  [this, source = relay.index, destination] { deliver_stream_message(source, destination); });
+    send_stream_message(relay.index, get_node_index(message.destination), std::move(message.payload));
   }
   relay.replica.apply_committed_entries();
   const Progress progress = relay.replica.get_progress(get_local_time(relay.index));
@@ -387,11 +456,20 @@ void SimulatedGroup::deliver_stream_message(int source, int destination) {
     schedule_task(20ms, [=, this] { deliver_stream_message(source, destination); });
     return;
   }
-  deliver_message(destination, link.stream.front());
+  const std::string message = std::move(link.stream.front());
   link.stream.pop_front();
+  deliver_message(source, destination, message);
 }
 
-void SimulatedGroup::deliver_message(int destination, const std::string& message) {
+void SimulatedGroup::deliver_message(int source, int destination, const std::string& message) {
+  if (WitnessLog* log = witness_logs_.at(destination).get()) {
+    const TimePoint now = get_witness_time(destination);
+    if (!log->replica.follow_sender(replication::decode_message(message).value(), now)) return;
+    log->source = source;
+    const Result<> result = log->replica.handle_message(message, now);
+    check_property(result.has_value(), result ? "" : result.error());
+    poll_witness_log(destination);
+  }
   if (is_running(destination)) {
     Relay& relay = get_relay(destination);
     post_task(relay, &Relay::control_thread, {}, [this, &relay, message] {
@@ -404,7 +482,7 @@ void SimulatedGroup::deliver_message(int destination, const std::string& message
 void SimulatedGroup::acknowledge_entries(Relay& relay) {
   for (auto& entries = relay.unacknowledged;
        !entries.empty() && entries.front().first <= relay.replica.get_commit_index(); entries.pop_front()) {
-    if (relay.assignment.epoch < merge_epoch_) {
+    if (relay.assignment.epoch < loss_epoch_) {
       continue;
     }
     // Values are unique, so two lists that agree at one index agree before it, or a later takeover shows otherwise.
@@ -418,7 +496,7 @@ void SimulatedGroup::acknowledge_entries(Relay& relay) {
     acknowledged_index_ = std::max(acknowledged_index_, entries.front().first);
     check_member_logs();
     for (const auto& other : relays_) {
-      if (other && other->assignment.role == Role::active && other->assignment.epoch > relay.assignment.epoch) {
+      if (other && other->replica.can_append() && other->started_epoch > relay.assignment.epoch) {
         check_property(std::ranges::count(other->machine.values, values[value_count - 1]) == 1,
                        "a previous active acknowledges an entry that its successor lacks");
       }
@@ -435,11 +513,12 @@ void SimulatedGroup::check_leases() {
 }
 
 void SimulatedGroup::check_member_logs() {
-  for (const auto& relay : relays_) {
-    if (relay && (chosen_view.active == relay->member || chosen_view.has_standby(relay->member))) {
-      check_property(relay->replica.get_last_index() >= acknowledged_index_ &&
-                         (acknowledged.empty() || !relay->machine.is_restoring),
-                     "a member of the chosen view lacks an acknowledged entry");
+  for (int index = 0; index < get_node_count(); ++index) {
+    const replication::Replica* replica = find_replica(index);
+    if (replica == nullptr || replica->is_loading()) continue;
+    if (has_listed_journal(index) || (is_running(index) && chosen_view.has_standby(get_relay(index).member))) {
+      check_property(replica->get_journal_report().last_index >= acknowledged_index_,
+                     "a journal or standby of the chosen view lacks an acknowledged entry");
     }
   }
 }

@@ -13,6 +13,7 @@
 #include "replication/replica.hpp"
 #include "tests/failover/simulated_disk.hpp"
 #include "tests/replication/list_machine.hpp"
+#include "tests/replication/memory_journal_storage.hpp"
 
 namespace pomona::failover {
 
@@ -21,9 +22,9 @@ struct GroupSize {
   int witness_count = 2;
 };
 
-// Relays (coordinator, lease renewer and replica), witnesses, their disks and their two networks, in virtual time. The
-// active appends an entry every millisecond. A broken safety property is recorded in `violation`. Nodes are numbered
-// with the relays first.
+// Relays (coordinator, lease renewer and replica), witnesses, their disks, journals and two networks, in virtual time.
+// The active appends an entry every millisecond. A broken safety property is recorded in `violation`. Nodes are
+// numbered with the relays first.
 class SimulatedGroup : private Witness::Storage {
  public:
   static constexpr int kMaxNodeCount = 6;
@@ -56,8 +57,19 @@ class SimulatedGroup : private Witness::Storage {
     // The last one that the control thread has handled.
     Assignment assignment;
     Progress progress;
+    // The last one in which the replica could append.
+    Epoch started_epoch{};
     // For each uncommitted entry of this epoch: its log index, and the number of values up to it.
     std::deque<std::pair<replication::LogIndex, std::size_t>> unacknowledged;
+  };
+
+  struct WitnessLog {
+    explicit WitnessLog(const replication::Config& config) : replica(config, machine) {}
+
+    replication::ListMachine machine;
+    replication::Replica replica;
+    // The relay that it follows.
+    int source = 0;
   };
 
   // One direction.
@@ -74,7 +86,7 @@ class SimulatedGroup : private Witness::Storage {
 
   explicit SimulatedGroup(std::uint64_t seed, GroupSize group_size = {}, const Timers& timers = {});
 
-  // Starts a new process, which keeps the node's vote.
+  // Starts a new process, which keeps the node's vote and journal.
   void start_node(int index);
   void reboot_node(int index, SimulatedDisk::UnsyncedWrite outcome = SimulatedDisk::UnsyncedWrite::lost);
   // Starts a new process on an empty disk, or on one with `backup`.
@@ -104,6 +116,15 @@ class SimulatedGroup : private Witness::Storage {
   // False for a witness.
   bool is_running(int index) const { return relays_.at(index) != nullptr; }
   Relay& get_relay(int index) const { return *relays_.at(index); }
+  // Both return null unless the node's process has one.
+  const replication::Replica* find_replica(int index) const;
+  const replication::ListMachine* find_machine(int index) const;
+  VoterId get_voter_id(int index) const {
+    return index < size.relay_count ? static_cast<VoterId>(index) : make_witness_id(index);
+  }
+  bool has_listed_journal(int index) const {
+    return chosen_view.has_journal(get_voter_id(index), journal_ids_.at(index));
+  }
   // A vote from an installation with other relays.
   static Vote make_unrelated_vote(std::uint64_t generation);
   int get_active_index() const { return to_underlying(chosen_view.active.relay); }
@@ -124,6 +145,7 @@ class SimulatedGroup : private Witness::Storage {
   std::array<std::array<Link, kMaxNodeCount>, kMaxNodeCount> media_links;
   // By node.
   std::array<SimulatedDisk, kMaxNodeCount> disks;
+  std::array<replication::MemoryJournalStorage, kMaxNodeCount> journals;
   // Applied to the configuration of each relay that starts. While it is set, relays may refuse heartbeats.
   std::function<void(Config&)> edit_config;
   // While true, a witness may refuse a heartbeat for its [virtual_endpoints] or its feature level.
@@ -134,8 +156,11 @@ class SimulatedGroup : private Witness::Storage {
   bool is_appending = true;
   // The newest that any relay has learned.
   View chosen_view;
-  // Since the last epoch that needed a merge, which this simulation has no engines for.
+  // Without those that were lost together with every listed journal.
   std::vector<std::string> acknowledged;
+  std::size_t lost_value_count = 0;
+  // An operator has given up the silent voters, whose journals may be intact.
+  bool allows_loss = false;
   std::string violation;
   // The notices of all relays.
   std::string trace;
@@ -150,16 +175,23 @@ class SimulatedGroup : private Witness::Storage {
   void receive_datagram(int index, Route source, const Datagram& datagram);
   Result<Vote> load_vote(GroupId group, VoterId voter) override;
   void start_write(GroupId group, VoterId voter, const Vote& vote) override;
+  void follow_log(const FollowOrder& order) override;
+  replication::Config make_replication_config(int index, Member self);
+  void poll_witness_log(int index);
+  void send_stream_message(int source, int destination, std::string message);
+  void check_epoch_start(const Relay& relay);
   // Calls `handle_result` unless the node's process ends first.
   void write_vote(int index, SimulatedDisk& disk, const Vote& vote, const std::function<void(Result<>)>& handle_result);
-  TimePoint get_witness_time(int index) const { return now_ + index * 1h; }
+  TimePoint get_witness_time(int index) const { return now_ + clock_offsets_.at(index); }
+  // Each node's wall clock has another error.
+  Duration get_wall_clock_offset(int index) const { return index * 10s - clock_offsets_.at(index); }
   SimulatedDisk& get_witness_disk(GroupId group, VoterId voter);
   void start_after_disk_fault(int index);
   void record_view(const View& view);
   void handle_assignment(Relay& relay, const Assignment& assignment);
   void poll_replica(Relay& relay);
   void deliver_stream_message(int source, int destination);
-  void deliver_message(int destination, const std::string& message);
+  void deliver_message(int source, int destination, const std::string& message);
   void acknowledge_entries(Relay& relay);
   void check_leases();
   void check_member_logs();
@@ -169,10 +201,16 @@ class SimulatedGroup : private Witness::Storage {
   std::mt19937_64 random_;
   TimePoint now_;
   std::multimap<TimePoint, Task> tasks_;
-  // All three are indexed by node.
+  // These are indexed by node.
   std::array<std::unique_ptr<Relay>, kMaxNodeCount> relays_;
   std::array<std::optional<Witness>, kMaxNodeCount> witnesses_;
+  std::array<std::unique_ptr<WitnessLog>, kMaxNodeCount> witness_logs_;
   std::array<std::uint64_t, kMaxNodeCount> process_numbers_{};
+  // Of the current boot.
+  std::array<Duration, kMaxNodeCount> clock_offsets_{};
+  std::array<JournalId, kMaxNodeCount> journal_ids_{};
+  // The last View::journals that was not empty.
+  std::map<VoterId, JournalId> listed_journals_;
   // Pairs of a relay and a node that its configuration omits.
   std::set<std::pair<int, int>> omitted_voters_;
   // For the votes of a witness under other ids than its own.
@@ -182,7 +220,8 @@ class SimulatedGroup : private Witness::Storage {
   std::uint64_t entry_count_ = 0;
   // Every voter has lost its vote, so the epoch goes back until an engine names a higher one.
   bool is_epoch_lost_ = false;
-  Epoch merge_epoch_{};
+  // The last that has started without any listed journal.
+  Epoch loss_epoch_{};
   Epoch acknowledged_epoch_{};
   replication::LogIndex acknowledged_index_ = 0;
 };
