@@ -91,7 +91,8 @@ void ActiveRole::make_decisions(bool has_lease) {
   if (has_lease && !state_.proposal) consider_engine_switchover();
   if (has_lease && !state_.proposal) followers_.propose_followers();
   if (has_lease && !state_.proposal) propose_voters();
-  if (switchover_ || (state_.is_leaving && start_switchover(std::nullopt))) advance_switchover(has_lease);
+  const bool needs_successor = state_.is_leaving || state_.voter.get_journal().has_failed;
+  if (switchover_ || (needs_successor && start_switchover(std::nullopt))) advance_switchover(has_lease);
 }
 
 void ActiveRole::propose_voters() {

@@ -113,6 +113,8 @@ struct Progress {
   bool is_switchover_ready = false;
   // Only in the active role: calls are silent or were just refused, and a further engine might serve them.
   bool has_engine_shortage = false;
+  // Only in the active role: the log has the entries that begin the epoch, such as those for may_lack_changes.
+  bool has_begun_epoch = false;
   JournalReport journal;
   // As the journal has it, or the source of a fetch. It is updated together with JournalReport::last_index.
   std::optional<GroupClock> group_clock;

@@ -112,7 +112,7 @@ void FollowerSet::propose_followers() {
     const FollowerState* follower = find_follower(id, journal);
     const bool is_confirmed = follower != nullptr ? follower->stage != FollowerStage::catching_up &&
                                                         get_progress(follower->member).is_confirmed
-                                                  : id == state_.get_own_id();
+                                                  : id == state_.get_own_id() && state_.progress.has_begun_epoch;
     if (state_.keeps_journals() && is_confirmed && journal != JournalId{} && is_acceptable(detect_fault(id, journal))) {
       view.journals[id] = journal;
     }
@@ -168,6 +168,11 @@ FollowerSet::Fault FollowerSet::detect_fault(const FollowerState& follower) {
   const VoterLink* link = state_.find_link(follower.member);
   if (link == nullptr) return {absent, "restarted_or_removed"};
   if (link->get_journal().has_failed) return {absent, "journal_failed"};
+  // The takeover would have evicted it, if a quorum had remained.
+  if (follower.stage != FollowerStage::listed && link->get_request_time() < start_time_ &&
+      !state_.is_responsive(link)) {
+    return {absent, "silent"};
+  }
   // An active that is unwell keeps the standbys to which it may have to hand over.
   const bool is_healthier = !is_witness(follower.member.id) && link->get_relay_state().health > state_.recent_health;
   const Duration delay = is_healthier ? kYieldDelay : Duration::zero();

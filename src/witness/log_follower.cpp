@@ -84,7 +84,9 @@ void LogFollower::add_group(const failover::FollowOrder& order, replication::Jou
   config.group = order.group;
   config.self = {.incarnation = incarnation_};
   config.journal_storage = storage;
-  config.journal.scope = failover::format_endpoint_space(order.virtual_endpoints);
+  const replication::JournalConfig journal = replication::make_journal_config(order.virtual_endpoints);
+  config.journal.scope = journal.scope;
+  config.journal.capacity = journal.capacity;
   config.read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_);
   groups_[{order.group, order.voter}] = std::make_unique<Group>(
       rules::TableConfig{order.virtual_endpoints.get_slot_count(), order.port_quarantine, order.tombstone_lifetime},
