@@ -163,6 +163,7 @@ TimePoint Controller::poll(TimePoint now) {
   engine_outbox_.send_due_batches(now);
 
   failover::Progress progress = replica_.get_progress(now);
+  progress.has_begun_epoch &= active_ != nullptr;
   progress.has_engine_shortage = has_engine_shortage(now);
   if (progress != progress_) {
     progress_ = progress;

@@ -152,6 +152,18 @@ Result<> Replica::handle_message(Message message, TimePoint now) {
   return {};
 }
 
+bool Replica::follow_sender(const Message& message, TimePoint now) {
+  const Epoch epoch{message.epoch()};
+  const failover::Member sender{.incarnation = Incarnation{message.sender_incarnation()}};
+  if (epoch < assignment_.epoch || Incarnation{message.destination_incarnation()} != state_.config.self.incarnation) {
+    return false;
+  }
+  if (epoch > assignment_.epoch || sender != assignment_.active) {
+    handle_assignment({.epoch = epoch, .active = sender}, now);
+  }
+  return true;
+}
+
 void Replica::handle_fetch_request(const Message& message) {
   if (receiver_->has_session() || failover::JournalId{message.fetched_journal()} != progress_.journal.id) return;
   store_.abandon_snapshot();
@@ -239,6 +251,7 @@ failover::Progress Replica::get_progress(TimePoint now) {
     progress.group_clock = store_.get_group_clock();
   }
   if (!is_active()) return progress;
+  progress.has_begun_epoch = true;
   // Release 0.2.0 has no journal to return to, if it takes over during a snapshot that undoes an uncommitted entry.
   const bool needs_commit = assignment_.feature_level < FeatureLevel::release_0_3;
   for (const auto& [member, sender] : senders_) {
