@@ -53,11 +53,12 @@ void JournalSyncer::finish_sync() {
   owner_.wake_thread();
 }
 
-void reduce_log_sizes(replication::Config& config) {
+replication::Config reduce_log_sizes(replication::Config config) {
   config.window_size = 2048;
   config.retention_size = 4096;
   config.journal.min_compaction_size = 8192;
   config.journal.compaction_interval = 200ms;
+  return config;
 }
 
 }  // namespace pomona::simulation

@@ -32,8 +32,8 @@ class JournalSyncer {
   bool is_syncing_ = false;
 };
 
-// Makes the sizes of `config` proportional to the few calls, so that windows fill, journals are compacted and a
+// Returns `config` with sizes in proportion to the few calls, so that windows fill, journals are compacted and a
 // returning follower sometimes needs a snapshot.
-void reduce_log_sizes(replication::Config& config);
+replication::Config reduce_log_sizes(replication::Config config);
 
 }  // namespace pomona::simulation
