@@ -53,15 +53,17 @@ struct LogFollower::Group {
 
   WitnessTable table;
   replication::Replica replica;
-  failover::Assignment assignment;
-  // The newest on which the followed relay has sent a message.
+  // The relay that it follows, and the newest link on which that has sent a message.
+  std::uint64_t sender = 0;
   net::ConnectionId link{};
   failover::JournalReport report;
 };
 
-LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host)
+LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, Endpoint media_endpoint, Host& host,
+                         replication::Config limits)
     : incarnation_(incarnation),
       host_(host),
+      limits_(std::move(limits)),
       transport_(media_endpoint, secret,
                  {.send_frame = std::bind_front(&Host::send_frame, &host),
                   .send_datagram = [&host](net::ConnectionId, Endpoint remote,
@@ -78,13 +80,17 @@ LogFollower::LogFollower(const ClusterSecret& secret, Incarnation incarnation, E
 LogFollower::~LogFollower() = default;
 
 void LogFollower::add_group(const failover::FollowOrder& order, replication::JournalStorage* storage) {
+  replication::Config config = limits_;
+  config.group = order.group;
+  config.self = {.incarnation = incarnation_};
+  config.journal_storage = storage;
+  const replication::JournalConfig journal = replication::make_journal_config(order.virtual_endpoints);
+  config.journal.scope = journal.scope;
+  config.journal.capacity = journal.capacity;
+  config.read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_);
   groups_[{order.group, order.voter}] = std::make_unique<Group>(
       rules::TableConfig{order.virtual_endpoints.get_slot_count(), order.port_quarantine, order.tombstone_lifetime},
-      replication::Config{.group = order.group,
-                          .self = {.incarnation = incarnation_},
-                          .journal_storage = storage,
-                          .journal = replication::make_journal_config(order.virtual_endpoints),
-                          .read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_)});
+      config);
 }
 
 void LogFollower::handle_frame(net::ConnectionId id, std::string_view frame, TimePoint now) {
@@ -99,18 +105,11 @@ Result<> LogFollower::handle_message(net::ConnectionId id, std::string_view byte
   return replication::decode_message(bytes).and_then([&](replication::Message&& message) -> Result<> {
     const auto entry =
         groups_.find({static_cast<GroupId>(message.group()), static_cast<failover::VoterId>(message.destination())});
-    if (entry == groups_.end() || Incarnation{message.destination_incarnation()} != incarnation_) return {};
+    if (entry == groups_.end() || !entry->second->replica.follow_sender(message, now_)) return {};
     Group& group = *entry->second;
-    // A relay sends only once its view is chosen, so the message itself proves the epoch.
-    const Epoch epoch{message.epoch()};
-    const failover::Member sender{.incarnation = Incarnation{message.sender_incarnation()}};
-    if (epoch < group.assignment.epoch) return {};
-    if (epoch > group.assignment.epoch || sender != group.assignment.active) {
-      group.assignment = {.epoch = epoch, .active = sender};
-      group.replica.handle_assignment(group.assignment, now_);
-      group.link = id;
-    }
-    group.link = std::max(group.link, id);
+    const bool is_new_sender =
+        std::exchange(group.sender, message.sender_incarnation()) != message.sender_incarnation();
+    if (is_new_sender || id > group.link) group.link = id;
     return group.replica.handle_message(std::move(message), now_);
   });
 }
