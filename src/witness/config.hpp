@@ -9,8 +9,8 @@
 namespace pomona::witness {
 
 struct ServerConfig {
-  VoteDirectories directories;
-  // The kernel's sockets, usually one on each network.
+  VoterDirectories directories;
+  // The kernel's sockets, UDP and TCP, usually one on each network.
   std::vector<Endpoint> listen_endpoints;
   // For a media network on which the kernel has no address, such as the lab's segment.
   std::optional<port::PortConfig> port;

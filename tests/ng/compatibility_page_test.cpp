@@ -35,23 +35,36 @@ std::vector<Entry> read_entries() {
 }
 
 TEST_F(Dialog, CompatibilityPageHasTheStatusOfEachCommandAndOption) {
-  const Dictionary values{{"call-id", call_id},   {"from-tag", "a"},   {"to-tag", "b"},
-                          {"sdp", make_sdp(4000, "0 8")}, {"flags", ""},       {"rtpp-flags", ""},
-                          {"label", "a"},         {"from-label", "a"}, {"address", "198.18.0.10"},
-                          {"sip-code", 0},        {"sip-message-type", "sip_request"}, {"via-branch", "1"},
-                          {"received-from", "a"}, {"set-label", "a"},  {"to-label", "a"},
+  const Dictionary values{{"call-id", call_id},
+                          {"from-tag", "a"},
+                          {"to-tag", "b"},
+                          {"sdp", make_sdp(4000, "0 8")},
+                          {"flags", ""},
+                          {"rtpp-flags", ""},
+                          {"label", "a"},
+                          {"from-label", "a"},
+                          {"address", "198.18.0.10"},
+                          {"sip-code", 0},
+                          {"sip-message-type", "sip_request"},
+                          {"via-branch", "1"},
+                          {"received-from", "a"},
+                          {"set-label", "a"},
+                          {"to-label", "a"},
                           {"xmlrpc-callback", "a"}};
   const std::vector<Entry> entries = read_entries();
   ASSERT_GT(entries.size(), 250U);
   for (const auto& [command, status, name] : entries) {
     if (command.empty()) {
-      EXPECT_EQ(get_sdp(send_command(name)).find("Unrecognized command") != std::string::npos, status == "Error") << name;
+      EXPECT_EQ(get_sdp(send_command(name)).find("Unrecognized command") != std::string::npos, status == "Error")
+          << name;
       continue;
     }
     send_command("offer", {"a"}, make_sdp(4000, "0 8"), {{"label", "a"}});
     send_answer({"a", "b"}, make_sdp(5000, "0 8"));
-    const Dictionary options = values.contains(name) ? Dictionary{{name, values.at(name)}} : Dictionary{{"rtpp-flags", name}};
-    const Dictionary reply = send_command(command, {"a", "b"}, command == "offer" ? make_sdp(4000, "0 8") : "", options);
+    const Dictionary options =
+        values.contains(name) ? Dictionary{{name, values.at(name)}} : Dictionary{{"rtpp-flags", name}};
+    const Dictionary reply =
+        send_command(command, {"a", "b"}, command == "offer" ? make_sdp(4000, "0 8") : "", options);
     EXPECT_EQ(reply.at("result") == "error", status == "Error") << name << ": " << reply;
     EXPECT_EQ(reply.contains("warning"), status == "Ignored") << name << ": " << reply;
   }
