@@ -40,17 +40,22 @@ Result<std::optional<int>> select_party(const Command& command, const proto::Dia
 }
 
 // The block of the whole call is separate from those of its parties, which only an unblock with "all" also ends.
-void change_block(const Command& command, std::optional<int> party_index, proto::Call& call) {
+// Returns false if the party of an unblock stays blocked for that reason.
+bool change_block(const Command& command, std::optional<int> party_index, proto::Call& call) {
   const bool is_dtmf = command.type == Type::block_dtmf || command.type == Type::unblock_dtmf;
   const bool is_blocked =
       command.type == Type::block_media || (command.type == Type::block_dtmf && !command.media.disables_block);
   const auto set_block = [&](proto::Blocks& blocks) {
     is_dtmf ? blocks.set_dtmf(is_blocked) : blocks.set_media(is_blocked);
   };
-  if (party_index) return set_block(*api::get_mutable_leg_controls(call, *party_index).mutable_blocks());
+  if (party_index) {
+    set_block(*api::get_mutable_leg_controls(call, *party_index).mutable_blocks());
+    return is_blocked || !(is_dtmf ? call.controls().blocks().dtmf() : call.controls().blocks().media());
+  }
   set_block(*call.mutable_controls()->mutable_blocks());
-  if (is_blocked || !command.media.selects_all) return;
+  if (is_blocked || !command.media.selects_all) return true;
   for (proto::LegControls& leg : *call.mutable_controls()->mutable_legs()) set_block(*leg.mutable_blocks());
+  return true;
 }
 
 proto::Playback make_playback(const MediaOptions& options, std::uint64_t id) {
@@ -90,7 +95,7 @@ Result<Reply> apply_media_command(const Command& command, const proto::Dialog& d
   if (!party_index) return tl::make_unexpected(party_index.error());
   Reply reply = make_reply("ok");
   if (changes_block(command.type)) {
-    change_block(command, *party_index, call);
+    if (!change_block(command, *party_index, call)) reply.get_object()["warning"] = "the whole call is still blocked";
     normalize_controls(call);
     return reply;
   }

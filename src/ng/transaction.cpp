@@ -100,8 +100,10 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   if (command_.is_media_command()) return execute_media_command(std::move(session), *record);
   if (command_.is_recording_command()) {
     proto::Call& call = session.get_mutable_call();
-    api::set_recording(call, api::is_recording_on(call), /*is_paused=*/command_.type == Type::pause_recording);
-    reply_ = make_reply("ok");
+    const bool is_pause = command_.type == Type::pause_recording;
+    api::set_recording(call, api::is_recording_on(call), is_pause);
+    reply_ = is_pause && !api::is_recording_on(call) ? make_reply("ok", "warning", "the call is not being recorded")
+                                                     : make_reply("ok");
     return write_call(std::move(session), record);
   }
   return execute_report(std::move(session), *record);

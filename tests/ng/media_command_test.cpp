@@ -140,6 +140,7 @@ TEST_F(MediaCommand, BlockOfTheCallIsSeparateFromThatOfAParty) {
   EXPECT_THAT(list_types(0), IsEmpty());
   EXPECT_THAT(list_types(1), ElementsAre(101));
   run_command("unblock media", {{"from-tag", "b"}, {"rtpp-flags", "directional"}});
+  EXPECT_EQ(last_reply.at("warning"), "the whole call is still blocked");
   EXPECT_THAT(list_types(1), ElementsAre(101));
   run_command("unblock media");
   run_command("unblock DTMF");
@@ -187,6 +188,8 @@ TEST_F(MediaCommand, OnlyStartOrStopEndsAPause) {
     EXPECT_EQ(run_command(name), "ok");
     EXPECT_EQ(get_state(), std::pair(is_recording, is_paused)) << name;
   }
+  run_command("pause recording");
+  EXPECT_EQ(last_reply.at("warning"), "the call is not being recorded");
 }
 
 TEST_F(MediaCommand, AgentsCannotPlayButTheirCallsCanBlock) {
