@@ -19,10 +19,10 @@ endfunction()
 
 add_model_tests(register voters BOUNDS -DMAX_BALLOTS=3 -DMAX_VIEW_CHANGES=1
   RULES promise_order accept_order promised_by_majority chosen_by_majority grant_expiry lease_from_send_time
-    grant_survives_restart release_before_handover eviction_chosen_first unlisted_relay_merges retry_keeps_merge
+    grant_survives_restart release_before_handover eviction_chosen_first unlisted_relay_recovers retry_keeps_recovery
     synced_before_reply)
 add_model_tests(lost_disks voters BOUNDS -DMAX_LOST_DISKS=2 -DMAX_VIEW_CHANGES=1
-  RULES voter_incarnation unanimous_founding lost_grant_wait skipped_epochs founding_merges)
+  RULES voter_incarnation unanimous_founding lost_grant_wait skipped_epochs founding_recovers)
 add_model_tests(joint_voters joint_voters
   RULES joint_view joint_view_is_chosen_first promises_of_newest_view vote_is_durable)
 add_model_tests(standbys standbys
@@ -30,3 +30,7 @@ add_model_tests(standbys standbys
 # Four view changes and a restart together need gigabytes (journal/spin-model.md).
 add_model_tests(standbys_with_restart standbys BOUNDS -DMAX_SEQUENCE=3)
 add_model_tests(standbys_without_restart standbys BOUNDS -DMAX_SEQUENCE=4 -DMAX_RESTART_COUNT=0)
+add_model_tests(journal journal
+  RULES unlisted_relay_fetches source_is_listed source_is_fenced epoch_is_stored write_before_confirmation
+    journal_identifier majority_is_listed confirm_before_listing commit_on_all_listed all_listed_are_lost
+    newest_disk_copy loss_is_logged_before_listing)

@@ -8,7 +8,7 @@
  * needs it to.
  *
  * Checked: at most one relay holds a lease; its epoch is the highest that has started; no epoch starts twice; and a
- * relay that starts without a merge has every committed entry.
+ * relay that starts without a recovery, which journal.pml checks, has every committed entry.
  *
  * The MAX_ macros bound the search. REMOVED_RULE names a rule to leave out, and the check must then fail.
  */
@@ -16,8 +16,8 @@
 
 mtype = { none, promise_order, accept_order, promised_by_majority, chosen_by_majority, grant_expiry,
           lease_from_send_time, grant_survives_restart, release_before_handover, eviction_chosen_first,
-          unlisted_relay_merges, retry_keeps_merge, synced_before_reply, voter_incarnation,
-          unanimous_founding, lost_grant_wait, skipped_epochs, founding_merges }
+          unlisted_relay_recovers, retry_keeps_recovery, synced_before_reply, voter_incarnation,
+          unanimous_founding, lost_grant_wait, skipped_epochs, founding_recovers }
 
 #ifndef MAX_BALLOTS
 #define MAX_BALLOTS 2
@@ -38,11 +38,11 @@ mtype = { none, promise_order, accept_order, promised_by_majority, chosen_by_maj
 #define SKIPPED_EPOCH_COUNT 8
 
 /* A view is one byte and a set of voters. Within a ballot, later views have higher values. */
-#define VIEW(view_epoch, has_no_standby, must_merge, active) \
-  ((view_epoch) << 3 | (has_no_standby) << 2 | (must_merge) << 1 | (active))
+#define VIEW(view_epoch, has_no_standby, is_recovery, active) \
+  ((view_epoch) << 3 | (has_no_standby) << 2 | (is_recovery) << 1 | (active))
 #define EPOCH(view) ((view) >> 3)
 #define HAS_STANDBY(view) (!((view) & 4))
-#define MUST_MERGE(view) ((view) >> 1 & 1)
+#define IS_RECOVERY(view) ((view) >> 1 & 1)
 #define ACTIVE(view) ((view) & 1)
 
 /* Voters. */
@@ -73,7 +73,7 @@ byte old_grants[2]; /* of a lease that outlives a new prepare */
 /* Only for the assertions and the bounds. */
 bool has_all_entries[2];
 byte highest_epoch, ballot_count, view_change_count, lost_disk_count;
-hidden byte loop_index, is_certain, is_founding, needs_merge, next_epoch;
+hidden byte loop_index, is_certain, is_founding, needs_recovery, next_epoch;
 
 #define HAS_LEASE(relay) \
   (running_epoch[relay] && \
@@ -153,8 +153,8 @@ inline propose_view(view) {
 }
 
 #define IS_LISTED(view) \
-  (ACTIVE(view) == self -> !(MUST_MERGE(view) && RULE(retry_keeps_merge)) : \
-   HAS_STANDBY(view) || !RULE(unlisted_relay_merges))
+  (ACTIVE(view) == self -> !(IS_RECOVERY(view) && RULE(retry_keeps_recovery)) : \
+   HAS_STANDBY(view) || !RULE(unlisted_relay_recovers))
 
 inline finish_prepare() {
   is_certain = (RULE(promised_by_majority) -> IS_MAJORITY(promises[self], highest_set[self]) : 1);
@@ -168,10 +168,10 @@ inline finish_prepare() {
      :: else ->
         running_epoch[self] = 0;
         old_grants[self] = 0;
-        needs_merge = (is_founding && RULE(founding_merges)) || !IS_LISTED(highest_view[self]);
+        needs_recovery = (is_founding && RULE(founding_recovers)) || !IS_LISTED(highest_view[self]);
         next_epoch = EPOCH(highest_view[self]) + 1 + (is_founding && RULE(skipped_epochs) -> SKIPPED_EPOCH_COUNT : 0);
         proposed_set[self] = (is_founding -> promises[self] : highest_set[self]);
-        propose_view(VIEW(next_epoch, 1, needs_merge, self))
+        propose_view(VIEW(next_epoch, 1, needs_recovery, self))
      fi;
      is_preparing[self] = false;
      clear_promises()
@@ -206,7 +206,7 @@ inline adopt_view() {
      assert(running_epoch[self] != highest_epoch);
      /* A relay that learns of the choice after a higher epoch has started gets no lease. */
      WHEN(running_epoch[self] > highest_epoch,
-          assert(has_all_entries[self] || MUST_MERGE(proposed_view[self]));
+          assert(has_all_entries[self] || IS_RECOVERY(proposed_view[self]));
           highest_epoch = running_epoch[self]; has_all_entries[self] = true)
   :: else
   fi

@@ -40,6 +40,12 @@ void LogRecovery::select_source() {
   may_lack_changes_ = link == nullptr;
   if (may_lack_changes_ && (is_forced_ || list_awaited_voters().empty())) link = find_newest_source();
   if (link == nullptr) return;
+  check_invariant(!may_lack_changes_ || is_forced_ ||
+                      std::ranges::all_of(state_.view->journals,
+                                          [&](const auto& entry) {
+                                            return state_.find_link(entry.first)->get_journal().id != entry.second;
+                                          }),
+                  "an unlisted log is used only once every listed journal is lost");
   source_ = {link->get_process(), link->get_journal().id};
   if (source_ != previous && state_.view->cause != EpochCause::bootstrap) {
     state_.add_notice(may_lack_changes_ ? Notice::Severity::warning : Notice::Severity::info,

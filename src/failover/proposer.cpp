@@ -58,6 +58,8 @@ void Proposer::propose_view(View view) {
     check_invariant(is_view_chosen_ && view.sequence > view_->sequence && view.epoch >= view_->epoch,
                     "a ballot proposes its views in order, each after the previous one is chosen");
     check_invariant(is_valid_voter_change(view_->voters, view.voters), "the voters change only through a joint view");
+    check_invariant(view.epoch == view_->epoch || std::ranges::includes(view_->journals, view.journals),
+                    "only the active that a journal has confirmed to lists it");
     check_invariant(view_->journals.empty() || !view.journals.empty(), "only a founding empties the list of journals");
   }
   if (!view_ || !view_->voters.is_joint()) set_required_voters(view.voters);

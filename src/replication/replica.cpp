@@ -68,6 +68,7 @@ std::optional<failover::VoterProcess> Replica::get_source() const {
 
 void Replica::begin_active_epoch() {
   check_invariant(!state_.is_restoring, "a new active has no incomplete snapshot");
+  check_invariant(store_.get_report().epoch == assignment_.epoch, "an active has followed no higher epoch");
   // Followers that lack these entries get a snapshot, which they apply at once.
   state_.commit_index = std::max(state_.commit_index, state_.log.get_base_index());
   state_.apply_entries(state_.log.get_last_index());

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/replication/list_machine.hpp"
+#include "tests/replication/memory_journal_storage.hpp"
 
 namespace pomona::replication {
 namespace {
@@ -16,13 +17,14 @@ constexpr std::size_t kWindowSize = 3000;
 failover::Member make_member(int index) { return {static_cast<RelayId>(index), static_cast<Incarnation>(index + 1)}; }
 
 struct Node {
-  explicit Node(int index)
+  explicit Node(int index, JournalStorage* storage = nullptr)
       : replica({.self = make_member(index),
                  .window_size = kWindowSize,
                  .message_size = 500,
                  .backlog_size = 10'000,
                  .retention_size = 1000,
-                 .catch_up_retention_size = 20'000},
+                 .catch_up_retention_size = 20'000,
+                 .journal_storage = storage},
                 machine) {}
 
   ListMachine machine;
@@ -34,7 +36,8 @@ class ReplicaTest : public testing::Test {
   // Gives the assignments to `active` and `followers`; any other node keeps its own.
   void assign_roles(std::uint32_t epoch, int active, const std::vector<int>& followers,
                     FollowerStage stage = FollowerStage::listed) {
-    const failover::Assignment following{.epoch = Epoch{epoch}, .active = make_member(active)};
+    const failover::Assignment following{
+        .epoch = Epoch{epoch}, .active = make_member(active), .feature_level = feature_level};
     assignment = following;
     assignment.role = failover::Role::active;
     for (const int follower : followers) {
@@ -52,6 +55,7 @@ class ReplicaTest : public testing::Test {
 
   // Returns the messages, including those that were dropped because they go to `unreachable`.
   std::vector<OutgoingMessage> send_messages(int source, int unreachable = -1) {
+    while (nodes[source].replica.poll_journal(now) <= now) continue;
     std::vector<OutgoingMessage> messages = nodes[source].replica.take_messages();
     deliver_messages(messages, unreachable);
     return messages;
@@ -82,8 +86,23 @@ class ReplicaTest : public testing::Test {
     return send_messages(0);
   }
 
+  // Node 1 gets a snapshot from node 0, whose last entry also waits for node 2.
+  void send_uncommitted_snapshot() {
+    assign_roles(1, 0, {});
+    append_values(0, "old", 100);
+    assign_roles(1, 0, {1, 2}, FollowerStage::required);
+    append_values(0, "uncommitted");
+    for (int round = 0; round < 5; ++round) {
+      send_messages(0);
+      send_messages(1);
+    }
+    EXPECT_EQ(nodes[1].machine.values, nodes[0].machine.values);
+  }
+
   failover::FollowerProgress get_follower_progress() { return nodes[0].replica.get_progress(now).followers.at(0); }
 
+  FeatureLevel feature_level{};
+  std::array<MemoryJournalStorage, 3> storages;
   std::array<Node, 3> nodes{Node(0), Node(1), Node(2)};
   failover::Assignment assignment;
   TimePoint now;
@@ -225,16 +244,8 @@ TEST_F(ReplicaTest, FollowerIsConfirmedOnlyOnceItHoldsEveryCommittedEntry) {
   EXPECT_TRUE(get_follower_progress().is_confirmed);
 }
 
-TEST_F(ReplicaTest, FollowerIsConfirmedOnlyOnceItsSnapshotIsCommitted) {
-  assign_roles(1, 0, {});
-  append_values(0, "old", 100);
-  assign_roles(1, 0, {1, 2}, FollowerStage::required);
-  append_values(0, "uncommitted");
-  for (int round = 0; round < 5; ++round) {
-    send_messages(0);
-    send_messages(1);
-  }
-  EXPECT_EQ(nodes[1].machine.values, nodes[0].machine.values);
+TEST_F(ReplicaTest, FollowerAtFeatureLevel0IsConfirmedOnlyOnceItsSnapshotIsCommitted) {
+  send_uncommitted_snapshot();
   EXPECT_FALSE(get_follower_progress().is_confirmed);
   exchange_all_messages();
   EXPECT_TRUE(get_follower_progress().is_confirmed);
@@ -267,6 +278,149 @@ TEST_F(ReplicaTest, SwitchoverIsReadyOnceConfirmedAndCommitted) {
 TEST_F(ReplicaTest, MalformedMessageIsRefused) {
   EXPECT_THAT(nodes[0].replica.handle_message("\xff", now).error(), testing::HasSubstr("not a protobuf message"));
   EXPECT_THAT(nodes[0].replica.handle_message("\x08\x01", now).error(), testing::HasSubstr("version 1"));
+}
+
+class JournaledReplicaTest : public ReplicaTest {
+ protected:
+  JournaledReplicaTest() {
+    feature_level = kFeatureLevel;
+    for (const int index : {0, 1, 2}) restart_node(index);
+  }
+
+  void restart_node(int index) {
+    std::destroy_at(&nodes[index]);
+    storages[index].restart_process();
+    std::construct_at(&nodes[index], index, &storages[index]);
+    send_messages(index);
+  }
+
+  // Node 0 is the active of epoch 1, and nodes 0 and 1 have the committed value "a".
+  void commit_first_value() {
+    assign_roles(1, 0, {1});
+    append_values(0, "a");
+    exchange_all_messages();
+  }
+
+  // Node 2 has won epoch 2, and asks node 1 for the log. Returns whether it gets it.
+  bool fetch_log(failover::JournalId journal) {
+    failover::Assignment fetching{.epoch = Epoch{2}, .active = make_member(2)};
+    nodes[1].replica.handle_assignment(fetching, now);
+    fetching.log_source = {make_member(1), journal};
+    nodes[2].replica.handle_assignment(fetching, now);
+    exchange_all_messages();
+    return nodes[2].replica.get_progress(now).has_fetched_log;
+  }
+
+  // Leaves node 1 with a part of a snapshot that would have replaced "a" and an applied entry of its own.
+  void interrupt_snapshot() {
+    commit_first_value();
+    assign_roles(2, 1, {0});
+    append_values(1, "uncommitted");
+    assign_roles(3, 0, {1});
+    for (const int source : {0, 1, 0}) send_messages(source);
+    ASSERT_TRUE(nodes[1].machine.is_restoring);
+  }
+
+  failover::JournalId get_journal_id(int index) { return nodes[index].replica.get_journal_report().id; }
+};
+
+TEST_F(JournaledReplicaTest, FollowerIsConfirmedBeforeItsSnapshotIsCommitted) {
+  send_uncommitted_snapshot();
+  EXPECT_TRUE(get_follower_progress().is_confirmed);
+}
+
+TEST_F(JournaledReplicaTest, NothingCommitsWhileAListedJournalHasNoFollower) {
+  commit_first_value();
+  assignment.awaits_journal = true;
+  nodes[0].replica.handle_assignment(assignment, now);
+  append_values(0, "b");
+  exchange_all_messages();
+  EXPECT_EQ(nodes[0].replica.get_commit_index(), 2U);
+  assign_roles(1, 0, {1});
+  EXPECT_EQ(nodes[0].replica.get_commit_index(), 3U);
+}
+
+TEST_F(JournaledReplicaTest, FollowerConfirmsOnlyWhatItsJournalHas) {
+  commit_first_value();
+  storages[1].capacity = 0;
+  append_values(0, "b");
+  exchange_all_messages();
+  nodes[0].replica.handle_connected(failover::VoterId{1});
+  exchange_all_messages();
+  EXPECT_EQ(nodes[0].replica.get_commit_index(), 2U);
+  storages[1].capacity = SIZE_MAX;
+  exchange_all_messages();
+  EXPECT_EQ(nodes[0].replica.get_commit_index(), 3U);
+}
+
+TEST_F(JournaledReplicaTest, FetchIncludesEntriesWhoseCommitTheSourceHasNotLearned) {
+  commit_first_value();
+  append_values(0, "old", 100);
+  exchange_all_messages();
+  append_values(0, "b");
+  send_messages(0);
+  ASSERT_TRUE(fetch_log(get_journal_id(1)));
+  assign_roles(2, 2, {1});
+  EXPECT_EQ(nodes[2].machine.values, nodes[0].machine.values);
+  exchange_all_messages();
+  EXPECT_TRUE(nodes[2].replica.is_established());
+}
+
+TEST_F(JournaledReplicaTest, FetchOfAnotherJournalIsIgnored) {
+  commit_first_value();
+  EXPECT_FALSE(fetch_log(failover::JournalId{77}));
+}
+
+TEST_F(JournaledReplicaTest, SourceOfAFetchConfirmsNothingToThePreviousActiveAfterARestart) {
+  commit_first_value();
+  ASSERT_TRUE(fetch_log(get_journal_id(1)));
+  restart_node(1);
+  assign_roles(1, 0, {1});
+  nodes[0].replica.handle_connected(failover::VoterId{1});
+  append_values(0, "b");
+  exchange_all_messages();
+  EXPECT_EQ(nodes[0].replica.get_commit_index(), 2U);
+}
+
+TEST_F(JournaledReplicaTest, SourceThatCannotStoreTheEpochServesNoFetch) {
+  commit_first_value();
+  storages[1].capacity = 0;
+  EXPECT_FALSE(fetch_log(get_journal_id(1)));
+  storages[1].capacity = SIZE_MAX;
+  exchange_all_messages();
+  EXPECT_TRUE(nodes[2].replica.get_progress(now).has_fetched_log);
+}
+
+TEST_F(JournaledReplicaTest, WinnerWithAnIncompleteSnapshotReturnsToItsJournal) {
+  interrupt_snapshot();
+  assign_roles(4, 1, {});
+  EXPECT_FALSE(nodes[1].replica.can_append());
+  send_messages(1);
+  EXPECT_TRUE(nodes[1].replica.can_append());
+  EXPECT_THAT(nodes[1].machine.values, ElementsAre("a", "uncommitted"));
+}
+
+TEST_F(JournaledReplicaTest, WinnerDoesNotServeIfThatJournalIsLost) {
+  interrupt_snapshot();
+  const failover::JournalId journal = get_journal_id(1);
+  storages[1].get_file(JournalStorage::File::current)->back() ^= 1;
+  nodes[1].replica.handle_assignment(
+      {.role = failover::Role::active, .epoch = Epoch{4}, .active = make_member(1), .journal = journal}, now);
+  send_messages(1);
+  EXPECT_FALSE(nodes[1].replica.can_append());
+  EXPECT_NE(nodes[1].replica.get_progress(now).journal.id, journal);
+}
+
+TEST_F(JournaledReplicaTest, SourceWithAnIncompleteSnapshotServesItsJournal) {
+  commit_first_value();
+  assign_roles(1, 0, {});
+  append_values(0, "old", 5000);
+  assign_roles(1, 0, {1}, FollowerStage::catching_up);
+  for (const int source : {0, 1, 0}) send_messages(source);
+  ASSERT_TRUE(nodes[1].machine.is_restoring);
+  ASSERT_TRUE(fetch_log(get_journal_id(1)));
+  assign_roles(2, 2, {});
+  EXPECT_THAT(nodes[2].machine.values, ElementsAre("a"));
 }
 
 }  // namespace
