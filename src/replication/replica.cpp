@@ -169,8 +169,7 @@ void Replica::handle_fetch_request(const Message& message) {
   if (receiver_->has_session() || failover::JournalId{message.fetched_journal()} != progress_.journal.id) return;
   store_.abandon_snapshot();
   if (is_loading()) return start_role();
-  // After a restart, this voter must not confirm an entry of an earlier epoch that the winner would lack.
-  if (store_.is_epoch_stored()) senders_.try_emplace(*get_source(), state_, *get_source(), session_counter_);
+  senders_.try_emplace(*get_source(), state_, *get_source(), session_counter_);
 }
 
 void Replica::set_engine_coverage(Message::EngineCoverage coverage) {
@@ -205,6 +204,8 @@ void Replica::confirm_switchover() {
 std::vector<OutgoingMessage> Replica::take_messages(bool defers_commit_notice) {
   std::vector<OutgoingMessage> messages;
   for (auto& [member, sender] : senders_) {
+    // After a restart, the source of a fetch must not confirm an entry of an earlier epoch that the winner would lack.
+    if (!is_active() && !store_.is_epoch_stored()) break;
     for (Message& message : sender.take_messages(defers_commit_notice)) {
       if (!is_active()) message.set_fetched_journal(to_underlying(progress_.journal.id));
       if (const std::optional<GroupClock> clock = store_.get_group_clock(); clock && message.has_append()) {

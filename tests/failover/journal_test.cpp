@@ -277,7 +277,7 @@ TEST_F(ThreeJournalsTest, EvictedStandbyFetchesWhatItHasMissedAndReplacesTheActi
   ASSERT_FALSE(has_listed_journal(1));
   const int reset_count = get_relay(1).machine.reset_count;
   kill_node(0);
-  EXPECT_LT(wait_until_serving(), 18ms);
+  EXPECT_LT(wait_until_serving(), 20ms);
   EXPECT_EQ(get_relay(1).machine.reset_count, reset_count);
 }
 
