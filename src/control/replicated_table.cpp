@@ -9,15 +9,6 @@
 namespace pomona::control {
 namespace {
 
-class TableSnapshot final : public replication::SnapshotSource {
- public:
-  explicit TableSnapshot(rules::RuleTable& table) : snapshot_(table) {}
-  std::optional<std::string> read_chunk() override { return snapshot_.read_chunk(); }
-
- private:
-  rules::Snapshot snapshot_;
-};
-
 std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
   return std::make_unique<rules::RuleTable>(
       rules::TableConfig{config.virtual_endpoints.get_slot_count(), config.port_quarantine, config.tombstone_lifetime});
@@ -106,7 +97,7 @@ void ReplicatedTable::apply_entry(std::string_view payload) {
 }
 
 std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() {
-  return std::make_unique<TableSnapshot>(*table_);
+  return std::make_unique<rules::Snapshot>(*table_);
 }
 
 void ReplicatedTable::reset_state() {
@@ -114,15 +105,7 @@ void ReplicatedTable::reset_state() {
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
-Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
-  google::protobuf::Arena arena;
-  auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
-  if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
-    return make_error("{} bytes are not a CommandBatch", chunk.size());
-  }
-  table_->apply_batch(batch, *this);
-  return {};
-}
+Result<> ReplicatedTable::restore_chunk(std::string_view chunk) { return rules::apply_chunk(chunk, *table_, *this); }
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);

@@ -30,7 +30,7 @@ class Witness {
     // Does not block. Witness::handle_write_result must follow after it has returned.
     virtual void start_write(GroupId group, VoterId voter, const Vote& vote) = 0;
     // Called once for each voter, and does not block. Witness::set_journal reports the outcome.
-    virtual void follow_log(const FollowOrder& /*order*/) {}
+    virtual void follow_log(const FollowOrder& order) = 0;
   };
 
   // `incarnation` is random, and names each voter that has no vote. `storage` outlives this object.

@@ -73,4 +73,14 @@ void Snapshot::save_slot(LegSlot slot) {
   batch.AppendToString(&rule_chunks_.back());
 }
 
+Result<> apply_chunk(std::string_view chunk, RuleTable& table, TableObserver& observer) {
+  google::protobuf::Arena arena;
+  auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
+  if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
+    return make_error("{} bytes are not a CommandBatch", chunk.size());
+  }
+  table.apply_batch(batch, observer);
+  return {};
+}
+
 }  // namespace pomona::rules

@@ -4,22 +4,23 @@
 #include <string>
 #include <vector>
 
+#include "replication/state_machine.hpp"
 #include "rules/rule_table.hpp"
 
 namespace pomona::rules {
 
 // The state of a table at one instant, read in chunks while the table keeps changing. Starting one copies no rule:
 // the table calls save_slot before it changes a rule, and the snapshot encodes the old state then.
-class Snapshot {
+class Snapshot final : public replication::SnapshotSource {
  public:
   explicit Snapshot(RuleTable& table);
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
-  ~Snapshot();
+  ~Snapshot() override;
 
   // Returns a serialized proto::CommandBatch, or nothing at the end. Applied in order to an empty table, the chunks
   // rebuild the state.
-  std::optional<std::string> read_chunk();
+  std::optional<std::string> read_chunk() override;
 
   // Encodes the rule whose first slot is `slot`, if there is one and the slot has not been saved yet.
   void save_slot(LegSlot slot);
@@ -36,5 +37,8 @@ class Snapshot {
   std::uint32_t next_slot_ = 0;
   std::deque<std::string> rule_chunks_;
 };
+
+// Applies a serialized proto::CommandBatch: a chunk of a snapshot, or a log entry.
+Result<> apply_chunk(std::string_view chunk, RuleTable& table, TableObserver& observer);
 
 }  // namespace pomona::rules

@@ -14,27 +14,14 @@ class WitnessTable final : public replication::StateMachine, private rules::Tabl
   void apply_entry(std::string_view payload) override {
     check_invariant(restore_chunk(payload).has_value(), "a log entry is a CommandBatch");
   }
-  std::unique_ptr<replication::SnapshotSource> create_snapshot() override { return std::make_unique<Source>(*table_); }
-  void reset_state() override { table_.emplace(config_); }
-  Result<> restore_chunk(std::string_view chunk) override {
-    google::protobuf::Arena arena;
-    auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
-    if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
-      return make_error("{} bytes are not a CommandBatch", chunk.size());
-    }
-    table_->apply_batch(batch, *this);
-    return {};
+  std::unique_ptr<replication::SnapshotSource> create_snapshot() override {
+    return std::make_unique<rules::Snapshot>(*table_);
   }
+  void reset_state() override { table_.emplace(config_); }
+  Result<> restore_chunk(std::string_view chunk) override { return rules::apply_chunk(chunk, *table_, *this); }
   void finish_restore() override {}
 
  private:
-  struct Source final : replication::SnapshotSource {
-    explicit Source(rules::RuleTable& table) : snapshot(table) {}
-    std::optional<std::string> read_chunk() override { return snapshot.read_chunk(); }
-
-    rules::Snapshot snapshot;
-  };
-
   void handle_rule_change(const rules::Rule& /*rule*/, rules::Pin /*previous_pin*/) override {}
   void handle_rule_erasure(const rules::Rule& /*rule*/) override {}
   void handle_mapping_change(const rules::Leg& /*leg*/) override {}
