@@ -19,6 +19,7 @@ constexpr failover::VoterId kWitness = failover::make_witness_id(1);
 struct EmptyStorage : failover::Witness::Storage {
   Result<failover::Vote> load_vote(GroupId /*group*/, failover::VoterId /*voter*/) override { return {}; }
   void start_write(GroupId /*group*/, failover::VoterId /*voter*/, const failover::Vote& /*vote*/) override {}
+  void follow_log(const failover::FollowOrder& /*order*/) override {}
 };
 
 class WitnessTest : public testing::Test {
