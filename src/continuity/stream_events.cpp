@@ -57,7 +57,8 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   if (const auto verdict = wait_for_predecessors(packet, step, now)) {
     // The missing audio may need a new anchor, and only the present one gives an inherited digit its timestamp.
     const bool depends_on_anchor = local_.digits.is_history_inherited() && !is_inserted && !anchored_timestamp &&
-                                   digit_packet.has_known_start && !packet.header.marker;
+                                   digit_packet.has_known_start && !packet.header.marker &&
+                                   subtract_serial(*mapped_timestamp - 1, hot_.highest_timestamp) <= 0;
     if (!depends_on_anchor || (mapping_->digit && mapping_->digit->key == digit_packet.get_key())) return *verdict;
     return propose_digit({digit_packet.get_key(), *mapped_timestamp}, /*is_new=*/false, /*is_inserted=*/false,
                          /*has_counter_jump=*/false, context);

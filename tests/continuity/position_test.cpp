@@ -320,6 +320,21 @@ TEST_F(PositionTest, SwitchoverWithinADigitLosesNoPacketIfReorderedAudioNeedsANe
   EXPECT_EQ(list_digits(), "1");
 }
 
+TEST_F(PositionTest, DigitWithoutItsStartStaysBehindReorderedAudioAfterASwitchover) {
+  send_audio(source, 23);
+  switch_over();
+  const TestPacket late_packet = source.make_audio(context.now + 20ms);
+  const StreamTime start_time = context.now + 40ms;
+  ++source.sequence_number;
+  advance_time(60ms);
+  send_packet(source.make_event(1, start_time, 1));
+  send_packet(late_packet);
+  advance_time(100ms);
+  ASSERT_EQ(output.size(), 25U);
+  EXPECT_EQ(get_timestamp_step(23), 160);
+  EXPECT_EQ(get_timestamp_step(24), 160);
+}
+
 TEST_F(PositionTest, SwitchoverNeedsNoEarlierReport) {
   context.reports_positions = false;
   send_audio(source, 4);

@@ -48,6 +48,7 @@ void JournalSyncer::finish_sync() {
   if (is_listed && files_.has_runtime_file() && storage.get_synced_version() > 0 &&
       storage.get_synced_version() == journal_.get_written_version()) {
     files_.durable_time = environment_.scheduler.get_time();
+    files_.is_disk_copy_intact = true;
   }
   if (environment_.disk_random.draw_event(kBackupProbability)) files_.take_backup();
   owner_.wake_thread();

@@ -31,19 +31,25 @@ void StateLossTracker::record_file_changes() {
 
 void StateLossTracker::record_incomplete_start(std::size_t group, Epoch epoch) {
   Environment& environment = cluster_.environment;
-  const Group& state = groups_[group];
+  const failover::View& view = environment.chosen_views[group];
+  Group& state = groups_[group];
+  // A founding takes the newest log of its voters. It cannot know of those that the configuration no longer names.
+  if (view.journals.empty()) {
+    std::erase_if(state.journals, [&](const auto& entry) { return !view.voters.contains(entry.first); });
+  }
   if (has_listed_journal(group)) {
-    // A founding lists no journals, and takes the newest log.
-    const failover::View& view = environment.chosen_views[group];
     return check_promise(view.epoch != epoch || view.journals.empty(),
                          "P1: epoch {} starts from a copy, although a listed journal is intact", to_underlying(epoch));
   }
   const TimePoint now = environment.scheduler.get_time();
   TimePoint durable_time = TimePoint::min();
+  bool keeps_acknowledged_changes = false;
   for (const auto& [voter, journal] : state.journals) {
-    durable_time = std::max(durable_time, get_files(group, voter).durable_time);
+    const VoterFiles& files = get_files(group, voter);
+    durable_time = std::max(durable_time, files.durable_time);
+    keeps_acknowledged_changes |=
+        files.is_disk_copy_intact && files.durable_time > state.single_voter_time.value_or(now);
   }
-  const bool keeps_acknowledged_changes = state.single_voter_time && durable_time > *state.single_voter_time;
   environment.scheduler.add_trace("group {} may have lost the {} since {:.3f} ms", group,
                                   keeps_acknowledged_changes ? "mappings" : "changes",
                                   to_milliseconds(std::max(durable_time, TimePoint{}).time_since_epoch()));

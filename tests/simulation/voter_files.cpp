@@ -51,12 +51,14 @@ void VoterFiles::erase_disk() {
   vote.replace_vote({});
   journal.disk_copy.clear();
   durable_time = TimePoint::min();
+  is_disk_copy_intact = false;
 }
 
 void VoterFiles::restore_backup() {
   vote.restore_backup(backup_.vote);
   journal.disk_copy = backup_.disk_copy;
   durable_time = backup_.durable_time;
+  is_disk_copy_intact = false;
 }
 
 void VoterFiles::damage_runtime_file(RandomStream& random) {
@@ -71,6 +73,7 @@ void VoterFiles::damage_runtime_file(RandomStream& random) {
 void VoterFiles::damage_disk_copy(RandomStream& random) {
   damage_bytes(journal.disk_copy, 0, journal.disk_copy.size(), random);
   durable_time = TimePoint::min();
+  is_disk_copy_intact = false;
 }
 
 void VoterFiles::limit_runtime_size(std::size_t free_size) {

@@ -35,6 +35,8 @@ class VoterFiles {
   failover::JournalId journal_id{};
   // The disk copy has every entry that was committed before this time.
   TimePoint durable_time = TimePoint::min();
+  // No fault has changed the disk copy since its last sync.
+  bool is_disk_copy_intact = false;
 
  private:
   struct Backup {
