@@ -170,7 +170,7 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
 
 std::optional<Outage> find_outage(std::string_view message) {
   if (message.ends_with("no engine answers the new active")) return Outage::engines;
-  if (message.ends_with("the new active is fetching the log")) return Outage::voters;
+  if (message.ends_with("the new active does not have the log yet")) return Outage::voters;
   return std::nullopt;
 }
 
