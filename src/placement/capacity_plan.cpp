@@ -135,12 +135,18 @@ std::optional<Allocation> CapacityPlan::assign_calls(const rules::SerializedCall
                                                      std::uint64_t max_call_count,
                                                      absl::FunctionRef<bool(EngineIndex)> is_eligible) {
   if (mixed_engines_.empty()) return assign_calls(cost, max_call_count, is_eligible);
+  const std::optional<Allocation> allocation = assign_to_capable_engine(call, cost, is_eligible);
+  return allocation ? allocation : assign_calls(cost, 1, is_eligible);
+}
+
+std::optional<Allocation> CapacityPlan::assign_to_capable_engine(const rules::SerializedCall& call, std::uint32_t cost,
+                                                                 absl::FunctionRef<bool(EngineIndex)> is_eligible) {
+  if (mixed_engines_.empty()) return std::nullopt;
   proto::Call parsed_call;
   parsed_call.ParseFromArray(call.get_bytes().data(), static_cast<int>(call.get_bytes().size()));
-  const std::optional<Allocation> allocation = assign_calls(cost, 1, [&](EngineIndex index) {
+  return assign_calls(cost, 1, [&](EngineIndex index) {
     return is_eligible(index) && has_required_codecs(mixed_engines_[to_underlying(index)].record, parsed_call);
   });
-  return allocation ? allocation : assign_calls(cost, 1, is_eligible);
 }
 
 std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, CapacityPlan& plan,
@@ -158,9 +164,12 @@ std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, Capacity
   for (auto call = ranked_calls.begin(); call != ranked_calls.end();) {
     const auto rank_end = std::ranges::upper_bound(call, ranked_calls.end(), call->first, std::greater<>(), get_rank);
     const rules::Rule& rule = *call->second;
-    std::optional<Allocation> allocation = plan.assign_calls(rule.call, rule.cost, rank_end - call, is_preferred);
-    if (!allocation)
-      allocation = plan.assign_calls(rule.call, rule.cost, rank_end - call, [](EngineIndex) { return true; });
+    // An engine that can serve the call comes before a preferred one that cannot.
+    const auto is_any = [](EngineIndex) { return true; };
+    std::optional<Allocation> allocation = plan.assign_to_capable_engine(rule.call, rule.cost, is_preferred);
+    if (!allocation) allocation = plan.assign_to_capable_engine(rule.call, rule.cost, is_any);
+    if (!allocation) allocation = plan.assign_calls(rule.call, rule.cost, rank_end - call, is_preferred);
+    if (!allocation) allocation = plan.assign_calls(rule.call, rule.cost, rank_end - call, is_any);
     for (const auto end = allocation ? call + allocation->call_count : rank_end; call != end; ++call) {
       moves.push_back({call->second, allocation ? std::optional(allocation->engine) : std::nullopt});
     }

@@ -49,7 +49,10 @@ class CapacityPlan {
   // Chooses only among the engines for which `is_eligible` returns true.
   std::optional<Allocation> assign_calls(std::uint32_t cost, std::uint64_t max_call_count,
                                          absl::FunctionRef<bool(EngineIndex)> is_eligible);
-  // The same for `call` and others of its cost. If the engines differ in their codecs, it assigns only `call`, and
+  // Chooses only among the eligible engines that have registered what `call` needs, and only if the engines differ.
+  std::optional<Allocation> assign_to_capable_engine(const rules::SerializedCall& call, std::uint32_t cost,
+                                                     absl::FunctionRef<bool(EngineIndex)> is_eligible);
+  // Assigns `call` and others of its cost. If the engines differ in their codecs, it assigns only `call`, and
   // prefers the engines that have its codecs. Any other would refuse it, and so give its client the reason.
   std::optional<Allocation> assign_calls(const rules::SerializedCall& call, std::uint32_t cost,
                                          std::uint64_t max_call_count,

@@ -99,7 +99,7 @@ TEST_F(MediaCommand, RepliesHaveTheDurationAndTheLastPosition) {
   EXPECT_EQ(decode_reply(replies.at(0).payload), (Dictionary{{"duration", 2000}, {"result", "ok"}}));
   EXPECT_EQ(get_controls(0).playback().repeat_count(), 5U);
 
-  backend.advance_time(2510ms);
+  backend.advance_time(2520ms);
   run_command("stop media", {{"from-tag", "a"}});
   EXPECT_EQ(last_reply.at("last-frame-pos"), 4800);
   EXPECT_EQ(run_command("stop media", {{"from-tag", "a"}}), "ok");
