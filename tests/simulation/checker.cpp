@@ -163,8 +163,9 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
 
 void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet) {
   const Tag tag = get_tag(packet);
-  check_promise(tag.call == session_call && tag.leg == leg, "P2: a packet of call {} leg {} reached session {} leg {}",
-                tag.call, tag.leg, session_call, leg);
+  // A re-INVITE of the callee creates a lost call again with its legs swapped.
+  check_promise(tag.call == session_call && (tag.leg == leg || calls_[tag.call].is_lost),
+                "P2: a packet of call {} leg {} reached session {} leg {}", tag.call, tag.leg, session_call, leg);
   if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 

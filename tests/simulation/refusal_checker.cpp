@@ -49,7 +49,8 @@ void RefusalChecker::sample_faults() {
         (is_engine ? now < cluster_.get_engine(host - engines_.front()).media_stalled_until
                    : std::ranges::any_of(cluster_.environment.voter_files[host], has_full_runtime_directory));
     for (HostIndex relay = 0; relay < fault_times_.size(); ++relay) {
-      if (is_stopped || (host != relay && has_fault(Plane::control, relay, host)) ||
+      const bool is_omitted = cluster_.environment.omitted_witnesses.contains({relay, host});
+      if (is_stopped || is_omitted || (host != relay && has_fault(Plane::control, relay, host)) ||
           (is_engine && has_fault(Plane::media, relay, host))) {
         fault_times_[relay][host] = now;
       }
