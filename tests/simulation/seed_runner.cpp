@@ -16,6 +16,8 @@
 namespace pomona::simulation {
 namespace {
 
+constexpr std::uint64_t kProgressInterval = 500;
+
 using Counter = std::atomic<std::uint64_t>;
 
 // The start of the shared memory. The current seed of each job follows it.
@@ -57,6 +59,9 @@ class SeedRunner {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     const itimerval timer{.it_value = {config_.cpu_timeout / 1s, config_.cpu_timeout % 1s / 1us}};
     while ((seed = counters_.next_seed++) < get_end_seed()) {
+      if (seed > config_.first_seed && (seed - config_.first_seed) % kProgressInterval == 0) {
+        fmt::print(stderr, "reached seed {}\n", seed.load());
+      }
       setitimer(ITIMER_PROF, &timer, nullptr);
       const RunResult result = run_one_seed_(seed);
       counters_.packet_count += result.packet_count;
