@@ -212,6 +212,12 @@ void FaultInjector::crash_host(HostIndex host, Duration duration) {
   }
 }
 
+void FaultInjector::shut_down_relay(HostIndex host, Duration duration) {
+  scheduler_.add_trace("shut down host {}", host);
+  cluster_.get_relay(host).leave_group();
+  schedule_restart(host, scheduler_.draw_scaled_duration(2s), duration);
+}
+
 void FaultInjector::stall_witness(HostIndex host, Duration duration) {
   const std::size_t thread_index = cluster_.get_witness(host).draw_thread_index();
   scheduler_.add_trace("stall thread {} of host {} for {} ms", thread_index, host, to_milliseconds(duration));
@@ -230,7 +236,7 @@ void FaultInjector::inject_random_fault() {
       scheduler_.draw_event(0.2) ? Network::kAnyHost : scheduler_.draw_index(topology.get_host_count());
   const Plane plane = scheduler_.draw_event(0.7) ? Plane::control : Plane::media;
   constexpr std::size_t kFirstCompoundFaultIndex = 16;
-  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 41);
+  const std::size_t fault_index = scheduler_.draw_index(has_only_basic_faults_ ? 22 : 42);
   if (has_only_basic_faults_ && fault_index >= kFirstCompoundFaultIndex) return crash_host(process_host, duration);
   switch (fault_index) {
     case 0:
@@ -293,6 +299,9 @@ void FaultInjector::inject_random_fault() {
     case 27:
     case 32:
       return reboot_voters(duration);
+    case 34:
+      return shut_down_relay(topology.is_relay(process_host) ? process_host : cluster_.get_active_host(group),
+                             duration);
     case 33:
       return restart_with_slow_load(process_host, duration);
     case 28:

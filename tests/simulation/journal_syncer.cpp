@@ -54,10 +54,10 @@ void JournalSyncer::finish_sync() {
   owner_.wake_thread();
 }
 
-replication::Config reduce_log_sizes(replication::Config config) {
+replication::Config reduce_log_sizes(replication::Config config, RandomStream& random) {
   config.window_size = 2048;
   config.retention_size = 4096;
-  config.journal.min_compaction_size = 8192;
+  if (random.draw_event(0.7)) config.journal.min_compaction_size = 8192;
   config.journal.compaction_interval = 200ms;
   return config;
 }

@@ -32,8 +32,8 @@ class JournalSyncer {
   bool is_syncing_ = false;
 };
 
-// Returns `config` with sizes in proportion to the few calls, so that windows fill, journals are compacted and a
-// returning follower sometimes needs a snapshot.
-replication::Config reduce_log_sizes(replication::Config config);
+// Returns `config` with sizes in proportion to the few calls, so that windows fill and a returning follower sometimes
+// needs a snapshot. Most journals are then compacted often, and the others grow until a load takes several steps.
+replication::Config reduce_log_sizes(replication::Config config, RandomStream& random);
 
 }  // namespace pomona::simulation

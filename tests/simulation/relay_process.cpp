@@ -66,7 +66,7 @@ control::Config make_control_config(Environment& environment, std::size_t group,
   config.replication.read_wall_clock_offset = [&environment, host] {
     return environment.get_clocks(host).get_wall_clock_offset();
   };
-  config.replication = reduce_log_sizes(config.replication);
+  config.replication = reduce_log_sizes(config.replication, environment.disk_random);
   for (std::size_t other = 0; other < topology.group_count; ++other) {
     config.group_prefixes.push_back(
         {{get_host_address(topology.get_border_host(other)), 32}, static_cast<GroupId>(other)});

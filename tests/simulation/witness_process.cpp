@@ -5,7 +5,8 @@ namespace pomona::simulation {
 WitnessProcess::WitnessProcess(Environment& environment, HostIndex witness_host)
     : Process(environment.scheduler, witness_host, environment.get_clocks(witness_host).monotonic_offset),
       environment_(environment),
-      follower_(kClusterSecret, incarnation_, get_heartbeat_endpoint(host), *this, reduce_log_sizes({})) {
+      follower_(kClusterSecret, incarnation_, get_heartbeat_endpoint(host), *this,
+                reduce_log_sizes({}, environment.disk_random)) {
   environment.frame_receivers[host] = [this](const Frame& frame) {
     if (!is_alive) return;
     port_.inject_frame(frame);
