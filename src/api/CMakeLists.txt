@@ -1,4 +1,4 @@
-pomona_add_library(pomona_api pomona_failover pomona_net pomona_rules Boost::json Boost::url OpenSSL::SSL)
+pomona_add_library(pomona_api pomona_failover pomona_net pomona_records pomona_rules Boost::json Boost::url OpenSSL::SSL)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page_style.css status_page.html status_page.js)
 file(READ page_style.css page_style)

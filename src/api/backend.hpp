@@ -63,6 +63,9 @@ class Backend : public CallBackend {
   virtual RelayStatus get_status() = 0;
   // Returns the Prometheus text exposition format.
   virtual std::string collect_metrics() = 0;
+  // Searches this relay's records of ended calls. Outcomes: ok, with the JSON object {"records": [...]} as the
+  // message; not_found; or overloaded.
+  virtual void find_records(std::string call_id, ResponseHandler handler) = 0;
 
   // Hands the active role to `successor`, or to the first standby. Outcomes: ok once that relay is the
   // active, not_active, no_standby, or invalid if `successor` is not a listed standby.

@@ -140,6 +140,11 @@ void get_call(Exchange& exchange) {
                   format_call_response<format_call>);
 }
 
+void get_records(Exchange& exchange) {
+  const auto format_records = [](const control::Response& result) { return HttpResponse{.body = result.message}; };
+  exchange.context.backend.find_records(exchange.path_parameter, PendingResponse(exchange).make_handler(format_records));
+}
+
 void delete_call(Exchange& exchange) {
   forward_request(exchange, control::DeleteCall{exchange.path_parameter},
                   [](const control::Response&) { return HttpResponse{http::status::no_content}; });

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "api/call_record.hpp"
@@ -9,6 +10,7 @@
 #include "api/json_text.hpp"
 #include "common/text.hpp"
 #include "control/requests.hpp"
+#include "records/record_json.hpp"
 #include "sdp/codecs.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -190,21 +192,6 @@ void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, jso
   object["rtcp_mux"] = leg.rtcp_mux();
   object["shares_endpoint"] = leg.shares_endpoint();
   object["detached"] = record.is_detached;
-  if (const auto& statistics = record.statistics) {
-    object["statistics"] = {{"received_packet_count", statistics->received_packet_count},
-                            {"received_byte_count", statistics->received_byte_count},
-                            {"lost_packet_count", statistics->lost_packet_count},
-                            {"jitter_ms", statistics->jitter_ms},
-                            {"sent_packet_count", statistics->sent_packet_count}};
-    if (statistics->reported_expected_count != 0) {
-      object["statistics"].get_object()["receiver_report"] = {
-          {"expected_packet_count", statistics->reported_expected_count},
-          {"lost_packet_count", statistics->reported_lost_count},
-          {"jitter_ms", statistics->reported_jitter_ms}};
-    }
-    if (statistics->wrong_source)
-      object["statistics"].as_object()["wrong_source"] = to_string(*statistics->wrong_source);
-  }
 }
 
 }  // namespace
@@ -243,8 +230,13 @@ json::object format_call(const control::CallRecord& record) {
   const proto::Call call = parse_description(record);
   json::object object = format_call_summary(record);
   object.reserve(16);
+  const records::CallQuality quality(call, record.legs);
   for (int index = 0; index < call.legs_size(); ++index) {
-    add_leg_fields(call.legs(index), record.legs[index], object["legs"].get_array()[index].get_object());
+    json::object& leg = object["legs"].get_array()[index].get_object();
+    add_leg_fields(call.legs(index), record.legs[index], leg);
+    if (const auto& statistics = record.legs[index].statistics) {
+      leg["statistics"] = json::parse(records::format_statistics(quality, index, *statistics));
+    }
   }
   object["service"] = {{"type", kServiceNames.at(call.service().type())},
                        {"prompt", call.service().prompt()},

@@ -32,6 +32,7 @@ void update_call(Exchange& exchange);
 void get_call(Exchange& exchange);
 void delete_call(Exchange& exchange);
 void list_calls(Exchange& exchange);
+void get_records(Exchange& exchange);
 
 void list_engines(Exchange& exchange);
 void drain_engine(Exchange& exchange);

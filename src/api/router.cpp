@@ -26,6 +26,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {http::verb::patch, "/v1/calls/{id}", Access::full, update_call},
     {http::verb::get, "/v1/calls/{id}", Access::read_only, get_call},
     {http::verb::get, "/v1/calls", Access::read_only, list_calls, {"cursor", "limit"}},
+    {http::verb::get, "/v1/records/{id}", Access::read_only, get_records},
     {http::verb::get, "/v1/status", Access::read_only, get_status},
     {http::verb::get, "/v1/engines", Access::read_only, list_engines},
     {http::verb::post, "/v1/engines/{name}/drain", Access::full, drain_engine},
@@ -36,7 +37,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {http::verb::get, "/v1/events", Access::read_only, stream_events},
     {http::verb::get, "/metrics", Access::read_only, get_metrics},
     {http::verb::get, "/healthz", Access::anonymous, get_health},
-    {http::verb::get, "/", Access::anonymous, get_status_page},
+    {http::verb::get, "/", Access::anonymous, get_status_page, {"call"}},
     {http::verb::get, "/status.js", Access::anonymous, get_status_script},
 });
 

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/json/serialize.hpp>
 
 #include "api/connection.hpp"
 #include "api/status_json.hpp"
@@ -182,7 +181,7 @@ class Server::Implementation {
     const auto text = std::make_shared<std::string>();
     for (const TimedEvent& timed_event : events) {
       *text += fmt::format("event: {}\ndata: {}\n\n", get_event_type_name(timed_event.event.type),
-                           boost::json::serialize(format_event(timed_event)));
+                           serialize_event(timed_event));
     }
     if (const std::uint64_t count = dropped_event_count_.exchange(0)) {
       *text += fmt::format("event: overflow\ndata: {{\"dropped_event_count\":{}}}\n\n", count);

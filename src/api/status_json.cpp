@@ -1,17 +1,14 @@
 #include "api/status_json.hpp"
 
-#include <fmt/chrono.h>
-
+#include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+
+#include "records/record_json.hpp"
 
 namespace pomona::api {
 namespace {
 
 namespace json = boost::json;
-
-std::string format_time(std::chrono::system_clock::time_point time) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(time), time.time_since_epoch() / 1ms % 1000);
-}
 
 json::object format_counters(const control::Counters& counters) {
   return {{"created_call_count", counters.created_call_count},
@@ -108,12 +105,19 @@ json::object format_engine(const control::EngineStatus& engine) {
 json::object format_event(const TimedEvent& timed_event) {
   const control::Event& event = timed_event.event;
   return {{"type", get_event_type_name(event.type)},
-          {"time", format_time(timed_event.time)},
+          {"time", records::format_time(timed_event.time)},
           {"epoch", to_underlying(event.epoch)},
           {"subject", event.subject},
           {"cause", event.cause},
           {"call_count", event.call_count},
           {"duration_ms", std::chrono::ceil<std::chrono::milliseconds>(event.duration).count()}};
+}
+
+std::string serialize_event(const TimedEvent& timed_event) {
+  std::string text = json::serialize(format_event(timed_event));
+  const std::string& record = timed_event.event.record;
+  if (!record.empty()) text.insert(text.size() - 1, ",\"record\":" + record);
+  return text;
 }
 
 json::object format_group(const GroupDescription& group) {

@@ -21,6 +21,8 @@ std::string_view get_event_type_name(control::Event::Type type);
 
 boost::json::object format_engine(const control::EngineStatus& engine);
 boost::json::object format_event(const TimedEvent& timed_event);
+// Also has the record of a call_ended.
+std::string serialize_event(const TimedEvent& timed_event);
 boost::json::object format_group(const GroupDescription& group);
 boost::json::object format_status(const RelayStatus& status, const std::vector<RelayDescription>& relays,
                                   const std::vector<TimedEvent>& failovers);

@@ -1,4 +1,4 @@
-// Polls /v1/status and renders it. Values reach the document only as text nodes.
+// Polls /v1/status and renders it, and finds calls. Values reach the document only as text nodes.
 "use strict";
 
 const POLL_INTERVAL_MS = 1000;
@@ -43,12 +43,14 @@ function getEngineState(engine) {
 }
 
 // Columns that hold numbers are right-aligned.
-function renderTable(id, headings, rows) {
-  if (rows.length === 0) return getElement(id).replaceChildren(createElement("caption", "muted", "None"));
+function createRows(headings, rows) {
+  if (rows.length === 0) return [createElement("caption", "muted", "None")];
   const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell, index) => createElement(
     tag, typeof rows[0][index] === "number" ? "number" : "", typeof cell === "number" ? formatNumber(cell) : cell)));
-  getElement(id).replaceChildren(createRow("th", headings), ...rows.map(row => createRow("td", row)));
+  return [createRow("th", headings), ...rows.map(row => createRow("td", row))];
 }
+
+const renderTable = (id, headings, rows) => getElement(id).replaceChildren(...createRows(headings, rows));
 
 function renderAlerts(alerts) {
   getElement("alerts").replaceChildren(
@@ -112,14 +114,61 @@ function renderStatus(status) {
   renderTable("counters", [], Object.entries(COUNTER_LABELS).map(([key, label]) => [label, status.counters[key]]));
 }
 
+// The page may connect only to its own relay, so it follows no redirect.
+const fetchResource = path => fetch(path, {
+  headers: {Authorization: `Bearer ${sessionStorage.getItem("token")}`}, redirect: "manual",
+  signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+
+// `call` is a call in progress, or a record.
+function createCallElement(call) {
+  const summary = call.end_time ? [
+    `Ended ${call.end_time} after ${Math.round(call.duration_ms / 1000)} s (${call.cause})`,
+    `takeovers: ${call.takeover_count ?? "unknown"}`, `engine failures: ${call.engine_failure_count}`,
+  ] : [`In progress for ${Math.round(call.age_ms / 1000)} s`];
+  const engines = [...(call.previous_engines ?? []), call].map(entry => entry.engine ?? "none");
+  const rows = call.legs.flatMap(({local, remote, codec, statistics = {}}) => [
+    [remote, local, codec, statistics.received_packet_count, statistics.loss_percent, statistics.mean_jitter_ms,
+      statistics.round_trip_ms, statistics.mos],
+    [local, remote, codec, statistics.sent_packet_count, statistics.sent_loss_percent, statistics.sent_mean_jitter_ms,
+      statistics.round_trip_ms, statistics.sent_mos],
+  ]).map(row => row.map(cell => String(cell ?? "\u2013")));
+  return createElement("div", "",
+    createElement("p", "", createElement("strong", "", call.id), " ",
+      [...summary, `engines: ${engines.join(", ")}`].join("; ")),
+    createElement("table", "",
+      ...createRows(["From", "To", "Codec", "Packets", "Loss %", "Jitter ms", "Round trip ms", "MOS"], rows)));
+}
+
+async function showCall(id) {
+  const createNote = text => createElement("p", "muted", text);
+  const elements = [];
+  for (const resource of ["calls", "records"]) {
+    try {
+      const response = await fetchResource(`v1/${resource}/${encodeURIComponent(id)}`);
+      if (response.type === "opaqueredirect") {
+        elements.push(createNote("Only the active relay's page shows calls in progress."));
+        continue;
+      }
+      const body = await response.json();
+      if (response.ok) {
+        elements.push(...(body.records ?? [body]).map(createCallElement));
+      } else if (response.status !== 404 || (resource === "records" && !elements.some(({tagName}) => tagName === "DIV"))) {
+        elements.push(createNote(body.error));
+      }
+    } catch (error) {
+      elements.push(createNote(`The relay does not answer (${error.message}).`));
+    }
+  }
+  getElement("calls").replaceChildren(...elements);
+}
+
 async function refreshStatus() {
   const token = sessionStorage.getItem("token");
   const main = getElement("status");
   getElement("login").hidden = token !== null;
   if (token === null) return;
   try {
-    const response = await fetch("v1/status", {
-      headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    const response = await fetchResource("v1/status");
     if (response.status === 401) {
       sessionStorage.removeItem("token");
       main.hidden = true;
@@ -144,11 +193,22 @@ getElement("login").addEventListener("submit", event => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
   refreshStatus();
+  showRequestedCall();
 });
+
+getElement("search").addEventListener("submit", event => {
+  event.preventDefault();
+  showCall(getElement("call-id").value.trim());
+});
+
+// "/?call=ID" is a link to a call.
+getElement("call-id").value = new URLSearchParams(location.search).get("call") ?? "";
+const showRequestedCall = () => getElement("call-id").value && showCall(getElement("call-id").value.trim());
 
 // A fragment is never sent to a server, so "/#token=TOKEN" keeps the token out of access logs.
 if (location.hash.startsWith("#token=")) {
   sessionStorage.setItem("token", decodeURIComponent(location.hash.slice("#token=".length)));
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
 }
 pollStatus();
+if (sessionStorage.getItem("token") !== null) showRequestedCall();

@@ -1,5 +1,5 @@
 // A message is its type, the source address, its fields and the tag. The fields of a batch are its epoch and those of
-// each LegPosition, or those of each LegTotals.
+// each LegPosition, or those of each LegTotals or QualityCopy.
 #include "continuity/position_message.hpp"
 
 #include "common/virtual_endpoint_space.hpp"
@@ -8,7 +8,7 @@
 namespace pomona::continuity {
 namespace {
 
-enum class MessageType : std::uint8_t { request = 1, reply, batch, totals };
+enum class MessageType : std::uint8_t { request = 1, reply, batch, totals, quality };
 
 auto tie_request(auto& request) {
   return std::tie(request.incarnation, request.time, request.worker_index, request.worker_count);
@@ -31,6 +31,19 @@ auto tie_totals(auto& totals) {
                   totals.received_byte_count, totals.sent_packet_count);
 }
 
+auto tie_quality(auto& copy) {
+  const auto tie_triple = [](auto& triple) {
+    auto& [first, second, third] = triple;
+    return std::tie(first, second, third);
+  };
+  auto& quality = copy.quality;
+  return std::tuple_cat(std::tie(copy.slot, copy.ssrc, quality.start_time_s, quality.remote_ssrc,
+                                 quality.rtcp_packet_count, quality.rtcp_byte_count),
+                        tie_triple(quality.jitter_ms), tie_triple(quality.reported_jitter_ms),
+                        tie_triple(quality.round_trip_ms), tie_triple(quality.worst_report),
+                        tie_triple(quality.best_report), tie_triple(copy.receiver_report));
+}
+
 void append_entry(const LegPosition& position, EncodedPositionMessage& encoded) {
   const std::uint8_t source_flag = position.has_confirmed_source ? 1 : 0;
   append_fields(tie_position(position, source_flag), encoded);
@@ -38,6 +51,19 @@ void append_entry(const LegPosition& position, EncodedPositionMessage& encoded) 
 
 void append_entry(const LegTotals& totals, EncodedPositionMessage& encoded) {
   append_fields(tie_totals(totals), encoded);
+}
+
+void append_entry(const QualityCopy& copy, EncodedPositionMessage& encoded) {
+  append_fields(tie_quality(copy), encoded);
+}
+
+// Returns whether `input` is a list that fits in `entries`.
+template <typename Entries>
+bool take_entries(Bytes input, auto tie_entry, Entries& entries) {
+  for (typename Entries::value_type entry; entries.size() < entries.capacity() && take_fields(tie_entry(entry), input);) {
+    entries.push_back(entry);
+  }
+  return input.empty();
 }
 
 template <typename Entries = std::span<const LegTotals>>
@@ -74,6 +100,11 @@ EncodedPositionMessage encode_position_message(const TotalsBatch& batch, Ipv4Add
   return encode_message(MessageType::totals, source, key, std::tie(), batch.totals);
 }
 
+EncodedPositionMessage encode_position_message(const QualityBatch& batch, Ipv4Address source,
+                                               const Authenticator& key) {
+  return encode_message(MessageType::quality, source, key, std::tie(), batch.copies);
+}
+
 std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Address source, const Authenticator& key) {
   if (payload.size() < sizeof(std::uint64_t)) return std::nullopt;
   Bytes input = payload.first(payload.size() - sizeof(std::uint64_t));
@@ -93,10 +124,10 @@ std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Addres
     return is_valid ? std::optional<PositionMessage>(reply) : std::nullopt;
   }
   if (TotalsBatch batch; type == MessageType::totals) {
-    for (LegTotals totals; batch.totals.size() < batch.totals.capacity() && take_fields(tie_totals(totals), input);) {
-      batch.totals.push_back(totals);
-    }
-    return input.empty() ? std::optional<PositionMessage>(batch) : std::nullopt;
+    return take_entries(input, tie_totals<LegTotals>, batch.totals) ? std::optional<PositionMessage>(batch) : std::nullopt;
+  }
+  if (QualityBatch batch; type == MessageType::quality) {
+    return take_entries(input, tie_quality<QualityCopy>, batch.copies) ? std::optional<PositionMessage>(batch) : std::nullopt;
   }
   PositionBatch batch;
   if (type != MessageType::batch || !take_fields(std::tie(batch.epoch), input)) return std::nullopt;

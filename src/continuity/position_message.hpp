@@ -1,5 +1,5 @@
 // The datagrams with which a standby's worker requests stream positions, and the active's worker reports them and
-// the legs' totals.
+// the legs' totals and quality.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -7,7 +7,9 @@
 
 #include "common/address.hpp"
 #include "common/cluster_secret.hpp"
+#include "common/leg_quality.hpp"
 #include "continuity/position.hpp"
+#include "continuity/receiver_report.hpp"
 
 namespace pomona::continuity {
 
@@ -75,7 +77,24 @@ struct TotalsBatch {
   bool operator==(const TotalsBatch&) const = default;
 };
 
-using PositionMessage = std::variant<PositionRequest, PositionReply, PositionBatch, TotalsBatch>;
+struct QualityCopy {
+  LegSlot slot{};
+  // As in LegTotals.
+  Ssrc ssrc{};
+  LegQuality quality;
+  ReceiverReport receiver_report;
+
+  bool operator==(const QualityCopy&) const = default;
+};
+
+// A replayed one is harmless; see LegQuality::get_update_count.
+struct QualityBatch {
+  boost::container::static_vector<QualityCopy, 15> copies;
+
+  bool operator==(const QualityBatch&) const = default;
+};
+
+using PositionMessage = std::variant<PositionRequest, PositionReply, PositionBatch, TotalsBatch, QualityBatch>;
 
 // The tag covers `source`, the sender's media address.
 EncodedPositionMessage encode_position_message(const PositionRequest& request, Ipv4Address source,
@@ -85,6 +104,7 @@ EncodedPositionMessage encode_position_message(const PositionReply& reply, Ipv4A
 EncodedPositionMessage encode_position_message(const PositionBatch& batch, Ipv4Address source,
                                                const Authenticator& key);
 EncodedPositionMessage encode_position_message(const TotalsBatch& batch, Ipv4Address source, const Authenticator& key);
+EncodedPositionMessage encode_position_message(const QualityBatch& batch, Ipv4Address source, const Authenticator& key);
 // Returns nullopt unless `payload` is a valid message from `source`.
 std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Address source, const Authenticator& key);
 

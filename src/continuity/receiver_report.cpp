@@ -2,10 +2,11 @@
 
 namespace pomona::continuity {
 
-void update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
+Bytes update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
                             const OutputView& output) {
   using packet::load_big_endian;
   const std::uint32_t packet_count = output.highest_sequence + 1 - output.initial_sequence;
+  Bytes latest_block;
   for (const packet::RtcpPacket part : compound) {
     for (std::size_t index = 0; part.is_report() && index < part.count; ++index) {
       const Bytes block = part.get_report_block(index);
@@ -17,8 +18,10 @@ void update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& 
       report.expected_packet_count = packet_count - distance;
       report.lost_packet_count = std::min(lost_count, report.expected_packet_count);
       report.jitter_ms = 1000.0F * load_big_endian<std::uint32_t>(&block[12]) / output.clock_rate;
+      latest_block = block;
     }
   }
+  return latest_block;
 }
 
 }  // namespace pomona::continuity

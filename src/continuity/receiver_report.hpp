@@ -12,10 +12,13 @@ struct ReceiverReport {
   // At most expected_packet_count.
   std::uint32_t lost_packet_count = 0;
   float jitter_ms = 0;
+
+  bool operator==(const ReceiverReport&) const = default;
 };
 
-// Replaces `report` if `compound` has a block about `ssrc`, the leg's, that names a packet of `output`.
-void update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
-                            const OutputView& output);
+// Replaces `report` if `compound` has a block about `ssrc`, the leg's, that names a packet of `output`. Returns
+// that block, or else no bytes.
+Bytes update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
+                             const OutputView& output);
 
 }  // namespace pomona::continuity

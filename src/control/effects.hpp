@@ -3,6 +3,7 @@
 #include <string>
 
 #include "control/dataplane_messages.hpp"
+#include "control/ended_call.hpp"
 #include "control/requests.hpp"
 #include "control/status.hpp"
 #include "failover/assignment.hpp"
@@ -35,6 +36,8 @@ class Effects {
   // An engine knows `epoch`, and ignores an active of a lower one.
   virtual void report_higher_epoch(Epoch /*epoch*/) {}
   virtual void report_event(Event event) = 0;
+  // Called on standbys too.
+  virtual void report_call_end(EndedCall /*call*/) {}
 };
 
 }  // namespace pomona::control

@@ -20,6 +20,7 @@ namespace json = boost::json;
 constexpr int kMaxRedirectCount = 4;
 constexpr Duration kProbeTimeout = 2s;
 constexpr unsigned kTemporaryRedirect = 307;
+constexpr unsigned kNotFound = 404;
 
 std::string load_token(const ClientOptions& options) {
   std::string token = options.token_file.empty()
@@ -37,10 +38,12 @@ json::value decode_response(const net::HttpResponse& response, const net::Url& s
   json::value body = response.body.empty() ? json::value() : json::parse(response.body, error);
   if (!error && response.status / 100 == 2) return body;
   const json::value* message = body.is_object() ? body.get_object().if_contains("error") : nullptr;
-  throw std::runtime_error(fmt::format("{} answered {}: {}", server.get_origin(), response.status,
+  const std::string text = fmt::format("{} answered {}: {}", server.get_origin(), response.status,
                                        message != nullptr && message->is_string()
                                            ? std::string(message->get_string())
-                                           : fmt::format("unexpected body {:?}", response.body.substr(0, 100))));
+                                           : fmt::format("unexpected body {:?}", response.body.substr(0, 100)));
+  if (response.status == kNotFound) throw NotFoundError(text);
+  throw std::runtime_error(text);
 }
 
 bool is_loopback(const net::Url& url) {
@@ -95,16 +98,26 @@ json::value ApiClient::send_request(std::string method, const std::string& targe
     net::BlockingHttpClient client(server_, http_options_);
     net::HttpResponse response = get_value_or_throw(client.send_request(request), server_.get_origin());
     if (response.status != kTemporaryRedirect) return decode_response(response, server_);
-    const net::Url location = get_value_or_throw(net::parse_url(response.headers["location"]), "Location");
-    if ((server_.uses_tls && !location.uses_tls) || (exposes_token(location) && !exposes_token(server_))) {
-      throw std::runtime_error(
-          fmt::format("the redirect to {} would send the token without TLS; to permit that, pass it as --url",
-                      location.get_origin()));
-    }
-    server_ = location;
-    request.target = location.target;
+    switch_server(response.headers["location"], "redirect");
+    request.target = server_.target;
   }
   throw std::runtime_error(fmt::format("no active relay was found in {} redirects", kMaxRedirectCount));
+}
+
+ApiClient ApiClient::select_peer(std::string_view url) const {
+  ApiClient client = *this;
+  client.switch_server(url, "request");
+  client.timeout_ = std::min(timeout_, kProbeTimeout);
+  return client;
+}
+
+void ApiClient::switch_server(std::string_view url, std::string_view source) {
+  const net::Url server = get_value_or_throw(net::parse_url(url), source);
+  if ((server_.uses_tls && !server.uses_tls) || (exposes_token(server) && !exposes_token(server_))) {
+    throw std::runtime_error(fmt::format("the {} to {} would send the token without TLS; to permit that, pass it as --url",
+                                         source, server.get_origin()));
+  }
+  server_ = server;
 }
 
 bool ApiClient::is_relay_healthy(std::string_view url) const {

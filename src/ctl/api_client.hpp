@@ -17,6 +17,11 @@ struct ClientOptions {
   std::uint32_t timeout_s = 10;
 };
 
+// A relay has answered 404.
+struct NotFoundError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Its functions throw std::runtime_error.
 class ApiClient {
  public:
@@ -26,10 +31,15 @@ class ApiClient {
   // Returns the JSON of a 2xx response (null if it has no body). Follows redirects to the active relay, which then
   // gets the later requests too.
   boost::json::value send_request(std::string method, const std::string& target);
+  // Returns a client of another relay of the group, with a short timeout.
+  ApiClient select_peer(std::string_view url) const;
   // Returns whether the relay at `url` answers, and is a serving active or a healthy standby. It gets no token.
   bool is_relay_healthy(std::string_view url) const;
 
  private:
+  // Refuses a `url` that protects the token less than the present one.
+  void switch_server(std::string_view url, std::string_view source);
+
   net::HttpClientOptions http_options_;
   Duration timeout_;
   std::string token_;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "ctl/api_client.hpp"
+#include "ctl/call_lookup.hpp"
 #include "ctl/readiness.hpp"
 #include "ctl/views.hpp"
 
@@ -57,7 +58,8 @@ Output list_groups(const Options& options) {
 }
 
 Output show_call(const Options& options) {
-  return fetch_resource(options, "/v1/calls/" + encode_url_component(options.subject), format_call);
+  const json::value call = find_call(options.client, options.subject);
+  return {call, format_call(call)};
 }
 
 Output list_calls(const Options& options) {
@@ -212,7 +214,7 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   add_action(calls, "list", "List calls", list_calls)
       ->add_option("--limit", options->max_call_count, "Maximum number of calls")
       ->check(CLI::PositiveNumber);
-  add_action(calls, "show", "Show a call, with each leg's loss and jitter", show_call)
+  add_action(calls, "show", "Show a call in progress or ended, with the quality of each direction", show_call)
       ->add_option("id", options->subject, "Call identifier")
       ->required();
   add_action(calls, "delete", "End a call", delete_call)

@@ -13,14 +13,16 @@ namespace {
 
 namespace json = boost::json;
 
+// Returns null if `item` has nothing at the JSON Pointer `pointer`.
+json::value find_value(const char* pointer, const json::value& item) {
+  json::error_code error;
+  const json::value* value = item.find_pointer(pointer, error);
+  return value != nullptr ? *value : json::value();
+}
+
 struct Column {
   // Shows the value at the JSON Pointer `pointer`.
-  Column(const char* heading, const char* pointer)
-      : heading(heading), get_value([pointer](const json::value& item) {
-          json::error_code error;
-          const json::value* value = item.find_pointer(pointer, error);
-          return value != nullptr ? *value : json::value();
-        }) {}
+  Column(const char* heading, const char* pointer) : heading(heading), get_value(std::bind_front(find_value, pointer)) {}
   Column(const char* heading, std::function<json::value(const json::value&)> getter)
       : heading(heading), get_value(std::move(getter)) {}
 
@@ -56,21 +58,6 @@ json::value compute_utilization(const json::value& engine) {
   return compute_percentage(engine.at("load").to_number<double>(), engine.at("quota").to_number<double>(), 0);
 }
 
-json::value compute_loss(const json::value& leg) {
-  const json::value* statistics = leg.as_object().if_contains("statistics");
-  if (statistics == nullptr) return nullptr;
-  const auto lost_count = statistics->at("lost_packet_count").to_number<double>();
-  return compute_percentage(lost_count, lost_count + statistics->at("received_packet_count").to_number<double>(), 2);
-}
-
-json::value compute_sent_loss(const json::value& leg) {
-  json::error_code error;
-  const json::value* report = leg.find_pointer("/statistics/receiver_report", error);
-  if (report == nullptr) return nullptr;
-  return compute_percentage(report->at("lost_packet_count").to_number<double>(),
-                            report->at("expected_packet_count").to_number<double>(), 2);
-}
-
 json::value summarize_engines(const json::value& status) {
   const json::array& engines = status.at("engines").as_array();
   const auto up_count =
@@ -87,8 +74,8 @@ json::value list_failures(bool is_survived, const json::value& status) {
   return failures;
 }
 
-json::value format_age(const json::value& call) {
-  const auto seconds = call.at("age_ms").to_number<std::int64_t>() / 1000;
+json::value format_duration(const char* key, const json::value& call) {
+  const auto seconds = call.at(key).to_number<std::int64_t>() / 1000;
   return json::value(fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
 }
 
@@ -96,6 +83,87 @@ json::value collect_leg_values(const char* key, const json::value& call) {
   json::array values;
   for (const json::value& leg : call.at("legs").as_array()) values.push_back(leg.at(key));
   return values;
+}
+
+json::value compute_loss(const json::value& stream) {
+  if (stream.at("lost").is_null()) return nullptr;
+  return compute_percentage(stream.at("lost").to_number<double>(), stream.at("expected").to_number<double>(), 2);
+}
+
+// One row for each direction of each leg.
+std::string format_streams(const json::value& call) {
+  json::array streams;
+  for (const json::value& leg : call.at("legs").as_array()) {
+    const json::value statistics = find_value("/statistics", leg);
+    if (statistics.is_null()) continue;
+    const auto find_statistic = [&](const char* pointer) { return find_value(pointer, statistics); };
+    const json::value& received = statistics.at("received_packet_count");
+    const json::value& lost = statistics.at("lost_packet_count");
+    // Release 0.2.0 has only the latest jitter.
+    const json::value jitter = find_statistic("/mean_jitter_ms");
+    streams.push_back({{"from", leg.at("remote")},
+                       {"to", leg.at("local")},
+                       {"packets", received},
+                       {"expected", received.to_number<double>() + lost.to_number<double>()},
+                       {"lost", lost},
+                       {"jitter", jitter.is_null() ? statistics.at("jitter_ms") : jitter},
+                       {"max_jitter", find_statistic("/max_jitter_ms")},
+                       {"round_trip", find_statistic("/round_trip_ms")},
+                       {"mos", find_statistic("/mos")}});
+    streams.push_back({{"from", leg.at("local")},
+                       {"to", leg.at("remote")},
+                       {"packets", find_statistic("/sent_packet_count")},
+                       {"expected", find_statistic("/receiver_report/expected_packet_count")},
+                       {"lost", find_statistic("/receiver_report/lost_packet_count")},
+                       {"jitter", find_statistic("/sent_mean_jitter_ms")},
+                       {"max_jitter", find_statistic("/sent_max_jitter_ms")},
+                       {"round_trip", find_statistic("/round_trip_ms")},
+                       {"mos", find_statistic("/sent_mos")}});
+  }
+  return format_list(streams, {{"FROM", "/from"},
+                               {"TO", "/to"},
+                               {"PACKETS", "/packets"},
+                               {"LOST", "/lost"},
+                               {"LOSS", compute_loss},
+                               {"JITTER_MS", "/jitter"},
+                               {"MAX_JITTER_MS", "/max_jitter"},
+                               {"ROUND_TRIP_MS", "/round_trip"},
+                               {"MOS", "/mos"}});
+}
+
+std::string format_recordings(const json::value& call) {
+  const json::value* parts = call.as_object().if_contains("recordings");
+  return parts == nullptr ? "" : '\n' + format_list(*parts, {{"ENGINE", "/engine"}, {"RECORDING", "/path"}});
+}
+
+std::string format_record(const json::value& record) {
+  std::string text = format_fields(record, {{"Call", "/id"},
+                                            {"Start", "/start_time"},
+                                            {"End", "/end_time"},
+                                            {"Duration", std::bind_front(format_duration, "duration_ms")},
+                                            {"Cause", "/cause"},
+                                            {"Priority", "/priority"},
+                                            {"Engine", "/engine"},
+                                            {"Engine failures", "/engine_failure_count"},
+                                            {"Takeovers", "/takeover_count"},
+                                            {"Metadata", "/metadata"},
+                                            {"Recorded by", "/relay"}});
+  if (record.as_object().contains("measured_since")) text += format_fields(record, {{"Measured since", "/measured_since"}});
+  if (record.as_object().contains("warning")) text += format_fields(record, {{"Warning", "/warning"}});
+  if (const json::value* engines = record.as_object().if_contains("previous_engines")) {
+    text += '\n' + format_list(*engines, {{"PREVIOUS_ENGINE", "/engine"}, {"UNTIL", "/end_time"}, {"FAILED", "/failed"}});
+  }
+  text += format_recordings(record) + '\n';
+  text += format_list(record.at("legs"), {{"LOCAL", "/local"},
+                                          {"REMOTE", "/remote"},
+                                          {"CODEC", "/codec"},
+                                          {"TAG", "/tag"},
+                                          {"LABEL", "/label"},
+                                          {"DETACHED", "/detached"},
+                                          {"WRONG_SOURCE", "/statistics/wrong_source"}});
+  text += '\n' + format_streams(record);
+  for (const json::value& earlier : get_optional_array(record, "earlier_records")) text += '\n' + format_record(earlier);
+  return text;
 }
 
 }  // namespace
@@ -167,15 +235,16 @@ std::string format_calls(const json::value& response) {
   return format_list(response.at("calls"), {{"ID", "/id"},
                                             {"SERVICE", "/service/type"},
                                             {"ENGINE", "/engine"},
-                                            {"AGE", format_age},
+                                            {"AGE", std::bind_front(format_duration, "age_ms")},
                                             {"CODECS", std::bind_front(collect_leg_values, "codec")},
                                             {"REMOTES", std::bind_front(collect_leg_values, "remote")}});
 }
 
 std::string format_call(const json::value& call) {
+  if (call.as_object().contains("end_time")) return format_record(call);
   std::string fields = format_fields(call, {{"Call", "/id"},
                                             {"Version", "/version"},
-                                            {"Age", format_age},
+                                            {"Age", std::bind_front(format_duration, "age_ms")},
                                             {"Engine", "/engine"},
                                             {"Service", "/service/type"},
                                             {"Prompt", "/service/prompt"},
@@ -183,23 +252,14 @@ std::string format_call(const json::value& call) {
                                             {"Cost", "/cost"},
                                             {"Priority", "/priority"}});
   if (call.as_object().contains("engine_error")) fields += format_fields(call, {{"Engine error", "/engine_error"}});
-  if (const json::value* parts = call.as_object().if_contains("recordings")) {
-    fields += '\n' + format_list(*parts, {{"ENGINE", "/engine"}, {"RECORDING", "/path"}});
-  }
-  return fields + '\n' +
+  return fields + format_recordings(call) + '\n' +
          format_list(call.at("legs"), {{"LOCAL", "/local"},
                                        {"REMOTE", "/remote"},
                                        {"CODEC", "/codec"},
                                        {"DIRECTION", "/direction"},
                                        {"DETACHED", "/detached"},
-                                       {"SENT", "/statistics/sent_packet_count"},
-                                       {"RECEIVED", "/statistics/received_packet_count"},
-                                       {"LOST", "/statistics/lost_packet_count"},
-                                       {"LOSS", compute_loss},
-                                       {"JITTER_MS", "/statistics/jitter_ms"},
-                                       {"SENT_LOSS", compute_sent_loss},
-                                       {"SENT_JITTER_MS", "/statistics/receiver_report/jitter_ms"},
-                                       {"WRONG_SOURCE", "/statistics/wrong_source"}});
+                                       {"WRONG_SOURCE", "/statistics/wrong_source"}}) +
+         '\n' + format_streams(call);
 }
 
 std::string format_groups(const json::value& response) {

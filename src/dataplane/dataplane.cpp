@@ -87,6 +87,7 @@ Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<Tim
   for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
     prefault_queue(shared.channels[index].commands);
     prefault_queue(shared.channels[index].events);
+    prefault_queue(shared.channels[index].final_statistics);
     shared.channels[index].progress_time = shared.read_clock();
     state_->workers.push_back(std::make_unique<Worker>(shared, index));
     state_->links.emplace_back(shared.channels[index], port.get_queue(index));
@@ -139,6 +140,10 @@ void Dataplane::poll_events(std::vector<Event>& events) {
     });
     if (state_->links[index].has_backlog()) state_->links[index].flush_commands();
   }
+}
+
+void Dataplane::take_final_statistics(std::vector<FinalLegStatistics>& statistics) {
+  for (WorkerChannel& channel : state_->shared.channels) channel.final_statistics.pop(std::back_inserter(statistics));
 }
 
 void Dataplane::set_peer_media_addresses(const std::vector<Ipv4Address>& addresses) {

@@ -45,6 +45,9 @@ class Dataplane {
   // unless a frame or command arrives; zero if it must be polled again at once.
   Duration poll_worker(std::size_t worker_index);
 
+  // Appends what each ClearLeg has left. It is for one thread, which no worker wakes.
+  void take_final_statistics(std::vector<FinalLegStatistics>& statistics);
+
   // The rest are for any thread.
 
   std::size_t get_worker_count() const;

@@ -20,6 +20,7 @@ Leg& FlowTable::find_or_add_leg(LegSlot slot) {
   get_entry_number(slot) = free_entry_numbers_.back();
   free_entry_numbers_.pop_back();
   new (peek_leg(slot)) Leg{.slot = slot};
+  new (&get_meter(*peek_leg(slot))) continuity::QualityMeter;
   return *find_leg(slot);
 }
 

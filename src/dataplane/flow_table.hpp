@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "continuity/receiver_report.hpp"
+#include "continuity/quality_meter.hpp"
 #include "continuity/reception_statistics.hpp"
 #include "continuity/rtcp_translator.hpp"
 #include "dataplane/neighbor_table.hpp"
@@ -65,6 +65,8 @@ struct alignas(kCacheLineSize) Leg {
   bool is_proposal_queued : 1 = false;
   // A packet has arrived from the present `remote`, as of the last record_activity(). A standby assumes so.
   bool has_heard_remote : 1 = false;
+  // The standbys should get its QualityMeter's measurements with the next position.
+  bool has_new_quality : 1 = false;
   std::uint32_t swept_sent_packet_count = 0;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;
@@ -72,7 +74,6 @@ struct alignas(kCacheLineSize) Leg {
   FrameList held_frames;
   std::optional<continuity::ShortTime> release_time;
   std::uint32_t idle_timeout_s = 0;
-  continuity::ReceiverReport receiver_report;
   TimePoint activity_time;
 
   // Returns false if `payload_type`, from the SBC, is that of an event.
@@ -112,7 +113,8 @@ class FlowTable {
   explicit FlowTable(std::uint32_t slot_count)
       : slot_count_(slot_count),
         entry_numbers_(slot_count * sizeof(std::uint32_t)),
-        entries_(slot_count * sizeof(Leg)) {
+        entries_(slot_count * sizeof(Leg)),
+        meters_(slot_count * sizeof(continuity::QualityMeter)) {
     entry_numbers_.prefault_range(0, entry_numbers_.get_size());
     free_entry_numbers_.reserve(slot_count);
   }
@@ -138,6 +140,10 @@ class FlowTable {
 
   Leg& find_or_add_leg(LegSlot slot);
   void remove_leg(Leg& leg);
+
+  continuity::QualityMeter& get_meter(const Leg& leg) const {
+    return meters_.get_pointer<continuity::QualityMeter>()[&leg - entries_.get_pointer<Leg>()];
+  }
 
   // Reclaims `leg` only for the call of `visitor`, which must send none of its RTP.
   template <typename Visitor>
@@ -170,6 +176,8 @@ class FlowTable {
   std::uint32_t entry_count_ = 0;
   MemoryRegion entry_numbers_;
   MemoryRegion entries_;
+  // One per entry. No RTP packet touches them.
+  MemoryRegion meters_;
   std::vector<std::uint32_t> free_entry_numbers_;
 };
 

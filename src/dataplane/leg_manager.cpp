@@ -86,6 +86,12 @@ void LegManager::set_mapping(const SetMapping& command) {
   release_held_frames(*leg);
 }
 
+void LegManager::report_final_statistics(LegSlot slot) {
+  if (const Leg* const leg = find_leg(slot)) {
+    context_.channel.final_statistics.push({slot, leg->outbound.ssrc, get_statistics(slot)});
+  }
+}
+
 void LegManager::clear_leg(LegSlot slot) {
   Leg* const leg = find_leg(slot);
   if (leg == nullptr) return;
@@ -138,15 +144,20 @@ LegStatistics LegManager::get_statistics(LegSlot slot) const {
   const Leg* const leg = find_leg(slot);
   if (leg == nullptr) return {};
   const continuity::ReceptionStatistics& received = leg->inbound.statistics;
+  const continuity::QualityMeter& meter = table_.get_meter(*leg);
+  const continuity::ReceiverReport& report = meter.get_receiver_report();
+  LegQuality quality = meter.get_quality();
+  if (received.has_source) quality.remote_ssrc = Ssrc{received.ssrc};
   return {.received_packet_count = received.packet_count,
           .received_byte_count = received.byte_count,
           .lost_packet_count = received.lost_count,
-          .jitter_ms = 1000.0 * received.scaled_jitter / continuity::kJitterScale / leg->inbound.clock_rate,
-          .reported_expected_count = leg->receiver_report.expected_packet_count,
-          .reported_lost_count = leg->receiver_report.lost_packet_count,
-          .reported_jitter_ms = leg->receiver_report.jitter_ms,
+          .jitter_ms = get_jitter_ms(received, leg->inbound.clock_rate),
+          .reported_expected_count = report.expected_packet_count,
+          .reported_lost_count = report.lost_packet_count,
+          .reported_jitter_ms = report.jitter_ms,
           .sent_packet_count = leg->swept_sent_packet_count + leg->outbound.sent_packet_count,
-          .wrong_source = sources_.find_wrong_source(*leg)};
+          .wrong_source = sources_.find_wrong_source(*leg),
+          .quality = quality};
 }
 
 Neighbor::AddressUse& LegManager::get_address_use(const Leg& leg) {
@@ -230,6 +241,8 @@ void LegManager::sweep_leg(Leg& leg) {
     context_.queue_event(SourceConfirmed{*leg.slot, leg.outbound.ssrc});
   }
 
+  leg.has_new_quality |= table_.get_meter(leg).sample_reception(leg.inbound.statistics, leg.inbound.clock_rate,
+                                                                leg.inbound.has_received, context_.get_group_time());
   leg.record_activity(context_.now);
   TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
   if (is_behind_gateway(leg)) silence_start_time = std::max(silence_start_time, gateway_outage_time_);

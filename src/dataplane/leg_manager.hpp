@@ -19,6 +19,7 @@ class LegManager {
 
   void set_leg(const SetLeg& command);
   void set_mapping(const SetMapping& command);
+  void report_final_statistics(LegSlot slot);
   void clear_leg(LegSlot slot);
   void clear_legs();
   static void confirm_source(Leg& leg);

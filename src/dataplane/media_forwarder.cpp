@@ -217,9 +217,9 @@ bool MediaForwarder::is_from_peer(const MediaFrame& frame) const {
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);
-  if (const auto output = leg.stream.find_output(context_.stream_context)) {
-    update_receiver_report(leg.receiver_report, *compound, leg.outbound.ssrc, *output);
-  }
+  table_.get_meter(leg).record_received_rtcp(*compound, frame.media.size(), leg.outbound.ssrc,
+                                             leg.stream.find_output(context_.stream_context), context_.get_group_time());
+  leg.has_new_quality = true;
   const MacAddress* const next_hop = resolve_engine(frame, leg.inbound);
   if (next_hop == nullptr) return;
   std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
@@ -240,6 +240,7 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
   const std::size_t size = leg.rtcp_translator.translate_to_remote(
       *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
+  table_.get_meter(leg).record_sent_rtcp({buffer.data(), size}, context_.get_group_time());
   Endpoint local = context_.config.endpoint_space.get_endpoint(frame.slot);
   if (!leg.rtcp_mux) ++local.port;
   WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);

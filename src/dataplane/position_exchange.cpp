@@ -13,6 +13,8 @@ using continuity::StreamTime;
 constexpr Duration kRequestInterval = 20ms;
 // A network outage thus ends the reports before streams resume beyond their limits, which would cost a commit each.
 constexpr Duration kSubscriptionTimeout = 5 * kRequestInterval;
+// A leg's quality is sent after each RTCP packet, and in one of this many rounds. In each, it would double the traffic.
+constexpr std::uint32_t kRoundsPerQualityCopy = 50;
 
 }  // namespace
 
@@ -103,6 +105,14 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
   }
 }
 
+void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::QualityBatch& batch) {
+  for (const continuity::QualityCopy& copy : batch.copies) {
+    const Leg* const leg = table_.contains(copy.slot) ? table_.peek_leg(copy.slot) : nullptr;
+    if (leg == nullptr || leg->outbound.ssrc != copy.ssrc) continue;
+    table_.get_meter(*leg).adopt_copy(copy.quality, copy.receiver_report);
+  }
+}
+
 void PositionExchange::send_due_messages(bool is_forwarding) {
   for (Subscription& subscription : subscriptions_) {
     std::erase_if(subscription.expiry_times, [&](const auto& entry) { return entry.second <= context_.now; });
@@ -146,6 +156,9 @@ void PositionExchange::report_leg(Leg& leg, bool is_final) {
   const continuity::LegTotals totals{
       *leg.slot,           leg.outbound.ssrc,   received.packet_count,
       received.lost_count, received.byte_count, leg.swept_sent_packet_count + leg.outbound.sent_packet_count};
+  const std::uint32_t round = context_.now.time_since_epoch() / continuity::kPositionInterval;
+  const bool sends_quality = leg.has_new_quality || (round + to_underlying(*leg.slot)) % kRoundsPerQualityCopy == 0;
+  leg.has_new_quality = false;
   const std::uint8_t bucket = get_steering_bucket(*leg.slot);
   for (Subscription& subscription : subscriptions_) {
     if (bucket % subscription.worker_count != subscription.worker_index) continue;
@@ -161,12 +174,18 @@ void PositionExchange::report_leg(Leg& leg, bool is_final) {
     if (totals.received_packet_count != 0 || totals.sent_packet_count != 0) {
       append_entry(subscription.totals_batch, subscription.totals_batch.totals, totals);
     }
+    if (sends_quality) {
+      const continuity::QualityMeter& meter = table_.get_meter(leg);
+      append_entry(subscription.quality_batch, subscription.quality_batch.copies,
+                   continuity::QualityCopy{*leg.slot, leg.outbound.ssrc, meter.get_quality(), meter.get_receiver_report()});
+    }
   }
 }
 
 void PositionExchange::send_batches(Subscription& subscription) {
   send_batch(subscription, subscription.batch, subscription.batch.positions);
   send_batch(subscription, subscription.totals_batch, subscription.totals_batch.totals);
+  send_batch(subscription, subscription.quality_batch, subscription.quality_batch.copies);
 }
 
 void PositionExchange::send_batch(const Subscription& subscription, const auto& batch, auto& entries) {

@@ -1,4 +1,4 @@
-// Carries stream positions and totals from the active's workers to the standbys' workers, between the relays' media
+// Carries stream positions, totals and quality from the active's workers to the standbys' workers, between the relays' media
 // addresses.
 #pragma once
 
@@ -37,6 +37,7 @@ class PositionExchange {
     std::uint8_t worker_count = 1;
     continuity::PositionBatch batch;
     continuity::TotalsBatch totals_batch;
+    continuity::QualityBatch quality_batch;
     std::map<Ipv4Address, TimePoint> expiry_times;
   };
 
@@ -54,6 +55,7 @@ class PositionExchange {
   void handle_message(Ipv4Address source, const continuity::PositionReply& reply);
   void handle_message(Ipv4Address source, const continuity::PositionBatch& batch);
   void handle_message(Ipv4Address source, const continuity::TotalsBatch& batch);
+  void handle_message(Ipv4Address source, const continuity::QualityBatch& batch);
   void send_requests();
   void report_leg(Leg& leg, bool is_final);
   void send_batches(Subscription& subscription);

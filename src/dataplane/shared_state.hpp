@@ -36,9 +36,12 @@ struct WorkerChannel {
   static constexpr std::size_t kCommandCapacity = 8192;
   static constexpr std::size_t kEventCapacity = 8192;
   static constexpr std::size_t kBindingCapacity = 4096;
+  static constexpr std::size_t kFinalStatisticsCapacity = 16384;
 
   boost::lockfree::spsc_queue<Command> commands{kCommandCapacity};
   boost::lockfree::spsc_queue<Event> events{kEventCapacity};
+  // They bypass the control thread. A call whose statistics do not fit is recorded without them.
+  boost::lockfree::spsc_queue<FinalLegStatistics> final_statistics{kFinalStatisticsCapacity};
   // From worker 0, which receives all ARP and echo replies. The latter have no MAC. A binding that does not fit is
   // requested again.
   boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};

@@ -30,7 +30,10 @@ class Worker {
 
   bool apply_commands();
   void apply_command(const SetLeg& command) { legs_.set_leg(command); }
-  void apply_command(const ClearLeg& command) { legs_.clear_leg(command.slot); }
+  void apply_command(const ClearLeg& command) {
+    legs_.report_final_statistics(command.slot);
+    legs_.clear_leg(command.slot);
+  }
   void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
   void apply_command(const CheckHolder& command) { legs_.check_holder(command); }
   void apply_command(const SetEngine& command);

@@ -44,6 +44,7 @@ struct WorkerContext {
 
   bool may_transmit(TimePoint time) const { return role.is_active && shared.permission.is_granted(role.epoch, time); }
 
+  GroupTime get_group_time() const { return group_clock.to_group_time(now); }
   continuity::StreamTime to_stream_time(TimePoint time) const {
     return std::chrono::floor<continuity::StreamTime>(group_clock.to_group_time(time));
   }

@@ -90,6 +90,7 @@ void CallSession::disconnect_leg(proto::Leg& leg) {
 
 ForwardedMedia CallSession::forward_media(const SdpEvent& sdp, proto::Media media) {
   const DialogMatch sender = sdp.event.sender;
+  if (!sdp.options.label.empty()) sender.get_from_party().set_label(sdp.options.label);
   const sdp::OriginChanges origin =
       update_session_version(*sender.get_from_party().mutable_forwarded_version(), sdp.description, media, sdp.options);
   return {std::move(media), 1 - sender.from_index, origin};

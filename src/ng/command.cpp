@@ -24,7 +24,7 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
 
 // Keys that are not options.
 constexpr auto kDescriptiveKeys = std::to_array<std::string_view>(
-    {"command", "received-from", "label", "from-label", "to-label", "set-label", "xmlrpc-callback"});
+    {"command", "received-from", "to-label", "set-label", "xmlrpc-callback"});
 
 const NameTable<SipKeys::Method> kMethods = {{"", SipKeys::Method::absent},       {"invite", SipKeys::Method::invite},
                                              {"ack", SipKeys::Method::ack},       {"prack", SipKeys::Method::prack},
@@ -116,6 +116,14 @@ Result<> read_member(std::string_view key, const json::value& value, Command& co
   }
   if (key == "metadata" && value.is_string()) {
     command.options.set_recording_metadata(value.get_string());
+    return {};
+  }
+  if (key == "label" || key == "from-label") {
+    if (value.is_string() && api::validate_identifier(key, value.get_string())) {
+      command.options.label = std::string_view(value.get_string());
+    } else if (value != "") {
+      command.options.ignored_flags.emplace_back("a label that is not up to 256 printable ASCII characters");
+    }
     return {};
   }
   std::string* field = find_text_field(key, command);

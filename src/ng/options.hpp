@@ -49,6 +49,8 @@ struct Options {
   std::optional<bool> records;
   // Printable ASCII.
   std::string recording_metadata;
+  // Printable ASCII. With an SDP, it names the sender in statistics and records.
+  std::string label;
   std::optional<bool> is_avpf;
   std::optional<std::uint32_t> cost;
   std::optional<std::uint32_t> list_limit;

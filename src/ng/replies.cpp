@@ -1,10 +1,8 @@
 #include "ng/replies.hpp"
 
-#include <boost/json/monotonic_resource.hpp>
 #include <span>
 
 #include "ng/codec_selection.hpp"
-#include "sdp/proto_conversion.hpp"
 
 namespace pomona::ng {
 namespace {
@@ -13,26 +11,6 @@ namespace json = boost::json;
 
 constexpr std::size_t kMaxListSize = 60000;
 constexpr std::size_t kMaxWarningEntryCount = 16;
-// One block of this size replaces the many small allocations of a statistics reply.
-constexpr std::size_t kStatisticsReplySize = 4096;
-
-void set_totals(json::value& target, const dataplane::LegStatistics& statistics) {
-  target = {{"packets", statistics.received_packet_count},
-            {"bytes", statistics.received_byte_count},
-            {"errors", statistics.lost_packet_count}};
-}
-
-void set_media(json::value& target, const proto::Leg& leg, const control::LegRecord& record) {
-  const Endpoint remote = to_endpoint(leg.remote());
-  target = {
-      {"index", 1}, {"type", "audio"}, {"protocol", "RTP/AVP"}, {"codec", leg.codec().name()}, {"streams", nullptr}};
-  json::value& stream = target.at("streams").emplace_array().emplace_back(nullptr);
-  stream = {{"local address", to_string(record.local.address)},
-            {"local port", record.local.port},
-            {"endpoint", {{"family", "IPv4"}, {"address", to_string(remote.address)}, {"port", remote.port}}},
-            {"stats", nullptr}};
-  set_totals(stream.at("stats"), record.statistics.value_or(dataplane::LegStatistics{}));
-}
 
 // Returns an empty string if there are no `entries`.
 std::string format_list(std::string_view title, const std::vector<std::string>& entries) {
@@ -78,38 +56,6 @@ void add_warnings(const Options& options, const sdp::Description& description, R
   append_warning(format_list("codecs that no engine can encode",
                              list_unavailable_codecs(description.audio.codecs(), options.codecs)),
                  reply);
-}
-
-Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record) {
-  const Duration creation_time = session.get_creation_time();
-  Reply reply(json::make_shared_resource<json::monotonic_resource>(kStatisticsReplySize));
-  reply = {{"result", "ok"},
-           {"created", creation_time / 1s},
-           {"last signal", (creation_time + session.get_last_signal_time()) / 1s},
-           {"engine", record.engine_name},
-           {"tags", json::object()},
-           {"totals", {{"RTP", nullptr}, {"RTCP", nullptr}}}};
-  const proto::Dialog* dialog = session.get_connected_dialog();
-  dataplane::LegStatistics totals;
-  for (int index = 0; index < session.get_call().legs_size(); ++index) {
-    if (const auto& statistics = record.legs[index].statistics) {
-      totals.received_packet_count += statistics->received_packet_count;
-      totals.received_byte_count += statistics->received_byte_count;
-      totals.lost_packet_count += statistics->lost_packet_count;
-    }
-    if (dialog == nullptr || dialog->parties(index).tag().empty()) continue;
-    json::value& party = reply.at("tags").get_object()[dialog->parties(index).tag()];
-    party = {{"tag", dialog->parties(index).tag()},
-             {"created", creation_time / 1s},
-             {"in dialogue with", dialog->parties(1 - index).tag()},
-             {"medias", nullptr}};
-    set_media(party.at("medias").emplace_array().emplace_back(nullptr), session.get_call().legs(index),
-              record.legs[index]);
-  }
-  set_totals(reply.at("totals").at("RTP"), totals);
-  // The relay does not count RTCP per call, but Kamailio's $rtpstat requires the key.
-  set_totals(reply.at("totals").at("RTCP"), {});
-  return reply;
 }
 
 Reply make_list_reply(const std::vector<control::CallRecord>& calls) {

@@ -27,6 +27,7 @@ Reply make_unknown_delete_reply(const Command& command);
 // `description` that it declines. Does nothing if `reply` reports a failure.
 void add_warnings(const Options& options, const sdp::Description& description, Reply& reply);
 
+// Answers query and delete. It is in statistics_reply.cpp.
 Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record);
 
 // Lists as many of `calls` as fit in a datagram.

@@ -23,6 +23,7 @@ struct ControlOutputs {
   std::function<void(Epoch)> report_higher_epoch;
   std::function<void(control::Event)> report_event;
   std::function<void(dataplane::ControlDatagram)> deliver_datagram;
+  std::function<void(control::EndedCall)> report_call_end = [](const control::EndedCall&) {};
 };
 
 class ControlIteration final : public api::CallBackend, private control::Effects {
@@ -59,6 +60,7 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   void report_progress(failover::Progress progress) override { outputs_.report_progress(std::move(progress)); }
   void report_higher_epoch(Epoch epoch) override { outputs_.report_higher_epoch(epoch); }
   void report_event(control::Event event) override;
+  void report_call_end(control::EndedCall call) override { outputs_.report_call_end(std::move(call)); }
 
   dataplane::Dataplane& dataplane_;
   ControlIo& io_;

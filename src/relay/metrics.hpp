@@ -6,6 +6,7 @@
 #include "failover/status.hpp"
 #include "ng/service.hpp"
 #include "port/port.hpp"
+#include "records/counters.hpp"
 #include "relay/request_queue.hpp"
 
 namespace pomona::relay {
@@ -18,6 +19,7 @@ struct MetricSources {
   dataplane::Counters dataplane;
   port::PortCounters port;
   ng::Counters ng;
+  records::Counters records;
 };
 
 std::string format_metrics(const MetricSources& sources);

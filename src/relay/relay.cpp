@@ -9,10 +9,10 @@
 namespace pomona::relay {
 namespace {
 
-std::jthread start_thread(std::string name, Priority priority, std::function<void(const std::stop_token&)> body) {
+std::jthread start_thread(std::string name, std::optional<Priority> priority, std::function<void(const std::stop_token&)> body) {
   return std::jthread([name = std::move(name), priority, body = std::move(body)](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), name.c_str());
-    if (!set_thread_priority(priority)) spdlog::info("event=priority_not_permitted thread={}", name);
+    if (priority && !set_thread_priority(*priority)) spdlog::info("event=priority_not_permitted thread={}", name);
     body(stop_token);
   });
 }
@@ -37,11 +37,16 @@ Relay::Relay(RelayConfig config)
     : config_(std::move(config)),
       port_(get_value_or_throw(port::open_port(config_.port))),
       dataplane_(config_.dataplane, *port_, Clock::now, [this] { control_.wake_thread(); }),
+      records_(config_.records, {config_.failover.group, format_relay_name(config_.failover.self.relay)},
+               config_.dataplane.endpoint_space,
+               {.take_final_statistics = std::bind_front(&dataplane::Dataplane::take_final_statistics, &dataplane_),
+                .publish_event = std::bind_front(&api::Server::publish_event, &api_server_)}),
       control_(config_, dataplane_,
                {.report_progress = std::bind_front(&HeartbeatLoop::post_progress, &heartbeat_),
                 .report_higher_epoch = std::bind_front(&HeartbeatLoop::post_epoch_hint, &heartbeat_),
                 .report_event = std::bind_front(&api::Server::publish_event, &api_server_),
-                .deliver_datagram = std::bind_front(&ng::Service::receive_datagram, &ng_service_)}),
+                .deliver_datagram = std::bind_front(&ng::Service::receive_datagram, &ng_service_),
+                .report_call_end = std::bind_front(&records::Service::add_call, &records_)}),
       heartbeat_(config_, port_->get_mac_address(), dataplane_,
                  {.post_assignment =
                       [this](const failover::Assignment& assignment) {
@@ -67,6 +72,8 @@ void Relay::start_threads() {
   threads_.push_back(start_thread("heartbeat", Priority::real_time, std::bind_front(&HeartbeatLoop::run, &heartbeat_)));
   threads_.push_back(
       start_thread("renewal", Priority::real_time, std::bind_front(&HeartbeatLoop::run_renewals, &heartbeat_)));
+  threads_.push_back(start_thread("records", std::nullopt, std::bind_front(&records::Service::run_assembler, &records_)));
+  threads_.push_back(start_thread("record-store", std::nullopt, std::bind_front(&records::Service::run_store, &records_)));
 }
 
 Result<> Relay::reload_config(const RelayConfig& config) {
@@ -148,7 +155,11 @@ std::string Relay::collect_metrics() {
   const failover::Status failover = heartbeat_.get_status();
   ControlStatus control = get_control_status(failover);
   return format_metrics({config_.failover.group, failover, std::move(control.controller), control.requests,
-                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters()});
+                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters(), records_.get_counters()});
+}
+
+void Relay::find_records(std::string call_id, api::ResponseHandler handler) {
+  records_.add_lookup({std::move(call_id), std::move(handler)});
 }
 
 void Relay::request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) {

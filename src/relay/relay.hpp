@@ -5,6 +5,7 @@
 
 #include "api/server.hpp"
 #include "ng/service.hpp"
+#include "records/service.hpp"
 #include "relay/control_loop.hpp"
 #include "relay/heartbeat_loop.hpp"
 #include "relay/interface_monitor.hpp"
@@ -38,6 +39,7 @@ class Relay final : private api::Backend {
   void submit_request(control::Request request, api::ResponseHandler handler) override;
   api::RelayStatus get_status() override;
   std::string collect_metrics() override;
+  void find_records(std::string call_id, api::ResponseHandler handler) override;
   void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) override;
   void recover_group(api::ResponseHandler handler) override;
 
@@ -47,6 +49,7 @@ class Relay final : private api::Backend {
   InterfaceMonitor interface_monitor_;
   dataplane::Dataplane dataplane_;
   InterfaceThread interface_thread_{*port_, dataplane_};
+  records::Service records_;
   ControlLoop control_;
   HeartbeatLoop heartbeat_;
   ng::Service ng_service_;

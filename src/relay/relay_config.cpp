@@ -276,6 +276,14 @@ void read_calls(const Table& table, control::Config& control) {
                                        {"largest_failure_domain", ReservePolicy::largest_failure_domain}});
 }
 
+void read_records(const Table& table, RelayConfig& config) {
+  records::FileConfig& files = config.records;
+  files.max_size = table.get_integer<std::uint64_t>("max_size_mib", files.max_size >> 20, {0, 1 << 20}) << 20;
+  files.directory = table.get_path("directory");
+  if (files.directory.empty() && !config.state_directory.empty()) files.directory = config.state_directory / "records";
+  if (files.max_size == 0) files.directory.clear();
+}
+
 RelayConfig read_relay_config(const Table& root) {
   RelayConfig config;
   config.log_level = root.get_parsed("log_level", config.log_level, net::parse_log_level);
@@ -305,13 +313,14 @@ RelayConfig read_relay_config(const Table& root) {
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
+  read_records(root.get_table("records"), config);
   config.dataplane.hold_timeout = config.control.hold_timeout;
   // An ng request can wait for the drain interval on the previous active, and again once forwarded to the successor.
   config.api.response_timeout += config.control.admission_timeout + config.control.drain_interval;
   config.failover.min_switchover_interval = 2 * config.control.drain_interval + failover::kNoiseLimit;
 
   for (const char* key : {"group", "id", "runtime_directory", "state_directory", "control_busy_poll_us", "listen",
-                          "port", "virtual_endpoints", "media", "timers", "calls"}) {
+                          "port", "virtual_endpoints", "media", "timers", "calls", "records"}) {
     config.fixed_values[key] = root.format_value(key);
   }
   return config;

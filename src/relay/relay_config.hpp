@@ -9,6 +9,7 @@
 #include "failover/config.hpp"
 #include "net/logging.hpp"
 #include "port/port_config.hpp"
+#include "records/config.hpp"
 #include "relay/coordinator_inputs.hpp"
 
 namespace pomona::relay {
@@ -43,6 +44,7 @@ struct RelayConfig {
   failover::Config failover;
   control::Config control;
   api::ServerConfig api;
+  records::FileConfig records;
 
   // The value of each key that a reload cannot change.
   std::map<std::string, std::string> fixed_values;

@@ -68,6 +68,7 @@ class FakeRelay : public api::Backend {
     return {.role = group_.active_relay == id_ ? Role::active : Role::standby};
   }
   std::string collect_metrics() override { return {}; }
+  void find_records(std::string, api::ResponseHandler) override {}
   void request_switchover(std::optional<RelayId>, api::ResponseHandler) override {}
   void recover_group(api::ResponseHandler) override {}
 

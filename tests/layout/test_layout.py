@@ -8,6 +8,7 @@ ROOT = Path(__file__).resolve().parents[2]
 # The controller's inputs and outputs. Only the daemon may use the rest of src/control.
 CONTROL_INTERFACE = {
     "src/control/dataplane_messages.hpp",
+    "src/control/ended_call.hpp",
     "src/control/group_prefix.hpp",
     "src/control/requests.hpp",
     "src/control/status.hpp",

@@ -23,6 +23,7 @@ std::string format_sample() {
   sources.dataplane.received_frame_count = 123'456'789'012'345;
   sources.dataplane.drop_counts[to_underlying(dataplane::DropReason::transmit_overflow)] = 4;
   sources.port.transmit_drop_count = 5;
+  sources.records.sbcs = {{records::SbcQuality::kOtherAddresses, {}}, {Ipv4Address{0xC6120001}, {.sent = {.mos = 3.5}}}};
   return format_metrics(sources);
 }
 
@@ -40,6 +41,8 @@ TEST(Metrics, FormatsLabelsLargeCountersAndHistogram) {
   EXPECT_THAT(text, HasSubstr(R"(pomona_received_frames_total{group="3"} 123456789012345)"));
   EXPECT_THAT(text, HasSubstr(R"(pomona_setup_duration_seconds_bucket{group="3",le="1"} 2)"));
   EXPECT_THAT(text, HasSubstr(R"(pomona_setup_duration_seconds_bucket{group="3",le="+Inf"} 3)"));
+  EXPECT_THAT(text, HasSubstr(R"(pomona_sbc_mos_total{group="3",sbc="198.18.0.1",direction="to_sbc"} 3.5)"));
+  EXPECT_THAT(text, HasSubstr(R"(pomona_sbc_round_trips_total{group="3",sbc="other"} 0)"));
 }
 
 // Prometheus keeps only one sample of a repeated series, and promtool does not report the repetition.

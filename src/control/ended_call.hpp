@@ -1,0 +1,33 @@
+// What every relay of a group reports when the erasure of a call has committed.
+#pragma once
+
+#include "rules/rule.hpp"
+
+namespace pomona::control {
+
+struct EndedCall {
+  struct Leg {
+    LegSlot slot{};
+    Ssrc ssrc{};
+    bool is_detached = false;
+  };
+
+  rules::SerializedCall call;
+  boost::container::static_vector<Leg, kMaxLegCount> legs;
+  proto::EndCause cause = proto::END_CAUSE_UNKNOWN;
+  GroupTime creation_time{};
+  GroupTime end_time{};
+  // As in rules::Rule.
+  Epoch creation_epoch{};
+  Epoch end_epoch{};
+  // The last one, or empty.
+  std::string engine_name;
+  rules::EngineHistory engine_history;
+  std::forward_list<proto::RecordingPart> recordings;
+
+  // Of the reporting relay.
+  GroupClock clock;
+  bool is_on_active = false;
+};
+
+}  // namespace pomona::control

@@ -1,0 +1,1 @@
+pomona_add_library(pomona_records pomona_net pomona_port pomona_rules pomona_signaling_proto Boost::json)

@@ -1,0 +1,30 @@
+// A directory of numbered segments, each a file of JSON lines and an index of their call identifiers. Each function
+// starts from what the directory holds, so a crash, a failed write or a removed file needs no recovery of its own.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "records/config.hpp"
+
+namespace pomona::records {
+
+struct Record {
+  std::string call_id;
+  // A JSON object without a line feed, whose first member is "id".
+  std::string json;
+};
+
+// The newest ones; a proxy may use one Call-ID for several attempts.
+inline constexpr std::size_t kMaxFoundRecordCount = 16;
+
+// Appends at least the first of `records`, and returns how many. It removes the oldest segments to keep within
+// `config.max_size`, and to leave free 1 GiB or a tenth of the file system, whichever is less. Throws
+// std::runtime_error.
+std::size_t append_records(const FileConfig& config, std::span<const Record> records);
+
+// Returns the JSON of the records of `call_id`, newest first. Throws std::runtime_error.
+std::vector<std::string> find_records(const std::filesystem::path& directory, std::string_view call_id);
+
+}  // namespace pomona::records
