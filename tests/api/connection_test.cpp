@@ -152,6 +152,8 @@ TEST_F(Connection, StreamsEventsAsSingleLines) {
   server->publish_event({control::Event::Type::call_reaped, Epoch{3}, "a\n\nevent: b", "idle_timeout", 1});
   EXPECT_THAT(client.read_text("}\n\n"),
               AllOf(StartsWith("event: call_reaped\ndata: {"), HasSubstr(R"("subject":"a\n\nevent: b")")));
+  server->publish_event({.type = control::Event::Type::call_ended, .record = R"({"mos":4.40})"});
+  EXPECT_THAT(client.read_text("}\n\n"), HasSubstr(R"("duration_ms":0,"record":{"mos":4.40}})"));
   config.token = "rotated-token";
   server->update_config(config);
   EXPECT_EQ(client.read_text(), "");

@@ -22,6 +22,7 @@ int main() {
                                       load, load});
   }
   backend.set_status(status);
+  backend.add_record(test::make_ended_call(test::make_example_call("<i>ended")));
 
   api::Server server(test::make_server_config(), backend);
   server.publish_event({control::Event::Type::takeover, Epoch{3}, "", "active_silent", 120398, 38ms});

@@ -6,6 +6,7 @@
 #include "api/call_record.hpp"
 #include "control/call_service.hpp"
 #include "control/candidate_arbiter.hpp"
+#include "tests/records/example_call.hpp"
 #include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {
@@ -15,9 +16,10 @@ namespace pomona::test {
 class TableBackend : public api::Backend, private control::Effects {
  public:
   static constexpr std::uint32_t kEngineCapacity = 500'000;
-  static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 950, 95, 2.5, 1000};
 
   std::function<std::string()> format_metrics = [] { return "pomona_calls 0\n"; };
+  // Of every leg.
+  dataplane::LegStatistics statistics = kExampleStatistics;
 
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
@@ -75,6 +77,17 @@ class TableBackend : public api::Backend, private control::Effects {
   }
 
   std::string collect_metrics() override { return format_metrics(); }
+
+  void add_record(const control::EndedCall& call) {
+    const std::lock_guard lock(mutex_);
+    records_[std::string(call.call.get_id())].push_back(format_example_record(complete_call(call), status_.name));
+  }
+
+  void find_records(std::string id, api::ResponseHandler handler) override {
+    const std::lock_guard lock(mutex_);
+    if (!records_.contains(id)) return handler({control::Outcome::not_found, "this relay has no record"});
+    handler({.message = fmt::format(R"({{"records":[{}]}})", fmt::join(records_[id], ","))});
+  }
 
   void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) override {
     api::RelayStatus status = get_status();
@@ -225,7 +238,7 @@ class TableBackend : public api::Backend, private control::Effects {
     state_.get_transaction() = {};
     did_wait_for_drain_ = result.waits_for_drain;
     if (result.includes_statistics) {
-      for (control::LegRecord& leg : result.response.calls.front().legs) leg.statistics = kStatistics;
+      for (control::LegRecord& leg : result.response.calls.front().legs) leg.statistics = statistics;
     }
     return std::move(result.response);
   }
@@ -249,6 +262,7 @@ class TableBackend : public api::Backend, private control::Effects {
   control::CallService calls_{config_, state_, responses_, links_, tokens_, counters_};
   api::RelayStatus status_{"relay-0",     GroupId{0}, api::Role::active,      Epoch{3},
                            kFeatureLevel, "relay-0",  {"relay-2", "relay-1"}, {}};
+  std::map<std::string, std::vector<std::string>> records_;
   std::optional<control::Response> forced_response_;
   std::chrono::seconds last_idle_timeout_{};
   bool did_wait_for_drain_ = false;

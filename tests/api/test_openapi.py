@@ -33,6 +33,8 @@ EXCHANGES: list[tuple[str, str, str, Any, int]] = [
     ("DELETE /v1/calls/{id}", "a", "", None, 204),
     ("DELETE /v1/calls/{id}", "a", "", None, 404),
     ("PUT /v1/calls/{id}", "a", "", CALL, 410),
+    ("GET /v1/records/{id}", "%3Ci%3Eended", "", None, 200),
+    ("GET /v1/records/{id}", "b", "", None, 404),
     ("GET /v1/status", "", "", None, 200),
     ("GET /v1/engines", "", "", None, 200),
     ("POST /v1/engines/{name}/drain", "engine-0", "", None, 200),

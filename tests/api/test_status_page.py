@@ -19,3 +19,10 @@ def test_page_asks_again_after_wrong_token(server: dict[str, Any], tmp_path: Pat
     assert "rejected the token" in document
     assert '<form id="login">' in document
     assert "relay-0" not in document
+
+
+def test_page_finds_an_ended_call(server: dict[str, Any], tmp_path: Path) -> None:
+    document = render_page(server["url"] + "/?call=%3Ci%3Eended#token=read-only-token", tmp_path)
+    for expected_text in ["&lt;i&gt;ended", "takeovers: 1", "engines: engine-0, engine-1", ">10<", ">3.36<"]:
+        assert expected_text in document
+    assert "<i>" not in document

@@ -1,6 +1,6 @@
 #include <vector>
 
-#include "continuity/receiver_report.hpp"
+#include "continuity/quality_meter.hpp"
 #include "continuity/rtcp_translator.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -10,8 +10,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!compound) return 0;
   RtcpTranslator translator;
   const continuity::SourceView source{.sequence_offset = 7, .highest_sequence = 100, .packet_count = 1};
-  continuity::ReceiverReport report;
-  update_receiver_report(report, *compound, Ssrc{}, {51, 100, 8000});
+  continuity::QualityMeter meter;
+  meter.record_sent_rtcp({data, size}, 1s);
+  meter.record_received_rtcp(*compound, size, Ssrc{}, continuity::OutputView{51, 100, 8000}, 2s);
+  const continuity::ReceiverReport& report = meter.get_receiver_report();
+  check_invariant(meter.get_quality().round_trip_ms.maximum <= 1000, "a round trip is at most the elapsed time");
   check_invariant(report.lost_packet_count <= report.expected_packet_count && report.expected_packet_count <= 50,
                   "a receiver report describes only packets that were sent");
   for (const auto translate : {&RtcpTranslator::translate_to_remote, &RtcpTranslator::translate_to_engine}) {

@@ -73,13 +73,45 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
 }
 
 TEST_F(Ctl, ShowsAndDeletesCall) {
+  config.relays = {{RelayId{0}, "relay-0", url}};
+  server->update_config(config);
   create_call("a/b?c@host");
   EXPECT_EQ(run_command("calls list"),
             "ID          SERVICE  ENGINE    AGE      CODECS  REMOTES\n"
             "a/b?c@host  echo     engine-0  0:00:00  PCMU    198.18.0.10:4000\n");
-  EXPECT_THAT(run_command("calls show a/b?c@host"), ContainsRegex("1000 +990 +10 +1.00% +1.25 +10.00% +2.50? +-\n"));
+  EXPECT_THAT(run_command("calls show a/b?c@host"), AllOf(ContainsRegex("\n198.18.0.10:4000 +[^ ]+ +990 +10 +1.00% +1.50 +4.00 +40.00 +4.30\n"),
+ ContainsRegex(" 198.18.0.10:4000 +1000 +95 +10.00% +3.00 +8.00 +40.00 +3.36\n")));
   EXPECT_THAT(run_command("calls delete a/b?c@host"), HasSubstr("Deleted"));
   EXPECT_THAT(run_command("calls show a/b?c@host"), HasSubstr(R"(answered 404: call "a/b?c@host" does not exist)"));
+}
+
+TEST_F(Ctl, ShowsAnEndedCallFromTheBestRecordOfAnyRelay) {
+  TableBackend peer_backend;
+  peer_backend.set_status({.name = "relay-2", .role = api::Role::standby});
+  const api::Server peer(config, peer_backend);
+  config.relays = {{RelayId{0}, "relay-0", url},
+                   {RelayId{1}, "relay-1", "http://" + to_string(allocate_loopback_endpoint())},
+                   {RelayId{2}, "relay-2", fmt::format("http://127.0.0.1:{}", peer.get_port())}};
+  server->update_config(config);
+  EXPECT_THAT(run_command("calls show a"), HasSubstr("does not exist\n  the records of \"relay-1\" were not searched"));
+
+  control::EndedCall call = make_ended_call(make_example_call("a"));
+  call.engine_name = "\x1b[2J";
+  peer_backend.add_record(call);
+  call.is_on_active = false;
+  backend.add_record(call);
+  EXPECT_THAT(run_command("calls show a"),
+              AllOf(ContainsRegex("Recorded by +relay-2\n"), ContainsRegex("Takeovers +1\n"), HasSubstr(R"("\x1b[2J")"),
+                    ContainsRegex("engine-0 +2027-01-15T07:59:20.000Z +yes\n"), ContainsRegex("1000 +95 +10.00% ")));
+  EXPECT_THAT(run_command("calls show a --json"), Not(HasSubstr("earlier_records")));
+  call.creation_time = 900s;
+  backend.add_record(call);
+  EXPECT_EQ(boost::json::parse(run_command("calls show a --json")).at("earlier_records").as_array().size(), 1U);
+
+  create_call("a");
+  EXPECT_THAT(run_command("calls show a"), HasSubstr("\nAge "));
+  backend.force_response(control::Response{control::Outcome::not_active, "there is no active"});
+  EXPECT_THAT(run_command("calls show a"), ContainsRegex("Warning +a later call may be in progress"));
 }
 
 TEST_F(Ctl, ListsCallsAcrossPages) {

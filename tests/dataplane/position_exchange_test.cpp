@@ -85,6 +85,40 @@ class PositionExchangeTest : public testing::Test {
     }
   }
 
+  // Each SBC reports the loss of one of the packets that it has been sent.
+  void send_receiver_reports() {
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) {
+      const SetLeg leg = make_leg(slot);
+      Frame report{0x81, 201, 0, 7};
+      report.resize(32);
+      packet::store_big_endian(&report[8], leg.ssrc);
+      report[15] = 1;
+      packet::store_big_endian(&report[18], latest_headers_.at(leg.ssrc).sequence_number);
+      inject_frame(active, make_remote_frame(leg, report));
+    }
+  }
+
+  // Ends every leg, and expects the standby to have what the active has measured, which includes one report.
+  void expect_final_quality() {
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) submit_to_both(ClearLeg{LegSlot{slot}});
+    advance_time(5ms);
+    std::vector<FinalLegStatistics> expected;
+    std::vector<FinalLegStatistics> copies;
+    active.dataplane.take_final_statistics(expected);
+    standby.dataplane.take_final_statistics(copies);
+    for (auto* legs : {&expected, &copies}) {
+      ASSERT_EQ(legs->size(), kLegCount);
+      std::ranges::sort(*legs, {}, &FinalLegStatistics::slot);
+    }
+    for (std::uint32_t slot = 0; slot < kLegCount; ++slot) {
+      const LegStatistics& copy = copies[slot].statistics;
+      ASSERT_EQ(copies[slot].ssrc, make_leg(slot).ssrc);
+      ASSERT_EQ(copy.quality, expected[slot].statistics.quality);
+      ASSERT_GT(copy.quality.jitter_ms.count, 0U);
+      ASSERT_EQ(std::tuple(copy.reported_expected_count, copy.reported_lost_count), std::tuple(3, 1));
+    }
+  }
+
   void take_over(bool is_switchover) {
     if (is_switchover) active.dataplane.submit_command(SetRole{.epoch = kPreviousEpoch, .successor = kRelay.mac});
     is_active_running_ = is_switchover;
@@ -217,6 +251,25 @@ TEST_F(PositionExchangeTest, LateTotalsDoNotReachTheNextLegOfASlot) {
   }
   advance_time(400ms);
   expect_totals(0, 0, 0);
+}
+
+TEST_F(PositionExchangeTest, StandbyGetsEachRtcpReportInTheNextRound) {
+  exchange_audio(active, 0, 3);
+  advance_time(1100ms);
+  send_receiver_reports();
+  advance_time(140ms);
+  expect_final_quality();
+}
+
+TEST_F(PositionExchangeTest, StandbyThatMissedTheQualityGetsItLater) {
+  exchange_audio(active, 0, 3);
+  advance_time(1100ms);
+  link_delay = 1h;
+  send_receiver_reports();
+  advance_time(200ms);
+  link_delay = {};
+  advance_time(10200ms);
+  expect_final_quality();
 }
 
 TEST_F(PositionExchangeTest, StepIsSmallBetweenRelaysWithDifferentWorkerCounts) {

@@ -58,6 +58,19 @@ TEST_F(RelayConfigTest, EtcdTableIsIgnoredWithAWarningAndCanGoInAReload) {
   EXPECT_TRUE(check_reloadable(config, parse_example().value()));
 }
 
+TEST_F(RelayConfigTest, RecordsAreInTheStateDirectoryUnlessMovedOrTurnedOff) {
+  const auto parse_records = [&](const std::string& keys) {
+    const std::string text = config::load_file("packaging/examples/relay.toml").value();
+    return parse_relay_config("state_directory = '.'\n" + absl::StrReplaceAll(text, {{"[records]", "[records]\n" + keys + "\n#"}}),
+                              directory.get_path() / "relay.toml");
+  };
+  EXPECT_EQ(parse_records("").value().records.directory.lexically_normal(), directory.get_path() / "records");
+  EXPECT_EQ(parse_records("directory = '/calls'").value().records.directory, "/calls");
+  EXPECT_EQ(parse_records("max_size_mib = 5000").value().records.max_size, std::uint64_t{5000} << 20);
+  EXPECT_EQ(parse_records("max_size_mib = 0").value().records.directory, "");
+  EXPECT_THAT(parse_records("max_size_mib = -1").error(), HasSubstr("records.max_size_mib"));
+}
+
 TEST_F(RelayConfigTest, MisspelledPortTypeIsTheOnlyError) {
   EXPECT_THAT(parse_example("\"xdp\"", "'af_xdp'").error(), testing::MatchesRegex("[^\n]*port.type: [^\n]*af_xdp\""));
 }

@@ -120,7 +120,11 @@ def test_ctl_moves_and_deletes_a_call(cluster: Cluster) -> None:
     assert query_ctl(cluster, "status")["name"] == successor
     assert query_ctl(cluster, "groups " + cluster.description["client_address"])["groups"][0]["group"] == 0
     run_ctl(cluster, f"calls delete {call_id}")
-    assert call_id in run_ctl(cluster, f"calls show {call_id}", expected_exit_code=1)
+    record = query_ctl(cluster, f"calls show {call_id}")
+    assert (record["cause"], record["takeover_count"], record["engine_failure_count"]) == ("api_delete", 1, 0)
+    assert [(entry["engine"], entry["failed"]) for entry in record["previous_engines"]] == [(engine, False)]
+    assert call_id in run_ctl(cluster, f"calls delete {call_id}", expected_exit_code=1)
+    assert "unknown-call" in run_ctl(cluster, "calls show unknown-call", expected_exit_code=1)
 
 
 def test_ctl_recovers_a_group_that_has_lost_most_voters(cluster: Cluster, start_process: StartProcess) -> None:

@@ -1,0 +1,1 @@
+pomona_add_test(records_test pomona_records)
