@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,8 +17,6 @@ namespace pomona::control {
 struct Config {
   // Names this relay and its group.
   replication::Config replication;
-  // The other relays of the group.
-  std::set<RelayId> peers;
   // The cluster secret, which makes pin tokens unpredictable.
   ClusterSecret secret;
   Ipv4Address media_address{};
@@ -28,8 +25,6 @@ struct Config {
   std::vector<GroupPrefix> group_prefixes;
   // The first virtual IP of each group. If it is empty, groups exchange no claims.
   std::map<GroupId, Ipv4Address> group_addresses;
-  // An engine with one of these as its media address fails together with this relay.
-  std::vector<Ipv4Address> host_addresses;
 
   // The longest time that a packet may take from the relay to an SBC.
   Duration drain_interval = 100ms;

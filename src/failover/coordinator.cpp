@@ -208,7 +208,6 @@ Assignment Coordinator::make_assignment() const {
     assignment.epoch = view->epoch;
     assignment.cause = view->cause;
     assignment.feature_level = view->feature_level;
-    assignment.lacks_clock_sample = view->active != state_.config.self && !clock_tracker_.is_valid();
     if (active_role_ || view->active != state_.config.self) assignment.active = view->active;
     if (view->has_standby(state_.config.self)) {
       assignment.role = Role::standby;

@@ -37,7 +37,7 @@ void ControlThread::submit_request(const control::Request& request, ResponseHand
 std::shared_ptr<Connection> ControlThread::connect_to_peer(ControlThread& peer, Plane plane) {
   auto connection = std::make_shared<Connection>(network_, plane, make_end(), peer.make_end());
   post_task([this, id = add_socket({connection, Connection::client, &peer_outbox_}), peer_id = peer.relay_id_] {
-    iteration_.get_links().handle_peer_open(id, peer_id);
+    iteration_.get_links().handle_peer_open(id, failover::to_voter_id(peer_id));
   });
   peer.post_task([&peer, id = peer.add_socket({connection, Connection::server, &peer.peer_outbox_})] {
     peer.iteration_.get_links().handle_peer_open(id, std::nullopt);
