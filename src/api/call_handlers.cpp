@@ -142,7 +142,8 @@ void get_call(Exchange& exchange) {
 
 void get_records(Exchange& exchange) {
   const auto format_records = [](const control::Response& result) { return HttpResponse{.body = result.message}; };
-  exchange.context.backend.find_records(exchange.path_parameter, PendingResponse(exchange).make_handler(format_records));
+  exchange.context.backend.find_records(exchange.path_parameter,
+                                        PendingResponse(exchange).make_handler(format_records));
 }
 
 void delete_call(Exchange& exchange) {

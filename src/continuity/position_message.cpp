@@ -60,7 +60,8 @@ void append_entry(const QualityCopy& copy, EncodedPositionMessage& encoded) {
 // Returns whether `input` is a list that fits in `entries`.
 template <typename Entries>
 bool take_entries(Bytes input, auto tie_entry, Entries& entries) {
-  for (typename Entries::value_type entry; entries.size() < entries.capacity() && take_fields(tie_entry(entry), input);) {
+  for (typename Entries::value_type entry;
+       entries.size() < entries.capacity() && take_fields(tie_entry(entry), input);) {
     entries.push_back(entry);
   }
   return input.empty();
@@ -124,10 +125,12 @@ std::optional<PositionMessage> decode_position_message(Bytes payload, Ipv4Addres
     return is_valid ? std::optional<PositionMessage>(reply) : std::nullopt;
   }
   if (TotalsBatch batch; type == MessageType::totals) {
-    return take_entries(input, tie_totals<LegTotals>, batch.totals) ? std::optional<PositionMessage>(batch) : std::nullopt;
+    return take_entries(input, tie_totals<LegTotals>, batch.totals) ? std::optional<PositionMessage>(batch)
+                                                                    : std::nullopt;
   }
   if (QualityBatch batch; type == MessageType::quality) {
-    return take_entries(input, tie_quality<QualityCopy>, batch.copies) ? std::optional<PositionMessage>(batch) : std::nullopt;
+    return take_entries(input, tie_quality<QualityCopy>, batch.copies) ? std::optional<PositionMessage>(batch)
+                                                                       : std::nullopt;
   }
   PositionBatch batch;
   if (type != MessageType::batch || !take_fields(std::tie(batch.epoch), input)) return std::nullopt;

@@ -3,7 +3,7 @@
 namespace pomona::continuity {
 
 Bytes update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
-                            const OutputView& output) {
+                             const OutputView& output) {
   using packet::load_big_endian;
   const std::uint32_t packet_count = output.highest_sequence + 1 - output.initial_sequence;
   Bytes latest_block;

@@ -89,7 +89,7 @@ void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord
   if (undo.fingerprint() != 0) state_.add_tombstone(get_refusal_key(Fingerprint{undo.fingerprint()}));
   if (undo.previous_call().empty()) {
     ++counters_.refused_call_count;
-    state_.erase_rule(rule);
+    state_.erase_rule(rule, proto::END_CAUSE_REFUSED);
   } else {
     UpdateCall update{.call = rules::parse_call_description(undo.previous_call())};
     update.claims = list_restoring_claims(rule, update.call);
@@ -155,6 +155,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
   state.set_version(1);
+  state.set_creation_epoch(to_underlying(rules::get_epoch(table_.get_revision())));
   state.set_creation_time_us(state_.get_time().count());
   state.set_service_start_time_us(state_.get_time().count());
   ++counters_.created_call_count;
@@ -253,7 +254,8 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     if (rule == nullptr) {
       result.response = make_not_found(request.id);
     } else {
-      state_.erase_rule(*rule);
+      state_.erase_rule(
+          *rule, request.fingerprint == Fingerprint::none ? proto::END_CAUSE_API_DELETE : proto::END_CAUSE_NG_DELETE);
       ++counters_.deleted_call_count;
     }
   }
@@ -370,7 +372,7 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
                                               .cause = "idle_timeout",
                                               .call_count = 1}});
   state_.add_tombstone(rules::compute_tombstone_key(rule->get_id()));
-  state_.erase_rule(*rule);
+  state_.erase_rule(*rule, proto::END_CAUSE_IDLE_TIMEOUT);
 }
 
 std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call,

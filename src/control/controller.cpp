@@ -391,6 +391,7 @@ void Controller::append_transaction(TimePoint now) {
   Transaction& transaction = state_.get_transaction();
   if (!executor_) {
     release_dataplane_commands(transaction);
+    report_ended_calls(transaction, /*is_on_active=*/false);
     transaction = {};
     return;
   }
@@ -431,6 +432,7 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   if (transaction.repin_batch_size > 0) {
     repin_window_.record_commit(transaction.repin_batch_size, responses_.send_barrier(/*is_urgent=*/true));
   }
+  report_ended_calls(transaction, /*is_on_active=*/true);
   for (auto& [event, start_time] : transaction.events) {
     if (start_time) event.duration = now - *start_time;
     report_event(std::move(event));

@@ -116,6 +116,8 @@ class Controller {
   // Also starts the drain of the endpoints that they release.
   void release_dataplane_commands(Transaction& transaction);
   void report_event(Event event);
+  // `transaction` has committed.
+  void report_ended_calls(Transaction& transaction, bool is_on_active);
 
   Config config_;
   Effects& effects_;

@@ -39,6 +39,16 @@ Status Controller::get_status() const {
   return status;
 }
 
+void Controller::report_ended_calls(Transaction& transaction, bool is_on_active) {
+  // A joining relay has no statistics of these calls, and may have reported them before its restart.
+  if (assignment_.role == failover::Role::joining) return;
+  for (EndedCall& call : transaction.ended_calls) {
+    call.clock = group_clock_;
+    call.is_on_active = is_on_active;
+    effects_.report_call_end(std::move(call));
+  }
+}
+
 void Controller::report_event(Event event) {
   event.epoch = assignment_.epoch;
   if (event.type == Event::Type::takeover) ++counters_.takeover_count;

@@ -51,7 +51,7 @@ void ReplicatedTable::advance_time(GroupTime now) {
 }
 
 void ReplicatedTable::put_rule(proto::PutRule& state, const rules::CallDescription& call) {
-  table_->put_rule(state, call, *this);
+  table_->put_rule(state, call, time_, *this);
   state.mutable_call()->assign(call.serialized.get_bytes());
   append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
 }
@@ -68,8 +68,11 @@ void ReplicatedTable::add_tombstone(std::uint64_t key, std::chrono::seconds life
   });
 }
 
-void ReplicatedTable::erase_rule(const rules::Rule& rule) {
-  execute_command([&](proto::Command& command) { command.set_erase_rule(to_underlying(rule.get_first_slot())); });
+void ReplicatedTable::erase_rule(const rules::Rule& rule, proto::EndCause cause) {
+  execute_command([&](proto::Command& command) {
+    command.set_erase_rule(to_underlying(rule.get_first_slot()));
+    command.set_end_cause(cause);
+  });
 }
 
 void ReplicatedTable::put_engine(const proto::EngineRecord& record) {
@@ -159,6 +162,20 @@ void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
   if (rule.pin.is_set())
     transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});
+}
+
+void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) {
+  EndedCall& call =
+      transaction_.ended_calls.emplace_back(EndedCall{.call = rule.call,
+                                                      .cause = cause,
+                                                      .creation_time = rule.creation_time,
+                                                      .end_time = time,
+                                                      .creation_epoch = Epoch{rule.creation_epoch},
+                                                      .end_epoch = rules::get_epoch(table_->get_revision()),
+                                                      .engine_history = rule.engine_history,
+                                                      .recordings = rule.recordings});
+  for (const rules::Leg& leg : rule.legs) call.legs.push_back({leg.slot, leg.ssrc, leg.is_detached});
+  if (rule.pin.is_set()) call.engine_name = table_->get_engine(rule.pin.engine).record.name();
 }
 
 void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {

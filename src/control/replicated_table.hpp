@@ -36,7 +36,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   // These are like execute_command too.
   void add_tombstone(std::uint64_t key);
   void add_tombstone(std::uint64_t key, std::chrono::seconds lifetime);
-  void erase_rule(const rules::Rule& rule);
+  void erase_rule(const rules::Rule& rule, proto::EndCause cause);
   void put_engine(const proto::EngineRecord& record);
   // Gives the table a new revision, which is at least `minimum`.
   void advance_revision(rules::Revision minimum = 0);
@@ -65,6 +65,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
 
   void handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) override;
   void handle_rule_erasure(const rules::Rule& rule) override;
+  void handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) override;
   void handle_mapping_change(const rules::Leg& leg) override;
   void handle_endpoint_release(Endpoint remote) override;
   void handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) override;

@@ -81,6 +81,7 @@ struct Transaction {
   std::vector<Endpoint> released_endpoints;
   std::vector<PendingResponse> responses;
   std::vector<PendingEvent> events;
+  std::vector<EndedCall> ended_calls;
   // What the entry takes of the RepinWindow.
   std::size_t repin_batch_size = 0;
 };

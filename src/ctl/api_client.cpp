@@ -54,12 +54,17 @@ bool is_loopback(const net::Url& url) {
 // Returns whether a request to `url` crosses a network without encryption.
 bool exposes_token(const net::Url& url) { return !url.uses_tls && !is_loopback(url); }
 
-// Probes first instead of retrying the request on the next relay, because a switchover must not run twice.
-net::Url select_relay(const std::string& urls, const std::string& token, const net::HttpClientOptions& http_options) {
+std::vector<net::Url> parse_urls(const std::string& urls) {
   std::vector<net::Url> relays;
   for (const auto url : absl::StrSplit(urls, ',')) {
     relays.push_back(get_value_or_throw(net::parse_url(std::string(absl::StripAsciiWhitespace(url))), "--url"));
   }
+  return relays;
+}
+
+// Probes first instead of retrying the request on the next relay, because a switchover must not run twice.
+net::Url select_relay(const std::vector<net::Url>& relays, std::string_view source, const std::string& token,
+                      const net::HttpClientOptions& http_options) {
   if (relays.size() == 1) return relays.front();
   std::optional<net::Url> inactive_relay;
   std::string errors;
@@ -77,7 +82,7 @@ net::Url select_relay(const std::string& urls, const std::string& token, const n
     // An active without a media link does not serve, but has the group's status.
     if (!inactive_relay || status.at("role") == "active") inactive_relay = relay;
   }
-  if (!inactive_relay) throw std::runtime_error("no relay of --url answers:" + errors);
+  if (!inactive_relay) throw std::runtime_error(fmt::format("no relay of {} answers:{}", source, errors));
   return *inactive_relay;
 }
 
@@ -87,7 +92,7 @@ ApiClient::ApiClient(const ClientOptions& options)
     : http_options_{.tls = {.ca_file = options.ca_file}},
       timeout_(std::chrono::seconds(options.timeout_s)),
       token_(load_token(options)),
-      server_(select_relay(options.urls, token_, http_options_)) {}
+      server_(select_relay(parse_urls(options.urls), "--url", token_, http_options_)) {}
 
 json::value ApiClient::send_request(std::string method, const std::string& target) {
   net::HttpRequest request{.method = std::move(method),
@@ -98,26 +103,36 @@ json::value ApiClient::send_request(std::string method, const std::string& targe
     net::BlockingHttpClient client(server_, http_options_);
     net::HttpResponse response = get_value_or_throw(client.send_request(request), server_.get_origin());
     if (response.status != kTemporaryRedirect) return decode_response(response, server_);
-    switch_server(response.headers["location"], "redirect");
+    server_ = parse_peer_url(response.headers["location"], "redirect");
     request.target = server_.target;
   }
   throw std::runtime_error(fmt::format("no active relay was found in {} redirects", kMaxRedirectCount));
 }
 
-ApiClient ApiClient::select_peer(std::string_view url) const {
+json::value ApiClient::fetch_active_status() {
+  // Only an active that can commit answers this request; any other relay redirects it.
+  send_request("GET", "/v1/calls?limit=1");
+  return send_request("GET", "/v1/status");
+}
+
+ApiClient ApiClient::select_peer(const json::array& urls) const {
+  if (urls.empty()) throw std::runtime_error("api_urls is not configured");
+  std::vector<net::Url> relays;
+  for (const json::value& url : urls) relays.push_back(parse_peer_url(url.as_string(), "request"));
   ApiClient client = *this;
-  client.switch_server(url, "request");
+  client.server_ = select_relay(relays, "api_urls", token_, http_options_);
   client.timeout_ = std::min(timeout_, kProbeTimeout);
   return client;
 }
 
-void ApiClient::switch_server(std::string_view url, std::string_view source) {
-  const net::Url server = get_value_or_throw(net::parse_url(url), source);
+net::Url ApiClient::parse_peer_url(std::string_view url, std::string_view purpose) const {
+  net::Url server = get_value_or_throw(net::parse_url(url), purpose);
   if ((server_.uses_tls && !server.uses_tls) || (exposes_token(server) && !exposes_token(server_))) {
-    throw std::runtime_error(fmt::format("the {} to {} would send the token without TLS; to permit that, pass it as --url",
-                                         source, server.get_origin()));
+    throw std::runtime_error(
+        fmt::format("the {} to {} would send the token without TLS; to permit that, pass it as --url", purpose,
+                    server.get_origin()));
   }
-  server_ = server;
+  return server;
 }
 
 bool ApiClient::is_relay_healthy(std::string_view url) const {

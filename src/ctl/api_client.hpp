@@ -31,14 +31,16 @@ class ApiClient {
   // Returns the JSON of a 2xx response (null if it has no body). Follows redirects to the active relay, which then
   // gets the later requests too.
   boost::json::value send_request(std::string method, const std::string& target);
-  // Returns a client of another relay of the group, with a short timeout.
-  ApiClient select_peer(std::string_view url) const;
+  // Returns the status of the active, which then gets the later requests.
+  boost::json::value fetch_active_status();
+  // Returns a client with a short timeout for other relays, of which it selects one as the constructor does.
+  ApiClient select_peer(const boost::json::array& urls) const;
   // Returns whether the relay at `url` answers, and is a serving active or a healthy standby. It gets no token.
   bool is_relay_healthy(std::string_view url) const;
 
  private:
   // Refuses a `url` that protects the token less than the present one.
-  void switch_server(std::string_view url, std::string_view source);
+  net::Url parse_peer_url(std::string_view url, std::string_view purpose) const;
 
   net::HttpClientOptions http_options_;
   Duration timeout_;

@@ -1,80 +1,110 @@
 #include "ctl/call_lookup.hpp"
 
 #include <boost/json/serialize.hpp>
-#include <future>
 #include <map>
 
-#include "ctl/views.hpp"
+#include "ctl/fleet.hpp"
 
 namespace pomona::ctl {
 namespace {
 
 namespace json = boost::json;
 
-json::array fetch_records(ApiClient client, std::string_view id) {
+json::value fetch_records(std::string_view id, ApiClient client) {
   try {
-    return client.send_request("GET", "/v1/records/" + encode_url_component(id)).at("records").as_array();
+    return client.send_request("GET", "/v1/records/" + encode_url_component(id)).at("records");
   } catch (const NotFoundError&) {
-    return {};
+    return json::array();
   }
 }
 
 bool is_from_active(const json::value& record) { return record.at("role") == "active"; }
 
-// Every relay that was running has a record of a call, and that of the active has the exact totals. Appends to
-// `errors` why a relay could not be searched.
-json::array collect_records(ApiClient client, std::string_view id, std::string& errors) {
-  std::map<std::string, json::value> records_by_key;
-  const auto add_records = [&](const json::value& relay_name, const std::function<json::array()>& get_records) {
-    try {
-      for (const json::value& record : get_records()) {
-        const auto entry = records_by_key.emplace(record.at("key").as_string(), record).first;
-        if (is_from_active(record)) entry->second = record;
-      }
-    } catch (const std::runtime_error& error) {
-      errors += fmt::format("\n  the records of {} were not searched: {}", json::serialize(relay_name), error.what());
-    }
-  };
+// Every relay that was running has a record of a call, and that of the active has the exact totals. So the others are
+// asked only if the relay of `client` lacks that one.
+std::vector<Answer> collect_records(ApiClient client, std::string_view id) {
   const json::value status = client.send_request("GET", "/v1/status");
-  add_records(status.at("name"), [&] { return fetch_records(client, id); });
-  if (records_by_key.empty() || !std::ranges::all_of(records_by_key, is_from_active, &decltype(records_by_key)::value_type::second)) {
-    std::vector<std::pair<json::value, std::future<json::array>>> lookups;
-    for (const json::value& relay : get_optional_array(status, "relays")) {
-      if (relay.at("name") == status.at("name")) continue;
-      lookups.emplace_back(relay.at("name"), std::async(std::launch::async, [&client, id, relay] {
-                             return fetch_records(client.select_peer(relay.at("api_url").as_string()), id);
-                           }));
-    }
-    for (auto& lookup : lookups) add_records(lookup.first, [&] { return lookup.second.get(); });
+  std::vector<Answer> answers(1);
+  answers[0].source = status.at("name");
+  try {
+    const json::array& records = (*answers[0].result = fetch_records(id, client)).as_array();
+    if (!records.empty() && std::ranges::all_of(records, is_from_active)) return answers;
+  } catch (const std::runtime_error& error) {
+    answers[0].result = make_error("{}", error.what());
+  }
+  std::ranges::move(query_other_relays(client, status, std::bind_front(fetch_records, id)),
+                    std::back_inserter(answers));
+  return answers;
+}
+
+// Returns an object with the member "call", or else with "records", "errors", and "failure" if no active has answered.
+json::value search_group(std::string_view id, ApiClient client) {
+  json::object result;
+  const ApiClient first_client = client;
+  try {
+    return json::object{{"call", client.send_request("GET", "/v1/calls/" + encode_url_component(id))}};
+  } catch (const NotFoundError&) {
+    // The client now asks the active.
+  } catch (const std::runtime_error& error) {
+    result["failure"] = error.what();
+    client = first_client;
   }
   json::array records;
-  for (auto& [key, record] : records_by_key) records.push_back(std::move(record));
-  std::ranges::sort(records, std::greater(), [](const json::value& record) { return std::string_view(record.at("end_time").as_string()); });
-  return records;
+  std::string errors;
+  for (const auto& [relay, found] : collect_records(client, id)) {
+    if (found) {
+      records.insert(records.end(), found->as_array().begin(), found->as_array().end());
+    } else {
+      errors += fmt::format("\n  the records of {} were not searched: {}", json::serialize(relay), found.error());
+    }
+  }
+  result["records"] = std::move(records);
+  result["errors"] = errors;
+  return result;
 }
 
 }  // namespace
 
 json::value find_call(const ClientOptions& options, std::string_view id) {
-  ApiClient client(options);
-  const ApiClient first_client = client;
-  std::string errors;
-  std::string warning;
+  const ApiClient client(options);
   try {
-    return client.send_request("GET", "/v1/calls/" + encode_url_component(id));
-  } catch (const NotFoundError& error) {
-    errors = error.what();
-  } catch (const std::runtime_error& error) {
-    errors = error.what();
-    warning = "a later call may be in progress: " + errors;
-    client = first_client;
+    // A call in progress in this group waits for no other one.
+    return ApiClient(client).send_request("GET", "/v1/calls/" + encode_url_component(id));
+  } catch (const std::runtime_error&) {
+    // search_group reports the cause.
   }
-  json::array records = collect_records(client, id, errors);
-  if (records.empty()) throw std::runtime_error(errors);
+  std::map<std::string, json::value> records_by_key;
+  std::string failures;
+  std::string errors;
+  for (auto& [group, result] : query_groups(client, std::bind_front(search_group, id))) {
+    if (json::value* call = result ? result->as_object().if_contains("call") : nullptr) {
+      call->as_object()["group"] = group;
+      return *call;
+    }
+    if (!result || result->as_object().contains("failure")) {
+      failures += fmt::format("\n  group {}: {}", json::serialize(group),
+                              result ? result->at("failure").as_string().c_str() : result.error());
+    }
+    if (!result) continue;
+    errors += std::string_view(result->at("errors").as_string());
+    for (const json::value& record : result->at("records").as_array()) {
+      json::value& entry = records_by_key[std::string(record.at("key").as_string())];
+      if (entry.is_null() || is_from_active(record)) entry = record;
+    }
+  }
+  if (records_by_key.empty()) {
+    throw std::runtime_error(fmt::format("call {:?} {}{}{}", id,
+                                         failures.empty() ? "does not exist, and has no record" : "was not found",
+                                         failures, errors));
+  }
+  json::array records;
+  for (auto& [key, record] : records_by_key) records.push_back(std::move(record));
+  std::ranges::sort(records, std::greater(),
+                    [](const json::value& record) { return std::string_view(record.at("end_time").as_string()); });
   json::object newest = std::move(records.front().as_object());
   records.erase(records.begin());
   if (!records.empty()) newest["earlier_records"] = std::move(records);
-  if (!warning.empty()) newest["warning"] = warning;
+  if (!failures.empty()) newest["warning"] = "a later call may be in progress" + failures;
   return newest;
 }
 

@@ -4,9 +4,9 @@
 
 namespace pomona::ctl {
 
-// Returns the call `id` if it is in progress, and otherwise its newest record. That has the member "earlier_records"
-// if the identifier has more, and "warning" if no active could say whether a later call is in progress. Throws
-// std::runtime_error.
+// Returns the call `id` if it is in progress in any group, and otherwise its newest record. A call of another group
+// gets the member "group". A record gets "earlier_records" if the identifier has more, and "warning" if a group could
+// not say whether a later call is in progress. Throws std::runtime_error.
 boost::json::value find_call(const ClientOptions& options, std::string_view id);
 
 }  // namespace pomona::ctl

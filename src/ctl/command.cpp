@@ -6,6 +6,7 @@
 
 #include "ctl/api_client.hpp"
 #include "ctl/call_lookup.hpp"
+#include "ctl/fleet.hpp"
 #include "ctl/readiness.hpp"
 #include "ctl/views.hpp"
 
@@ -26,12 +27,15 @@ struct Options {
   ReadinessOptions readiness;
   bool waits = false;
   bool is_confirmed = false;
+  bool covers_fleet = false;
 };
 
 struct Output {
   // Printed with --json.
   json::value document;
   std::string text;
+  // If set, the command fails with it after it has printed its output.
+  std::string error;
 };
 
 using Action = Output (*)(const Options&);
@@ -46,7 +50,23 @@ std::string make_query(std::string_view key, std::string_view value) {
   return value.empty() ? "" : fmt::format("?{}={}", key, encode_url_component(value));
 }
 
-Output show_status(const Options& options) { return fetch_resource(options, "/v1/status", format_status); }
+Output show_status(const Options& options) {
+  if (!options.covers_fleet) return fetch_resource(options, "/v1/status", format_status);
+  Output output{json::object{{"groups", json::array()}}};
+  const auto fetch_status = [](ApiClient client) { return client.fetch_active_status(); };
+  for (const auto& [group, status] : query_groups(ApiClient(options.client), fetch_status)) {
+    json::object entry{{"group", group}};
+    if (status) {
+      entry["status"] = *status;
+    } else {
+      entry["error"] = status.error();
+      output.error = "not every group has answered";
+    }
+    output.document.at("groups").get_array().emplace_back(std::move(entry));
+  }
+  output.text = format_fleet(output.document);
+  return output;
+}
 
 Output list_engines(const Options& options) { return fetch_resource(options, "/v1/engines", format_engines); }
 
@@ -82,12 +102,6 @@ Output delete_call(const Options& options) {
   return {json::object{{"result", "ok"}}, fmt::format("Deleted call {:?}.\n", options.subject)};
 }
 
-json::value fetch_active_status(ApiClient& client) {
-  // Only an active that can commit answers this request; any other relay redirects it.
-  client.send_request("GET", "/v1/calls?limit=1");
-  return client.send_request("GET", "/v1/status");
-}
-
 // Polls the active's status until `check_status` accepts it, and returns it. Throws the last error on timeout.
 json::value wait_for_status(const Options& options, const std::function<Result<>(const json::value&)>& check_status) {
   const TimePoint deadline = Clock::now() + std::chrono::seconds(options.client.timeout_s);
@@ -95,7 +109,7 @@ json::value wait_for_status(const Options& options, const std::function<Result<>
     Result<> result;
     try {
       ApiClient client(options.client);
-      json::value status = fetch_active_status(client);
+      json::value status = client.fetch_active_status();
       result = check_status(status);
       if (result) return status;
     } catch (const std::runtime_error& error) {
@@ -140,7 +154,7 @@ Output resume_engine(const Options& options) {
 
 Output request_switchover(const Options& options) {
   ApiClient client(options.client);
-  if (fetch_active_status(client).at("name").as_string() == options.subject) {
+  if (client.fetch_active_status().at("name").as_string() == options.subject) {
     return {json::object{{"result", "ok"}}, fmt::format("Relay {:?} is already active.\n", options.subject)};
   }
   const json::value document = client.send_request("POST", "/v1/switchover" + make_query("to", options.subject));
@@ -189,12 +203,14 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
     return parent->add_subcommand(name, description)->callback([options, action, &output] {
       const Output result = action(*options);
       output << (options->prints_json ? json::serialize(result.document) + '\n' : result.text);
+      if (!result.error.empty()) throw std::runtime_error(result.error);
     });
   };
   // Subcommands inherit fallthrough, so the common options may follow them.
   CLI::App* ctl = app.add_subcommand("ctl", "Inspect and operate a relay group")->require_subcommand(1)->fallthrough();
   add_common_options(*ctl, *options);
-  add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status);
+  add_action(ctl, "status", "Show the relay's role, its group and recent failovers", show_status)
+      ->add_flag("--fleet", options->covers_fleet, "Show one row for each group instead");
   CLI::App* wait =
       add_action(ctl, "wait", "Wait until the group has an active, standbys, voters and engines", wait_for_readiness);
   wait->add_option("--standbys", options->readiness.min_standby_count, "Minimum number of confirmed standbys")

@@ -22,7 +22,8 @@ json::value find_value(const char* pointer, const json::value& item) {
 
 struct Column {
   // Shows the value at the JSON Pointer `pointer`.
-  Column(const char* heading, const char* pointer) : heading(heading), get_value(std::bind_front(find_value, pointer)) {}
+  Column(const char* heading, const char* pointer)
+      : heading(heading), get_value(std::bind_front(find_value, pointer)) {}
   Column(const char* heading, std::function<json::value(const json::value&)> getter)
       : heading(heading), get_value(std::move(getter)) {}
 
@@ -147,11 +148,14 @@ std::string format_record(const json::value& record) {
                                             {"Engine failures", "/engine_failure_count"},
                                             {"Takeovers", "/takeover_count"},
                                             {"Metadata", "/metadata"},
+                                            {"Group", "/group"},
                                             {"Recorded by", "/relay"}});
-  if (record.as_object().contains("measured_since")) text += format_fields(record, {{"Measured since", "/measured_since"}});
+  if (record.as_object().contains("measured_since"))
+    text += format_fields(record, {{"Measured since", "/measured_since"}});
   if (record.as_object().contains("warning")) text += format_fields(record, {{"Warning", "/warning"}});
   if (const json::value* engines = record.as_object().if_contains("previous_engines")) {
-    text += '\n' + format_list(*engines, {{"PREVIOUS_ENGINE", "/engine"}, {"UNTIL", "/end_time"}, {"FAILED", "/failed"}});
+    text +=
+        '\n' + format_list(*engines, {{"PREVIOUS_ENGINE", "/engine"}, {"UNTIL", "/end_time"}, {"FAILED", "/failed"}});
   }
   text += format_recordings(record) + '\n';
   text += format_list(record.at("legs"), {{"LOCAL", "/local"},
@@ -162,7 +166,8 @@ std::string format_record(const json::value& record) {
                                           {"DETACHED", "/detached"},
                                           {"WRONG_SOURCE", "/statistics/wrong_source"}});
   text += '\n' + format_streams(record);
-  for (const json::value& earlier : get_optional_array(record, "earlier_records")) text += '\n' + format_record(earlier);
+  for (const json::value& earlier : get_optional_array(record, "earlier_records"))
+    text += '\n' + format_record(earlier);
   return text;
 }
 
@@ -215,6 +220,18 @@ std::string format_status(const json::value& status) {
                                               {"CAUSE", "/cause"}});
 }
 
+std::string format_fleet(const json::value& response) {
+  const auto summarize_group_engines = [](const json::value& group) {
+    return group.as_object().contains("status") ? summarize_engines(group.at("status")) : json::value();
+  };
+  return format_list(response.at("groups"), {{"GROUP", "/group"},
+                                             {"ACTIVE", "/status/active"},
+                                             {"STANDBYS", "/status/standbys"},
+                                             {"CALLS", "/status/call_count"},
+                                             {"ENGINES_UP", summarize_group_engines},
+                                             {"ERROR", "/error"}});
+}
+
 std::string format_engines(const json::value& response) {
   json::array engines = response.at("engines").as_array();
   std::ranges::sort(engines, [](const json::value& left, const json::value& right) {
@@ -251,6 +268,7 @@ std::string format_call(const json::value& call) {
                                             {"Recording", "/service/record"},
                                             {"Cost", "/cost"},
                                             {"Priority", "/priority"}});
+  if (call.as_object().contains("group")) fields += format_fields(call, {{"Group", "/group"}});
   if (call.as_object().contains("engine_error")) fields += format_fields(call, {{"Engine error", "/engine_error"}});
   return fields + format_recordings(call) + '\n' +
          format_list(call.at("legs"), {{"LOCAL", "/local"},

@@ -10,6 +10,7 @@ namespace pomona::ctl {
 boost::json::array get_optional_array(const boost::json::value& status, std::string_view key);
 
 std::string format_status(const boost::json::value& status);
+std::string format_fleet(const boost::json::value& response);
 std::string format_engines(const boost::json::value& response);
 std::string format_calls(const boost::json::value& response);
 std::string format_call(const boost::json::value& call);

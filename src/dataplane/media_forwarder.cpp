@@ -218,7 +218,8 @@ void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg)
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);
   table_.get_meter(leg).record_received_rtcp(*compound, frame.media.size(), leg.outbound.ssrc,
-                                             leg.stream.find_output(context_.stream_context), context_.get_group_time());
+                                             leg.stream.find_output(context_.stream_context),
+                                             context_.get_group_time());
   leg.has_new_quality = true;
   const MacAddress* const next_hop = resolve_engine(frame, leg.inbound);
   if (next_hop == nullptr) return;

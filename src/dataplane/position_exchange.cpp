@@ -176,8 +176,9 @@ void PositionExchange::report_leg(Leg& leg, bool is_final) {
     }
     if (sends_quality) {
       const continuity::QualityMeter& meter = table_.get_meter(leg);
-      append_entry(subscription.quality_batch, subscription.quality_batch.copies,
-                   continuity::QualityCopy{*leg.slot, leg.outbound.ssrc, meter.get_quality(), meter.get_receiver_report()});
+      append_entry(
+          subscription.quality_batch, subscription.quality_batch.copies,
+          continuity::QualityCopy{*leg.slot, leg.outbound.ssrc, meter.get_quality(), meter.get_receiver_report()});
     }
   }
 }

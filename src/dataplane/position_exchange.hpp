@@ -1,5 +1,5 @@
-// Carries stream positions, totals and quality from the active's workers to the standbys' workers, between the relays' media
-// addresses.
+// Carries stream positions, totals and quality from the active's workers to the standbys' workers, between the relays'
+// media addresses.
 #pragma once
 
 #include <map>

@@ -23,8 +23,8 @@ const NameTable<Command::Type> kCommandTypes = {{"ping", Command::Type::ping},
                                                 {"stop-recording", Command::Type::stop_recording}};
 
 // Keys that are not options.
-constexpr auto kDescriptiveKeys = std::to_array<std::string_view>(
-    {"command", "received-from", "to-label", "set-label", "xmlrpc-callback"});
+constexpr auto kDescriptiveKeys =
+    std::to_array<std::string_view>({"command", "received-from", "to-label", "set-label", "xmlrpc-callback"});
 
 const NameTable<SipKeys::Method> kMethods = {{"", SipKeys::Method::absent},       {"invite", SipKeys::Method::invite},
                                              {"ack", SipKeys::Method::ack},       {"prack", SipKeys::Method::prack},

@@ -42,7 +42,8 @@ std::uint32_t select_ssrc(const control::CallRecord& record, int index) {
     const auto& statistics = record.legs[leg_index].statistics;
     return statistics ? statistics->quality.remote_ssrc : Ssrc{};
   };
-  const bool is_usable = get_remote_ssrc(index) != Ssrc{} && (index == 0 || get_remote_ssrc(0) != get_remote_ssrc(index));
+  const bool is_usable =
+      get_remote_ssrc(index) != Ssrc{} && (index == 0 || get_remote_ssrc(0) != get_remote_ssrc(index));
   return to_underlying(is_usable ? get_remote_ssrc(index) : record.legs[index].ssrc);
 }
 
@@ -54,7 +55,8 @@ void add_ratings(const CallSession& session, const control::CallRecord& record, 
   if (!stream && record.legs.size() > 1) stream = quality.rate_received_stream(1 - index);
   if (!stream || !record.legs[index].statistics) return;
   const LegQuality& leg = record.legs[index].statistics->quality;
-  const Rating average{stream->mos, stream->loss_fraction, stream->mean_jitter_ms, static_cast<std::uint32_t>(record.age / 1s)};
+  const Rating average{stream->mos, stream->loss_fraction, stream->mean_jitter_ms,
+                       static_cast<std::uint32_t>(record.age / 1s)};
   const auto rate_report = [&](const ReportSample& report) {
     if (leg.reported_jitter_ms.count == 0) return average;
     return Rating{quality.rate_report(index, report), report.loss_fraction, report.jitter_ms, report.elapsed_s};
@@ -62,7 +64,8 @@ void add_ratings(const CallSession& session, const control::CallRecord& record, 
 
   json::object& entry = ssrcs[std::to_string(select_ssrc(record, index))].emplace_object();
   entry["cumulative loss"] = stream->lost_packet_count;
-  const auto add_rating = [&](std::string_view key, const Rating& rating, std::string_view last_key, std::int64_t last_value) {
+  const auto add_rating = [&](std::string_view key, const Rating& rating, std::string_view last_key,
+                              std::int64_t last_value) {
     entry[key] = {{"MOS", round_value(10 * rating.mos)},
                   {"round-trip time", round_value(1000 * quality.get_round_trip_ms())},
                   {"round-trip time leg", round_value(1000 * leg.round_trip_ms.mean)},

@@ -72,11 +72,13 @@ void make_room(const FileConfig& config, const Segments& segments, std::uint64_t
   const fs::space_info space = fs::space(config.directory);
   const std::uint64_t required_size = std::min(space.capacity / 10, kMaxReserveSize) + added_size;
   if (space.available + removable_size < required_size) {
-    throw std::runtime_error(fmt::format("the file system has {} bytes free, and records need {}", space.available, required_size));
+    throw std::runtime_error(
+        fmt::format("the file system has {} bytes free, and records need {}", space.available, required_size));
   }
   std::uint64_t removed_size = 0;
   for (const auto& [number, size] : segments) {
-    const bool has_room = total_size - removed_size <= config.max_size && space.available + removed_size >= required_size;
+    const bool has_room =
+        total_size - removed_size <= config.max_size && space.available + removed_size >= required_size;
     if (has_room || number == current_number) return;
     for (const std::string_view extension : {kLinesExtension, kIndexExtension}) {
       fs::remove(get_path(config.directory, number, extension));
@@ -86,7 +88,8 @@ void make_room(const FileConfig& config, const Segments& segments, std::uint64_t
 }
 
 port::Descriptor open_file(const fs::path& path) {
-  return port::Descriptor(port::check_system_call(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640), "open " + path.string()));
+  return port::Descriptor(
+      port::check_system_call(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640), "open " + path.string()));
 }
 
 // Returns the size of the whole lines of `file`.
@@ -105,7 +108,8 @@ off_t find_end_of_lines(const port::Descriptor& file) {
 
 // Makes `file` end with `bytes` at `offset`. After a failure it ends at `offset`.
 void write_tail(const port::Descriptor& file, off_t offset, std::span<const std::byte> bytes) {
-  if (lseek(file.get(), 0, SEEK_END) != offset) port::check_system_call(ftruncate(file.get(), offset), "truncate records");
+  if (lseek(file.get(), 0, SEEK_END) != offset)
+    port::check_system_call(ftruncate(file.get(), offset), "truncate records");
   for (off_t end = offset; !bytes.empty();) {
     const ssize_t size = pwrite(file.get(), bytes.data(), bytes.size(), end);
     if (size < 0) {
@@ -145,7 +149,8 @@ std::size_t append_records(const FileConfig& config, std::span<const Record> rec
   const std::uint64_t segment_size = std::min(config.max_size / kSegmentCount, kMaxSegmentSize);
   fs::create_directories(config.directory);
   const Segments segments = list_segments(config.directory);
-  auto [number, size] = segments.empty() ? std::pair<std::uint64_t, std::uint64_t>(1, 0) : std::pair<std::uint64_t, std::uint64_t>(*segments.rbegin());
+  auto [number, size] = segments.empty() ? std::pair<std::uint64_t, std::uint64_t>(1, 0)
+                                         : std::pair<std::uint64_t, std::uint64_t>(*segments.rbegin());
   if (size >= segment_size) {
     ++number;
     size = 0;
@@ -165,7 +170,8 @@ std::size_t append_records(const FileConfig& config, std::span<const Record> rec
   const off_t offset = find_end_of_lines(file);
   for (IndexEntry& entry : entries) entry.offset += offset;
   const off_t index_size = lseek(index.get(), 0, SEEK_END);
-  write_tail(index, index_size - index_size % static_cast<off_t>(sizeof(IndexEntry)), std::as_bytes(std::span(entries)));
+  write_tail(index, index_size - index_size % static_cast<off_t>(sizeof(IndexEntry)),
+             std::as_bytes(std::span(entries)));
   write_tail(file, offset, std::as_bytes(std::span(lines)));
   // Starts the writeback. Otherwise 30 s of records would reach the disk at once, and delay the journal's syncs.
   sync_file_range(file.get(), offset, 0, SYNC_FILE_RANGE_WRITE);

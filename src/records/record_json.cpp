@@ -41,7 +41,8 @@ class JsonWriter {
   void add_decimal(std::string_view key, double value) {
     const std::uint64_t hundredths = std::llround(100 * value);
     add_integer(key, hundredths / 100);
-    text_.append(std::array{'.', static_cast<char>('0' + hundredths / 10 % 10), static_cast<char>('0' + hundredths % 10)});
+    text_.append(
+        std::array{'.', static_cast<char>('0' + hundredths / 10 % 10), static_cast<char>('0' + hundredths % 10)});
   }
 
   // An empty `value` is null.
@@ -87,7 +88,8 @@ void add_statistics(JsonWriter& json, std::string_view key, const CallQuality& q
     json.add_decimal("jitter_ms", statistics.reported_jitter_ms);
     json.close_container('}');
   }
-  if (statistics.quality.round_trip_ms.count > 0) json.add_decimal("round_trip_ms", statistics.quality.round_trip_ms.mean);
+  if (statistics.quality.round_trip_ms.count > 0)
+    json.add_decimal("round_trip_ms", statistics.quality.round_trip_ms.mean);
   if (statistics.wrong_source) json.add_string("wrong_source", to_string(*statistics.wrong_source));
   json.close_container('}');
 }
@@ -157,8 +159,9 @@ void add_recordings(JsonWriter& json, const control::EndedCall& end) {
 
 std::string format_time(WallTime time) {
   const std::tm fields = fmt::gmtime(time);
-  return fmt::format("{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z", fields.tm_year + 1900, fields.tm_mon + 1, fields.tm_mday,
-                     fields.tm_hour, fields.tm_min, fields.tm_sec, time.time_since_epoch() / 1ms % 1000);
+  return fmt::format("{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z", fields.tm_year + 1900, fields.tm_mon + 1,
+                     fields.tm_mday, fields.tm_hour, fields.tm_min, fields.tm_sec,
+                     time.time_since_epoch() / 1ms % 1000);
 }
 
 std::string_view get_cause_name(proto::EndCause cause) {

@@ -41,7 +41,8 @@ void RecordStore::add_lookup(Lookup lookup) {
   std::unique_lock lock(mutex_);
   if (lookups_.size() == kMaxQueuedLookupCount) {
     lock.unlock();
-    return lookup.send_response({control::Outcome::overloaded, "too many lookups wait for the disk of the call records"});
+    return lookup.send_response(
+        {control::Outcome::overloaded, "too many lookups wait for the disk of the call records"});
   }
   lookups_.push_back(std::move(lookup));
   condition_.notify_one();
@@ -63,7 +64,8 @@ void RecordStore::write_records(std::span<const Record> records) {
 control::Response RecordStore::answer_lookup(const std::string& call_id) const {
   try {
     const std::vector<std::string> records = find_records(config_.directory, call_id);
-    if (records.empty()) return {control::Outcome::not_found, fmt::format("this relay has no record of call {:?}", call_id)};
+    if (records.empty())
+      return {control::Outcome::not_found, fmt::format("this relay has no record of call {:?}", call_id)};
     return {.message = fmt::format("{{\"records\":[{}]}}\n", fmt::join(records, ","))};
   } catch (const std::runtime_error& error) {
     return {control::Outcome::overloaded, fmt::format("cannot read the call records: {}", error.what())};

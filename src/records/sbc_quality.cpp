@@ -23,7 +23,8 @@ void SbcQuality::add_call(const proto::Call& call, const LegRecords& legs, TimeP
     const std::optional<StreamQuality> sent = quality.rate_sent_stream(index);
     if (!received && !sent) continue;
     const Ipv4Address address = to_endpoint(call.legs(index).remote()).address;
-    const bool has_label = totals_.contains(address) || totals_.size() - totals_.count(kOtherAddresses) < kMaxAddressCount;
+    const bool has_label =
+        totals_.contains(address) || totals_.size() - totals_.count(kOtherAddresses) < kMaxAddressCount;
     SbcTotals& totals = totals_[has_label ? address : kOtherAddresses];
     totals.update_time = now;
     if (received) add_stream(*received, totals.received);

@@ -181,7 +181,8 @@ void add_media_metrics(MetricList& list, const dataplane::Counters& counters, co
 void add_stream_metrics(MetricList& list, const records::StreamTotals& totals, const Labels& labels) {
   list.add_counter("pomona_sbc_streams_total", "Streams of ended calls", totals.stream_count, labels);
   list.add_counter("pomona_sbc_poor_streams_total", "Streams with a MOS below 3.6", totals.poor_stream_count, labels);
-  list.add_counter("pomona_sbc_expected_packets_total", "Their packets, lost ones included", totals.expected_packet_count, labels);
+  list.add_counter("pomona_sbc_expected_packets_total", "Their packets, lost ones included",
+                   totals.expected_packet_count, labels);
   list.add_counter("pomona_sbc_lost_packets_total", "Their lost packets", totals.lost_packet_count, labels);
   list.add_counter("pomona_sbc_mos_total", "Sum of their MOS", totals.mos, labels);
   list.add_counter("pomona_sbc_jitter_seconds_total", "Sum of their mean jitter", totals.jitter_ms / 1000, labels);
@@ -189,13 +190,16 @@ void add_stream_metrics(MetricList& list, const records::StreamTotals& totals, c
 
 void add_record_metrics(MetricList& list, const records::Counters& counters) {
   list.add_counter("pomona_written_records_total", "Call records stored", counters.written_record_count);
-  list.add_counter("pomona_dropped_records_total", "Call records lost to a full or slow disk", counters.dropped_record_count);
+  list.add_counter("pomona_dropped_records_total", "Call records lost to a full or slow disk",
+                   counters.dropped_record_count);
   for (const auto& [address, totals] : counters.sbcs) {
-    const ClientMetric::Label sbc{"sbc", address == records::SbcQuality::kOtherAddresses ? "other" : to_string(address)};
+    const ClientMetric::Label sbc{"sbc",
+                                  address == records::SbcQuality::kOtherAddresses ? "other" : to_string(address)};
     add_stream_metrics(list, totals.received, {sbc, {"direction", "from_sbc"}});
     add_stream_metrics(list, totals.sent, {sbc, {"direction", "to_sbc"}});
     list.add_counter("pomona_sbc_round_trips_total", "Legs with a measured round trip", totals.round_trip_count, {sbc});
-    list.add_counter("pomona_sbc_round_trip_seconds_total", "Sum of their mean round trips", totals.round_trip_ms / 1000, {sbc});
+    list.add_counter("pomona_sbc_round_trip_seconds_total", "Sum of their mean round trips",
+                     totals.round_trip_ms / 1000, {sbc});
   }
 }
 

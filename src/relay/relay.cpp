@@ -9,7 +9,8 @@
 namespace pomona::relay {
 namespace {
 
-std::jthread start_thread(std::string name, std::optional<Priority> priority, std::function<void(const std::stop_token&)> body) {
+std::jthread start_thread(std::string name, std::optional<Priority> priority,
+                          std::function<void(const std::stop_token&)> body) {
   return std::jthread([name = std::move(name), priority, body = std::move(body)](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), name.c_str());
     if (priority && !set_thread_priority(*priority)) spdlog::info("event=priority_not_permitted thread={}", name);
@@ -72,8 +73,10 @@ void Relay::start_threads() {
   threads_.push_back(start_thread("heartbeat", Priority::real_time, std::bind_front(&HeartbeatLoop::run, &heartbeat_)));
   threads_.push_back(
       start_thread("renewal", Priority::real_time, std::bind_front(&HeartbeatLoop::run_renewals, &heartbeat_)));
-  threads_.push_back(start_thread("records", std::nullopt, std::bind_front(&records::Service::run_assembler, &records_)));
-  threads_.push_back(start_thread("record-store", std::nullopt, std::bind_front(&records::Service::run_store, &records_)));
+  threads_.push_back(
+      start_thread("records", std::nullopt, std::bind_front(&records::Service::run_assembler, &records_)));
+  threads_.push_back(
+      start_thread("record-store", std::nullopt, std::bind_front(&records::Service::run_store, &records_)));
 }
 
 Result<> Relay::reload_config(const RelayConfig& config) {
@@ -155,7 +158,8 @@ std::string Relay::collect_metrics() {
   const failover::Status failover = heartbeat_.get_status();
   ControlStatus control = get_control_status(failover);
   return format_metrics({config_.failover.group, failover, std::move(control.controller), control.requests,
-                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters(), records_.get_counters()});
+                         dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters(),
+                         records_.get_counters()});
 }
 
 void Relay::find_records(std::string call_id, api::ResponseHandler handler) {

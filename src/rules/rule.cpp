@@ -56,6 +56,8 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
   rule.request_order = call.request_order.value_or(0);
   rule.call = call.serialized;
   rule.recordings.assign(command.recordings().begin(), command.recordings().end());
+  rule.engine_history = decode_engine_history(command);
+  rule.creation_epoch = command.creation_epoch();
   rule.legs.resize(command.legs_size());
   for (int index = 0; Leg & leg : rule.legs) {
     decode_leg(command.legs(index), call.legs[index], leg);
@@ -68,6 +70,8 @@ void encode_rule(const Rule& rule, proto::PutRule& command) {
   command.set_engine(to_underlying(rule.pin.engine));
   command.set_pin_token(to_underlying(rule.pin.token));
   command.mutable_recordings()->Assign(rule.recordings.begin(), rule.recordings.end());
+  encode_engine_history(rule.engine_history, command);
+  command.set_creation_epoch(rule.creation_epoch);
   command.set_version(rule.version);
   command.set_creation_time_us(rule.creation_time.count());
   command.set_service_start_time_us(rule.service_start_time.count());

@@ -17,6 +17,7 @@
 
 #include "common/endpoint_proto.hpp"
 #include "rules/call_description.hpp"
+#include "rules/engine_history.hpp"
 
 namespace pomona::rules {
 
@@ -66,11 +67,13 @@ struct Leg : LegDescription {
 struct Rule {
   Pin pin;
   std::uint32_t cost = 0;
-  bool is_emergency = false;
-  bool is_ringing = false;
+  // An Epoch; 0 if the active that created the rule did not state it.
+  std::uint32_t creation_epoch : 24 = 0;
+  bool is_emergency : 1 = false;
+  bool is_ringing : 1 = false;
   // A proto::Liveness.
-  std::uint8_t liveness = proto::LIVENESS_KNOWN;
-  bool has_request_order = false;
+  std::uint8_t liveness : 2 = proto::LIVENESS_KNOWN;
+  bool has_request_order : 1 = false;
   // Position in the CallSet of its engine, or in that of the unpinned calls.
   std::uint32_t call_set_index = 0;
   std::uint32_t version = 0;
@@ -82,6 +85,7 @@ struct Rule {
   absl::InlinedVector<Leg, 1> legs;
   SerializedCall call;
   std::forward_list<proto::RecordingPart> recordings;
+  EngineHistory engine_history;
 
   std::optional<std::uint64_t> get_request_order() const {
     return has_request_order ? std::optional(request_order) : std::nullopt;

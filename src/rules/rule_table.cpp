@@ -71,8 +71,11 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
   if (!command.has_put_rule() && command.body_case() != proto::Command::BODY_NOT_SET) ++revision_;
   switch (command.body_case()) {
     case proto::Command::kPutRule:
-      return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), observer);
+      return put_rule(command.put_rule(), parse_call_description(command.put_rule().call()), now, observer);
     case proto::Command::kEraseRule:
+      if (command.end_cause() != proto::END_CAUSE_REFUSED) {
+        observer.handle_call_end(modify_rule(LegSlot{command.erase_rule()}), command.end_cause(), now);
+      }
       return erase_rule(LegSlot{command.erase_rule()}, now, observer);
     case proto::Command::kWithdrawRule:
       return erase_rule(LegSlot{command.withdraw_rule()}, now, observer);
@@ -81,7 +84,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kFinalizeRules:
       return finalize_rules(command.finalize_rules());
     case proto::Command::kSetPins:
-      return set_pins(command.set_pins(), observer);
+      return set_pins(command.set_pins(), now, observer);
     case proto::Command::kSetMapping:
       return set_mapping(command.set_mapping(), observer);
     case proto::Command::kDetachLeg:
@@ -154,7 +157,7 @@ void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& obs
     for (const proto::Command& command : commands) prefetch_command(command, 2);
     for (auto call = calls.begin(); const proto::Command& command : commands) {
       if (command.has_put_rule()) {
-        put_rule(command.put_rule(), *call++, observer);
+        put_rule(command.put_rule(), *call++, GroupTime(batch.group_time_us()), observer);
       } else {
         apply_command(command, GroupTime(batch.group_time_us()), observer);
       }
@@ -186,7 +189,8 @@ void RuleTable::prefetch_erasure(const Rule& rule) const {
   }
 }
 
-void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer) {
+void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now,
+                         TableObserver& observer) {
   const LegSlot first_slot{command.legs(0).slot()};
   std::array<LegEndpoints, kMaxLegCount> previous_endpoints;
   const bool is_new = find_rule(first_slot) == nullptr;
@@ -210,6 +214,7 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
   Rule& rule = *rules_by_slot_[to_underlying(first_slot)];
   const Pin previous_pin = rule.pin;
   decode_rule(command, call, rule);
+  record_pin_change(rule, previous_pin, now);
   ++revision_;
   rule.revision = command.revision() != 0 ? command.revision() : revision_;
   add_to_indexes(rule);
@@ -238,7 +243,7 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
   --call_count_;
 }
 
-void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer) {
+void RuleTable::set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer) {
   ++placement_version_;
   const auto get_slot = [&](int index) { return LegSlot{command.slots(std::min(index, command.slots_size() - 1))}; };
   for (int index = 0; index < command.slots_size(); ++index) {
@@ -249,8 +254,15 @@ void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer)
     get_call_set(previous_pin).remove_rule(rule);
     rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
     rule.revision = revision_;
+    record_pin_change(rule, previous_pin, now);
     get_call_set(rule.pin).add_rule(rule);
     observer.handle_rule_change(rule, previous_pin);
+  }
+}
+
+void RuleTable::record_pin_change(Rule& rule, Pin previous_pin, GroupTime now) {
+  if (previous_pin.is_set() && previous_pin != rule.pin) {
+    add_engine_change(rule.engine_history, get_engine(previous_pin.engine).record, now);
   }
 }
 

@@ -35,6 +35,8 @@ class TableObserver {
   // `previous_pin` is unset for a new rule.
   virtual void handle_rule_change(const Rule& rule, Pin previous_pin) = 0;
   virtual void handle_rule_erasure(const Rule& rule) = 0;
+  // Precedes handle_rule_erasure, unless the setup was refused.
+  virtual void handle_call_end(const Rule& /*rule*/, proto::EndCause /*cause*/, GroupTime /*time*/) {}
   virtual void handle_mapping_change(const Leg& leg) = 0;
   // A leg no longer sends to `remote`.
   virtual void handle_endpoint_release(Endpoint remote) = 0;
@@ -55,7 +57,7 @@ class RuleTable {
   // Like apply_command for each command, but their cache misses overlap.
   void apply_batch(const proto::CommandBatch& batch, TableObserver& observer);
   // Applies `command` without parsing its call, which `call` describes.
-  void put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer);
+  void put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now, TableObserver& observer);
 
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
@@ -119,7 +121,8 @@ class RuleTable {
   // Each `depth`, from 0 to 2, reads what the previous one has loaded.
   void prefetch_command(const proto::Command& command, int depth) const;
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
-  void set_pins(const proto::SetPins& command, TableObserver& observer);
+  void set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer);
+  void record_pin_change(Rule& rule, Pin previous_pin, GroupTime now);
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);

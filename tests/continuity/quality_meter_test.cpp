@@ -80,7 +80,10 @@ TEST_F(QualityMeterTest, SamplesJitterOnlyWhilePacketsArrive) {
 }
 
 TEST_F(QualityMeterTest, CopyArrivesWholeAndAnOlderOneIsIgnored) {
-  const QualityCopy copy{LegSlot{1}, Ssrc{2}, {3, Ssrc{4}, {5, 6, 7}, 8, 9, {10, 11, 12}, {13, 14, 15}, {16, 17, 18}, {19, 20, 21}}, {22, 23, 24}};
+  const QualityCopy copy{LegSlot{1},
+                         Ssrc{2},
+                         {3, Ssrc{4}, {5, 6, 7}, 8, 9, {10, 11, 12}, {13, 14, 15}, {16, 17, 18}, {19, 20, 21}},
+                         {22, 23, 24}};
   QualityBatch batch;
   batch.copies.assign(batch.copies.capacity(), copy);
   const Authenticator key("secret", kPositionKeyPurpose);

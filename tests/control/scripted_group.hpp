@@ -27,6 +27,7 @@ struct ScriptedRelay final : DiscardedEffects {
   void send_response(RequestId id, Response response) override { responses[id] = std::move(response); }
   void report_progress(failover::Progress value) override { progress = std::move(value); }
   void report_event(Event event) override { reported_events.push_back(std::move(event)); }
+  void report_call_end(EndedCall call) override { ended_calls.push_back(std::move(call)); }
 
   failover::Member member;
   Controller controller;
@@ -48,6 +49,7 @@ struct ScriptedRelay final : DiscardedEffects {
   std::map<RequestId, Response> responses;
   failover::Progress progress;
   std::vector<Event> reported_events;
+  std::vector<EndedCall> ended_calls;
 };
 
 struct ScriptedEngine {

@@ -18,7 +18,7 @@ using testing::HasSubstr;
 
 class Ctl : public ServerFixture {
  protected:
-  // Returns the output, or "error: " and the message.
+  // Returns the output, followed after a failure by "error: " and the message.
   std::string run_command(const std::string& arguments) {
     CLI::App app;
     std::ostringstream output;
@@ -26,7 +26,7 @@ class Ctl : public ServerFixture {
     try {
       app.parse(fmt::format("ctl --url {} --token-file {} {}", url, token_file.string(), arguments));
     } catch (const std::runtime_error& error) {
-      return fmt::format("error: {}", error.what());
+      return fmt::format("{}error: {}", output.str(), error.what());
     }
     return output.str();
   }
@@ -74,15 +74,18 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
 
 TEST_F(Ctl, ShowsAndDeletesCall) {
   config.relays = {{RelayId{0}, "relay-0", url}};
+  config.groups.resize(1);
   server->update_config(config);
   create_call("a/b?c@host");
   EXPECT_EQ(run_command("calls list"),
             "ID          SERVICE  ENGINE    AGE      CODECS  REMOTES\n"
             "a/b?c@host  echo     engine-0  0:00:00  PCMU    198.18.0.10:4000\n");
-  EXPECT_THAT(run_command("calls show a/b?c@host"), AllOf(ContainsRegex("\n198.18.0.10:4000 +[^ ]+ +990 +10 +1.00% +1.50 +4.00 +40.00 +4.30\n"),
- ContainsRegex(" 198.18.0.10:4000 +1000 +95 +10.00% +3.00 +8.00 +40.00 +3.36\n")));
+  EXPECT_THAT(run_command("calls show a/b?c@host"),
+              AllOf(ContainsRegex("\n198.18.0.10:4000 +[^ ]+ +990 +10 +1.00% +1.50 +4.00 +40.00 +4.30\n"),
+                    ContainsRegex(" 198.18.0.10:4000 +1000 +95 +10.00% +3.00 +8.00 +40.00 +3.36\n")));
   EXPECT_THAT(run_command("calls delete a/b?c@host"), HasSubstr("Deleted"));
-  EXPECT_THAT(run_command("calls show a/b?c@host"), HasSubstr(R"(answered 404: call "a/b?c@host" does not exist)"));
+  EXPECT_THAT(run_command("calls show a/b?c@host"),
+              HasSubstr(R"(call "a/b?c@host" does not exist, and has no record)"));
 }
 
 TEST_F(Ctl, ShowsAnEndedCallFromTheBestRecordOfAnyRelay) {
@@ -92,8 +95,9 @@ TEST_F(Ctl, ShowsAnEndedCallFromTheBestRecordOfAnyRelay) {
   config.relays = {{RelayId{0}, "relay-0", url},
                    {RelayId{1}, "relay-1", "http://" + to_string(allocate_loopback_endpoint())},
                    {RelayId{2}, "relay-2", fmt::format("http://127.0.0.1:{}", peer.get_port())}};
+  config.groups.resize(1);
   server->update_config(config);
-  EXPECT_THAT(run_command("calls show a"), HasSubstr("does not exist\n  the records of \"relay-1\" were not searched"));
+  EXPECT_THAT(run_command("calls show a"), HasSubstr("has no record\n  the records of \"relay-1\" were not searched"));
 
   control::EndedCall call = make_ended_call(make_example_call("a"));
   call.engine_name = "\x1b[2J";
@@ -112,6 +116,31 @@ TEST_F(Ctl, ShowsAnEndedCallFromTheBestRecordOfAnyRelay) {
   EXPECT_THAT(run_command("calls show a"), HasSubstr("\nAge "));
   backend.force_response(control::Response{control::Outcome::not_active, "there is no active"});
   EXPECT_THAT(run_command("calls show a"), ContainsRegex("Warning +a later call may be in progress"));
+}
+
+TEST_F(Ctl, ShowsTheCallsAndTheStatusOfOtherGroups) {
+  const std::string unreachable_url = "http://" + to_string(allocate_loopback_endpoint());
+  config.relays = {{RelayId{0}, "relay-0", url}};
+  TableBackend peer_backend;
+  const api::Server peer(config, peer_backend);
+  config.groups = {{GroupId{0}},
+                   {GroupId{1}, {}, {unreachable_url, fmt::format("http://127.0.0.1:{}", peer.get_port())}}};
+  server->update_config(config);
+  backend.add_record(make_ended_call(make_example_call("a")));
+  peer_backend.submit_request(control::CreateCall{api::parse_call("a", make_echo_call_body()).value()},
+                              [](const control::Response&) {});
+  peer_backend.add_record(make_ended_call(make_example_call("b")));
+  EXPECT_THAT(run_command("calls show a"), AllOf(HasSubstr("\nAge "), ContainsRegex("\nGroup +1\n")));
+  EXPECT_THAT(run_command("calls show b"), ContainsRegex("\nCause +ng_delete\n"));
+  EXPECT_THAT(run_command("status --fleet"), ContainsRegex("\n1 +relay-0 +relay-2, relay-1 +0 +1 of 1 +-\n$"));
+
+  config.groups.push_back({GroupId{2}, {}, {unreachable_url}});
+  config.groups.push_back({GroupId{3}});
+  server->update_config(config);
+  EXPECT_THAT(run_command("status --fleet"),
+              AllOf(ContainsRegex("\n2 [- ]+" + unreachable_url),
+                    ContainsRegex("\n3 [- ]+api_urls is not configured\nerror: not every group has answered")));
+  EXPECT_THAT(run_command("calls show c"), HasSubstr("was not found\n  group 2: "));
 }
 
 TEST_F(Ctl, ListsCallsAcrossPages) {

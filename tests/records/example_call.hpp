@@ -5,24 +5,23 @@
 namespace pomona::test {
 
 // 1% of the SBC's packets are lost, and it reports the loss of 10% of those to it.
-inline constexpr dataplane::LegStatistics kExampleStatistics{
-    .received_packet_count = 990,
-    .received_byte_count = 170280,
-    .lost_packet_count = 10,
-    .jitter_ms = 1.25,
-    .reported_expected_count = 950,
-    .reported_lost_count = 95,
-    .reported_jitter_ms = 2.5,
-    .sent_packet_count = 1000,
-    .quality = {.start_time_s = 1001,
-                .remote_ssrc = Ssrc{77},
-                .jitter_ms = {19, 1.5, 4},
-                .rtcp_packet_count = 4,
-                .rtcp_byte_count = 320,
-                .reported_jitter_ms = {4, 3, 8},
-                .round_trip_ms = {3, 40, 45},
-                .worst_report = {15, 0.25, 8},
-                .best_report = {5, 0, 1}}};
+inline constexpr dataplane::LegStatistics kExampleStatistics{.received_packet_count = 990,
+                                                             .received_byte_count = 170280,
+                                                             .lost_packet_count = 10,
+                                                             .jitter_ms = 1.25,
+                                                             .reported_expected_count = 950,
+                                                             .reported_lost_count = 95,
+                                                             .reported_jitter_ms = 2.5,
+                                                             .sent_packet_count = 1000,
+                                                             .quality = {.start_time_s = 1001,
+                                                                         .remote_ssrc = Ssrc{77},
+                                                                         .jitter_ms = {19, 1.5, 4},
+                                                                         .rtcp_packet_count = 4,
+                                                                         .rtcp_byte_count = 320,
+                                                                         .reported_jitter_ms = {4, 3, 8},
+                                                                         .round_trip_ms = {3, 40, 45},
+                                                                         .worst_report = {15, 0.25, 8},
+                                                                         .best_report = {5, 0, 1}}};
 
 inline proto::Call make_example_call(const std::string& id) {
   proto::Call call;

@@ -18,7 +18,8 @@ using testing::IsEmpty;
 class RecordFiles : public testing::Test {
  protected:
   static Record make_record(const std::string& id, int number = 0) {
-    return {id, boost::json::serialize(boost::json::value{{"id", id}, {"number", number}, {"padding", std::string(1000, 'x')}})};
+    return {id, boost::json::serialize(
+                    boost::json::value{{"id", id}, {"number", number}, {"padding", std::string(1000, 'x')}})};
   }
 
   void append_all(const std::vector<Record>& records) {
@@ -27,7 +28,8 @@ class RecordFiles : public testing::Test {
 
   std::vector<std::int64_t> find_numbers(const std::string& id) {
     std::vector<std::int64_t> numbers;
-    for (const std::string& line : find_records(config.directory, id)) numbers.push_back(boost::json::parse(line).at("number").as_int64());
+    for (const std::string& line : find_records(config.directory, id))
+      numbers.push_back(boost::json::parse(line).at("number").as_int64());
     return numbers;
   }
 
@@ -48,7 +50,8 @@ class RecordFiles : public testing::Test {
 TEST_F(RecordFiles, FindsTheNewestRecordsOfAnIdentifierInAllSegments) {
   EXPECT_THAT(find_numbers("a"), IsEmpty());
   std::vector<Record> records;
-  for (int number = 0; number < 400; ++number) records.push_back(make_record(number % 150 == 0 ? "../\"a\\" : "b", number));
+  for (int number = 0; number < 400; ++number)
+    records.push_back(make_record(number % 150 == 0 ? "../\"a\\" : "b", number));
   append_all(records);
   EXPECT_THAT(find_numbers("../\"a\\"), ElementsAre(300, 150, 0));
   EXPECT_THAT(find_numbers("b"), testing::AllOf(testing::SizeIs(kMaxFoundRecordCount), testing::Contains(399)));

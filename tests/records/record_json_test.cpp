@@ -53,7 +53,8 @@ TEST(RecordJson, KeepsTheTextOfClients) {
   proto::Call call = make_example_call(text);
   call.set_signaling_state(state.SerializeAsString());
   const json::value record = parse_record(complete_call(make_ended_call(call)));
-  for (const char* pointer : {"/id", "/legs/0/tag", "/legs/1/label"}) EXPECT_EQ(record.at_pointer(pointer).as_string(), text);
+  for (const char* pointer : {"/id", "/legs/0/tag", "/legs/1/label"})
+    EXPECT_EQ(record.at_pointer(pointer).as_string(), text);
   EXPECT_EQ(record.at("metadata").as_string(), state.recording_metadata());
 }
 
@@ -92,7 +93,8 @@ TEST(SbcQuality, SumsByAddressAndLimitsTheAddresses) {
   for (std::uint32_t address = 1; address <= 1000; ++address) add_call(address, {});
   add_call(1, TimePoint(1s));
   EXPECT_EQ(quality.get_totals().size(), SbcQuality::kMaxAddressCount + 1);
-  EXPECT_EQ(quality.get_totals().at(SbcQuality::kOtherAddresses).received.stream_count, 1000 - SbcQuality::kMaxAddressCount);
+  EXPECT_EQ(quality.get_totals().at(SbcQuality::kOtherAddresses).received.stream_count,
+            1000 - SbcQuality::kMaxAddressCount);
 
   quality.remove_idle_addresses(TimePoint(SbcQuality::kRetention));
   ASSERT_EQ(quality.get_totals().size(), 1U);

@@ -76,11 +76,12 @@ class RecordService : public testing::Test {
   std::atomic<std::uint64_t> event_count = 0;
   BatchQueue<dataplane::FinalLegStatistics> final_statistics{SIZE_MAX, [] {}};
   std::uint32_t next_slot = 0;
-  Service service{{directory.get_path()},
-                  {GroupId{0}, "relay-0"},
-                  kEndpoints,
-                  {.take_final_statistics = [this](auto& batch) { final_statistics.take_items(batch); },
-                   .publish_event = [this](const control::Event& event) { event_count += event.record.empty() ? 0 : 1; }}};
+  Service service{
+      {directory.get_path()},
+      {GroupId{0}, "relay-0"},
+      kEndpoints,
+      {.take_final_statistics = [this](auto& batch) { final_statistics.take_items(batch); },
+       .publish_event = [this](const control::Event& event) { event_count += event.record.empty() ? 0 : 1; }}};
   std::jthread store_thread{std::bind_front(&Service::run_store, &service)};
   std::jthread assembler_thread{std::bind_front(&Service::run_assembler, &service)};
 };

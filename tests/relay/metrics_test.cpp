@@ -23,7 +23,8 @@ std::string format_sample() {
   sources.dataplane.received_frame_count = 123'456'789'012'345;
   sources.dataplane.drop_counts[to_underlying(dataplane::DropReason::transmit_overflow)] = 4;
   sources.port.transmit_drop_count = 5;
-  sources.records.sbcs = {{records::SbcQuality::kOtherAddresses, {}}, {Ipv4Address{0xC6120001}, {.sent = {.mos = 3.5}}}};
+  sources.records.sbcs = {{records::SbcQuality::kOtherAddresses, {}},
+                          {Ipv4Address{0xC6120001}, {.sent = {.mos = 3.5}}}};
   return format_metrics(sources);
 }
 

@@ -61,8 +61,9 @@ TEST_F(RelayConfigTest, EtcdTableIsIgnoredWithAWarningAndCanGoInAReload) {
 TEST_F(RelayConfigTest, RecordsAreInTheStateDirectoryUnlessMovedOrTurnedOff) {
   const auto parse_records = [&](const std::string& keys) {
     const std::string text = config::load_file("packaging/examples/relay.toml").value();
-    return parse_relay_config("state_directory = '.'\n" + absl::StrReplaceAll(text, {{"[records]", "[records]\n" + keys + "\n#"}}),
-                              directory.get_path() / "relay.toml");
+    return parse_relay_config(
+        "state_directory = '.'\n" + absl::StrReplaceAll(text, {{"[records]", "[records]\n" + keys + "\n#"}}),
+        directory.get_path() / "relay.toml");
   };
   EXPECT_EQ(parse_records("").value().records.directory.lexically_normal(), directory.get_path() / "records");
   EXPECT_EQ(parse_records("directory = '/calls'").value().records.directory, "/calls");

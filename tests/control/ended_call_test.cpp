@@ -1,0 +1,87 @@
+#include "tests/control/scripted_group.hpp"
+
+namespace pomona::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class EndedCallTest : public ScriptedGroupTest {
+ protected:
+  static std::vector<std::tuple<std::string, bool>> list_previous_engines(const EndedCall& call) {
+    std::vector<std::tuple<std::string, bool>> engines;
+    for (const rules::EngineChange& change : call.engine_history)
+      engines.emplace_back(change.engine_name, change.is_failure);
+    return engines;
+  }
+
+  std::string get_engine_name(const std::string& id) { return execute_request(GetCall{id}).calls.at(0).engine_name; }
+};
+
+TEST_F(EndedCallTest, EveryRelayReportsItOnceWithItsWholeHistory) {
+  const std::string failed_name = create_call(describe_call("a", 1000), 0).engine_name;
+  engines[0]->is_running = false;
+  advance_time(1s);
+  const std::string drained_name = get_engine_name("a");
+  execute_request(SetEngineDraining{drained_name});
+  advance_time(1s);
+  execute_request(UpdateCall{describe_call("a", 2000), get_rule("a").version});
+  const std::string last_name = get_engine_name("a");
+  // This relay gets the call from a snapshot.
+  start_relay(2);
+  start_epoch(1, false, {0, 2});
+  wait_until_serving();
+  execute_request(DeleteCall{"a"});
+  execute_request(DeleteCall{"a"});
+
+  for (const auto& relay : relays) {
+    ASSERT_EQ(relay->ended_calls.size(), 1U);
+    const EndedCall& call = relay->ended_calls.front();
+    EXPECT_EQ(call.is_on_active, relay == relays[1]);
+    EXPECT_EQ(call.cause, proto::END_CAUSE_API_DELETE);
+    EXPECT_EQ(to_underlying(call.end_epoch) - to_underlying(call.creation_epoch), 1U);
+    EXPECT_EQ(call.end_time, relays[1]->ended_calls.at(0).end_time);
+    EXPECT_GT(call.end_time, call.creation_time + 2s);
+    EXPECT_EQ(call.engine_name, last_name);
+    EXPECT_THAT(list_previous_engines(call),
+                ElementsAre(std::tuple(drained_name, false), std::tuple(failed_name, true)));
+  }
+}
+
+TEST_F(EndedCallTest, RefusedSetupIsNotReported) {
+  for (const auto& engine : engines) engine->recording_error = "service.record: the disk is full";
+  proto::Call call = describe_call("a", 1000);
+  call.mutable_service()->set_record(true);
+  EXPECT_EQ(execute_request(CreateCall{call}).outcome, Outcome::engine_refused);
+  advance_time(100ms);
+  for (const auto& relay : relays) EXPECT_THAT(relay->ended_calls, IsEmpty());
+}
+
+TEST_F(EndedCallTest, ErasureThatNeverCommitsIsNotReported) {
+  create_call(describe_call("a", 1000), 0);
+  relays[1]->is_running = relays[2]->is_running = false;
+  submit_request(DeleteCall{"a"});
+  advance_time(10ms);
+  relays[1]->is_running = relays[2]->is_running = true;
+  for (auto& messages : relays[0]->peer_messages) messages.clear();
+  start_epoch(1, false, {0, 2});
+  wait_until_serving();
+  advance_time(100ms);
+  EXPECT_THAT(list_calls(), ElementsAre("a"));
+  for (const auto& relay : relays) EXPECT_THAT(relay->ended_calls, IsEmpty());
+}
+
+TEST(EngineHistory, KeepsItsFirstChangesTheLastOneAndTheCounts) {
+  rules::EngineHistory history;
+  proto::EngineRecord engine;
+  for (int index = 0; index < 100; ++index) {
+    engine.set_is_up(index % 4 != 0);
+    rules::add_engine_change(history, engine, index * 1s);
+  }
+  EXPECT_EQ(std::ranges::distance(history), rules::kMaxEngineChangeCount);
+  EXPECT_THAT(history.front(), testing::FieldsAre(99s, "", false, 100, 25));
+  EXPECT_EQ(std::next(history.begin())->time, 14s);
+}
+
+}  // namespace
+}  // namespace pomona::control
