@@ -96,6 +96,24 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Refusal"}
+  /v1/records/{id}:
+    get:
+      operationId: getRecords
+      summary: Get this relay's records of ended calls with an identifier. records.md explains the fields.
+      parameters: [{name: id, in: path, required: true, schema: {type: string, pattern: "^[ -~]{1,256}$"}}]
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties: {records: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Record"}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refusal"}
   /v1/status:
     get:
       operationId: getStatus
@@ -359,27 +377,80 @@ components:
         rtcp_mux: {type: boolean}
         shares_endpoint: {type: boolean}
         detached: {type: boolean, description: A newer call has taken the remote endpoint.}
-        statistics:
+        statistics: {$ref: "#/components/schemas/Statistics"}
+    Statistics:
+      type: object
+      description: RTP between the relays and the SBC. Loss, jitter and MOS of the RTP to the SBC start with sent_.
+      additionalProperties: false
+      properties:
+        received_packet_count: {type: integer}
+        received_byte_count: {type: integer}
+        lost_packet_count: {type: integer}
+        jitter_ms: {type: number, description: The latest value.}
+        loss_percent: {type: number}
+        mean_jitter_ms: {type: number}
+        max_jitter_ms: {type: number}
+        mos: {type: number}
+        rtcp_packet_count: {type: integer}
+        wrong_source:
+          type: string
+          description: An endpoint other than `remote` that has sent RTP for 2 s, while `remote` has sent nothing
+        sent_packet_count: {type: integer}
+        sent_loss_percent: {type: number}
+        sent_mean_jitter_ms: {type: number}
+        sent_max_jitter_ms: {type: number}
+        sent_mos: {type: number}
+        receiver_report:
           type: object
-          description: RTP between the relays and the SBC. Loss and jitter are those of the RTP from the SBC.
+          description: The SBC's latest RTCP report on the RTP sent to it.
           additionalProperties: false
           properties:
-            received_packet_count: {type: integer}
-            received_byte_count: {type: integer}
+            expected_packet_count: {type: integer}
             lost_packet_count: {type: integer}
             jitter_ms: {type: number}
-            wrong_source:
-              type: string
-              description: An endpoint other than `remote` that has sent RTP for 2 s, while `remote` has sent nothing
-            sent_packet_count: {type: integer}
-            receiver_report:
-              type: object
-              description: The SBC's latest RTCP report on the RTP sent to it. Absent until the active has received one.
-              additionalProperties: false
-              properties:
-                expected_packet_count: {type: integer}
-                lost_packet_count: {type: integer}
-                jitter_ms: {type: number}
+        round_trip_ms: {type: number, description: The mean between the relay and the SBC.}
+    Record:
+      type: object
+      additionalProperties: false
+      required: [id, key, group, relay, role, start_time, end_time, duration_ms, cause, engine, legs]
+      properties:
+        id: {type: string}
+        key: {type: string, description: Unique among calls and the same on every relay.}
+        group: {type: integer}
+        relay: {type: string}
+        role: {enum: [active, standby]}
+        start_time: {type: string, format: date-time}
+        end_time: {type: string, format: date-time}
+        duration_ms: {type: integer}
+        cause: {enum: [api_delete, ng_delete, idle_timeout, unknown]}
+        measured_since: {type: string, format: date-time}
+        priority: {enum: [normal, emergency]}
+        takeover_count: {type: integer}
+        engine_failure_count: {type: integer}
+        engine: {type: [string, "null"]}
+        previous_engines:
+          type: array
+          maxItems: 16
+          items:
+            type: object
+            additionalProperties: false
+            properties: {engine: {type: string}, end_time: {type: string, format: date-time}, failed: {type: boolean}}
+        metadata: {type: string}
+        recordings: {$ref: "#/components/schemas/Call/properties/recordings"}
+        legs:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              tag: {type: [string, "null"]}
+              label: {type: [string, "null"]}
+              local: {type: string}
+              remote: {type: [string, "null"]}
+              codec: {type: [string, "null"]}
+              ssrc: {type: integer}
+              detached: {type: boolean}
+              statistics: {$ref: "#/components/schemas/Statistics"}
     Role: {enum: [active, standby, joining, table_lost]}
     Status:
       type: object
@@ -454,13 +525,14 @@ components:
       required: [type, time, epoch, subject, cause, call_count, duration_ms]
       properties:
         type: {enum: [takeover, step_down, engine_up, engine_down, repin, call_reaped, call_detached, call_reattached,
-                      call_wrong_source, call_unpinned, call_failed]}
+                      call_wrong_source, call_unpinned, call_failed, call_ended]}
         time: {type: string, format: date-time}
         epoch: {type: integer}
         subject: {type: string, description: The call identifier or engine name.}
         cause: {type: string}
         call_count: {type: integer}
         duration_ms: {type: integer, description: From the failed node's last sign of life to the commit.}
+        record: {$ref: "#/components/schemas/Record", description: Only in call_ended.}
     Group:
       type: object
       additionalProperties: false

@@ -121,8 +121,8 @@ def test_record_shows_loss_in_one_direction_after_crashes(start_cluster: Callabl
 
 def test_each_relay_writes_one_line_per_call_also_across_restarts(
         start_cluster: Callable[..., Cluster], start_process: Callable[..., subprocess.Popen[str]]) -> None:
-    cluster = start_cluster(IDLE_SCENARIO.replace("[traffic]", "relay_config = 'calls.idle_timeout_s = 1'\n[traffic]"),
-                            has_client=True)
+    relay_config = 'relay_config = "[calls]\\nidle_timeout_s = 1"\n'
+    cluster = start_cluster(IDLE_SCENARIO.replace("[traffic]", relay_config + "[traffic]"), has_client=True)
     cluster.wait_for_standbys()
     description = cluster.description
     active = next(relay for relay in description["relays"] if relay["name"] == cluster.get_status()["active"])
