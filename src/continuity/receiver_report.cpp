@@ -5,6 +5,8 @@ namespace pomona::continuity {
 Bytes update_receiver_report(ReceiverReport& report, const packet::RtcpCompound& compound, Ssrc ssrc,
                              const OutputView& output) {
   using packet::load_big_endian;
+  // A higher value comes from a jump of the timestamps or a faulty SBC, and would dominate every mean.
+  constexpr float kMaxJitterMs = 3000;
   const std::uint32_t packet_count = output.highest_sequence + 1 - output.initial_sequence;
   Bytes latest_block;
   for (const packet::RtcpPacket part : compound) {
@@ -17,7 +19,8 @@ Bytes update_receiver_report(ReceiverReport& report, const packet::RtcpCompound&
       const std::uint32_t lost_count = std::max(boost::endian::load_big_s24(&block[5]), 0);
       report.expected_packet_count = packet_count - distance;
       report.lost_packet_count = std::min(lost_count, report.expected_packet_count);
-      report.jitter_ms = 1000.0F * load_big_endian<std::uint32_t>(&block[12]) / output.clock_rate;
+      const float jitter_ms = 1000.0F * load_big_endian<std::uint32_t>(&block[12]) / output.clock_rate;
+      if (jitter_ms <= kMaxJitterMs) report.jitter_ms = jitter_ms;
       latest_block = block;
     }
   }

@@ -20,6 +20,7 @@ namespace json = boost::json;
 constexpr int kMaxRedirectCount = 4;
 constexpr Duration kProbeTimeout = 2s;
 constexpr unsigned kTemporaryRedirect = 307;
+constexpr unsigned kBadRequest = 400;
 constexpr unsigned kNotFound = 404;
 
 std::string load_token(const ClientOptions& options) {
@@ -42,6 +43,7 @@ json::value decode_response(const net::HttpResponse& response, const net::Url& s
                                        message != nullptr && message->is_string()
                                            ? std::string(message->get_string())
                                            : fmt::format("unexpected body {:?}", response.body.substr(0, 100)));
+  if (response.status == kBadRequest) throw InvalidRequestError(text);
   if (response.status == kNotFound) throw NotFoundError(text);
   throw std::runtime_error(text);
 }

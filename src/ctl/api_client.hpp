@@ -17,6 +17,11 @@ struct ClientOptions {
   std::uint32_t timeout_s = 10;
 };
 
+// A relay has answered 400.
+struct InvalidRequestError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // A relay has answered 404.
 struct NotFoundError : std::runtime_error {
   using std::runtime_error::runtime_error;

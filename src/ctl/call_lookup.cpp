@@ -70,6 +70,8 @@ json::value find_call(const ClientOptions& options, std::string_view id) {
   try {
     // A call in progress in this group waits for no other one.
     return ApiClient(client).send_request("GET", "/v1/calls/" + encode_url_component(id));
+  } catch (const InvalidRequestError&) {
+    throw;
   } catch (const std::runtime_error&) {
     // search_group reports the cause.
   }

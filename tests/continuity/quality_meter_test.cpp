@@ -52,6 +52,13 @@ TEST_F(QualityMeterTest, KeepsTheWorstAndTheBestReport) {
   EXPECT_EQ(quality.rtcp_byte_count, 6U * 32);
 }
 
+TEST_F(QualityMeterTest, KeepsThePreviousJitterInsteadOfAnImpossibleOne) {
+  receive_report(0, 80);
+  receive_report(64, UINT32_MAX);
+  EXPECT_THAT(quality.reported_jitter_ms, FieldsAre(2, 10, 10));
+  EXPECT_THAT(quality.worst_report, FieldsAre(0, 0.25, 10));
+}
+
 TEST_F(QualityMeterTest, MeasuresTheRoundTripOfEitherOfTheLastTwoSenderReports) {
   receive_report(0, 0);
   for (const std::uint32_t identifier : {1, 2, 3}) {

@@ -83,6 +83,7 @@ TEST_F(Ctl, ShowsAndDeletesCall) {
   EXPECT_THAT(run_command("calls show a/b?c@host"),
               AllOf(ContainsRegex("\n198.18.0.10:4000 +[^ ]+ +990 +10 +1.00% +1.50 +4.00 +40.00 +4.30\n"),
                     ContainsRegex(" 198.18.0.10:4000 +1000 +95 +10.00% +3.00 +8.00 +40.00 +3.36\n")));
+  EXPECT_THAT(run_command("calls show " + std::string(300, 'a')), testing::MatchesRegex("[^\n]*answered 400: id: [^\n]*"));
   EXPECT_THAT(run_command("calls delete a/b?c@host"), HasSubstr("Deleted"));
   EXPECT_THAT(run_command("calls show a/b?c@host"),
               HasSubstr(R"(call "a/b?c@host" does not exist, and has no record)"));

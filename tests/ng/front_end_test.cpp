@@ -256,7 +256,7 @@ TEST_F(FrontEnd, QueryReportsDialogAndTotals) {
   EXPECT_EQ(reply.at("last signal"), 1'700'000'004);
   EXPECT_EQ(reply.at_pointer("/tags/b/in dialogue with"), "a");
   EXPECT_EQ(reply.at_pointer("/tags/b/medias/0/streams/0/endpoint/port"), 5000);
-  EXPECT_EQ(reply.at_pointer("/totals/RTP/packets"), 2 * TableBackend::kStatistics.received_packet_count);
+  EXPECT_EQ(reply.at_pointer("/totals/RTP/packets"), 2 * kExampleStatistics.received_packet_count);
   EXPECT_EQ(reply.at_pointer("/totals/RTCP/errors"), 0);
 }
 
