@@ -158,11 +158,15 @@ TimePoint Controller::poll(TimePoint now) {
     uncommitted_transactions_.pop_front();
   }
   send_peer_messages(now);
+  const bool was_loading = replica_.is_loading();
   const TimePoint journal_time = replica_.poll_journal(now);
+  // The previous process has reported these.
+  if (was_loading) state_.get_transaction().ended_calls.clear();
   release_responses(now);
   engine_outbox_.send_due_batches(now);
 
   failover::Progress progress = replica_.get_progress(now);
+  progress.has_begun_epoch &= active_ != nullptr;
   progress.has_engine_shortage = has_engine_shortage(now);
   if (progress != progress_) {
     progress_ = progress;

@@ -40,7 +40,7 @@ Status Controller::get_status() const {
 }
 
 void Controller::report_ended_calls(Transaction& transaction, bool is_on_active) {
-  // A joining relay has no statistics of these calls, and may have reported them before its restart.
+  // A joining relay is catching up, and has no statistics of these calls.
   if (assignment_.role == failover::Role::joining) return;
   for (EndedCall& call : transaction.ended_calls) {
     call.clock = group_clock_;

@@ -1,5 +1,7 @@
 #include "ctl/call_lookup.hpp"
 
+#include <absl/strings/str_replace.h>
+
 #include <boost/json/serialize.hpp>
 #include <map>
 
@@ -106,7 +108,8 @@ json::value find_call(const ClientOptions& options, std::string_view id) {
   json::object newest = std::move(records.front().as_object());
   records.erase(records.begin());
   if (!records.empty()) newest["earlier_records"] = std::move(records);
-  if (!failures.empty()) newest["warning"] = "a later call may be in progress" + failures;
+  if (!failures.empty())
+    newest["warning"] = "a later call may be in progress;" + absl::StrReplaceAll(failures, {{"\n ", ""}});
   return newest;
 }
 

@@ -44,10 +44,14 @@ std::string format_list(const json::value& items, Columns columns) {
   return format_table(rows);
 }
 
-// One row per column.
-std::string format_fields(const json::value& item, Columns columns) {
+// One row per column, and per optional column that has a value.
+std::string format_fields(const json::value& item, Columns columns, Columns optional_columns = {}) {
   std::vector<Row> rows;
   for (const Column& column : columns) rows.push_back({column.heading, format_cell(column.get_value(item))});
+  for (const Column& column : optional_columns) {
+    const json::value value = column.get_value(item);
+    if (!value.is_null()) rows.push_back({column.heading, format_cell(value)});
+  }
   return format_table(rows);
 }
 
@@ -138,21 +142,20 @@ std::string format_recordings(const json::value& call) {
 }
 
 std::string format_record(const json::value& record) {
-  std::string text = format_fields(record, {{"Call", "/id"},
-                                            {"Start", "/start_time"},
-                                            {"End", "/end_time"},
-                                            {"Duration", std::bind_front(format_duration, "duration_ms")},
-                                            {"Cause", "/cause"},
-                                            {"Priority", "/priority"},
-                                            {"Engine", "/engine"},
-                                            {"Engine failures", "/engine_failure_count"},
-                                            {"Takeovers", "/takeover_count"},
-                                            {"Metadata", "/metadata"},
-                                            {"Group", "/group"},
-                                            {"Recorded by", "/relay"}});
-  if (record.as_object().contains("measured_since"))
-    text += format_fields(record, {{"Measured since", "/measured_since"}});
-  if (record.as_object().contains("warning")) text += format_fields(record, {{"Warning", "/warning"}});
+  std::string text =
+      format_fields(record,
+                    {{"Call", "/id"},
+                     {"Start", "/start_time"},
+                     {"End", "/end_time"},
+                     {"Duration", std::bind_front(format_duration, "duration_ms")},
+                     {"Cause", "/cause"},
+                     {"Priority", "/priority"},
+                     {"Engine", "/engine"},
+                     {"Engine failures", "/engine_failure_count"},
+                     {"Takeovers", "/takeover_count"},
+                     {"Group", "/group"},
+                     {"Recorded by", "/relay"}},
+                    {{"Metadata", "/metadata"}, {"Measured since", "/measured_since"}, {"Warning", "/warning"}});
   if (const json::value* engines = record.as_object().if_contains("previous_engines")) {
     text +=
         '\n' + format_list(*engines, {{"PREVIOUS_ENGINE", "/engine"}, {"UNTIL", "/end_time"}, {"FAILED", "/failed"}});
@@ -259,7 +262,8 @@ std::string format_calls(const json::value& response) {
 
 std::string format_call(const json::value& call) {
   if (call.as_object().contains("end_time")) return format_record(call);
-  std::string fields = format_fields(call, {{"Call", "/id"},
+  const std::string fields = format_fields(call,
+                                           {{"Call", "/id"},
                                             {"Version", "/version"},
                                             {"Age", std::bind_front(format_duration, "age_ms")},
                                             {"Engine", "/engine"},
@@ -267,9 +271,8 @@ std::string format_call(const json::value& call) {
                                             {"Prompt", "/service/prompt"},
                                             {"Recording", "/service/record"},
                                             {"Cost", "/cost"},
-                                            {"Priority", "/priority"}});
-  if (call.as_object().contains("group")) fields += format_fields(call, {{"Group", "/group"}});
-  if (call.as_object().contains("engine_error")) fields += format_fields(call, {{"Engine error", "/engine_error"}});
+                                            {"Priority", "/priority"}},
+                                           {{"Group", "/group"}, {"Engine error", "/engine_error"}});
   return fields + format_recordings(call) + '\n' +
          format_list(call.at("legs"), {{"LOCAL", "/local"},
                                        {"REMOTE", "/remote"},

@@ -8,6 +8,7 @@
 #include "port/port.hpp"
 #include "records/counters.hpp"
 #include "relay/request_queue.hpp"
+#include "replication/journal.hpp"
 
 namespace pomona::relay {
 
@@ -19,6 +20,7 @@ struct MetricSources {
   dataplane::Counters dataplane;
   port::PortCounters port;
   ng::Counters ng;
+  replication::JournalStatus journal;
   records::Counters records;
 };
 

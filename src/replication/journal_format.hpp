@@ -11,16 +11,18 @@ inline constexpr std::size_t kJournalPreambleSize = 16;
 struct JournalRecord {
   // Files store these values.
   enum class Type : std::uint8_t {
-    // The first record. `id.index` is the format version, `id.term.incarnation` the journal's identifier, and
-    // `payload` its scope.
+    // The first record. `id.index` is the format version, `id.term.incarnation` the journal's identifier,
+    // `commit_index` its capacity and `payload` its scope.
     header = 1,
     // The second record. The snapshot covers the log up to `id`.
     snapshot_begin = 2,
     snapshot_chunk = 3,
     snapshot_end = 4,
-    // These two may also precede snapshot_end. A truncation discards the entries after `id.index`.
+    // The rest may also precede snapshot_end. A truncation discards the entries after `id.index`.
     entry = 5,
     truncation = 6,
+    // `payload` replaces ReplicaState::metadata.
+    metadata = 7,
   };
 
   Type type{};

@@ -48,6 +48,19 @@ TEST_F(EndedCallTest, EveryRelayReportsItOnceWithItsWholeHistory) {
   }
 }
 
+TEST_F(EndedCallTest, SuccessorReportsAnErasureWhoseCommitItWasNotTold) {
+  create_call(describe_call("a", 1000), 0);
+  submit_request(DeleteCall{"a"});
+  wait_until([&] { return !relays[0]->ended_calls.empty(); });
+  relays[0]->is_running = false;
+  for (auto& messages : relays[0]->peer_messages) messages.clear();
+  ASSERT_THAT(relays[1]->ended_calls, IsEmpty());
+  start_epoch(1, false, {2});
+  wait_until_serving();
+  ASSERT_EQ(relays[1]->ended_calls.size(), 1U);
+  EXPECT_EQ(relays[1]->ended_calls[0].end_epoch, relays[1]->ended_calls[0].creation_epoch);
+}
+
 TEST_F(EndedCallTest, RefusedSetupIsNotReported) {
   for (const auto& engine : engines) engine->recording_error = "service.record: the disk is full";
   proto::Call call = describe_call("a", 1000);

@@ -76,6 +76,7 @@ TEST_F(GroupTest, VotersThatReturnAfterARecoveryJoinItsHistoryAlthoughTheyHaveLa
   }
   for (const int index : {0, 1, 3, 4}) kill_node(index);
   set_isolated(2, false);
+  allows_loss = true;
   ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
   ASSERT_LT(wait_until([&] { return is_serving(2); }), 50ms);
   const Epoch epoch = chosen_view.epoch;
