@@ -1,5 +1,7 @@
 #include "continuity/quality_meter.hpp"
 
+#include <utility>
+
 namespace pomona::continuity {
 namespace {
 
@@ -17,10 +19,10 @@ float estimate_impairment(const ReportSample& sample) { return 250 * sample.loss
 
 }  // namespace
 
-bool QualityMeter::sample_reception(const ReceptionStatistics& received, std::uint32_t clock_rate, bool has_new_packets,
-                                    GroupTime now) {
+bool QualityMeter::sample_reception(const ReceptionStatistics& received, std::uint32_t clock_rate, GroupTime now) {
   advance_time(now);
-  if (!has_new_packets || !received.has_source) return false;
+  if (std::exchange(sampled_packet_count_, received.packet_count) == received.packet_count || !received.has_source)
+    return false;
   quality_.remote_ssrc = Ssrc{received.ssrc};
   quality_.jitter_ms.add_sample(static_cast<float>(get_jitter_ms(received, clock_rate)));
   return quality_.jitter_ms.count == 1;

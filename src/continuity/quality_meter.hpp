@@ -13,8 +13,7 @@ class QualityMeter {
   const ReceiverReport& get_receiver_report() const { return receiver_report_; }
 
   // Call it once per second. Returns true for the leg's first sample of jitter.
-  bool sample_reception(const ReceptionStatistics& received, std::uint32_t clock_rate, bool has_new_packets,
-                        GroupTime now);
+  bool sample_reception(const ReceptionStatistics& received, std::uint32_t clock_rate, GroupTime now);
   // `compound` is from the SBC, and has `size` bytes. `ssrc` is the leg's, and `output` the stream to the SBC.
   void record_received_rtcp(const packet::RtcpCompound& compound, std::size_t size, Ssrc ssrc,
                             const std::optional<OutputView>& output, GroupTime now);
@@ -36,6 +35,7 @@ class QualityMeter {
 
   LegQuality quality_;
   ReceiverReport receiver_report_;
+  std::uint32_t sampled_packet_count_ = 0;
   // Newest first. The SBC's report may cross the newest one.
   std::array<SenderReport, 2> sender_reports_{};
 };

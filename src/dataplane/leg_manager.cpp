@@ -241,8 +241,8 @@ void LegManager::sweep_leg(Leg& leg) {
     context_.queue_event(SourceConfirmed{*leg.slot, leg.outbound.ssrc});
   }
 
-  leg.has_new_quality |= table_.get_meter(leg).sample_reception(leg.inbound.statistics, leg.inbound.clock_rate,
-                                                                leg.inbound.has_received, context_.get_group_time());
+  leg.has_new_quality |=
+      table_.get_meter(leg).sample_reception(leg.inbound.statistics, leg.inbound.clock_rate, context_.get_group_time());
   leg.record_activity(context_.now);
   TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
   if (is_behind_gateway(leg)) silence_start_time = std::max(silence_start_time, gateway_outage_time_);

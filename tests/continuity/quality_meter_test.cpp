@@ -77,11 +77,12 @@ TEST_F(QualityMeterTest, MeasuresTheRoundTripOfEitherOfTheLastTwoSenderReports) 
 }
 
 TEST_F(QualityMeterTest, SamplesJitterOnlyWhilePacketsArrive) {
-  ReceptionStatistics received{.ssrc = 9, .scaled_jitter = 16 * kJitterScale, .has_source = true};
-  EXPECT_TRUE(meter.sample_reception(received, 8000, true, now));
+  ReceptionStatistics received{.packet_count = 1, .ssrc = 9, .scaled_jitter = 16 * kJitterScale, .has_source = true};
+  EXPECT_TRUE(meter.sample_reception(received, 8000, now));
   received.scaled_jitter *= 3;
-  EXPECT_FALSE(meter.sample_reception(received, 8000, true, now));
-  meter.sample_reception(received, 8000, false, now);
+  ++received.packet_count;
+  EXPECT_FALSE(meter.sample_reception(received, 8000, now));
+  meter.sample_reception(received, 8000, now);
   EXPECT_THAT(quality.jitter_ms, FieldsAre(2, 4, 6));
   EXPECT_EQ(quality.remote_ssrc, Ssrc{9});
 }

@@ -28,8 +28,8 @@ TEST_F(EndedCallTest, EveryRelayReportsItOnceWithItsWholeHistory) {
   execute_request(UpdateCall{describe_call("a", 2000), get_rule("a").version});
   const std::string last_name = get_engine_name("a");
   // This relay gets the call from a snapshot.
-  start_relay(2);
-  start_epoch(1, false, {0, 2});
+  start_relay_with_empty_disk(2);
+  start_epoch(1, {0, 2});
   wait_until_serving();
   execute_request(DeleteCall{"a"});
   execute_request(DeleteCall{"a"});
@@ -55,10 +55,18 @@ TEST_F(EndedCallTest, SuccessorReportsAnErasureWhoseCommitItWasNotTold) {
   relays[0]->is_running = false;
   for (auto& messages : relays[0]->peer_messages) messages.clear();
   ASSERT_THAT(relays[1]->ended_calls, IsEmpty());
-  start_epoch(1, false, {2});
+  start_epoch(1, {2});
   wait_until_serving();
   ASSERT_EQ(relays[1]->ended_calls.size(), 1U);
   EXPECT_EQ(relays[1]->ended_calls[0].end_epoch, relays[1]->ended_calls[0].creation_epoch);
+}
+
+TEST_F(EndedCallTest, ErasureFromTheJournalIsNotReportedAgain) {
+  create_call(describe_call("a", 1000), 0);
+  execute_request(DeleteCall{"a"});
+  restart_relays();
+  advance_time(100ms);
+  for (const auto& relay : relays) EXPECT_THAT(relay->ended_calls, IsEmpty());
 }
 
 TEST_F(EndedCallTest, RefusedSetupIsNotReported) {
@@ -77,7 +85,7 @@ TEST_F(EndedCallTest, ErasureThatNeverCommitsIsNotReported) {
   advance_time(10ms);
   relays[1]->is_running = relays[2]->is_running = true;
   for (auto& messages : relays[0]->peer_messages) messages.clear();
-  start_epoch(1, false, {0, 2});
+  start_epoch(1, {0, 2});
   wait_until_serving();
   advance_time(100ms);
   EXPECT_THAT(list_calls(), ElementsAre("a"));
