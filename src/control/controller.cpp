@@ -160,8 +160,7 @@ TimePoint Controller::poll(TimePoint now) {
   send_peer_messages(now);
   const bool was_loading = replica_.is_loading();
   const TimePoint journal_time = replica_.poll_journal(now);
-  // The previous process has reported these.
-  if (was_loading) state_.get_transaction().ended_calls.clear();
+  if (was_loading) load_time_ = now;
   release_responses(now);
   engine_outbox_.send_due_batches(now);
 

@@ -130,6 +130,8 @@ class Controller {
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
   TimePoint election_time_;
+  // Of the last step that has loaded the journal.
+  TimePoint load_time_ = TimePoint::min();
   // When the data plane last became active.
   TimePoint activation_time_;
   // The next slot whose leg has to be checked against changed prefixes.

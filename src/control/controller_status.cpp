@@ -41,8 +41,10 @@ Status Controller::get_status() const {
 
 void Controller::report_ended_calls(Transaction& transaction, bool is_on_active) {
   // A joining relay is catching up, and has no statistics of these calls.
-  if (assignment_.role == failover::Role::joining) return;
+  if (assignment_.role == failover::Role::joining || replica_.is_loading()) return;
   for (EndedCall& call : transaction.ended_calls) {
+    // The entry is from the journal, whose last ones are applied later, and the previous process has reported it.
+    if (group_clock_.origin + call.end_time <= load_time_) continue;
     call.clock = group_clock_;
     call.is_on_active = is_on_active;
     effects_.report_call_end(std::move(call));

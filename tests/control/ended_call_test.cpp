@@ -63,7 +63,11 @@ TEST_F(EndedCallTest, SuccessorReportsAnErasureWhoseCommitItWasNotTold) {
 
 TEST_F(EndedCallTest, ErasureFromTheJournalIsNotReportedAgain) {
   create_call(describe_call("a", 1000), 0);
+  create_call(describe_call("b", 2000), 0);
   execute_request(DeleteCall{"a"});
+  // No journal says that this one is committed.
+  submit_request(DeleteCall{"b"});
+  wait_until([&] { return relays[0]->ended_calls.size() == 2; });
   restart_relays();
   advance_time(100ms);
   for (const auto& relay : relays) EXPECT_THAT(relay->ended_calls, IsEmpty());
