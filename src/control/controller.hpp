@@ -116,6 +116,8 @@ class Controller {
   // Also starts the drain of the endpoints that they release.
   void release_dataplane_commands(Transaction& transaction);
   void report_event(Event event);
+  // `transaction` has committed.
+  void report_ended_calls(Transaction& transaction, bool is_on_active);
 
   Config config_;
   Effects& effects_;
@@ -128,6 +130,8 @@ class Controller {
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
   TimePoint election_time_;
+  // Of the last step that has loaded the journal.
+  TimePoint load_time_ = TimePoint::min();
   // When the data plane last became active.
   TimePoint activation_time_;
   // The next slot whose leg has to be checked against changed prefixes.
