@@ -1,18 +1,12 @@
 // Concurrent calls fork, renegotiate and end on a few ports, while their commands are repeated, delayed, reordered and
 // dropped. After each command, every established call must have the ports that its SIP dialog has.
-#include <gtest/gtest.h>
-
-#include <deque>
-#include <random>
-
-#include "tests/ng/proxy.hpp"
+#include "tests/ng/random_flow.hpp"
 
 namespace pomona::test {
 namespace {
 
 constexpr int kSeedCount = 60;
 constexpr int kStepCount = 250;
-constexpr int kConcurrentCallCount = 3;
 constexpr int kCaller = 0;
 constexpr int kCallee = 1;
 
@@ -29,10 +23,7 @@ struct SipParty {
   std::uint32_t port = 0;
   int version = 1;
 
-  std::string format_sdp() const {
-    return fmt::format("v=0\no={} 1 {} IN IP4 198.18.0.10\ns=-\nc=IN IP4 198.18.0.10\nt=0 0\nm=audio {} RTP/AVP 0\n",
-                       tag, version, port);
-  }
+  std::string format_sdp() const { return format_party_sdp(tag, version, port); }
 };
 
 struct SipFork {
@@ -42,7 +33,7 @@ struct SipFork {
 };
 
 struct SipCall {
-  enum class State : std::uint8_t { ringing, established, ended } state = State::ringing;
+  CallState state = CallState::ringing;
   bool has_late_offer = false;
   // Each fork has an INVITE of its own.
   bool is_forked_upstream = false;
@@ -51,94 +42,57 @@ struct SipCall {
   std::vector<SipFork> forks;
 };
 
-class RandomFlow {
+class RandomCommandFlow final : public RandomFlow<SipCall> {
  public:
-  explicit RandomFlow(int seed) : random_(seed) {}
-
-  void run_steps() {
-    std::array<std::size_t, kConcurrentCallCount> indexes{};
-    for (std::size_t& index : indexes) index = start_call();
-    for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
-      std::size_t& index = indexes[pick_index(indexes.size())];
-      if (calls_[index].state == SipCall::State::ended) index = start_call();
-      call_index_ = index;
-      get_call().state == SipCall::State::ringing ? advance_ringing_call() : advance_established_call();
-    }
-  }
+  using RandomFlow::RandomFlow;
 
  private:
-  std::size_t pick_index(std::size_t count) { return random_() % count; }
-  bool is_chosen(int one_in) { return pick_index(one_in) == 0; }
-  SipCall& get_call() { return calls_[call_index_]; }
-  std::string make_name(std::string_view prefix) { return fmt::format("{}-{}", prefix, ++name_count_); }
-
-  // Reuses the port that was released last.
-  std::uint32_t allocate_port() {
-    if (free_ports_.empty()) return last_port_ += 2;
-    const std::uint32_t port = free_ports_.back();
-    free_ports_.pop_back();
-    return port;
-  }
-
   void deliver_command(const SipCommand& command) {
-    proxy_.call_id = std::to_string(command.call_index);
-    const auto reply = proxy_.send_command(command.name, command.keys, command.sdp, {{"flags", command.flag}});
-    trace_ += fmt::format("call {}: {} {} {} {} {} {:?}: {}\n", command.call_index, command.name, command.keys.from_tag,
-                          command.keys.to_tag, command.keys.via_branch, command.flag,
-                          command.sdp.substr(std::min(command.sdp.find("m="), command.sdp.size())),
-                          reply.at("result").as_string().c_str());
+    proxy.call_id = std::to_string(command.call_index);
+    const auto reply = proxy.send_command(command.name, command.keys, command.sdp, {{"flags", command.flag}});
+    trace += fmt::format("call {}: {} {} {} {} {} {:?}: {}\n", command.call_index, command.name, command.keys.from_tag,
+                         command.keys.to_tag, command.keys.via_branch, command.flag,
+                         command.sdp.substr(std::min(command.sdp.find("m="), command.sdp.size())),
+                         reply.at("result").as_string().c_str());
   }
 
   // The SIP flow continues only once this command has arrived. It may arrive again at any later time.
   void send_command(std::string name, DialogKeys keys, std::string sdp = "", std::string flag = "") {
     deliver_stray_commands();
     deliver_command(
-        stray_commands_.emplace_back(call_index_, std::move(name), std::move(keys), std::move(sdp), std::move(flag)));
+        stray_commands_.emplace_back(call_index, std::move(name), std::move(keys), std::move(sdp), std::move(flag)));
   }
 
   // The SIP flow does not depend on this command, so it arrives any number of times, at any later time.
   void delay_command(std::string name, DialogKeys keys, std::string sdp = "", std::string flag = "") {
-    stray_commands_.emplace_back(call_index_, std::move(name), std::move(keys), std::move(sdp), std::move(flag));
+    stray_commands_.emplace_back(call_index, std::move(name), std::move(keys), std::move(sdp), std::move(flag));
   }
 
   void deliver_stray_commands() {
     check_calls();
-    while (!stray_commands_.empty() && !is_chosen(3) && !testing::Test::HasFailure()) {
-      const std::size_t age = pick_index(std::min<std::size_t>(stray_commands_.size(), is_chosen(2) ? 8 : 60));
-      const SipCommand& command = stray_commands_[stray_commands_.size() - 1 - age];
+    deliver_copies(stray_commands_, [this](const SipCommand& command) {
       if (!is_absorbed(command)) deliver_command(command);
-      check_calls();
-    }
+    });
   }
 
   // Once the first INVITE has a final response, a proxy absorbs its copies. So it does with a 1xx after the call's end.
   bool is_absorbed(const SipCommand& command) const {
-    const SipCall& call = calls_[command.call_index];
+    const SipCall& call = calls[command.call_index];
     if (command.name != "offer" || command.flag != "provisional") return false;
-    return call.state == SipCall::State::ended ||
+    return call.state == CallState::ended ||
            (command.keys.to_tag.empty() &&
             std::ranges::count(call.forks, command.keys.via_branch, &SipFork::via_branch) == 0);
   }
 
-  void check_calls() {
-    for (std::size_t index = 0; index < calls_.size() && !testing::Test::HasFailure(); ++index) check_call(index);
-  }
-
-  void check_call(std::size_t index) {
-    const SipCall& call = calls_[index];
-    proxy_.call_id = std::to_string(index);
-    const auto record = proxy_.backend.find_record(proxy_.call_id);
-    ASSERT_FALSE(call.state == SipCall::State::ended && record) << trace_ << "call " << index << " exists again";
-    if (call.state != SipCall::State::established) return;
+  void check_established_call(const SipCall& call, const control::CallRecord& record) override {
     std::vector expected_ports = {call.caller.port, call.forks[0].callee.port};
     if (call.has_late_offer) std::ranges::reverse(expected_ports);
-    ASSERT_EQ(proxy_.get_remote_ports(), expected_ports) << trace_ << "call " << index;
-    ASSERT_FALSE(record->legs[0].is_detached || record->legs[1].is_detached) << trace_ << "call " << index;
+    ASSERT_EQ(proxy.get_remote_ports(), expected_ports) << trace << "call " << proxy.call_id;
+    ASSERT_FALSE(record.legs[0].is_detached || record.legs[1].is_detached) << trace << "call " << proxy.call_id;
   }
 
-  std::size_t start_call() {
-    call_index_ = calls_.size();
-    SipCall& call = calls_.emplace_back();
+  void start_call() override {
+    SipCall& call = get_call();
     call.has_late_offer = is_chosen(3);
     call.is_forked_upstream = !call.has_late_offer && is_chosen(2);
     call.caller = {"caller", allocate_port()};
@@ -150,14 +104,13 @@ class RandomFlow {
       send_command("offer", {call.caller.tag, "", call.forks.back().via_branch}, call.caller.format_sdp(),
                    "provisional");
     }
-    return call_index_;
   }
 
   SipCommand make_response(const SipFork& fork, const std::string& flag) {
     const SipCall& call = get_call();
     DialogKeys keys{call.caller.tag, fork.callee.tag, fork.via_branch};
     if (call.has_late_offer) std::swap(keys.from_tag, keys.to_tag);
-    return {call_index_, call.has_late_offer ? "offer" : "answer", keys, fork.callee.format_sdp(), flag};
+    return {call_index, call.has_late_offer ? "offer" : "answer", keys, fork.callee.format_sdp(), flag};
   }
 
   void send_response(SipFork& fork, const std::string& flag) {
@@ -170,7 +123,7 @@ class RandomFlow {
     fork.has_early_media = true;
   }
 
-  void advance_ringing_call() {
+  void advance_ringing_call() override {
     SipCall& call = get_call();
     std::swap(call.forks[pick_index(call.forks.size())], call.forks.back());
     SipFork& fork = call.forks.back();
@@ -187,7 +140,7 @@ class RandomFlow {
   void release_last_fork() {
     const SipFork& fork = get_call().forks.back();
     stray_commands_.push_back(make_response(fork, "provisional"));
-    free_ports_.push_back(fork.callee.port);
+    free_ports.push_back(fork.callee.port);
     get_call().forks.pop_back();
   }
 
@@ -207,14 +160,14 @@ class RandomFlow {
   void accept_call() {
     SipCall& call = get_call();
     send_response(call.forks[0], "final");
-    call.state = SipCall::State::established;
+    call.state = CallState::established;
     for (; call.forks.size() > 1; release_last_fork()) {
       if (call.is_forked_upstream) delay_command("delete", {call.caller.tag, "", call.forks.back().via_branch});
       if (is_chosen(2)) delay_command("delete", {call.caller.tag, call.forks.back().callee.tag}, "", "final");
     }
   }
 
-  void advance_established_call() {
+  void advance_established_call() override {
     SipCall& call = get_call();
     const std::array parties = {&call.caller, &call.forks[0].callee};
     const int sender_index = is_chosen(2) ? kCaller : kCallee;
@@ -235,8 +188,8 @@ class RandomFlow {
       std::swap(sender, changed[0]);
       std::swap(receiver, changed[1]);
     }
-    if (changed[0].port != sender.port) free_ports_.push_back(changed[0].port);
-    if (changed[1].port != receiver.port) free_ports_.push_back(changed[1].port);
+    if (changed[0].port != sender.port) free_ports.push_back(changed[0].port);
+    if (changed[1].port != receiver.port) free_ports.push_back(changed[1].port);
   }
 
   SipParty change_party(const SipParty& party) {
@@ -245,26 +198,18 @@ class RandomFlow {
 
   void end_call(const SipParty& sender, const SipParty& receiver) {
     send_command("delete", {sender.tag, receiver.tag}, "", "final");
-    get_call().state = SipCall::State::ended;
+    get_call().state = CallState::ended;
     delay_command("offer", {receiver.tag, sender.tag, make_name("reinvite")}, receiver.format_sdp());
-    free_ports_.insert(free_ports_.end(), {sender.port, receiver.port});
+    free_ports.insert(free_ports.end(), {sender.port, receiver.port});
   }
 
-  std::mt19937 random_;
-  Proxy proxy_;
-  std::deque<SipCall> calls_;
-  std::size_t call_index_ = 0;
   std::vector<SipCommand> stray_commands_;
-  std::vector<std::uint32_t> free_ports_;
-  std::uint32_t last_port_ = 4000;
-  int name_count_ = 0;
-  std::string trace_;
 };
 
 TEST(RandomFlows, StrayCommandsChangeNoEstablishedCallAndReviveNoEndedOne) {
   for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomFlow(seed).run_steps();
+    RandomCommandFlow(seed).run_steps(kStepCount);
   }
 }
 

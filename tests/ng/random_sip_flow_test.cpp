@@ -1,12 +1,9 @@
 // Concurrent calls fork, renegotiate, are transferred by a B2BUA and end on a few ports, while their SIP messages are
 // repeated and their proxy restarts. After each message, a model of the parties says who must hear whom.
-#include <gtest/gtest.h>
-
-#include <deque>
 #include <map>
-#include <random>
 #include <ranges>
 
+#include "tests/ng/random_flow.hpp"
 #include "tests/ng/sip_proxy.hpp"
 
 namespace pomona::test {
@@ -14,7 +11,6 @@ namespace {
 
 constexpr int kSeedCount = 40;
 constexpr int kStepCount = 150;
-constexpr int kConcurrentCallCount = 3;
 
 enum class Script : std::uint8_t {
   // Stateless, with sip-method, cseq and sip-code.
@@ -35,16 +31,13 @@ struct Party {
   // From the last SDP that it got.
   Endpoint destination;
 
-  std::string format_sdp() const {
-    return fmt::format("v=0\no={} 1 {} IN IP4 198.18.0.10\ns=-\nc=IN IP4 198.18.0.10\nt=0 0\nm=audio {} RTP/AVP 0\n",
-                       tag, version, port);
-  }
+  std::string format_sdp() const { return format_party_sdp(tag, version, port); }
 };
 
 struct Call {
   // While it is not established, these are the caller and nobody.
   std::array<Party, 2> parties;
-  enum class State : std::uint8_t { ringing, established, ended } state = State::ringing;
+  CallState state = CallState::ringing;
   SipMessage invite;
   std::vector<Party> forks;
   // By the fork's tag, if the call has forked before the proxy.
@@ -62,35 +55,11 @@ struct Message {
   bool is_first_invite = false;
 };
 
-class RandomSipFlow {
+class RandomSipFlow final : public RandomFlow<Call> {
  public:
-  RandomSipFlow(int seed, Script script) : random_(seed), script_(script) {}
-
-  void run_steps() {
-    std::array<std::size_t, kConcurrentCallCount> indexes{};
-    for (std::size_t& index : indexes) index = start_call();
-    for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
-      std::size_t& index = indexes[pick_index(indexes.size())];
-      if (calls_[index].state == Call::State::ended) index = start_call();
-      call_index_ = index;
-      get_call().state == Call::State::ringing ? advance_ringing_call() : advance_established_call();
-    }
-  }
+  RandomSipFlow(int seed, Script script) : RandomFlow(seed), script_(script) {}
 
  private:
-  std::size_t pick_index(std::size_t count) { return random_() % count; }
-  bool is_chosen(int one_in) { return pick_index(one_in) == 0; }
-  Call& get_call() { return calls_[call_index_]; }
-  std::string make_name(std::string_view prefix) { return fmt::format("{}-{}", prefix, ++name_count_); }
-
-  // Reuses the port that was released last.
-  std::uint32_t allocate_port() {
-    if (free_ports_.empty()) return last_port_ += 2;
-    const std::uint32_t port = free_ports_.back();
-    free_ports_.pop_back();
-    return port;
-  }
-
   Party make_party() { return {make_name("party"), allocate_port(), static_cast<std::uint32_t>(pick_index(4))}; }
 
   SipMessage make_request(std::string method, Party& sender, const std::string& to_tag, std::string sdp = "") {
@@ -103,7 +72,7 @@ class RandomSipFlow {
     const SipMessage& sip = message.sip;
     const bool has_flags = script_ != Script::manage;
     const auto send_command = [&](const char* name, const DialogKeys& keys, const char* flag) {
-      return proxy_.send_command(name, keys, sip.sdp, {{"flags", has_flags ? flag : ""}});
+      return proxy.send_command(name, keys, sip.sdp, {{"flags", has_flags ? flag : ""}});
     };
     if (sip.method == "BYE") return send_command("delete", {sip.keys.from_tag, sip.keys.to_tag}, "final");
     if (sip.status_code >= 300 && !message.is_first_invite)
@@ -119,46 +88,43 @@ class RandomSipFlow {
 
   Proxy::Dictionary deliver_message(const Message& message) {
     const SipMessage& sip = message.sip;
-    proxy_.call_id = std::to_string(message.call_index);
-    auto reply = script_ == Script::sip_keys ? forward_statelessly(proxy_, sip) : send_without_sip_keys(message);
-    trace_ += fmt::format("call {}: {} {} {} {} {} {} {:?}: {}\n", message.call_index, sip.method, sip.cseq,
-                          sip.status_code, sip.keys.from_tag, sip.keys.to_tag, sip.keys.via_branch,
-                          sip.sdp.substr(std::min(sip.sdp.find("m="), sip.sdp.size())),
-                          reply.contains("error-reason") ? reply.at("error-reason").as_string().c_str() : "");
+    proxy.call_id = std::to_string(message.call_index);
+    auto reply = script_ == Script::sip_keys ? forward_statelessly(proxy, sip) : send_without_sip_keys(message);
+    trace += fmt::format("call {}: {} {} {} {} {} {} {:?}: {}\n", message.call_index, sip.method, sip.cseq,
+                         sip.status_code, sip.keys.from_tag, sip.keys.to_tag, sip.keys.via_branch,
+                         sip.sdp.substr(std::min(sip.sdp.find("m="), sip.sdp.size())),
+                         reply.contains("error-reason") ? reply.at("error-reason").as_string().c_str() : "");
     return reply;
   }
 
   // A stateful proxy absorbs the copies of a first INVITE that has a response, and those of its 1xx after the 2xx.
   bool is_absorbed(const Message& message) const {
-    const Call& call = calls_[message.call_index];
+    const Call& call = calls[message.call_index];
     if (script_ == Script::sip_keys) {
       // A call that the flags have ended leaves no CSeq in its tombstones.
       return message.call_index < upgrade_call_count_ && message.is_first_invite && message.sip.status_code != 200;
     }
     if (message.is_first_invite && message.sip.status_code == 0) return !call.answered_tags.empty();
-    return message.is_first_invite && message.sip.status_code != 200 && call.state != Call::State::ringing;
+    return message.is_first_invite && message.sip.status_code != 200 && call.state != CallState::ringing;
   }
 
   // Nothing outside the table survives, and copies may follow.
   void disturb_signaling() {
     check_calls();
     if (is_chosen(150)) {
-      trace_ += "restart\n";
-      proxy_.restart_front_end();
-      ++proxy_.source.port;
+      trace += "restart\n";
+      proxy.restart_front_end();
+      ++proxy.source.port;
       if (script_ == Script::upgraded) {
         script_ = Script::sip_keys;
-        upgrade_call_count_ = calls_.size();
+        upgrade_call_count_ = calls.size();
       }
     }
-    while (!copies_.empty() && !is_chosen(3) && !testing::Test::HasFailure()) {
-      const Message& copy =
-          copies_[copies_.size() - 1 - pick_index(std::min<std::size_t>(copies_.size(), is_chosen(2) ? 8 : 60))];
-      if (is_absorbed(copy)) continue;
-      trace_ += "copy of ";
+    deliver_copies(copies_, [this](const Message& copy) {
+      if (is_absorbed(copy)) return;
+      trace += "copy of ";
       deliver_message(copy);
-      check_calls();
-    }
+    });
   }
 
   // The flow continues only once `message` has arrived. It may arrive again at any later time.
@@ -167,43 +133,32 @@ class RandomSipFlow {
     const SipMessage& invite = get_call().invite;
     const bool is_first_invite =
         sip.method == "INVITE" && sip.keys.from_tag == invite.keys.from_tag && sip.cseq == invite.cseq;
-    const auto reply = deliver_message(copies_.emplace_back(call_index_, sip, is_offer, is_first_invite));
+    const auto reply = deliver_message(copies_.emplace_back(call_index, sip, is_offer, is_first_invite));
     if (sip.sdp.empty()) return;
     const std::string sdp = Proxy::get_sdp(reply);
     const auto description = sdp::parse_description(sdp);
-    ASSERT_TRUE(description) << trace_;
+    ASSERT_TRUE(description) << trace;
     receiver->destination = to_endpoint(description->audio.endpoint());
   }
 
   // The model.
 
-  void check_calls() {
-    for (std::size_t index = 0; index < calls_.size() && !testing::Test::HasFailure(); ++index) check_call(index);
-  }
-
   // The virtual endpoint that each party sends to must exchange media with that party, and with no other.
-  void check_call(std::size_t index) {
-    const Call& call = calls_[index];
-    proxy_.call_id = std::to_string(index);
-    const auto record = proxy_.backend.find_record(proxy_.call_id);
-    ASSERT_FALSE(call.state == Call::State::ended && record) << trace_ << "call " << index << " exists again";
-    if (call.state != Call::State::established) return;
-    ASSERT_TRUE(record) << trace_ << "call " << index << " has ended";
+  void check_established_call(const Call& call, const control::CallRecord& record) override {
     for (const int side : {0, 1}) {
       const Party& party = call.parties[side];
-      const auto leg = std::ranges::find(record->legs, party.destination, &control::LegRecord::local);
-      ASSERT_TRUE(leg != record->legs.end() && !leg->is_detached) << trace_ << party.tag << " is not heard";
-      ASSERT_EQ(proxy_.get_remote_ports()[leg - record->legs.begin()],
+      const auto leg = std::ranges::find(record.legs, party.destination, &control::LegRecord::local);
+      ASSERT_TRUE(leg != record.legs.end() && !leg->is_detached) << trace << party.tag << " is not heard";
+      ASSERT_EQ(proxy.get_remote_ports()[leg - record.legs.begin()],
                 call.early_ports ? (*call.early_ports)[side] : party.port)
-          << trace_ << party.tag << " gets no audio";
+          << trace << party.tag << " gets no audio";
     }
   }
 
   // The parties.
 
-  std::size_t start_call() {
-    call_index_ = calls_.size();
-    Call& call = calls_.emplace_back();
+  void start_call() override {
+    Call& call = get_call();
     Party& caller = call.parties[0] = make_party();
     for (std::size_t count = script_ == Script::manage ? 1 : 1 + pick_index(3); count > 0; --count)
       call.forks.push_back(make_party());
@@ -216,7 +171,6 @@ class RandomSipFlow {
       call.via_branches[fork.tag] = make_name("via");
       send_message(get_invite(fork), &fork, /*is_offer=*/true);
     }
-    return call_index_;
   }
 
   SipMessage get_invite(const Party& fork) {
@@ -230,7 +184,7 @@ class RandomSipFlow {
     const SipMessage response = get_invite(fork).make_response(status_code, "", fork.tag);
     send_message(response);
     if (is_last || !get_call().via_branches.empty()) send_message(response.make_ack());
-    free_ports_.push_back(fork.port);
+    free_ports.push_back(fork.port);
   }
 
   void send_first_response(Party& fork, int status_code) {
@@ -247,7 +201,7 @@ class RandomSipFlow {
     call.answered_tags.push_back(fork.tag);
   }
 
-  void advance_ringing_call() {
+  void advance_ringing_call() override {
     Call& call = get_call();
     std::swap(call.forks[pick_index(call.forks.size())], call.forks.back());
     Party& fork = call.forks.back();
@@ -256,10 +210,10 @@ class RandomSipFlow {
       fail_fork(fork, 486, /*is_last=*/false);
       return call.forks.pop_back();
     }
-    if (call.forks.size() == 1 && script_ == Script::sip_keys && call_index_ >= upgrade_call_count_ && is_chosen(4)) {
+    if (call.forks.size() == 1 && script_ == Script::sip_keys && call_index >= upgrade_call_count_ && is_chosen(4)) {
       fail_fork(fork, 486, /*is_last=*/true);
-      call.state = Call::State::ended;
-      return free_ports_.push_back(call.parties[0].port);
+      call.state = CallState::ended;
+      return free_ports.push_back(call.parties[0].port);
     }
     if (std::ranges::count(call.answered_tags, fork.tag) == 0) return send_first_response(fork, 183);
     // The caller's port serves all forks.
@@ -273,7 +227,7 @@ class RandomSipFlow {
         make_request(is_from_caller && is_chosen(2) ? "PRACK" : "UPDATE", sender, receiver.tag, sender.format_sdp());
     send_message(update, &receiver, /*is_offer=*/true);
     send_message(update.make_response(200, receiver.format_sdp()), &sender);
-    free_ports_.push_back(previous_port);
+    free_ports.push_back(previous_port);
   }
 
   void accept_call() {
@@ -281,11 +235,11 @@ class RandomSipFlow {
     send_first_response(call.forks.back(), 200);
     call.parties[1] = call.forks.back();
     call.forks.pop_back();
-    call.state = Call::State::established;
+    call.state = CallState::established;
     for (const Party& fork : call.forks) fail_fork(fork, 487, /*is_last=*/false);
   }
 
-  void advance_established_call() {
+  void advance_established_call() override {
     Call& call = get_call();
     const std::size_t side = pick_index(2);
     if (is_chosen(7)) return end_call(call.parties[side], call.parties[1 - side]);
@@ -304,7 +258,7 @@ class RandomSipFlow {
     for (const int index : {0, 1}) {
       if (next[index].tag == call.parties[index].tag)
         call.parties[index].cseq = std::max(call.parties[index].cseq, next[index].cseq);
-      if (next[index].port != call.parties[index].port) free_ports_.push_back(next[index].port);
+      if (next[index].port != call.parties[index].port) free_ports.push_back(next[index].port);
     }
     if (!is_transfer || !is_accepted || is_chosen(2)) return;
     // The B2BUA ends the dialog with the replaced party.
@@ -342,22 +296,14 @@ class RandomSipFlow {
 
   void end_call(Party& sender, const Party& receiver) {
     send_message(make_request("BYE", sender, receiver.tag));
-    get_call().state = Call::State::ended;
-    free_ports_.insert(free_ports_.end(), {sender.port, receiver.port});
+    get_call().state = CallState::ended;
+    free_ports.insert(free_ports.end(), {sender.port, receiver.port});
   }
 
-  std::mt19937 random_;
   Script script_;
-  Proxy proxy_;
-  std::deque<Call> calls_;
-  std::size_t call_index_ = 0;
   // The calls that began before the script had the SIP keys.
   std::size_t upgrade_call_count_ = 0;
   std::vector<Message> copies_;
-  std::vector<std::uint32_t> free_ports_;
-  std::uint32_t last_port_ = 4000;
-  int name_count_ = 0;
-  std::string trace_;
 };
 
 class RandomSipFlows : public testing::TestWithParam<Script> {};
@@ -367,7 +313,7 @@ TEST_P(RandomSipFlows, EachPartyHearsOnlyItsCurrentPeer) {
   const int first_seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
   for (int seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomSipFlow(seed, GetParam()).run_steps();
+    RandomSipFlow(seed, GetParam()).run_steps(kStepCount);
   }
 }
 

@@ -79,12 +79,13 @@ def test_playback_goes_on_through_a_reinvite_and_two_crashes(cluster: Cluster, t
         call.send_sdp("offer", "ab", FORMATS + "\r\na=sendonly")
         call.send_sdp("answer", "ab", FORMATS + "\r\na=recvonly")
 
-    actions = [(0.4, hold_call), *list_crashes(cluster, call.call_id, 1, 2), (2.8, lambda: call.send_request(play_request))]
+    actions = [(0.4, hold_call), *list_crashes(cluster, call.call_id, 1, 2),
+               (2.8, lambda: call.send_request(play_request))]
     packets = exchange_packets({holder: make_audio(4000), listener: []}, actions, linger_s=0)[listener]
     check_stream(packets)
     assert measure_gap_s(packets) < 0.5
-    subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "mulaw", "-ar", "8000", "-i", "-", "-f", "s16le", tmp_path / "pcm"],
-                   input=b"".join(packet.payload for packet in packets), check=True)
+    subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "mulaw", "-ar", "8000", "-i", "-", "-f", "s16le",
+                    tmp_path / "pcm"], input=b"".join(packet.payload for packet in packets), check=True)
     check_sweep(tmp_path / "pcm", min_duration_s=3)
     assert call.send_command("stop media", {"from-tag": "b"})["last-frame-pos"] > 3.9 * SAMPLE_RATE
     assert holder.is_heard_by(listener)
@@ -171,7 +172,8 @@ def test_no_blocked_digit_passes_through_two_crashes(cluster: Cluster, flags: st
 
 
 @pytest.mark.parametrize("engine_type", ["native", "rtpengine"])
-def test_paused_recording_has_no_packet_through_two_crashes(start_cluster: Callable[..., Cluster], engine_type: str) -> None:
+def test_paused_recording_has_no_packet_through_two_crashes(
+        start_cluster: Callable[..., Cluster], engine_type: str) -> None:
     cluster = start_cluster(NATIVE_SCENARIO if engine_type == "native" else make_rtpengine_scenario(3, 300),
                             network="xdp", has_client=True)
     call = connect_call(cluster, "record-call")
@@ -184,7 +186,8 @@ def test_paused_recording_has_no_packet_through_two_crashes(start_cluster: Calla
     source = RtpSource()
     source.add_audio(PCMU, 2000, secret_payload)
     call.send_command("pause recording", {})
-    packets = exchange_packets({sender: source.packets, listener: []}, list_crashes(cluster, call.call_id, 0.4, 1.2))[listener]
+    crashes = list_crashes(cluster, call.call_id, 0.4, 1.2)
+    packets = exchange_packets({sender: source.packets, listener: []}, crashes)[listener]
     assert packets[-1].time_s > 1.9
     call.send_command("start recording", {})
     sender.sequence_number = 2000
@@ -203,10 +206,11 @@ def run_baresip(cluster: Cluster, directory: Path) -> Iterator[None]:
     modules = "".join(f"module {name}.so\n" for name in ("g711", "aubridge", "alsa"))
     (directory / "config").write_text(
         f"sip_listen {address}:{BARESIP_PORT}\nnet_interface {address}\nrtp_ports 40000-40100\naudio_buffer 20-1000\n"
-        f"audio_source aubridge,input\naudio_alert aubridge,alert\naudio_player alsa,speaker\n"
+        "audio_source aubridge,input\naudio_alert aubridge,alert\naudio_player alsa,speaker\n"
         f"module_path /usr/lib/baresip/modules\n{modules}module_tmp account.so\nmodule_app menu.so\n")
     (directory / "accounts").write_text(f"<sip:listener@{address}>;regint=0;answermode=auto;audio_codecs=PCMU\n")
-    (directory / "alsa.conf").write_text(f'pcm.speaker {{ type file; slave.pcm {{ type null }}; file "{speaker_path}" }}')
+    (directory / "alsa.conf").write_text(
+        f'pcm.speaker {{ type file; slave.pcm {{ type null }}; file "{speaker_path}" }}')
     has_ended = threading.Event()
 
     def copy_frames() -> None:
@@ -220,7 +224,8 @@ def run_baresip(cluster: Cluster, directory: Path) -> Iterator[None]:
 
     (reader := threading.Thread(target=copy_frames)).start()
     try:
-        with run_client_process(cluster, "baresip", "env", f"ALSA_CONFIG_PATH={directory}/alsa.conf", "baresip", "-4", "-f", directory):
+        with run_client_process(cluster, "baresip", "env", f"ALSA_CONFIG_PATH={directory}/alsa.conf",
+                                "baresip", "-4", "-f", directory):
             wait_until_bound(cluster, BARESIP_PORT)
             yield
     finally:
