@@ -112,3 +112,8 @@ def test_calls_go_to_the_next_group_while_one_is_down(fleet: Cluster) -> None:
             check_audio(*call)
             end_dialog(*call)
         wait_until_no_calls(fleet, 0)
+        for index in range(3):
+            fleet.apply_fault("restart", f"relay:{index}", "--group", "1")
+        fleet.wait_for_standbys(group=1)
+        wait_until(lambda: get_group(connect_call(*make_phones(fleet, *HOME_0_ADDRESSES))[0]) == 1,
+                   "group 1 gets calls again")
