@@ -18,4 +18,7 @@ disabling of a node does not help, because the file turns it off so that a takeo
 delay its return. So after a timeout one command at a time probes the group. The module returns the same code for a timeout and a refusal, so the script compares whole seconds:
 a refusal takes under 1 s.
 
+The first version treated any negative result of `set_rtpengine_set` as an unknown set. It is -2 while the set's node is disabled, so a group never got a command again after one
+timeout. The test passed, because it ended before the group returned.
+
 **Not solved.** An INVITE without SDP gets its `Record-Route` before any relay has seen the call.
