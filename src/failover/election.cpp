@@ -143,7 +143,7 @@ Duration Election::get_candidate_delay() const {
   };
   const auto get_fitness = [&](const VoterLink& link, Health health, bool is_leaving) {
     // A fetch costs less than a relay that cannot forward. A relay that is leaving can still pass its log on.
-    return std::tuple(health >= (has_log(link) ? Health::lossy_media : Health::healthy),
+    return std::tuple(health >= (has_log(link) ? Health::lossy_media : Health::healthy), !link.get_journal().has_failed,
                       std::ranges::count(listed, link.get_member()) != 0, has_log(link), !is_leaving);
   };
   const VoterLink& own_link = state_.links.at(state_.get_own_id());

@@ -64,6 +64,7 @@ class FollowerSet {
   FollowerProgress get_progress(VoterProcess process) const;
 
   GroupState& state_;
+  const TimePoint start_time_ = state_.now;
   std::map<VoterId, FollowerState> followers_;
   // The listed journals that keep up are no quorum, so commits wait until another is listed.
   bool needs_journal_ = false;

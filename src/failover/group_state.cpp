@@ -135,13 +135,11 @@ View GroupState::make_successor_view(View previous, Member active, EpochCause ca
     const VoterLink* link = find_link(id);
     return is_responsive(link) && next.has_journal(id, link->get_journal().id) && !link->get_journal().has_failed;
   };
-  // A winner that has to fetch the log needs every source. Any other saves an eviction before its first commit.
-  if (is_usable(to_voter_id(active.relay))) {
-    next.remove_journals(std::not_fn(is_usable));
+  // Each saves an eviction before the first commit.
+  if (next.remove_journals(std::not_fn(is_usable)) && next.active.relay != active.relay &&
+      (cause != EpochCause::switchover || is_leaving)) {
     // Only a snapshot can undo what the previous active has applied and not committed.
-    if (next.active.relay != active.relay && (cause != EpochCause::switchover || is_leaving)) {
-      next.remove_journals(std::bind_front(std::equal_to(), to_voter_id(next.active.relay)));
-    }
+    next.remove_journals(std::bind_front(std::equal_to(), to_voter_id(next.active.relay)));
   }
   next.epoch = Epoch{to_underlying(next.epoch) + 1};
   ++next.sequence;

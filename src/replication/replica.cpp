@@ -251,6 +251,7 @@ failover::Progress Replica::get_progress(TimePoint now) {
     progress.group_clock = store_.get_group_clock();
   }
   if (!is_active()) return progress;
+  progress.has_begun_epoch = true;
   // Release 0.2.0 has no journal to return to, if it takes over during a snapshot that undoes an uncommitted entry.
   const bool needs_commit = assignment_.feature_level < FeatureLevel::release_0_3;
   for (const auto& [member, sender] : senders_) {
