@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include "config/reader.hpp"
 
@@ -35,16 +36,6 @@ WallTime get_change_time(const Descriptor& descriptor, const std::string& path) 
   return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
 }
 
-std::string read_file(const Descriptor& descriptor, const std::string& path) {
-  // Linux transfers less than 2 GiB per call.
-  constexpr off_t kMaxSize = INT32_MAX - 4096;
-  const off_t size = get_file_status(descriptor, path).st_size;
-  if (size > kMaxSize) throw std::runtime_error(fmt::format("{} has {} bytes; the limit is {}", path, size, kMaxSize));
-  std::string content(size, '\0');
-  content.resize(check_system_call(static_cast<int>(pread(descriptor.get(), content.data(), size, 0)), "read " + path));
-  return content;
-}
-
 void write_bytes(const Descriptor& descriptor, const std::string& path, std::uint64_t offset, std::string_view bytes) {
   const auto size = static_cast<int>(pwrite(descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
   if (size == std::ssize(bytes)) return;
@@ -61,6 +52,21 @@ std::string read_boot_id() { return get_value_or_throw(config::load_trimmed_file
 
 Duration read_wall_clock_offset() {
   return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+}
+
+MappedFile::MappedFile(const Descriptor& descriptor, const std::string& path)
+    : size_(get_file_status(descriptor, path).st_size) {
+  if (size_ == 0) return;
+  address_ = mmap(nullptr, size_, PROT_READ, MAP_SHARED, descriptor.get(), 0);
+  if (address_ == MAP_FAILED) check_system_call(-1, "map " + path);
+  // Reports an I/O error here, which would otherwise be a SIGBUS at the first access. Linux before 5.14 has EINVAL.
+  if (madvise(address_, size_, MADV_POPULATE_READ) == 0 || errno == EINVAL) return;
+  munmap(address_, size_);
+  throw std::system_error(EIO, std::generic_category(), "cannot read " + path);
+}
+
+MappedFile::~MappedFile() {
+  if (size_ != 0) munmap(address_, size_);
 }
 
 }  // namespace pomona::witness

@@ -59,13 +59,13 @@ Result<std::string_view> JournalFiles::read_current_file() {
       check_stamp(opened);
       descriptor = std::make_shared<Descriptor>(std::move(opened));
     }
-    return content_ = read_file(*descriptor, path);
+    return content_.emplace(*descriptor, path).get_bytes();
   });
 }
 
 void JournalFiles::check_stamp(const Descriptor& descriptor) {
   const std::string& path = get_file(File::current).path;
-  const std::string stamp = read_file(*stamp_, stamp_path_);
+  const std::string stamp(MappedFile(*stamp_, stamp_path_).get_bytes());
   std::int64_t deadline = 0;
   if (!stamp.starts_with(boot_id_) || !absl::SimpleAtoi(stamp.substr(boot_id_.size()), &deadline)) {
     throw std::runtime_error(fmt::format("{} is not from this boot", path));
@@ -86,7 +86,7 @@ void JournalFiles::extend_change_deadline() {
 Result<std::string_view> JournalFiles::read_disk_copy() {
   return catch_file_error([&]() -> std::string_view {
     if (!std::filesystem::exists(copy_path_)) return {};
-    return content_ = read_file(open_file(copy_path_, O_RDONLY), copy_path_);
+    return content_.emplace(open_file(copy_path_, O_RDONLY), copy_path_).get_bytes();
   });
 }
 

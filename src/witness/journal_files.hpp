@@ -18,7 +18,7 @@ class JournalFiles final : public replication::JournalStorage {
 
   Result<std::string_view> read_current_file() override;
   Result<std::string_view> read_disk_copy() override;
-  void release_content() override { std::string().swap(content_); }
+  void release_content() override { content_.reset(); }
 
   Result<> create_next_file() override;
   Result<> write_file(File file, std::uint64_t offset, std::string_view bytes) override;
@@ -50,7 +50,7 @@ class JournalFiles final : public replication::JournalStorage {
   std::optional<port::Descriptor> stamp_;
   WallTime change_deadline_;
   std::array<RuntimeFile, 2> files_;
-  std::string content_;
+  std::optional<MappedFile> content_;
   JournalCopier copier_;
 };
 

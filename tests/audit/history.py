@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from record import Call, Datagram, Endpoint, Exchange, Fault, Record, parse_endpoint
+from record import MAX_LOST_DURATION_S, Call, Datagram, Endpoint, Exchange, Fault, Record, parse_endpoint
 
 # An ng delete is acknowledged before its packets have drained, and so is a query that finds the call deleted. Only the
 # next setup on the endpoint waits for that.
@@ -64,6 +64,13 @@ class CallHistory:
         # An ng call's engine is unknown until its first query.
         engines = {report.engine for report in reports[first_index:]}
         return not (fault.engines and engines and engines.isdisjoint(fault.engines))
+
+    def find_loss_time(self, faults: list[Fault]) -> float:
+        """Returns when a power loss may first have undone one of the call's changes, or infinity."""
+        return min((fault.start_time for fault in faults if fault.is_power_loss for change in self.exchanges
+                    if change.operation != "get" and change.outcome != "unanswered"
+                    and -MAX_LOST_DURATION_S <= change.end_time - fault.start_time <= MAX_LOST_DURATION_S),
+                   default=math.inf)
 
     def list_audio_intervals(self) -> list[tuple[float, float]]:
         changes = [exchange for exchange in self.exchanges if exchange.operation != "get"]

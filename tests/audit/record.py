@@ -13,7 +13,9 @@ SAMPLE_RATE = 8000
 PACKET_SAMPLE_COUNT = 160
 DTMF_PAYLOAD_TYPE = 101
 DIGIT_PACKET_COUNT = 8
-MISSING_ENGINE_CAUSES = ("has not reported its calls", "no engine could store", "no engine answers the new active")
+MISSING_ENGINE_CAUSES = ("no engine answers the new active",)
+# The interval of a journal's disk copy, and the time for one sync and for stopping the voters.
+MAX_LOST_DURATION_S = 0.15
 RTP_HEADER = struct.Struct("!BBHII")
 # Call number, leg index and packet number. An audio payload is ten copies of it.
 PAYLOAD_TAG = struct.Struct("!IIQ")
@@ -82,7 +84,7 @@ class Exchange:
         return self.retry_deadline is not None
 
     def is_refused_for_missing_engine(self) -> bool:
-        """Only this cause may refuse a request other than a setup: no engine is up, or a merge lacks one."""
+        """Only this cause may refuse a request other than a setup: no engine answers a new active."""
         return self.operation != "create" and any(
             cause in response for _, _, response in self.attempts[-1:] for cause in MISSING_ENGINE_CAUSES)
 
@@ -105,6 +107,8 @@ class Fault:
     allowed_refusals: str = "none"  # or normal (priority), all
     # No service is promised before applied_time, at which all nodes run again. recovery_timeout_s counts from then.
     is_outage: bool = False
+    # Every listed journal is lost, so the changes of the last MAX_LOST_DURATION_S may be lost too.
+    is_power_loss: bool = False
     start_time: float = 0
     applied_time: float = 0
     end_time: float = 0

@@ -106,9 +106,18 @@ def test_request_may_fail_only_in_an_outage(outcome: str, check: str, time: floa
 
 @pytest.mark.parametrize("allowed_refusals, is_excused", [("all", True), ("none", False)])
 def test_missing_engine_excuses_a_refused_teardown_only_with_setups(allowed_refusals: str, is_excused: bool) -> None:
-    teardown = make_exchange(2, "delete", "unanswered", attempts=[(2.5, "", "no engine could store the change")])
+    teardown = make_exchange(2, "delete", "unanswered", attempts=[(2.5, "", "no engine answers the new active")])
     outage = replace(OUTAGE, allowed_refusals=allowed_refusals)
     assert (REFUSAL not in list_failed_checks("http", [outage, SETUP, teardown])) == is_excused
+
+
+@pytest.mark.parametrize("is_power_loss, start_time, is_excused",
+                         [(True, 0.6, True), (True, 0.7, False), (False, 0.6, False)])
+def test_only_a_power_loss_excuses_the_loss_of_a_recent_setup(is_power_loss: bool, start_time: float,
+                                                              is_excused: bool) -> None:
+    outage = replace(OUTAGE, is_power_loss=is_power_loss, start_time=start_time)
+    items: list[Item] = [outage, SETUP, make_exchange(20, "get", "not_found")]
+    assert (EXISTS not in list_failed_checks("http", items)) == is_excused
 
 
 def test_outage_excuses_no_error_response() -> None:

@@ -101,7 +101,7 @@ def test_agents_are_upgraded_after_the_level_has_risen(tmp_path: Path, previous_
         return call
 
     (tmp_path / "scenario.toml").write_text(make_rtpengine_scenario(3, 300))
-    run_previous_lab(previous_lab, tmp_path, "up", tmp_path / "scenario.toml", "--network", "xdp",
+    run_previous_lab(previous_lab, tmp_path, "up", tmp_path / "scenario.toml", "--network", "xdp", "--direct-links",
                      "--client-namespace", str(cluster.client_namespace))
     try:
         calls = [start_call() for _ in range(6)]
@@ -143,7 +143,7 @@ def test_stopped_group_continues_above_the_imported_epoch(tmp_path: Path, previo
         return subprocess.check_output(["etcdctl", "--endpoints", url, "get", "--print-value-only",
                                         "/pomona/groups/0/view"])
 
-    run_previous_lab(previous_lab, tmp_path, "up", write_scenario(tmp_path, traffic={"calls": 0}))
+    run_previous_lab(previous_lab, tmp_path, "up", write_scenario(tmp_path, traffic={"calls": 0}), "--direct-links")
     try:
         run_ctl(tmp_path, "switchover")
         previous_epoch = get_epoch()
