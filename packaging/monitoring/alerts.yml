@@ -26,7 +26,7 @@ groups:
         expr: pomona_standbys == 0 and on (group, instance) pomona_serving == 1
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "Group {{ $labels.group }} has no standby and refuses new calls"}
+        annotations: {summary: "Group {{ $labels.group }} has no standby"}
       - alert: PomonaNoLease
         expr: >-
           pomona_lease_held == 0 and on (group, instance) pomona_role{role="active"} == 1
