@@ -100,6 +100,8 @@ def check_open_ports(machines: Machines) -> None:
         return {port for port in ports if not re.fullmatch(r"udp 192\.0\.2\.11:\d{5}", port)}
 
     assert list_open_ports("switch") == set()
+    assert list_open_ports("witness-0") == {f"{protocol} {address}:7300" for protocol in ("udp", "tcp")
+                                            for address in ("192.0.2.20", "198.51.100.40")}
     assert list_open_ports("host-1") == {
         "udp 192.0.2.11:7400", *(f"tcp 192.0.2.11:{port}" for port in (7401, 7402, 8400)),
         *(f"udp 198.51.100.31:{port}" for port in range(4096, 4224, 2))}
@@ -215,8 +217,10 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     check_open_ports(machines)
     machines["host-1"].run_script("systemctl reload pomona-engine; ls /run/pomona-engine/*.ring\n"
                                   "runuser --user pomona -- test -w /var/lib/pomona-engine/recordings")
-    machines["host-1"].run_script("test -s /var/lib/pomona-relay/group-0-relay-1.voter")
-    machines["witness-1"].run_script("test -s /var/lib/pomona-witness/group-0-witness-1.voter")
+    for extension in "voter", "journal-copy":
+        machines["host-1"].run_script(f"test -s /var/lib/pomona-relay/group-0-relay-1.{extension}")
+        machines["witness-1"].run_script(f"test -s /var/lib/pomona-witness/group-0-witness-1.{extension}")
+    assert "origin=runtime_file" in machines["host-0"].read_log(), "systemd keeps the journal across a crash"
 
     start_prometheus(machines["admin"])
     check_host_failures(machines)
