@@ -105,7 +105,9 @@ void ReplicatedTable::reset_state() {
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
-Result<> ReplicatedTable::restore_chunk(std::string_view chunk) { return rules::apply_chunk(chunk, *table_, *this); }
+Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
+  return decoder_.apply_payload(chunk, *table_, *this);
+}
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/response_queue.hpp"
+#include "rules/batch_decoder.hpp"
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
@@ -51,6 +52,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   std::unique_ptr<replication::SnapshotSource> create_snapshot() override;
   void reset_state() override;
   Result<> restore_chunk(std::string_view chunk) override;
+  void expect_payloads(const std::vector<std::string_view>& payloads) override { decoder_.expect_payloads(payloads); }
   void finish_restore() override {}
 
  private:
@@ -82,6 +84,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   std::string entry_;
   std::size_t command_count_ = 0;
   Transaction transaction_;
+  rules::BatchDecoder decoder_;
 };
 
 }  // namespace pomona::control

@@ -3,27 +3,50 @@
 namespace pomona::replication {
 namespace {
 
-constexpr std::size_t kStepSize = 64 << 10;
+constexpr std::size_t kVerificationStepSize = 1 << 20;
+constexpr std::size_t kReplayStepSize = 64 << 10;
 // Keeps index arithmetic from wrapping around.
 constexpr LogIndex kMaxSnapshotIndex = LogIndex{1} << 62;
 
 }  // namespace
 
-Result<bool> JournalReader::replay_records(ReplicaState& state) {
-  Result<> result;
-  for (const std::size_t initial_size = unread_records_.size();
-       result && !unread_records_.empty() && initial_size - unread_records_.size() < kStepSize;) {
-    result = extract_journal_record(unread_records_).and_then([&](const JournalRecord& record) {
-      return replay_record(record, state);
+void JournalReader::verify_records() {
+  for (std::size_t size = 0; size < kVerificationStepSize && !unread_records_.empty();) {
+    verification_result_ = extract_journal_record(unread_records_).map([&](const JournalRecord& record) {
+      records_.push_back(record);
+      size += sizeof(record) + record.payload.size();
     });
+    if (!verification_result_) unread_records_ = {};
+  }
+}
+
+std::vector<std::string_view> JournalReader::list_payloads() const {
+  std::vector<std::string_view> payloads;
+  for (const JournalRecord::Type type : {JournalRecord::Type::snapshot_chunk, JournalRecord::Type::entry}) {
+    for (const JournalRecord& record : records_) {
+      if (record.type == type && !record.payload.empty()) payloads.push_back(record.payload);
+    }
+  }
+  return payloads;
+}
+
+Result<bool> JournalReader::replay_records(ReplicaState& state) {
+  verify_records();
+  if (!unread_records_.empty()) return false;
+  Result<> result;
+  for (std::size_t size = 0; result && size < kReplayStepSize && !records_.empty(); records_.pop_front()) {
+    result = replay_record(records_.front(), state);
+    size += sizeof(JournalRecord) + records_.front().payload.size();
   }
   if (has_snapshot()) {
     state.apply_entries(state.commit_index);
     state.log.discard_prefix(state.commit_index, state.config.retention_size);
-  } else if (result && unread_records_.empty()) {
-    return make_error("the snapshot is incomplete");
   }
-  return result.map([&] { return unread_records_.empty(); });
+  if (result && !records_.empty()) return false;
+  state.state_machine.expect_payloads({});
+  if (result) result = verification_result_;
+  if (result && !has_snapshot()) return make_error("the snapshot is incomplete");
+  return result.map([] { return true; });
 }
 
 Result<> JournalReader::replay_record(const JournalRecord& record, ReplicaState& state) {
@@ -36,6 +59,7 @@ Result<> JournalReader::replay_record(const JournalRecord& record, ReplicaState&
   }
   if (record.type == Type::snapshot_begin && stage_ == Stage::snapshot_begin && index <= kMaxSnapshotIndex) {
     stage_ = Stage::snapshot;
+    state.state_machine.expect_payloads(list_payloads());
     state.state_machine.reset_state();
     state.restart_log(record.id);
   } else if (record.type == Type::snapshot_end && stage_ == Stage::snapshot) {

@@ -13,7 +13,7 @@ class JournalReader {
   JournalReader(std::string_view records, std::string_view scope, std::uint64_t max_capacity)
       : unread_records_(records), scope_(scope), max_capacity_(max_capacity) {}
 
-  // Replays about one snapshot chunk's worth of records, and returns whether the file has ended. An error also ends
+  // Verifies or replays records for about a millisecond, and returns whether the file has ended. An error also ends
   // it.
   Result<bool> replay_records(ReplicaState& state);
 
@@ -28,10 +28,16 @@ class JournalReader {
  private:
   enum class Stage : std::uint8_t { header, snapshot_begin, snapshot, entries };
 
+  void verify_records();
+  // Returns the payloads in the order in which the state machine gets them.
+  std::vector<std::string_view> list_payloads() const;
   Result<> replay_record(const JournalRecord& record, ReplicaState& state);
   Result<> read_header(const JournalRecord& record);
 
   std::string_view unread_records_;
+  // Those with a correct checksum that have not been replayed, and why no more follow.
+  std::deque<JournalRecord> records_;
+  Result<> verification_result_;
   std::string_view scope_;
   std::uint64_t max_capacity_;
   std::uint64_t capacity_ = 0;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.hpp"
 
@@ -43,6 +44,9 @@ class StateMachine {
   // After an error the replica requests a new snapshot.
   virtual Result<> restore_chunk(std::string_view chunk) = 0;
   virtual void finish_restore() = 0;
+  // A hint: restore_chunk and apply_entry will get these payloads in this order, though perhaps not all. Their bytes
+  // stay valid until the next call.
+  virtual void expect_payloads(const std::vector<std::string_view>& /*payloads*/) {}
 };
 
 }  // namespace pomona::replication

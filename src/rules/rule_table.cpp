@@ -138,16 +138,24 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
   }
 }
 
-void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& observer) {
+void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& observer,
+                            std::span<const CallDescription> parsed_calls) {
   constexpr int kGroupSize = 48;
   if (batch.group_time_us() != 0) entry_time_ = GroupTime(batch.group_time_us());
   for (auto start = batch.commands().begin(); start != batch.commands().end();) {
     const std::ranges::subrange commands(start, std::ranges::next(start, kGroupSize, batch.commands().end()));
     start = commands.end();
-    boost::container::static_vector<CallDescription, kGroupSize> calls;
+    boost::container::static_vector<CallDescription, kGroupSize> buffer;
     for (const proto::Command& command : commands) prefetch_command(command, 0);
-    for (const proto::Command& command : commands) {
-      if (command.has_put_rule()) calls.push_back(parse_call_description(command.put_rule().call()));
+    std::span<const CallDescription> calls;
+    if (parsed_calls.empty()) {
+      for (const proto::Command& command : commands) {
+        if (command.has_put_rule()) buffer.push_back(parse_call_description(command.put_rule().call()));
+      }
+      calls = {buffer.data(), buffer.size()};
+    } else {
+      calls = parsed_calls.first(std::ranges::count_if(commands, &proto::Command::has_put_rule));
+      parsed_calls = parsed_calls.subspan(calls.size());
     }
     for (const proto::Command& command : commands) prefetch_command(command, 1);
     for (const CallDescription& call : calls) prefetch_insertion(call);

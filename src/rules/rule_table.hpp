@@ -27,19 +27,19 @@ struct TableConfig {
 // Returns the key of the tombstone that the deletion of call `id` leaves.
 std::uint64_t compute_tombstone_key(std::string_view id);
 
-// Learns what a command changed.
+// Learns what a command changed. By default it ignores that.
 class TableObserver {
  public:
   virtual ~TableObserver() = default;
 
   // `previous_pin` is unset for a new rule.
-  virtual void handle_rule_change(const Rule& rule, Pin previous_pin) = 0;
-  virtual void handle_rule_erasure(const Rule& rule) = 0;
-  virtual void handle_mapping_change(const Leg& leg) = 0;
+  virtual void handle_rule_change(const Rule& /*rule*/, Pin /*previous_pin*/) {}
+  virtual void handle_rule_erasure(const Rule& /*rule*/) {}
+  virtual void handle_mapping_change(const Leg& /*leg*/) {}
   // A leg no longer sends to `remote`.
-  virtual void handle_endpoint_release(Endpoint remote) = 0;
+  virtual void handle_endpoint_release(Endpoint /*remote*/) {}
   // The record of a free index has no other field.
-  virtual void handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) = 0;
+  virtual void handle_engine_change(const proto::EngineRecord& /*record*/, const proto::EngineRecord& /*previous*/) {}
 };
 
 // The group's replicated state. It changes only by commands, which the active has checked against the same state, so
@@ -53,7 +53,9 @@ class RuleTable {
 
   void apply_command(const proto::Command& command, GroupTime now, TableObserver& observer);
   // Like apply_command for each command, but their cache misses overlap.
-  void apply_batch(const proto::CommandBatch& batch, TableObserver& observer);
+  // `parsed_calls` is empty, or starts with the calls of the batch's PutRule commands.
+  void apply_batch(const proto::CommandBatch& batch, TableObserver& observer,
+                   std::span<const CallDescription> parsed_calls = {});
   // Applies `command` without parsing its call, which `call` describes.
   void put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer);
 

@@ -1,6 +1,7 @@
 #include "witness/log_follower.hpp"
 
 #include "replication/replica.hpp"
+#include "rules/batch_decoder.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::witness {
@@ -18,18 +19,14 @@ class WitnessTable final : public replication::StateMachine, private rules::Tabl
     return std::make_unique<rules::Snapshot>(*table_);
   }
   void reset_state() override { table_.emplace(config_); }
-  Result<> restore_chunk(std::string_view chunk) override { return rules::apply_chunk(chunk, *table_, *this); }
+  Result<> restore_chunk(std::string_view chunk) override { return decoder_.apply_payload(chunk, *table_, *this); }
+  void expect_payloads(const std::vector<std::string_view>& payloads) override { decoder_.expect_payloads(payloads); }
   void finish_restore() override {}
 
  private:
-  void handle_rule_change(const rules::Rule& /*rule*/, rules::Pin /*previous_pin*/) override {}
-  void handle_rule_erasure(const rules::Rule& /*rule*/) override {}
-  void handle_mapping_change(const rules::Leg& /*leg*/) override {}
-  void handle_endpoint_release(Endpoint /*remote*/) override {}
-  void handle_engine_change(const proto::EngineRecord& /*record*/, const proto::EngineRecord& /*previous*/) override {}
-
   const rules::TableConfig config_;
   std::optional<rules::RuleTable> table_{std::in_place, config_};
+  rules::BatchDecoder decoder_;
 };
 
 }  // namespace
