@@ -43,7 +43,7 @@ class CompoundIncidentGenerator:
             # With two_relays, these are all pairs of voters.
             (Fault("two_witnesses"), [draw_crash(WITNESSES)], 1),
             (Fault("standby_and_witness"), [draw_crash(["standby", witness])], 1),
-            (Fault("two_standbys", allowed_refusals="all"), [draw_crash(RELAYS[1:])], 1),
+            (Fault("two_standbys"), [draw_crash(RELAYS[1:])], 1),
             (make_relay_fault("active_and_witness"), [draw_crash(["active", witness])], 1),
             (make_relay_fault("active_and_witness_disks"),
              [partial(self._crash_nodes, ["active", witness], 1, True, True)], 1),

@@ -120,6 +120,14 @@ def test_only_a_power_loss_excuses_the_loss_of_a_recent_setup(is_power_loss: boo
     assert (EXISTS not in list_failed_checks("http", items)) == is_excused
 
 
+@pytest.mark.parametrize("next_time, is_excused", [(30, True), (10.1, False)])
+def test_audio_resumes_after_a_power_loss_once_the_leg_sends(next_time: float, is_excused: bool) -> None:
+    items: list[Item] = [replace(OUTAGE, is_power_loss=True), make_exchange(0, "create", expects_audio=True),
+                         *(make_packet(time)._replace(is_sent=True) for time in (1, next_time)),
+                         make_exchange(20, "delete")]
+    assert (GAP not in list_failed_checks("http", items)) == is_excused
+
+
 def test_outage_excuses_no_error_response() -> None:
     assert ANSWERED in list_failed_checks("http", [OUTAGE, make_exchange(2, "create", "error")])
 

@@ -267,7 +267,7 @@ TEST_F(RelayProcessTest, SighupAppliesGroupPrefixesOnlyFromReloadableFile) {
                         R"({"legs": [{"remote": "198.19.7.1:4000", "codec": "PCMU"}], "service": {"type": "echo"}})")
         .body;
   };
-  EXPECT_THAT(reload_and_create_call(3, "event=reload_failed .*media needs a restart"), HasSubstr("no_standby"));
+  EXPECT_THAT(reload_and_create_call(3, "event=reload_failed .*media needs a restart"), HasSubstr("no_capacity"));
   EXPECT_THAT(reload_and_create_call(2, "event=reloaded"), HasSubstr("wrong_group"));
 }
 

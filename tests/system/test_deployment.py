@@ -135,9 +135,9 @@ def run_ctl(machines: Machines, arguments: str) -> str:
 
 
 def start_echo_call(admin: Machine) -> RtpEndpoint:
-    def open_admin_socket(port: int) -> socket.socket:
+    def open_admin_socket(port: int, address: str) -> socket.socket:
         udp_socket = open_socket(f"/proc/{admin.init_pid}/ns/net", socket.AF_INET, socket.SOCK_DGRAM)
-        udp_socket.bind(("198.51.100.130", port))
+        udp_socket.bind((address or "198.51.100.130", port))
         return udp_socket
 
     endpoint = RtpEndpoint(SimpleNamespace(open_client_socket=open_admin_socket))

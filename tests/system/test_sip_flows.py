@@ -22,8 +22,9 @@ IDLE_TIMEOUT_S, MAX_REAP_DELAY_S = 2, 3.5
 
 
 @pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster]) -> Iterator[Cluster]:
-    cluster = start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY), network="xdp", has_client=True)
+def cluster(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    engine_capacity = getattr(request, "param", ENGINE_CAPACITY)
+    cluster = start_cluster(make_rtpengine_scenario(2, engine_capacity), network="xdp", has_client=True)
     with run_kamailio(cluster):
         yield cluster
 
@@ -279,6 +280,7 @@ def test_load_limit_refuses_only_new_normal_calls(cluster: Cluster) -> None:
     check_audio(*connect_call(Phone(cluster), Phone(cluster)))
 
 
+@pytest.mark.parametrize("cluster", [100], indirect=True)
 def test_proxy_is_not_blocked_while_the_group_has_no_standby(cluster: Cluster) -> None:
     phones = connect_call(Phone(cluster), Phone(cluster))
     for remaining_count in (1, 0):
@@ -286,18 +288,17 @@ def test_proxy_is_not_blocked_while_the_group_has_no_standby(cluster: Cluster) -
         wait_until(lambda: len(cluster.get_status()["standbys"]) == remaining_count, "the standby is evicted")
     time.sleep(ADMISSION_TIMEOUT_S)
 
-    def measure_refusal_time_s(index: int) -> float:
+    def measure_setup_time_s(index: int) -> float:
         time.sleep(index / 32)
-        caller, start_time = Phone(cluster), time.monotonic()
-        caller.start_call(caller.make_uri())
-        caller.receive_response(503)
+        caller, callee, start_time = Phone(cluster), Phone(cluster), time.monotonic()
+        connect_call(caller, callee)
         return time.monotonic() - start_time
 
     with ThreadPoolExecutor(48) as pool:
-        refusal_times_s = pool.map(measure_refusal_time_s, range(48))
+        setup_times_s = pool.map(measure_setup_time_s, range(48))
         time.sleep(1)
         end_call(cluster, *phones)
-        assert statistics.median(refusal_times_s) < ADMISSION_TIMEOUT_S / 2
+        assert statistics.median(setup_times_s) < ADMISSION_TIMEOUT_S / 2
 
 
 def test_digits_on_the_transcoding_route(cluster: Cluster) -> None:
