@@ -117,7 +117,7 @@ def test_active_with_a_full_runtime_directory_hands_over_and_loses_no_call():
             call_ids = [number for number in range(60) if cluster.send_to_active(
                 "PUT", f"/v1/calls/{number}", cluster.build_call("echo", 30000 + 2 * number))[0] == 200]
             assert poll_until(lambda: (cluster.get_active_status() or {}).get("index") not in (None, index), 5)
-            assert "No space left" in cluster.get_status(index)["disk_error"]
+            assert f"cannot write {filler_path.parent}" in cluster.get_status(index)["disk_error"]
             call_ids += cluster.create_calls("later", 31000, 1)
             filler_path.unlink()
             assert poll_until(cluster.is_complete, 15), cluster.describe_roles()

@@ -84,8 +84,8 @@ def test_full_disk_refuses_setups_and_delays_no_audio():
                 if status != 200:
                     break
                 call_ids.append(number)
-            assert status == 503 and "No space left" in str(body), body
-            assert "No space left" in cluster.get_status(0)["disk_error"]
+            assert status == 503 and "cannot write" in str(body), body
+            assert "cannot write" in cluster.get_status(0)["disk_error"]
             filler_path.unlink()
             assert poll_until(lambda: not cluster.get_status(0)["disk_error"], 5)
             call_ids += cluster.create_calls("later", 31000, 1)
