@@ -4,19 +4,11 @@
 #include <utility>
 
 #include "control/candidate_arbiter.hpp"
+#include "control/media_controls.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::control {
 namespace {
-
-class TableSnapshot final : public replication::SnapshotSource {
- public:
-  explicit TableSnapshot(rules::RuleTable& table) : snapshot_(table) {}
-  std::optional<std::string> read_chunk() override { return snapshot_.read_chunk(); }
-
- private:
-  rules::Snapshot snapshot_;
-};
 
 std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
   return std::make_unique<rules::RuleTable>(
@@ -51,7 +43,7 @@ void ReplicatedTable::advance_time(GroupTime now) {
 }
 
 void ReplicatedTable::put_rule(proto::PutRule& state, const rules::CallDescription& call) {
-  table_->put_rule(state, call, *this);
+  table_->put_rule(state, call, time_, *this);
   state.mutable_call()->assign(call.serialized.get_bytes());
   append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
 }
@@ -68,8 +60,11 @@ void ReplicatedTable::add_tombstone(std::uint64_t key, std::chrono::seconds life
   });
 }
 
-void ReplicatedTable::erase_rule(const rules::Rule& rule) {
-  execute_command([&](proto::Command& command) { command.set_erase_rule(to_underlying(rule.get_first_slot())); });
+void ReplicatedTable::erase_rule(const rules::Rule& rule, proto::EndCause cause) {
+  execute_command([&](proto::Command& command) {
+    command.set_erase_rule(to_underlying(rule.get_first_slot()));
+    command.set_end_cause(cause);
+  });
 }
 
 void ReplicatedTable::put_engine(const proto::EngineRecord& record) {
@@ -106,7 +101,7 @@ void ReplicatedTable::apply_entry(std::string_view payload) {
 }
 
 std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() {
-  return std::make_unique<TableSnapshot>(*table_);
+  return std::make_unique<rules::Snapshot>(*table_);
 }
 
 void ReplicatedTable::reset_state() {
@@ -115,13 +110,7 @@ void ReplicatedTable::reset_state() {
 }
 
 Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
-  google::protobuf::Arena arena;
-  auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
-  if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
-    return make_error("{} bytes are not a CommandBatch", chunk.size());
-  }
-  table_->apply_batch(batch, *this);
-  return {};
+  return decoder_.apply_payload(chunk, *table_, *this);
 }
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
@@ -143,6 +132,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
+        .filter = create_packet_filter(rule, leg_index),
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }
@@ -159,6 +149,20 @@ void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
   if (rule.pin.is_set())
     transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});
+}
+
+void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) {
+  EndedCall& call =
+      transaction_.ended_calls.emplace_back(EndedCall{.call = rule.call,
+                                                      .cause = cause,
+                                                      .creation_time = rule.creation_time,
+                                                      .end_time = time,
+                                                      .creation_epoch = Epoch{rule.creation_epoch},
+                                                      .end_epoch = rules::get_epoch(table_->get_revision()),
+                                                      .engine_history = rule.engine_history,
+                                                      .recordings = rule.recordings});
+  for (const rules::Leg& leg : rule.legs) call.legs.push_back({leg.slot, leg.ssrc, leg.is_detached});
+  if (rule.pin.is_set()) call.engine_name = table_->get_engine(rule.pin.engine).record.name();
 }
 
 void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {

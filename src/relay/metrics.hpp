@@ -6,6 +6,7 @@
 #include "failover/status.hpp"
 #include "ng/service.hpp"
 #include "port/port.hpp"
+#include "records/counters.hpp"
 #include "relay/request_queue.hpp"
 #include "replication/journal.hpp"
 
@@ -20,6 +21,7 @@ struct MetricSources {
   port::PortCounters port;
   ng::Counters ng;
   replication::JournalStatus journal;
+  records::Counters records;
 };
 
 std::string format_metrics(const MetricSources& sources);

@@ -27,19 +27,21 @@ struct TableConfig {
 // Returns the key of the tombstone that the deletion of call `id` leaves.
 std::uint64_t compute_tombstone_key(std::string_view id);
 
-// Learns what a command changed.
+// Learns what a command changed. By default it ignores that.
 class TableObserver {
  public:
   virtual ~TableObserver() = default;
 
   // `previous_pin` is unset for a new rule.
-  virtual void handle_rule_change(const Rule& rule, Pin previous_pin) = 0;
-  virtual void handle_rule_erasure(const Rule& rule) = 0;
-  virtual void handle_mapping_change(const Leg& leg) = 0;
+  virtual void handle_rule_change(const Rule& /*rule*/, Pin /*previous_pin*/) {}
+  virtual void handle_rule_erasure(const Rule& /*rule*/) {}
+  virtual void handle_mapping_change(const Leg& /*leg*/) {}
+  // Precedes handle_rule_erasure, unless the setup was refused.
+  virtual void handle_call_end(const Rule& /*rule*/, proto::EndCause /*cause*/, GroupTime /*time*/) {}
   // A leg no longer sends to `remote`.
-  virtual void handle_endpoint_release(Endpoint remote) = 0;
+  virtual void handle_endpoint_release(Endpoint /*remote*/) {}
   // The record of a free index has no other field.
-  virtual void handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) = 0;
+  virtual void handle_engine_change(const proto::EngineRecord& /*record*/, const proto::EngineRecord& /*previous*/) {}
 };
 
 // The group's replicated state. It changes only by commands, which the active has checked against the same state, so
@@ -53,9 +55,11 @@ class RuleTable {
 
   void apply_command(const proto::Command& command, GroupTime now, TableObserver& observer);
   // Like apply_command for each command, but their cache misses overlap.
-  void apply_batch(const proto::CommandBatch& batch, TableObserver& observer);
+  // `parsed_calls` is empty, or starts with the calls of the batch's PutRule commands.
+  void apply_batch(const proto::CommandBatch& batch, TableObserver& observer,
+                   std::span<const CallDescription> parsed_calls = {});
   // Applies `command` without parsing its call, which `call` describes.
-  void put_rule(const proto::PutRule& command, const CallDescription& call, TableObserver& observer);
+  void put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now, TableObserver& observer);
 
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }
@@ -119,7 +123,8 @@ class RuleTable {
   // Each `depth`, from 0 to 2, reads what the previous one has loaded.
   void prefetch_command(const proto::Command& command, int depth) const;
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
-  void set_pins(const proto::SetPins& command, TableObserver& observer);
+  void set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer);
+  void record_pin_change(Rule& rule, Pin previous_pin, GroupTime now);
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);

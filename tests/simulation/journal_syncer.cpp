@@ -48,15 +48,16 @@ void JournalSyncer::finish_sync() {
   if (is_listed && files_.has_runtime_file() && storage.get_synced_version() > 0 &&
       storage.get_synced_version() == journal_.get_written_version()) {
     files_.durable_time = environment_.scheduler.get_time();
+    files_.is_disk_copy_intact = true;
   }
   if (environment_.disk_random.draw_event(kBackupProbability)) files_.take_backup();
   owner_.wake_thread();
 }
 
-replication::Config reduce_log_sizes(replication::Config config) {
+replication::Config reduce_log_sizes(replication::Config config, RandomStream& random) {
   config.window_size = 2048;
   config.retention_size = 4096;
-  config.journal.min_compaction_size = 8192;
+  if (random.draw_event(0.7)) config.journal.min_compaction_size = 8192;
   config.journal.compaction_interval = 200ms;
   return config;
 }
