@@ -4,10 +4,10 @@ import contextlib
 import itertools
 import shutil
 import struct
-import subprocess
 
+from echo_client import EchoClient, count_violations, get_worst_gap_ms, list_violations
 from lab import BIN_DIRECTORY
-from namespace_cluster import poll_until
+from namespace_cluster import fill_directory, poll_until
 from namespace_groups import Scenario, receive_packets
 
 
@@ -71,8 +71,7 @@ class SmallDiskScenario(Scenario):
     """The state directory of relay 2 is a file system of its own."""
 
     def start_nodes(self):
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", self.make_state_directory(2)], check=True)
-        self.callback(subprocess.run, ["umount", self.make_state_directory(2)], check=True)
+        self.limit_directory(self.make_state_directory(2))
         super().start_nodes()
 
 
@@ -81,15 +80,50 @@ def test_full_disk_is_reported_until_it_has_space_again():
         call_ids = cluster.create_calls("call", 20000, 5)
         cluster.kill_relay(2)
         directory = cluster.make_state_directory(2)
-        for path in directory.iterdir():
+        for path in directory.glob("group-*"):
             path.unlink()
-        with contextlib.suppress(OSError):
-            (directory / "filler").write_bytes(bytes(2 << 20))
+        filler_path = fill_directory(directory)
         cluster.start_service("relay", 2)
         assert poll_until(lambda: "No space" in ((cluster.get_status(2) or {}).get("disk_error") or ""), 5)
         assert cluster.run_ctl(range(3), "wait --voters 3 --timeout-s 1")[0] == 1
         assert cluster.count_existing_calls(call_ids) == len(call_ids)
-        (directory / "filler").unlink()
+        filler_path.unlink()
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
         assert cluster.run_ctl(range(3), "switchover --to relay-2")[0] == 0
+        assert cluster.count_existing_calls(call_ids) == len(call_ids)
+
+
+class SmallRuntimeDirectoryScenario(Scenario):
+    def get_runtime_directory(self, index):
+        return self.directory / f"run-{index}"
+
+    def start_nodes(self):
+        for index in range(self.relay_count):
+            self.limit_directory(self.get_runtime_directory(index))
+        super().start_nodes()
+
+    def write_configuration(self, index):
+        super().write_configuration(index)
+        self.replace_configuration_text(index, "secret_file", f'runtime_directory = "run-{index}"\nsecret_file')
+
+
+def test_active_with_a_full_runtime_directory_hands_over_and_loses_no_call():
+    with SmallRuntimeDirectoryScenario() as cluster:
+        index = cluster.list_indexes_by_role()[0]
+        with EchoClient(cluster, slot_count=5) as client:
+            assert client.create_calls() == 0
+            filler_path = fill_directory(cluster.get_runtime_directory(index))
+            # These entries exceed what the journal's last page has left.
+            call_ids = [number for number in range(60) if cluster.send_to_active(
+                "PUT", f"/v1/calls/{number}", cluster.build_call("echo", 30000 + 2 * number))[0] == 200]
+            assert poll_until(lambda: (cluster.get_active_status() or {}).get("index") not in (None, index), 5)
+            assert f"cannot write {filler_path.parent}" in cluster.get_status(index)["disk_error"]
+            call_ids += cluster.create_calls("later", 31000, 1)
+            filler_path.unlink()
+            assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
+        streams = client.read_streams()
+        assert count_violations(list_violations(client, streams)) == {}
+        assert get_worst_gap_ms(client.list_gaps(streams), client.start_time, client.end_time) < 500
+
+        assert cluster.run_ctl(range(3), f"switchover --to relay-{index}")[0] == 0
         assert cluster.count_existing_calls(call_ids) == len(call_ids)
