@@ -71,6 +71,15 @@ and the same binary varied by up to 50%. No run on a quiet host, or with more th
 
 The default capacity was 1,500 per thread, which the slower run of recorded calls missed. At 1,200 and the codecs' costs, each row's slower run is at most 85% busy.
 
+### Cache misses of a recorded call
+
+A profile at 1,000 recorded calls put 23% of the media thread in three cache misses per packet (the recording, its file and the ring), and a third of the writer in the kernel's copy of
+one short `iovec` per packet. The batch now prefetches all three, and the writer gathers a file's packets into one buffer. In three alternating pairs of runs, calls per core rose from
+a mean of 1,990 to one of 2,190.
+
+Three later runs gave 2,370 to 2,630 against rtpengine's 560 to 610, which is 4.2 times, at a load average of about 100. **The target of 5 is not met.** An unrecorded bridge reached only
+4.3 to 4.8 times in the same runs, so a cheaper recorder cannot meet it. A longer write interval would not help either: 1,000 calls fill a quarter of the default ring in about 250 ms.
+
 ## What the differential test found on it
 
 Running `test_differential.py` on this engine and on XDP showed two things, both in the relay.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/uio.h>
 
 #include "audio/recording_space.hpp"
 #include "port/descriptor.hpp"
@@ -13,17 +12,15 @@ namespace {
 // Consecutive writes to one file.
 struct WriteRun {
   std::uint64_t offset = 0;
-  std::vector<iovec> pieces;
+  std::vector<Bytes> pieces;
 };
 
 using WriteRuns = absl::flat_hash_map<std::string_view, WriteRun>;
 
-iovec to_piece(Bytes bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
-
 WriteRuns collect_runs(const WriteRing& ring, std::uint64_t end) {
   WriteRuns runs;
   ring.visit_writes(end, [&](const FileWrite& write) {
-    runs.try_emplace(write.name, WriteRun{write.offset}).first->second.pieces.push_back(to_piece(write.bytes));
+    runs.try_emplace(write.name, WriteRun{write.offset}).first->second.pieces.push_back(write.bytes);
   });
   return runs;
 }
@@ -36,18 +33,24 @@ Result<> write_run(const std::filesystem::path& path, const WriteRun& run, int f
   };
   const port::Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666));
   if (file.get() < 0) return make_write_error(std::generic_category().message(errno));
-  auto offset = static_cast<off_t>(run.offset);
+  const auto offset = static_cast<off_t>(run.offset);
   if (lseek(file.get(), 0, SEEK_END) < offset) return make_write_error("the file lacks earlier data");
-  for (std::span pieces = run.pieces; !pieces.empty();) {
-    ssize_t size = pwritev(file.get(), pieces.data(), std::min<std::size_t>(pieces.size(), IOV_MAX), offset);
-    const int error = size < 0 ? errno : ENOSPC;
-    const off_t first_offset = offset;
-    for (; !pieces.empty() && std::cmp_greater_equal(size, pieces.front().iov_len); pieces = pieces.subspan(1)) {
-      size -= pieces.front().iov_len;
-      offset += pieces.front().iov_len;
+  // The kernel copies one buffer much faster than many short ones that are not in the cache.
+  for (const Bytes piece : run.pieces) prefetch_bytes(piece.data(), piece.size());
+  thread_local std::vector<std::uint8_t> buffer;
+  buffer.clear();
+  for (const Bytes piece : run.pieces) buffer.insert(buffer.end(), piece.begin(), piece.end());
+  for (std::size_t written_size = 0; written_size < buffer.size();) {
+    const ssize_t size = pwrite(file.get(), &buffer[written_size], buffer.size() - written_size, offset + written_size);
+    if (size > 0) {
+      written_size += size;
+      continue;
     }
-    if (offset > first_offset) continue;
-    std::ignore = ftruncate(file.get(), offset);
+    const int error = size < 0 ? errno : ENOSPC;
+    std::size_t whole_size = 0;
+    for (auto piece = run.pieces.begin(); whole_size + piece->size() <= written_size; ++piece)
+      whole_size += piece->size();
+    std::ignore = ftruncate(file.get(), offset + whole_size);
     return make_write_error(std::generic_category().message(error));
   }
   return {};
@@ -151,7 +154,7 @@ void FileWriter::create_requested_files() {
   const Result<> space_status = audio::check_recording_space(directory_, created_files_.size() + files.size());
   for (const std::shared_ptr<File>& file : files) {
     const Result<> result = space_status.and_then([&] {
-      return write_run(directory_ / file->name_, {0, {to_piece(file->header_)}}, O_CREAT | O_EXCL);
+      return write_run(directory_ / file->name_, {0, {file->header_}}, O_CREAT | O_EXCL);
     });
     if (result) created_files_.emplace(file->name_, file);
     const std::scoped_lock lock(mutex_);

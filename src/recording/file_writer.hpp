@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "common/prefetch.hpp"
 #include "common/result.hpp"
 #include "common/time.hpp"
 #include "recording/write_ring.hpp"
@@ -28,6 +29,10 @@ class FileWriter {
   class File {
    public:
     const std::string& get_name() const { return name_; }
+    [[gnu::always_inline]] void prefetch_fields() const {
+      prefetch_bytes(name_.data(), name_.size() + 1);
+      prefetch_bytes(this, sizeof(*this));
+    }
 
    private:
     friend FileWriter;

@@ -27,6 +27,11 @@ class Recording {
   void append_packet(const packet::TunnelPacket& tunnel);
   // Replaces a file that has failed, at most once per kRetryInterval.
   Status poll_status(TimePoint now);
+  // Loads what append_packet reads.
+  [[gnu::always_inline]] void prefetch_file() const {
+    prefetch_line(&legs_.back());
+    file_->prefetch_fields();
+  }
 
  private:
   struct Leg {

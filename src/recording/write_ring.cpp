@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "common/prefetch.hpp"
 #include "common/result.hpp"
 #include "port/descriptor.hpp"
 
@@ -15,6 +16,8 @@ namespace {
 constexpr std::uint64_t kMagic = 0x31474e49524e4d50;
 // A multiple of every page size.
 constexpr std::size_t kHeaderSize = 64 << 10;
+// The ring is larger than the cache, and the writer's unlock waits until an entry is stored.
+constexpr std::size_t kPrefetchOffset = 1024;
 
 // The name and the bytes follow it.
 struct EntryHeader {
@@ -80,6 +83,7 @@ bool WriteRing::append_write(std::string_view name, std::uint64_t offset, std::s
   if (get_size() + entry.get_entry_size() > capacity_) return false;
   const std::uint64_t end = get_end();
   std::uint8_t* const output = data_ + end % capacity_;
+  prefetch_bytes(data_ + (end + kPrefetchOffset) % capacity_, entry.get_entry_size());
   std::memcpy(output, &entry, sizeof(entry));
   fill_bytes(std::ranges::copy(to_bytes(name), output + sizeof(entry)).out);
   header_->end.store(end + entry.get_entry_size(), std::memory_order_release);

@@ -49,6 +49,9 @@ class Session {
     prefetch_line(&legs_[leg_index]);
     prefetch_line(reinterpret_cast<const char*>(&legs_[leg_index]) + 64);
   }
+  [[gnu::always_inline]] void prefetch_recording() const {
+    if (recording_) recording_->prefetch_file();
+  }
 
  private:
   struct Leg {

@@ -42,6 +42,7 @@ void SessionTable::handle_packets(std::span<const engine::MediaPacket> packets, 
                                   engine::MediaOutput& output) {
   for (const engine::MediaPacket& packet : packets) prefetch_line(&entries_[packet.session]);
   for (const auto& [index, tunnel] : packets) entries_[index].session->prefetch_leg(tunnel.header.leg_index);
+  for (const engine::MediaPacket& packet : packets) entries_[packet.session].session->prefetch_recording();
   for (const auto& [index, tunnel] : packets)
     schedule_timer(index, entries_[index].session->handle_packet(tunnel, now, output));
 }
