@@ -1,5 +1,7 @@
 # Widening the simulation
 
+The merge that this page tests has been replaced by journals, and its excuses by [another rule](simulated-journals.md).
+
 ## Problem
 
 The simulation passed 100,000 seeds while one lossy host could erase every call of its group. It had three blind spots:

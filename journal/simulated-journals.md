@@ -1,0 +1,66 @@
+# Simulating the journals
+
+## Problem
+
+The merge needed a checker full of excuses. A call was given up if its engine and the listed relays had died, a stream could take any counters after a merge,
+a deleted call could return, and reads could be refused while an engine was missing. Now that every listed voter journals the log, all of these are wrong answers.
+The simulation also had to run 10,000 seeds in one go, and one abort or endless loop ended the run without naming its seed.
+
+## What may be lost
+
+| Source of the verdict | Objection |
+|---|---|
+| The relay's own `may_lack_changes` | It excuses a relay that starts from a disk copy too early, which is the main fault to look for |
+| Replaying each disk copy, and excusing what it lacks | It uses the code under test, and excuses a copy that is never synced |
+| The faults and the sync times (chosen) | It needs the view's list of journals, so it also checks that this is a quorum |
+
+The simulation knows which runtime files its faults have destroyed, and when each listed voter last synced. While one listed file is intact it excuses nothing, also after a
+founding or `ctl recover`. Otherwise it excuses only what was acknowledged after the last sync. A voter that discards an untouched journal fails the seed.
+
+Three limits remain after a start from disk. Each has two histories that leave the same files, and need opposite results.
+
+- **The counters of a leg whose mapping changed after the last sync.** In one history the source restarted just before the power failed, and in the other it did not.
+  Only a sync before the first packet of each new source would tell them apart, and a slow disk would then stop the audio.
+- **A delayed copy of a request whose effect was lost** is identical to the first arrival of that request.
+- **A wall clock that steps across the boot.** A longer outage and a clock that is ahead look the same, so timestamps are off by that step. The simulation draws 20 ms.
+
+My first tracker was wrong in three ways, each found within 2,000 seeds. It expected a single voter to keep its acknowledged calls on a restored disk. It counted the journal of a witness
+that the founder's configuration no longer named. And it did not see that a relay cannot ask a listed witness which its configuration omits.
+
+## Speed
+
+The goal was a seed that is several times cheaper. **It is missed.** In a profile of 16 seeds, no function had over 6%:
+
+| Part | Share |
+|---|---|
+| Heartbeats: the coordinator, protobuf and their tags | about 45% |
+| The simulation's scheduler, network and checker | 16% |
+| The control threads | 13% |
+| The workers | 9% |
+| The engines | 7% |
+
+jemalloc has 12%, spread over those. Each step below adds to the previous one; the figures are CPU seconds for seeds 1 to 6, in two runs on a busy machine.
+
+| Version | Runs | Kept |
+|---|---|---|
+| Before | 4.08, 3.95 | |
+| A heap instead of a multimap of tasks, processes instead of threads, fewer copies, and a protobuf arena for heartbeats | 3.85, 3.90 | All but the arena |
+| Static libprotobuf | 3.81, 3.54 | No |
+| Free lists instead of jemalloc | 3.60, 3.40 | No |
+
+Fewer heartbeats would be several times faster, but would test other timers than the shipped ones. Profile-guided optimization was not tried, because its two full builds cost more than it could save in one run.
+
+## Faults that had nothing to do with the merge
+
+Of 4,000 seeds before the journals, four failed, two of them in the merge. 1,500 seeds with only switchovers failed 14 times.
+
+| Symptom | Seeds | Cause | Fix |
+|---|---|---|---|
+| A switchover loses a packet | 7 of the 14 | The final report and the last commit crossed. A report under another revision was dropped, and a later mapping erased it, so the successor started above the window and did not wait for reordered packets | The last packet is a fact under any mapping that was proposed before it |
+| The same, in a call's first 40 ms | 4 | The successor compared forwarded packets with its inherited bound as if it had sent that | It compares with what is known to be sent |
+| The same, within a digit | 3 | Reordered audio replaced the anchor before the successor had mapped the digit | A waiting packet of an inherited digit commits its timestamp. One of the three remains, in which the audio arrives first |
+| A request is refused 300 ms after a link has returned | 1 of 4,000 | An ARP request that the link check had made unnecessary postponed the next by a whole interval, so an engine stayed unresolved for up to 500 ms | The interval counts from the request that was sent |
+| A digit is lost after an equal one of which only the end arrived | A sweep in a unit test | Its own end was taken for a repetition of that end, at pauses below 60 ms | A key with its own start does not continue an ended digit |
+
+The third fix first committed the timestamp of any waiting digit. One whose start was lost then ended up behind the reordered audio that preceded it, in 1 of 500 seeds.
+It now applies only to a digit that the stream has reached. 2,000 seeds with only switchovers then failed twice.
