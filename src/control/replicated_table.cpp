@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/candidate_arbiter.hpp"
+#include "control/media_controls.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::control {
@@ -108,7 +109,9 @@ void ReplicatedTable::reset_state() {
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
-Result<> ReplicatedTable::restore_chunk(std::string_view chunk) { return rules::apply_chunk(chunk, *table_, *this); }
+Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
+  return decoder_.apply_payload(chunk, *table_, *this);
+}
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
@@ -129,6 +132,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
+        .filter = create_packet_filter(rule, leg_index),
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }
