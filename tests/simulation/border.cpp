@@ -227,7 +227,13 @@ void Border::receive_frame(const Frame& frame) {
     if (udp->header.source.port == kNgPort) return ng_client_.receive_datagram(to_string_view(udp->payload));
     return environment_.checker.check_border_packet(udp->header.source, udp->header.destination, udp->payload);
   }
-  const auto arp = packet::parse_arp(packet::parse_ethernet(frame).value().payload);
+  const Bytes payload = packet::parse_ethernet(frame).value().payload;
+  // Only ng replies are long enough.
+  if (const auto ipv4 = packet::parse_ipv4(payload); ipv4 && ipv4->header.is_fragment()) {
+    if (const auto reply = fragments_.add_fragment(*ipv4, scheduler_.get_time())) ng_client_.receive_datagram(*reply);
+    return;
+  }
+  const auto arp = packet::parse_arp(payload);
   check_promise(arp.has_value(), "protocol: a border received a frame that is neither valid UDP nor ARP");
   if (scheduler_.get_time() < announcements_dropped_until) return;
   const packet::ArpMessage& message = arp->message;

@@ -2,6 +2,7 @@
 
 #include "packet/arp.hpp"
 #include "tests/simulation/api_client.hpp"
+#include "tests/simulation/fragment_buffer.hpp"
 #include "tests/simulation/ng_client.hpp"
 
 namespace pomona::simulation {
@@ -84,6 +85,7 @@ class Border {
   HostIndex host_;
   ApiClient api_client_;
   NgClient ng_client_;
+  FragmentBuffer fragments_;
   std::optional<MacAddress> virtual_address_mac_;
   CallNumber next_call_number_;
   std::map<CallNumber, Call> calls_;
