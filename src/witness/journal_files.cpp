@@ -47,6 +47,10 @@ JournalFiles::JournalFiles(const VoterDirectories& directories, GroupId group, f
   check_runtime_directory(directory);
   get_file(File::current).path = directory / (format_file_stem(group, voter) + ".journal");
   get_file(File::next).path = get_file(File::current).path + ".next";
+  // A load takes an unreadable file for lost, and then overwrites it. A wrong owner or mode must not cost the calls.
+  for (const std::string& path : {stamp_ ? get_file(File::current).path : "", copy_path_}) {
+    if (std::filesystem::exists(path)) open_file(path, O_RDWR);
+  }
   remove_file(File::next);
 }
 

@@ -10,9 +10,9 @@ namespace pomona::witness {
 // One voter's journal in its runtime directory, and the copy in its state directory.
 class JournalFiles final : public replication::JournalStorage {
  public:
-  // Locks the files against other processes, or throws std::runtime_error. Without a runtime directory, the runtime
-  // files are in the state directory. Without either, they end with the process. `handle_sync` is called on another
-  // thread, after a requested sync.
+  // Locks the files against other processes and checks that they open, or throws std::runtime_error. Without a runtime
+  // directory, the runtime files are in the state directory. Without either, they end with the process. `handle_sync`
+  // is called on another thread, after a requested sync.
   JournalFiles(const VoterDirectories& directories, GroupId group, failover::VoterId voter,
                std::function<void()> handle_sync);
 

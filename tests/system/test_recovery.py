@@ -1,4 +1,4 @@
-"""Calls survive stale standbys, the loss of every relay or of all power, and failures of witnesses or of the control network."""
+"""Calls survive stale standbys, the loss of all relays or all power, and failures of witnesses or of a network."""
 
 import os
 import select
@@ -100,7 +100,7 @@ def test_calls_return_from_disk_after_every_host_has_lost_power(start_cluster: C
     create_call(cluster, 12)
 
 
-def test_listeners_resume_after_all_relays_restart_while_an_engine_is_paused(start_cluster: Callable[..., Cluster]) -> None:
+def test_listeners_resume_after_all_relays_restart_without_an_engine(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(has_client=True)
     listeners = [cluster.open_client_socket() for _ in range(6)]
     for index, listener in enumerate(listeners):

@@ -74,6 +74,12 @@ TEST_F(JournalFilesTest, RestartKeepsTheJournalAndItHasOneOwner) {
   EXPECT_THROW(JournalFiles(directories, GroupId{0}, kVoter, {}), std::system_error);
 }
 
+TEST_F(JournalFilesTest, FileThatCannotBeOpenedIsNotTakenForLost) {
+  // Unlike a mode of 0, this also stops root.
+  std::filesystem::create_directory(state.get_path() / kCopyName);
+  EXPECT_THAT([&] { restart_process(); }, testing::ThrowsMessage<std::system_error>(HasSubstr(kCopyName)));
+}
+
 TEST_F(JournalFilesTest, ExitSyncsTheDiskCopy) {
   restart_process();
   voter->append_value("a");
