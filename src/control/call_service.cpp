@@ -32,8 +32,6 @@ Response make_no_capacity(const rules::CallDescription& call) {
   return make_failure(Outcome::no_capacity, "the engines have no free capacity for cost {}", call.cost);
 }
 
-Response make_no_standby() { return make_failure(Outcome::no_standby, "the group has no confirmed standby"); }
-
 Response make_media_outage_refusal() { return make_failure(Outcome::no_capacity, "no engine processes media"); }
 
 Response make_repeated_refusal(const rules::CallDescription& call) {
@@ -135,7 +133,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   }
   if (auto failure = check_controls(call, nullptr, table_, feature_level_)) return {.response = std::move(*failure)};
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
-  if (!has_standby_) return {.response = make_no_standby()};
+  if (durability_refusal_) return {.response = *durability_refusal_};
   if (has_media_outage_) return {.response = make_media_outage_refusal()};
   if (config_.max_packet_rate != 0 && !call.is_emergency &&
       table_.get_packet_rate() + rules::compute_packet_rate(call.legs) > config_.max_packet_rate) {
@@ -515,7 +513,7 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
 }
 
 Response CallService::describe_new_call(const GetCall& request) const {
-  if (!has_standby_) return make_no_standby();
+  if (durability_refusal_) return *durability_refusal_;
   const auto has_quota = [](const rules::Engine& engine) { return engine.record.is_up() && engine.record.quota() > 0; };
   if (has_media_outage_ || std::ranges::none_of(table_.get_engines(), has_quota)) return make_media_outage_refusal();
   // After a takeover or a pause of this relay, the engines are up but take no call until they have answered again.

@@ -34,7 +34,7 @@ class CallService {
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }
-  void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
+  void set_durability_refusal(std::optional<Response> refusal) { durability_refusal_ = std::move(refusal); }
   void set_has_media_outage(bool has_media_outage) { has_media_outage_ = has_media_outage; }
 
  private:
@@ -93,7 +93,7 @@ class CallService {
   TokenGenerator& tokens_;
   Counters& counters_;
   FeatureLevel feature_level_ = FeatureLevel::release_0_2;
-  bool has_standby_ = false;
+  std::optional<Response> durability_refusal_;
   bool has_media_outage_ = false;
   Allowance allowance_;
   OrphanStreams orphan_streams_{state_};

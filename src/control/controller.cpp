@@ -133,7 +133,7 @@ TimePoint Controller::poll(TimePoint now) {
   if (deferred_assignment_ && state_.get_time() >= deferral_end_time_) handle_assignment(*deferred_assignment_, now);
   start_serving(now);
   update_dataplane_role(now);
-  if (!executor_ || replica_.is_durable()) standby_loss_time_ = now;
+  if (!executor_ || !find_durability_refusal()) standby_loss_time_ = now;
   if (now >= next_round_time_) {
     commit_deferred_mappings(now);
     run_round(now);

@@ -104,6 +104,8 @@ class Controller {
   std::optional<std::string> find_final_refusal(const rules::Rule& rule, TimePoint now) const;
   // Sends the committed responses that wait for nothing else.
   void release_responses(TimePoint now);
+  // Returns the response to a setup while no new call could be kept through a failure.
+  std::optional<Response> find_durability_refusal() const;
   bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
   bool may_gain_quota() const;
@@ -152,7 +154,7 @@ class Controller {
   // Executed since the last log entry.
   std::size_t entry_request_count_ = 0;
   std::deque<WaitingRequest> waiting_requests_;
-  // The last time at which this relay was not an active without a confirmed standby.
+  // The last time at which this relay was not an active with a durability refusal.
   TimePoint standby_loss_time_;
 
   TimePoint next_round_time_;

@@ -59,7 +59,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
 
   if (active_->tentative_changes.defer_request(request)) return true;
   executor_->calls.set_feature_level(assignment_.feature_level);
-  executor_->calls.set_has_standby(replica_.is_durable());
+  executor_->calls.set_durability_refusal(find_durability_refusal());
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   const Outcome outcome = pending.response.outcome;
@@ -85,6 +85,14 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   }
   if (++entry_request_count_ >= kMaxRequestsPerEntry) append_transaction(now);
   return true;
+}
+
+std::optional<Response> Controller::find_durability_refusal() const {
+  if (!replica_.is_durable()) return Response{Outcome::no_standby, "the group has no confirmed standby"};
+  const replication::Journal* journal = replica_.get_journal();
+  const std::string error = journal != nullptr ? journal->get_save_error(assignment_.needs_sync) : "";
+  if (error.empty()) return std::nullopt;
+  return Response{Outcome::overloaded, "the journal cannot be saved: " + error};
 }
 
 void Controller::submit_response(PendingResponse pending) {
@@ -119,7 +127,7 @@ void Controller::release_responses(TimePoint now) {
 // A wait is timed from the start of the state that causes it. If each setup waited anew, a lasting shortage would block
 // all of a proxy's workers, and with them its teardowns.
 bool Controller::is_refusal_transient(Outcome outcome, TimePoint now) {
-  if (outcome == Outcome::no_standby) return now < standby_loss_time_ + config_.admission_timeout;
+  if (is_refusal(outcome) && find_durability_refusal()) return now < standby_loss_time_ + config_.admission_timeout;
   if (outcome != Outcome::no_capacity) return false;
   return executor_->engines.request_capacity(now) ||
          (may_gain_quota() && now >= executor_->capacity_refusal_time + config_.admission_timeout);

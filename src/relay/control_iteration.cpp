@@ -42,7 +42,6 @@ TimePoint ControlIteration::run_iteration() {
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
-  if (journal_gate_) journal_gate_->refuse_setups(request_batch_);
   controller_.handle_requests(request_batch_, now);
   const TimePoint controller_time = controller_.poll(io_.read_clock());
   const TimePoint next_poll_time = std::min(controller_time, links_.poll(io_.read_clock()));

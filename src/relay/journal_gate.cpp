@@ -5,28 +5,12 @@ namespace pomona::relay {
 using control::Outcome;
 
 void JournalGate::handle_assignment(const failover::Assignment& assignment) {
-  is_active_ = assignment.role == failover::Role::active;
   // Responses that are held at a step-down keep their condition.
-  if (is_active_) needs_sync_ = assignment.needs_sync;
+  if (assignment.role == failover::Role::active) needs_sync_ = assignment.needs_sync;
 }
 
 std::uint64_t JournalGate::get_saved_version() const {
   return needs_sync_ ? journal_.get_storage().get_synced_version() : journal_.get_written_version();
-}
-
-std::string JournalGate::get_error() const {
-  if (journal_.has_failed()) return journal_.get_status().write_error;
-  return needs_sync_ ? journal_.get_storage().get_sync_error() : "";
-}
-
-void JournalGate::refuse_setups(RequestQueue::Batch& batch) {
-  const std::string error = is_active_ && !batch.empty() ? get_error() : "";
-  if (error.empty()) return;
-  std::erase_if(batch, [&](const auto& entry) {
-    if (!std::holds_alternative<control::CreateCall>(entry.second)) return false;
-    requests_.queue_response(entry.first, {Outcome::overloaded, "the journal cannot be saved: " + error});
-    return true;
-  });
 }
 
 void JournalGate::submit_response(control::RequestId id, control::Response response) {
@@ -46,7 +30,7 @@ void JournalGate::release_responses(TimePoint now) {
     HeldResponse& held = held_responses_.front();
     if (held.log_version > get_saved_version()) {
       if (now < *held.deadline) break;
-      const std::string error = get_error();
+      const std::string error = journal_.get_save_error(needs_sync_);
       // The only outcome that leaves open whether the request has taken effect.
       held.response = {Outcome::not_active, fmt::format("the journal was not saved within {} ms{}{}", kTimeout / 1ms,
                                                         error.empty() ? "" : ": ", error)};

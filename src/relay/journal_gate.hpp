@@ -17,8 +17,6 @@ class JournalGate {
   JournalGate(const replication::Journal& journal, RequestQueue& requests) : journal_(journal), requests_(requests) {}
 
   void handle_assignment(const failover::Assignment& assignment);
-  // Refuses the setups of `batch` while their responses could not leave, and removes them.
-  void refuse_setups(RequestQueue::Batch& batch);
   void submit_response(control::RequestId id, control::Response response);
   // Queues the responses whose changes are saved, and fails those that have waited for kTimeout.
   void release_responses(TimePoint now);
@@ -33,11 +31,9 @@ class JournalGate {
   };
 
   std::uint64_t get_saved_version() const;
-  std::string get_error() const;
 
   const replication::Journal& journal_;
   RequestQueue& requests_;
-  bool is_active_ = false;
   bool needs_sync_ = false;
   std::uint64_t requested_version_ = 0;
   std::deque<HeldResponse> held_responses_;

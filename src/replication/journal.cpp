@@ -168,6 +168,11 @@ bool Journal::check_result(const Result<>& result) {
   return result.has_value();
 }
 
+std::string Journal::get_save_error(bool needs_sync) const {
+  if (has_failed()) return status_.write_error;
+  return needs_sync ? storage_.get_sync_error() : "";
+}
+
 bool Journal::is_file_large() const {
   return current_->size - current_->snapshot_size >
          std::max<std::uint64_t>(config_.min_compaction_size, current_->snapshot_size / 2);

@@ -53,6 +53,8 @@ class Journal {
   std::uint64_t get_written_version() const { return written_version_; }
   // True if the file lags behind the log because of an error.
   bool has_failed() const { return written_version_ != log_version_ && !status_.write_error.empty(); }
+  // Returns why new changes do not reach the file or, with `needs_sync`, the disk copy. Otherwise it is empty.
+  std::string get_save_error(bool needs_sync) const;
   const JournalStatus& get_status() const { return status_; }
   JournalStorage& get_storage() const { return storage_; }
 

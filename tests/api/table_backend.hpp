@@ -24,7 +24,6 @@ class TableBackend : public api::Backend, private control::Effects {
 
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
-    calls_.set_has_standby(true);
     calls_.set_feature_level(kFeatureLevel);
     state_.execute_command([](proto::Command& command) {
       proto::EngineRecord& engine = *command.mutable_put_engine();
@@ -150,7 +149,8 @@ class TableBackend : public api::Backend, private control::Effects {
 
   void remove_standby() {
     const std::lock_guard lock(mutex_);
-    calls_.set_has_standby(false);
+    calls_.set_durability_refusal(
+        control::Response{control::Outcome::no_standby, "the group has no confirmed standby"});
   }
 
   void mark_engine_down() {

@@ -21,7 +21,7 @@ class JournalGateTest : public testing::Test {
     gate.handle_assignment({.role = failover::Role::active, .needs_sync = true});
   }
 
-  // Executes `request` unless the gate refuses it. Each one changes the log.
+  // Each request changes the log.
   void execute_request(control::Request request) {
     const auto handle_response = [this](const control::Response& response) {
       outcomes.push_back(response.outcome);
@@ -30,7 +30,6 @@ class JournalGateTest : public testing::Test {
     requests.submit_request(std::move(request), handle_response, now);
     RequestQueue::Batch batch;
     requests.take_requests(1, now += RequestQueue::kTeardownDelay, batch);
-    gate.refuse_setups(batch);
     for (const auto& entry : batch) {
       voter.append_value("change", 1, true);
       gate.submit_response(entry.first, {});
@@ -78,15 +77,12 @@ TEST_F(JournalGateTest, ActiveOfSeveralVotersDoesNotDependOnItsDisk) {
   EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
 }
 
-TEST_F(JournalGateTest, FailedDiskRefusesSetupsAndLeavesTheOutcomeOfATeardownOpen) {
+TEST_F(JournalGateTest, FailedDiskLeavesTheOutcomeOpen) {
   storage.sync_error = "Input/output error";
-  execute_request(control::CreateCall{});
-  EXPECT_EQ(last_message, "the journal cannot be saved: Input/output error");
-  EXPECT_EQ(voter.state.log.get_last_index(), 0U);
   execute_request(control::DeleteCall{});
   now += JournalGate::kTimeout;
   release_responses();
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::overloaded, Outcome::not_active));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::not_active));
   EXPECT_THAT(last_message, HasSubstr("Input/output error"));
 }
 
@@ -94,12 +90,11 @@ TEST_F(JournalGateTest, ChangeIsAcknowledgedOnlyOnceTheRuntimeFileHasIt) {
   add_voters();
   storage.capacity = 0;
   execute_request(control::CreateCall{});
-  execute_request(control::CreateCall{});
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::overloaded));
+  EXPECT_THAT(outcomes, IsEmpty());
   storage.capacity = SIZE_MAX;
   voter.finish_compaction();
   release_responses();
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::overloaded, Outcome::ok));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
 }
 
 }  // namespace

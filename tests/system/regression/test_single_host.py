@@ -85,6 +85,8 @@ def test_full_disk_refuses_setups_and_delays_no_audio():
                     break
                 call_ids.append(number)
             assert status == 503 and "cannot write" in str(body), body
+            status, body = cluster.send_to_active("PUT", "/v1/calls/refused", cluster.build_call("echo", 32000))
+            assert (status, body["code"]) == (503, "overloaded") and "journal cannot be saved" in body["error"], body
             assert "cannot write" in cluster.get_status(0)["disk_error"]
             filler_path.unlink()
             assert poll_until(lambda: not cluster.get_status(0)["disk_error"], 5)
@@ -93,3 +95,4 @@ def test_full_disk_refuses_setups_and_delays_no_audio():
         assert get_worst_gap_ms(gaps, client.start_time, client.end_time) < 100
         cluster.cut_power()
         assert cluster.count_existing_calls(call_ids) == len(call_ids)
+        assert cluster.count_existing_calls(["refused"]) == 0
