@@ -200,6 +200,20 @@ paths:
                 properties: {groups: {type: array, items: {$ref: "#/components/schemas/Group"}}}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/gone:
+    post:
+      operationId: declareGroupGone
+      summary: End the claims of another group, whose hosts are stopped.
+      parameters: [{name: group, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 65535}}]
+      responses:
+        "200": {$ref: "#/components/responses/Completion"}
+        "307": {$ref: "#/components/responses/Redirect"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error", description: The group still answers.}
+        "503": {$ref: "#/components/responses/Refusal"}
   /v1/events:
     get:
       operationId: streamEvents
@@ -523,8 +537,23 @@ components:
         voters: {type: array, items: {$ref: "#/components/schemas/Voter"}}
         quorum: {$ref: "#/components/schemas/Quorum"}
         engines: {type: array, items: {$ref: "#/components/schemas/Engine"}}
+        fleet: {$ref: "#/components/schemas/Fleet"}
         counters: {type: object, additionalProperties: {type: integer}, description: Totals since the relay started.}
         failovers: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Fleet:
+      type: object
+      additionalProperties: false
+      properties:
+        synchronized: {type: boolean, description: False while the other groups have yet to repeat their claims.}
+        claim_count: {type: integer}
+        pending_leg_count: {type: integer, description: Legs that are mute until their claims are granted again.}
+        groups:
+          type: array
+          description: The other groups with an address. Only the active lists them.
+          items:
+            type: object
+            additionalProperties: false
+            properties: {id: {type: integer}, state: {enum: [up, silent, gone]}, same_configuration: {type: boolean}}
     Voter:
       type: object
       additionalProperties: false
@@ -584,6 +613,7 @@ components:
       required: [group, prefixes, api_urls]
       properties:
         group: {type: integer}
+        address: {type: [string, "null"], description: "Its first virtual IP, if the groups exchange claims."}
         prefixes: {type: array, items: {type: string}}
         api_urls: {type: array, items: {type: string}}
     Error:
@@ -594,6 +624,7 @@ components:
         code:
           enum: [invalid, too_large, unauthorized, forbidden, unknown_path, not_found, conflict, deleted,
                  version_mismatch, wrong_group, not_active, no_standby, no_capacity, no_ports, engine_refused, timeout,
+                 claim_unavailable,
                  overloaded, internal]
         error: {type: string, description: Names the field and the value at fault.}
         owner: {$ref: "#/components/schemas/Group"}

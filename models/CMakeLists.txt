@@ -30,6 +30,15 @@ add_model_tests(standbys standbys
 # Four view changes and a restart together need gigabytes (journal/spin-model.md).
 add_model_tests(standbys_with_restart standbys BOUNDS -DMAX_SEQUENCE=3)
 add_model_tests(standbys_without_restart standbys BOUNDS -DMAX_SEQUENCE=4 -DMAX_RESTART_COUNT=0)
+add_model_tests(claims claims
+  RULES compare_and_swap revoke_before_replace revoke_ends_pending_claim drain_before_reply release_names_claim
+    drain_before_release only_pending_claim_revokes only_pending_claim_is_granted)
+add_model_tests(claims_of_one_group claims BOUNDS -DGROUP_COUNT=2
+  RULES revoke_covers_earlier_claims register_keeps_highest_number release_waits_for_group)
+add_model_tests(claims_with_moved_prefix claims BOUNDS -DCALL_COUNT=2 -DMOVES_PREFIX=1
+  RULES new_home_is_closed old_home_closes confirm_before_repeat repeat_claims drain_before_repeated grant_names_session)
+add_model_tests(claims_with_lost_changes claims BOUNDS -DCALL_COUNT=2 -DLOSES_CHANGES=1
+  RULES lost_changes_close_home repeat_claims grant_names_session)
 add_model_tests(journal journal
   RULES unlisted_relay_fetches source_is_listed source_is_fenced epoch_is_stored write_before_confirmation
     journal_identifier majority_is_listed confirm_before_listing commit_on_all_listed all_listed_are_lost

@@ -87,6 +87,8 @@ std::string format_group_tables(const ClusterPlan& plan) {
     for (const RelayPlan& relay : group.relays) urls.push_back(make_url(relay.api_endpoint));
     text += fmt::format("\n[[groups]]\nid = {}\nsbc_prefixes = {}\napi_urls = {}\n", to_underlying(group.id),
                         format_prefixes(group.border_prefixes), urls);
+    if (plan.groups.size() > 1)
+      text += fmt::format("address = {:?}\n", to_string(group.virtual_endpoints.first_address));
   }
   return text;
 }

@@ -40,6 +40,7 @@ void resume_engine(Exchange& exchange);
 void request_switchover(Exchange& exchange);
 void recover_group(Exchange& exchange);
 void list_groups(Exchange& exchange);
+void declare_group_gone(Exchange& exchange);
 
 void get_status(Exchange& exchange);
 void stream_events(Exchange& exchange);

@@ -1,4 +1,6 @@
 // The operations that monitor and administer a group.
+#include <absl/strings/numbers.h>
+
 #include "api/pending_response.hpp"
 #include "api/status_json.hpp"
 #include "api/status_page.hpp"
@@ -74,6 +76,15 @@ void list_groups(Exchange& exchange) {
     groups = select_owner(groups, *address);
   }
   exchange.send_response(make_json_response({{"groups", format_array(groups, format_group)}}));
+}
+
+void declare_group_gone(Exchange& exchange) {
+  std::uint32_t group = 0;
+  if (!absl::SimpleAtoi(exchange.path_parameter, &group) || group > UINT16_MAX) {
+    return exchange.send_response(make_invalid_response(
+        fmt::format("group: expected an integer from 0 to {}, got {:?}", UINT16_MAX, exchange.path_parameter)));
+  }
+  forward_request(exchange, control::DeclareGroupGone{static_cast<GroupId>(group)}, format_completion);
 }
 
 void get_status(Exchange& exchange) {

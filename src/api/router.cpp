@@ -34,6 +34,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {http::verb::post, "/v1/switchover", Access::full, request_switchover, {"to"}},
     {http::verb::post, "/v1/recover", Access::full, recover_group},
     {http::verb::get, "/v1/groups", Access::read_only, list_groups, {"address"}},
+    {http::verb::post, "/v1/groups/{group}/gone", Access::full, declare_group_gone},
     {http::verb::get, "/v1/events", Access::read_only, stream_events},
     {http::verb::get, "/metrics", Access::read_only, get_metrics},
     {http::verb::get, "/healthz", Access::anonymous, get_health},

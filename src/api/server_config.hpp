@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,11 @@ struct RelayDescription {
 
 struct GroupDescription {
   GroupId id{};
-  // The SBC media addresses that the group serves.
+  // The SBC media addresses whose home it is.
   std::vector<Ipv4Prefix> prefixes;
   std::vector<std::string> api_urls;
+  // Its first virtual IP, if the groups exchange claims.
+  std::optional<Ipv4Address> address;
 };
 
 struct ServerConfig {

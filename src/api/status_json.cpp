@@ -41,6 +41,20 @@ json::object format_quorum(const failover::QuorumStatus& quorum) {
           {"survives", std::move(survives)}};
 }
 
+json::object format_group_status(const control::GroupStatus& group) {
+  constexpr std::array kStateNames{"up", "silent", "gone"};
+  return {{"id", to_underlying(group.id)},
+          {"state", kStateNames.at(to_underlying(group.state))},
+          {"same_configuration", group.has_same_configuration}};
+}
+
+json::object format_fleet(const control::FleetStatus& fleet) {
+  return {{"synchronized", fleet.is_synchronized},
+          {"claim_count", fleet.claim_count},
+          {"pending_leg_count", fleet.pending_leg_count},
+          {"groups", format_array(fleet.groups, format_group_status)}};
+}
+
 }  // namespace
 
 std::string_view get_role_name(Role role) {
@@ -121,6 +135,7 @@ std::string serialize_event(const TimedEvent& timed_event) {
 
 json::object format_group(const GroupDescription& group) {
   return {{"group", to_underlying(group.id)},
+          {"address", group.address ? json::value(to_string(*group.address)) : json::value()},
           {"prefixes", format_array(group.prefixes, [](const Ipv4Prefix& prefix) { return to_string(prefix); })},
           {"api_urls", format_array(group.api_urls, std::identity())}};
 }
@@ -146,6 +161,7 @@ json::object format_status(const RelayStatus& status, const std::vector<RelayDes
           {"voters", format_array(status.quorum.voters, format_voter)},
           {"quorum", format_quorum(status.quorum)},
           {"engines", format_array(status.control.engines, format_engine)},
+          {"fleet", format_fleet(status.control.fleet)},
           {"counters", format_counters(status.control.counters)},
           {"failovers", format_array(failovers, format_event)}};
 }

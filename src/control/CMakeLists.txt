@@ -1,1 +1,1 @@
-pomona_add_library(pomona_control pomona_continuity pomona_placement pomona_replication pomona_engine_proto)
+pomona_add_library(pomona_control pomona_continuity pomona_fleet pomona_placement pomona_replication pomona_engine_proto)

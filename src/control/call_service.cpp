@@ -68,13 +68,14 @@ std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement
 }
 
 CallService::CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses,
-                         const EngineLinks& links, TokenGenerator& tokens, Counters& counters)
+                         const EngineLinks& links, TokenGenerator& tokens, ClaimService& claims, Counters& counters)
     : config_(config),
       state_(state),
       table_(state.get_table()),
       responses_(responses),
       links_(links),
       tokens_(tokens),
+      claims_(claims),
       counters_(counters) {}
 
 PendingResponse CallService::execute_request(const Request& request) {
@@ -158,6 +159,10 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (may_be_copy && !apply_waiting_setup(table_, call, state)) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
+  const EndpointClaim claim = may_be_copy ? EndpointClaim::wait : EndpointClaim::take;
+  if (auto failure = claims_.acquire_endpoints(call, nullptr, to_claim_modes({claim, claim}), state)) {
+    return {.response = std::move(*failure)};
+  }
   state.set_version(1);
   state.set_creation_epoch(to_underlying(rules::get_epoch(table_.get_revision())));
   state.set_creation_time_us(state_.get_time().count());
@@ -206,7 +211,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   const std::optional<UpdateCall> swapped = prefer_held_endpoint(table_, *rule, request);
   const UpdateCall& update = swapped ? *swapped : request;
   PendingResponse result = update_rule(*rule, update, *pin);
-  challenge_holders(state_, *rule, update.claims);
+  if (result.response.outcome == Outcome::ok) challenge_holders(state_, *rule, update.claims);
   return result;
 }
 
@@ -222,6 +227,11 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
+  }
+  // A revert cannot wait, so it leaves a leg pending if its claims have been released.
+  if (auto failure = undo == nullptr ? claims_.acquire_endpoints(call, &rule, to_claim_modes(request.claims), state)
+                                     : std::nullopt) {
+    return {.response = std::move(*failure)};
   }
   const proto::Call previous = parse_call(rule.call);
   const proto::Call next = parse_call(call.serialized);
@@ -328,7 +338,7 @@ PendingResponse CallService::execute(const SetEngineDraining& request) {
 }
 
 PendingResponse CallService::execute(const DeclareGroupGone& request) {
-  return {.response = make_failure(Outcome::not_found, "group {} is not in the fleet", to_underlying(request.group))};
+  return {.response = claims_.declare_group_gone(request.group)};
 }
 
 void CallService::store_playback_report(const proto::PlaybackReport& report) {
@@ -357,8 +367,7 @@ std::optional<std::uint32_t> CallService::suspend_foreign_legs(std::uint32_t fir
     const rules::Rule* rule = table_.find_rule(LegSlot{slot});
     if (rule == nullptr) continue;
     const rules::Leg& leg = rule->get_leg(LegSlot{slot});
-    if (leg.holds_endpoint() &&
-        find_owner_group(config_.group_prefixes, leg.remote.address) != config_.replication.group) {
+    if (leg.holds_endpoint() && is_unprotected_address(config_, table_, leg.remote.address)) {
       state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
     }
   }
@@ -395,8 +404,7 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
 
 std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call,
                                                      const rules::Rule* rule) const {
-  // An update that repeats the call's request_order says nothing about when it was sent.
-  const bool is_ordered = call.request_order && (rule == nullptr || rule->get_request_order() != call.request_order);
+  const bool is_ordered = find_new_request_order(call, rule).has_value();
   for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::LegDescription& leg = call.legs[index];
     const Endpoint remote = leg.remote;
@@ -405,6 +413,7 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
       if (config_.virtual_endpoints.contains(endpoint.address)) {
         return make_failure(Outcome::invalid, "legs[{}].remote: {} is a virtual endpoint", index, to_string(endpoint));
       }
+      if (may_serve_address(config_, table_, endpoint.address)) continue;
       const std::optional<GroupId> owner = find_owner_group(config_.group_prefixes, endpoint.address);
       // A call in progress stays here when its SBC is assigned to another group.
       const auto has_same_owner = [&](const rules::Leg& other) {
@@ -412,9 +421,8 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
                (owner ? find_owner_group(config_.group_prefixes, other.remote.address) == owner
                       : other.remote.address == endpoint.address);
       };
-      if (owner == config_.replication.group ||
-          (rule != nullptr &&
-           (endpoint == rule->legs[index].remote_rtcp || std::ranges::any_of(rule->legs, has_same_owner)))) {
+      if (rule != nullptr &&
+          (endpoint == rule->legs[index].remote_rtcp || std::ranges::any_of(rule->legs, has_same_owner))) {
         continue;
       }
       Response response =

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/feature_level.hpp"
+#include "control/claim_service.hpp"
 #include "control/engine_links.hpp"
 #include "control/orphan_streams.hpp"
 #include "control/token_generator.hpp"
@@ -13,9 +14,10 @@ namespace pomona::control {
 class CallService {
  public:
   CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses, const EngineLinks& links,
-              TokenGenerator& tokens, Counters& counters);
+              TokenGenerator& tokens, ClaimService& claims, Counters& counters);
 
-  // Returns the response to send once the open transaction has committed. A refusal changes nothing.
+  // Returns the response to send once the open transaction has committed. A refusal changes nothing. It is void
+  // if the request has left the ClaimService waiting.
   PendingResponse execute_request(const Request& request);
   // Makes the refusal of a setup with a fingerprint final. Its client reuses the endpoint, so a delayed copy that was
   // admitted would detach a live call.
@@ -26,8 +28,8 @@ class CallService {
   // Ignores the report of an earlier pin. The change keeps the version that clients see.
   void store_playback_report(const proto::PlaybackReport& report);
   void confirm_leg(const dataplane::SourceConfirmed& report);
-  // Makes legs whose SBC is not this group's wait for its next packet, because their teardown may have gone to the
-  // other group. Checks a limited number of slots from `first_slot`, and returns the next one, if any.
+  // Makes the legs of unprotected addresses wait for their SBC's next packet, because their teardown may have gone to
+  // the other group. Checks a limited number of slots from `first_slot`, and returns the next one, if any.
   std::optional<std::uint32_t> suspend_foreign_legs(std::uint32_t first_slot);
   void record_orphan_packet(const dataplane::OrphanPacket& report) { orphan_streams_.record_packet(report); }
   // Reaps the call if all its legs were idle at one instant.
@@ -91,6 +93,7 @@ class CallService {
   const ResponseQueue& responses_;
   const EngineLinks& links_;
   TokenGenerator& tokens_;
+  ClaimService& claims_;
   Counters& counters_;
   FeatureLevel feature_level_ = FeatureLevel::release_0_2;
   bool has_standby_ = false;

@@ -1,5 +1,6 @@
 #include "control/candidate_arbiter.hpp"
 
+#include "control/claim_service.hpp"
 #include "control/endpoint_claims.hpp"
 
 namespace pomona::control {
@@ -29,11 +30,9 @@ rules::CallDescription swap_candidate(proto::Call call, int selected_index) {
   return call;
 }
 
-// Another group may have given an endpoint that is not this group's to a call of its own.
-bool may_use_endpoints(const rules::LegDescription& leg, const Config& config) {
+bool may_use_endpoints(const rules::LegDescription& leg, const Config& config, const rules::RuleTable& table) {
   return std::ranges::all_of(std::array{leg.remote, leg.remote_rtcp}, [&](Endpoint endpoint) {
-    return !config.virtual_endpoints.contains(endpoint.address) &&
-           find_owner_group(config.group_prefixes, endpoint.address) == config.replication.group;
+    return !config.virtual_endpoints.contains(endpoint.address) && may_serve_address(config, table, endpoint.address);
   });
 }
 
@@ -69,7 +68,7 @@ std::optional<UpdateCall> prefer_held_endpoint(const rules::RuleTable& table, co
 }
 
 std::optional<dataplane::CheckHolder> select_candidate(const dataplane::CandidateHeard& report, const Config& config,
-                                                       ReplicatedTable& state) {
+                                                       ReplicatedTable& state, ClaimService& claims) {
   const rules::RuleTable& table = state.get_table();
   const rules::Rule* rule = find_reported_rule(table, report.slot, report.ssrc);
   if (rule == nullptr) return std::nullopt;
@@ -84,7 +83,7 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   const rules::CallDescription call = is_swap ? swap_candidate(rules::parse_call(rule->call), index)
                                               : rules::parse_call_description(rule->call.get_bytes());
   const rules::LegDescription& leg = call.legs[index];
-  if (!may_use_endpoints(leg, config)) return std::nullopt;
+  if (!may_use_endpoints(leg, config, table)) return std::nullopt;
   const std::vector<LegSlot> holders = list_displaced_legs(table, report.slot, leg, leg.remote);
   // Legs that share an endpoint have all named it, and the call's other leg is no rival.
   if (holders.size() > 1 || (holders.size() == 1 && table.find_rule(holders[0]) == rule)) return std::nullopt;
@@ -99,6 +98,9 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   const rules::Rule* rtcp_holder = find_displaced_call(table, rule, leg, leg.remote_rtcp);
   leg_state.set_is_rtcp_detached(rtcp_holder != nullptr &&
                                  (holders.empty() || rtcp_holder != table.find_rule(holders[0])));
+  ClaimModes modes;
+  modes[index] = proto::CLAIM_MODE_IF_SILENT;
+  if (claims.acquire_endpoints(call, rule, modes, command) || leg_state.is_detached()) return std::nullopt;
   state.put_rule(command, call);
   claim_endpoints(state, *rule);
   state.get_transaction().events.push_back(

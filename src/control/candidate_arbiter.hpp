@@ -5,6 +5,8 @@
 
 namespace pomona::control {
 
+class ClaimService;
+
 // Sets the sources that the data plane watches for leg `index` of `rule`.
 void set_candidates(const rules::Rule& rule, int index, dataplane::SetLeg& command);
 
@@ -14,9 +16,9 @@ std::optional<UpdateCall> prefer_held_endpoint(const rules::RuleTable& table, co
                                                const UpdateCall& request);
 
 // Gives the leg of `report` its candidate, unless another call holds that endpoint. It then returns the command that
-// asks whether the holder is silent.
+// asks whether the holder is silent. It may leave `claims` waiting.
 std::optional<dataplane::CheckHolder> select_candidate(const dataplane::CandidateHeard& report, const Config& config,
-                                                       ReplicatedTable& state);
+                                                       ReplicatedTable& state, ClaimService& claims);
 
 void report_wrong_source(const dataplane::WrongSource& report, ReplicatedTable& state);
 

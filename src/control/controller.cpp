@@ -24,8 +24,6 @@ constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
 constexpr Duration kDrainDelayAfterSwitchover = 250ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
-// Bounds the size of a log entry.
-constexpr std::size_t kMaxCommandsPerEntry = 4096;
 
 // Returns whether applying or encoding `transaction` takes longer than a round trip to the standbys.
 bool is_large(const Transaction& transaction) { return transaction.dataplane_commands.size() >= 1024; }
@@ -39,7 +37,8 @@ Controller::ActiveState::ActiveState(Controller& owner)
       sessions(owner.config_, owner.state_, owner.engine_links_),
       acceptances(owner.state_.get_table(), sessions, owner.responses_),
       tentative_changes(owner.state_, sessions),
-      outages(owner.config_, owner.state_) {}
+      outages(owner.config_, owner.state_),
+      claims(owner.config_, owner.state_, owner.responses_, owner.effects_, owner.assignment_.epoch) {}
 
 failover::Assignment Controller::defer_switchover(failover::Assignment assignment) {
   // The group time may have stepped back since the re-pin.
@@ -106,9 +105,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (const auto* report = std::get_if<dataplane::SourceConfirmed>(&event)) executor_->calls.confirm_leg(*report);
   if (const auto* report = std::get_if<dataplane::OrphanPacket>(&event)) executor_->calls.record_orphan_packet(*report);
   if (const auto* report = std::get_if<dataplane::WrongSource>(&event)) report_wrong_source(*report, state_);
-  if (const auto* report = std::get_if<dataplane::CandidateHeard>(&event)) {
-    if (const auto check = select_candidate(*report, config_, state_)) effects_.send_to_dataplane(*check);
-  }
+  if (const auto* report = std::get_if<dataplane::CandidateHeard>(&event)) handle_candidate(*report);
   // An SBC sends nothing before it has the response, so a delayed one restarts the idle timers.
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
       report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
@@ -124,6 +121,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
 }
 
 TimePoint Controller::poll(TimePoint now) {
+  poll_time_ = now;
   if (replica_.has_unapplied_entries()) {
     send_peer_messages(now);
     effects_.flush_peer_messages();
@@ -139,6 +137,7 @@ TimePoint Controller::poll(TimePoint now) {
     run_round(now);
   }
   if (executor_) decide_tentative_changes(now);
+  if (executor_) active_->claims.get_node().poll(dataplane_role_.is_active && effects_.has_lease(assignment_.epoch));
   if (!state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
   if (now >= switchover_confirmation_time_) {
     switchover_confirmation_time_ = TimePoint::max();
@@ -162,6 +161,7 @@ TimePoint Controller::poll(TimePoint now) {
   const TimePoint journal_time = replica_.poll_journal(now);
   if (was_loading) load_time_ = now;
   release_responses(now);
+  if (active_) active_->claims.get_node().send_messages(active_->committed_revision);
   engine_outbox_.send_due_batches(now);
 
   failover::Progress progress = replica_.get_progress(now);
@@ -176,11 +176,6 @@ TimePoint Controller::poll(TimePoint now) {
       {next_round_time_, journal_time, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
 }
 
-void Controller::set_group_prefixes(std::vector<GroupPrefix> prefixes) {
-  if (prefixes != config_.group_prefixes) prefix_check_slot_ = 0;
-  config_.group_prefixes = std::move(prefixes);
-}
-
 bool Controller::has_committed_transaction() const {
   return !uncommitted_transactions_.empty() &&
          uncommitted_transactions_.front().log_index <= replica_.get_commit_index();
@@ -193,6 +188,7 @@ void Controller::step_down() {
   if (std::exchange(dataplane_role_.is_active, false)) effects_.send_to_dataplane(dataplane_role_);
   const Response redirect = make_redirect();
   if (active_) {
+    for (const RequestId request : active_->claims.get_waiting_requests()) effects_.send_response(request, redirect);
     for (const RequestId request : active_->acceptances.list_requests()) effects_.send_response(request, redirect);
     for (const RequestId request : active_->tentative_changes.list_requests())
       effects_.send_response(request, redirect);
@@ -231,6 +227,8 @@ void Controller::start_serving(TimePoint now) {
   active_ = std::make_unique<ActiveState>(*this);
   state_.continue_group_time();
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
+  active_->claims.apply_config(assignment_.feature_level);
+  if (assignment_.may_lack_changes) active_->claims.void_claims();
   active_->outages.begin_epoch(assignment_.may_lack_changes, assignment_.feature_level);
   advance_time(now);
   engine_links_.activate_links(assignment_.epoch);
@@ -245,9 +243,10 @@ void Controller::update_executor() {
   }
   if (!executor_) {
     executor_ = std::make_unique<Executor>(
-        CallService(config_, state_, responses_, engine_links_, active_->tokens, counters_),
+        CallService(config_, state_, responses_, engine_links_, active_->tokens, active_->claims, counters_),
         EngineSupervisor(config_, state_, engine_links_, active_->sessions, active_->tokens));
   }
+  active_->claims.apply_config(assignment_.feature_level);
   // An error would only have closed the connection.
   for (auto& [connection, message] : std::exchange(active_->deferred_messages, {})) {
     std::ignore = dispatch_engine_message(connection, message);
@@ -398,6 +397,7 @@ void Controller::append_transaction(TimePoint now) {
     transaction = {};
     return;
   }
+  active_->claims.get_node().finish_entry(transaction.released_endpoints);
   // The sessions of a re-pin are encoded while the standbys confirm it.
   if (!is_large(transaction)) active_->sessions.encode_changes();
   if (state_.get_command_count() == 0 && transaction.responses.empty() && transaction.events.empty() &&

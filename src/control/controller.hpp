@@ -37,17 +37,24 @@ class Controller {
   Result<> handle_engine_message(ConnectionId connection, std::string_view message, TimePoint now);
   void handle_engine_disconnection(ConnectionId connection);
 
+  // `body` has passed ClaimAuthenticator::verify_payload.
+  Result<> handle_claim_datagram(Bytes body, TimePoint now);
+
   // Runs timers, appends the log entry and releases what has committed. Call it after each batch of inputs, and again
   // no later than the time that it returns.
   TimePoint poll(TimePoint now);
 
-  void set_group_prefixes(std::vector<GroupPrefix> prefixes);
+  // Replaces Config::group_prefixes and Config::group_addresses.
+  void set_groups(std::vector<GroupPrefix> prefixes, std::map<GroupId, Ipv4Address> addresses = {});
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   const replication::Replica& get_replica() const { return replica_; }
   Status get_status() const;
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 
  private:
+  // Bounds the size of a log entry.
+  static constexpr std::size_t kMaxCommandsPerEntry = 4096;
+
   // Exists in the active role, once the table has the whole log.
   struct ActiveState {
     explicit ActiveState(Controller& owner);
@@ -57,6 +64,7 @@ class Controller {
     AcceptanceQueue acceptances;
     TentativeChanges tentative_changes;
     OutageMonitor outages;
+    ClaimService claims;
     rules::Revision committed_revision = 0;
     // What arrived during a switchover and would change the table. It is handled if the switchover is canceled.
     std::vector<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
@@ -94,6 +102,12 @@ class Controller {
 
   // These are in controller_messages.cpp.
   Result<> dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message);
+
+  // These are in controller_claims.cpp.
+  void handle_candidate(const dataplane::CandidateHeard& report);
+  // Tries `request` again when its claims have made progress.
+  void suspend_request(const WaitingRequest& request);
+  FleetStatus get_fleet_status() const;
 
   // These are in controller_requests.cpp.
   // Answers or executes the request, unless it should wait; returns false then.
@@ -155,6 +169,7 @@ class Controller {
   // The last time at which this relay was not an active without a confirmed standby.
   TimePoint standby_loss_time_;
 
+  TimePoint poll_time_;
   TimePoint next_round_time_;
   std::uint64_t last_probe_ = 0;
   // The first probe sent from the virtual IPs in this epoch. An answer to it shows that the guard knows the epoch.

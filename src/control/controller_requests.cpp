@@ -23,7 +23,9 @@ constexpr std::size_t kMaxRetriesPerRound = 512;
 void Controller::handle_request(RequestId id, Request request, TimePoint now) {
   const std::size_t pending_count =
       waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count() +
-      (active_ ? active_->acceptances.get_response_count() + active_->tentative_changes.get_request_count() : 0);
+      (active_ ? active_->acceptances.get_response_count() + active_->tentative_changes.get_request_count() +
+                     active_->claims.get_waiting_requests().size()
+               : 0);
   const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
   if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
     counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
@@ -62,6 +64,10 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   executor_->calls.set_has_standby(replica_.is_durable());
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
+  if (active_->claims.is_waiting()) {
+    suspend_request(request);
+    return true;
+  }
   const Outcome outcome = pending.response.outcome;
   if (may_wait && is_refusal_transient(outcome, now)) return false;
   if (outcome == Outcome::no_capacity) executor_->capacity_refusal_time = now;

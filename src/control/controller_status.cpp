@@ -11,7 +11,8 @@ Status Controller::get_status() const {
                 .free_slot_count = table.get_slots().get_free_count(),
                 .admissible_cost =
                     get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
-                .counters = counters_};
+                .counters = counters_,
+                .fleet = get_fleet_status()};
   const std::vector<std::int32_t> call_count_offsets = executor_
                                                            ? executor_->engines.compute_call_count_offsets()
                                                            : std::vector<std::int32_t>(table.get_engines().size());

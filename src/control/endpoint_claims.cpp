@@ -23,10 +23,7 @@ void claim_endpoint(ReplicatedTable& state, const rules::Rule& rule, const rules
       detach_rtcp(slot);
       continue;
     }
-    state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
-                                               .subject = std::string(holder.get_id()),
-                                               .cause = "endpoint_reused",
-                                               .call_count = 1}});
+    report_detached_call(state, holder);
     state.execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(slot)); });
   }
 }
@@ -107,6 +104,13 @@ void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const En
       state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(slot)); });
     }
   }
+}
+
+void report_detached_call(ReplicatedTable& state, const rules::Rule& rule) {
+  state.get_transaction().events.push_back({{.type = Event::Type::call_detached,
+                                             .subject = std::string(rule.get_id()),
+                                             .cause = "endpoint_reused",
+                                             .call_count = 1}});
 }
 
 std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule) {

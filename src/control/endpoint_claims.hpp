@@ -5,6 +5,12 @@
 
 namespace pomona::control {
 
+// Returns the request_order of `call`, unless it repeats that of `rule` and so says nothing about when it was sent.
+inline std::optional<std::uint64_t> find_new_request_order(const rules::CallDescription& call,
+                                                           const rules::Rule* rule) {
+  return rule != nullptr && rule->get_request_order() == call.request_order ? std::nullopt : call.request_order;
+}
+
 // Returns the legs, other than that in `slot`, that `leg` would displace by claiming `endpoint`.
 std::vector<LegSlot> list_displaced_legs(const rules::RuleTable& table, std::optional<LegSlot> slot,
                                          const rules::LegDescription& leg, Endpoint endpoint);
@@ -27,6 +33,8 @@ bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescrip
 
 // Makes the legs that hold the endpoints for which `rule` waits confirm themselves with their next packet.
 void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const EndpointClaims& claims);
+
+void report_detached_call(ReplicatedTable& state, const rules::Rule& rule);
 
 // Takes the endpoints of `rule`, which has just been put, from the legs of other calls. Returns those legs.
 std::vector<DetachedLeg> claim_endpoints(ReplicatedTable& state, const rules::Rule& rule);

@@ -1,5 +1,7 @@
 #include "control/outage_monitor.hpp"
 
+#include "control/claim_service.hpp"
+
 namespace pomona::control {
 namespace {
 
@@ -43,7 +45,7 @@ void OutageMonitor::suspend_legs(bool includes_silent_legs) {
     const rules::Leg& leg = rule->get_leg(LegSlot{slot});
     const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
     // Its teardown may have gone to the other group.
-    const bool is_foreign = find_owner_group(config_.group_prefixes, leg.remote.address) != config_.replication.group;
+    const bool is_foreign = is_unprotected_address(config_, table, leg.remote.address);
     if (leg.holds_endpoint() && !leg.is_unconfirmed && (includes_silent_legs || is_sending || is_foreign)) {
       state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
     }

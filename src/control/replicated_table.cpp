@@ -5,6 +5,7 @@
 
 #include "control/candidate_arbiter.hpp"
 #include "control/media_controls.hpp"
+#include "fleet/pending_legs.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::control {
@@ -43,6 +44,7 @@ void ReplicatedTable::advance_time(GroupTime now) {
 }
 
 void ReplicatedTable::put_rule(proto::PutRule& state, const rules::CallDescription& call) {
+  fleet::mark_pending_legs(*table_, call, state);
   table_->put_rule(state, call, time_, *this);
   state.mutable_call()->assign(call.serialized.get_bytes());
   append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
@@ -118,8 +120,8 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .slot = leg.slot,
         .first_slot = rule.get_first_slot(),
         .leg_index = leg_index,
-        .remote = leg.holds_endpoint() ? leg.remote : Endpoint{},
-        .remote_rtcp = leg.holds_rtcp_endpoint() ? leg.remote_rtcp : Endpoint{},
+        .remote = leg.holds_endpoint() && !leg.is_claim_pending ? leg.remote : Endpoint{},
+        .remote_rtcp = leg.holds_rtcp_endpoint() && !leg.is_claim_pending ? leg.remote_rtcp : Endpoint{},
         .rtcp_mux = leg.rtcp_mux,
         .sends_rtp_to_remote = leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY,
         .ssrc = leg.ssrc,

@@ -14,6 +14,11 @@ void ResponseQueue::add_drain(std::vector<Endpoint> endpoints, std::vector<Pendi
                      .responses = std::move(responses)});
 }
 
+std::uint64_t ResponseQueue::add_empty_drain() {
+  drains_.push_back({.barrier = last_barrier_ + 1, .creation_time = last_poll_time_});
+  return finished_drain_count_ + drains_.size();
+}
+
 void ResponseQueue::add_response(PendingResponse pending) {
   // A response without a call or a drain assigns no endpoint, and confirms the release of none, so it needs no fence.
   // And while no engine answers, the hold does not end.
@@ -71,6 +76,7 @@ void ResponseQueue::send_drained_responses(TimePoint now) {
     for (PendingResponse& pending : drain.responses) send_response(std::move(pending));
     drains_.pop_front();
     --started_drain_count_;
+    ++finished_drain_count_;
   }
 }
 

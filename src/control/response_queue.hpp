@@ -23,6 +23,9 @@ class ResponseQueue {
 
   // Starts a drain after the data plane commands that have been sent.
   void add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses);
+  // Like add_drain, without endpoints or responses. Returns the argument of is_drain_finished.
+  std::uint64_t add_empty_drain();
+  bool is_drain_finished(std::uint64_t number) const { return finished_drain_count_ >= number; }
   // Sends a response that waits for no drain, unless responses are held.
   void add_response(PendingResponse pending);
   // Waits for nothing but the statistics, if `pending` includes them.
@@ -75,6 +78,7 @@ class ResponseQueue {
   std::deque<Drain> drains_;
   // Number of drains at the front whose barrier has been reached.
   std::size_t started_drain_count_ = 0;
+  std::uint64_t finished_drain_count_ = 0;
   std::size_t draining_response_count_ = 0;
   rules::EndpointMap<std::uint32_t, 0, 16> drain_counts_;
   std::map<RequestId, Response> responses_without_statistics_;

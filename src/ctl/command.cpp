@@ -179,6 +179,16 @@ Output recover_group(const Options& options) {
   return {client.send_request("POST", "/v1/recover"), "The group continues without its silent voters.\n"};
 }
 
+Output declare_group_gone(const Options& options) {
+  if (!options.is_confirmed) {
+    throw std::runtime_error(
+        "a group that still runs would send audio to other calls; pass --hosts-are-stopped once its relays are off");
+  }
+  return {ApiClient(options.client)
+              .send_request("POST", fmt::format("/v1/groups/{}/gone", encode_url_component(options.subject))),
+          fmt::format("Group {} is gone. The other groups take over its endpoints and prefixes.\n", options.subject)};
+}
+
 void add_common_options(CLI::App& ctl, Options& options) {
   ClientOptions& client = options.client;
   ctl.add_option("--url", client.urls, "API URL of a relay of the group, or several with commas")
@@ -249,6 +259,10 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
 
   add_action(ctl, "groups", "List relay groups", list_groups)
       ->add_option("address", options->subject, "Show only the group that owns this SBC media address");
+  CLI::App* gone =
+      add_action(ctl, "declare-gone", "End the claims of another group, whose hosts are stopped", declare_group_gone);
+  gone->add_option("group", options->subject, "Its identifier")->required()->check(CLI::Range(0, 65535));
+  gone->add_flag("--hosts-are-stopped", options->is_confirmed, "Confirm that all its relays are off");
   add_action(ctl, "switchover", "Hand the active role to a standby", request_switchover)
       ->add_option("--to", options->subject, "Name of the standby; default: the first");
   add_action(ctl, "recover", "Let a group that has lost most of its voters continue without them", recover_group)

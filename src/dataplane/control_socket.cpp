@@ -19,11 +19,12 @@ constexpr std::size_t get_fragment_size(Fencing fencing) {
 
 void ControlSocket::receive_datagram(const packet::UdpDatagram& datagram) {
   const DataplaneConfig& config = context_.config;
+  const bool is_claim = claim_authenticator_.verify_payload(datagram.destination.port, datagram.payload).has_value();
   if (datagram.destination.address != config.endpoint_space.first_address ||
-      std::ranges::count(config.control_ports, datagram.destination.port) == 0) {
+      (!is_claim && std::ranges::count(config.control_ports, datagram.destination.port) == 0)) {
     return context_.count_drop(DropReason::other_destination);
   }
-  if (!is_allowed_source(datagram.source.address)) {
+  if (!is_claim && !is_allowed_source(datagram.source.address)) {
     return context_.count_drop(DropReason::control_source_denied);
   }
   if (!context_.has_bulk_event_space() || context_.shared.queued_datagram_size > kMaxReceiveQueueSize) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "common/claim_datagram.hpp"
 #include "dataplane/neighbor_table.hpp"
 #include "dataplane/reassembler.hpp"
 
@@ -13,7 +14,7 @@ class ControlSocket {
   ControlSocket(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
       : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
 
-  // Takes any datagram for a virtual IP, and drops it unless it is for a control port.
+  // Takes any datagram for a virtual IP, and drops it unless it is for a control port or from another group.
   void receive_datagram(const packet::UdpDatagram& datagram);
   // Returns nullptr unless a fragment with `header` may be part of a request. No other host can displace those.
   Reassembler* find_reassembler(const packet::Ipv4Header& header);
@@ -40,6 +41,7 @@ class ControlSocket {
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
   Reassembler reassembler_{context_, {kMaxDatagramSize, 64, 500ms}};
+  ClaimAuthenticator claim_authenticator_{context_.config.cluster_secret};
   std::vector<Ipv4Prefix> sources_;
   std::uint32_t source_version_ = 0;
   std::vector<NeighborIndex> source_next_hops_;

@@ -12,6 +12,7 @@ ControlLinks::ControlLinks(const control::Config& config, control::Controller& c
     : controller_(controller),
       io_(io),
       local_{config.media_address, dataplane::kLinkPort},
+      claim_authenticator_(config.secret),
       transport_(local_, config.secret,
                  {.send_frame = std::bind_front(&ControlIo::send_frame, &io),
                   .send_datagram = std::bind_front(&ControlLinks::send_datagram, this),
@@ -33,6 +34,12 @@ void ControlLinks::handle_engine_open(net::ConnectionId id) {
 }
 
 bool ControlLinks::handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now) {
+  if (const auto body = claim_authenticator_.verify_payload(datagram.local.port, to_bytes(datagram.payload))) {
+    if (const Result<> result = controller_.handle_claim_datagram(*body, now); !result) {
+      io_.report_invalid_message(result.error());
+    }
+    return true;
+  }
   if (datagram.local != local_) return false;
   transport_.handle_datagram(datagram.payload, now);
   return true;

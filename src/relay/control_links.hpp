@@ -28,7 +28,7 @@ class ControlLinks {
   void handle_close(net::ConnectionId id, std::string_view reason) {
     transport_.handle_close(id, reason, io_.read_clock());
   }
-  // Returns false if `datagram` is not for a link.
+  // Returns false if `datagram` is neither for a link nor from another group.
   bool handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now);
 
   // Both drop the message if there is no link.
@@ -49,6 +49,7 @@ class ControlLinks {
   control::Controller& controller_;
   ControlIo& io_;
   Endpoint local_;
+  ClaimAuthenticator claim_authenticator_;
   net::MultipathTransport transport_;
   std::map<failover::VoterId, net::ConnectionId> peer_links_;
   std::map<failover::VoterId, Endpoint> media_endpoints_;

@@ -120,6 +120,15 @@ void add_call_metrics(MetricList& list, const control::Status& status) {
   list.add_gauge("pomona_unpinned_calls", "Calls that wait for an engine", status.unpinned_call_count);
   list.add_gauge("pomona_free_endpoints", "Virtual endpoints without a leg", status.free_slot_count);
   list.add_gauge("pomona_admissible_cost", "Cost units left for calls of normal priority", status.admissible_cost);
+  const control::FleetStatus& fleet = status.fleet;
+  list.add_gauge("pomona_fleet_synchronized", "0 while the other groups have yet to repeat their claims",
+                 fleet.is_synchronized);
+  list.add_gauge("pomona_claims", "SBC endpoints that this group has claimed, or records as their home",
+                 fleet.claim_count);
+  list.add_gauge("pomona_pending_legs", "Legs that send nothing until their claims are granted",
+                 fleet.pending_leg_count);
+  list.add_gauge("pomona_silent_groups", "Other groups that do not answer and are not declared gone",
+                 std::ranges::count(fleet.groups, control::GroupStatus::State::silent, &control::GroupStatus::state));
   const control::Counters& counters = status.counters;
   list.add_counter("pomona_created_calls_total", "Calls created", counters.created_call_count);
   list.add_counter("pomona_deleted_calls_total", "Calls deleted", counters.deleted_call_count);

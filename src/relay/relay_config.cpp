@@ -16,6 +16,8 @@ using config::Table;
 
 constexpr std::size_t kMinTokenSize = 16;
 constexpr std::uint16_t kPortAlignment = 2 * kSteeringBucketCount;
+// Their generations then fit in one datagram.
+constexpr std::size_t kMaxGroupCount = 64;
 constexpr std::uint32_t kPortEnd = 65536;
 constexpr Ipv4Prefix kLoopbackNetwork{Ipv4Address{0x7F000000}, 8};
 
@@ -207,12 +209,37 @@ void read_peers(const Table& root, RelayConfig& config) {
   for (const Table& table : tables) read_peer(table, config);
 }
 
+// Either every group has an address, or none.
+std::optional<Ipv4Address> read_group_address(const Table& table, GroupId id, RelayConfig& config) {
+  std::map<GroupId, Ipv4Address>& addresses = config.control.group_addresses;
+  if (!config.api.groups.empty() && addresses.empty() == table.contains("address")) {
+    table.report_error("address", "expected it in every entry of groups, or in none");
+  }
+  if (!table.contains("address")) return std::nullopt;
+  const Ipv4Address address = table.get_parsed("address", kRequired, parse_ipv4_address);
+  const Ipv4Address own_address = config.control.virtual_endpoints.first_address;
+  if (id != config.failover.group) {
+    check_not_virtual(table, "address", address, config);
+  } else if (address != own_address) {
+    table.report_error("address", fmt::format("expected {}, which is virtual_endpoints.first_address, got {}",
+                                              to_string(own_address), to_string(address)));
+  }
+  if (std::ranges::any_of(addresses, [&](const auto& entry) { return entry.second == address; })) {
+    table.report_error("address", fmt::format("{} is listed twice", to_string(address)));
+  }
+  if (addresses.size() == kMaxGroupCount) {
+    table.report_error("address", fmt::format("at most {} groups can have one", kMaxGroupCount));
+  }
+  return addresses[id] = address;
+}
+
 void read_groups(const Table& root, RelayConfig& config) {
   std::vector<control::GroupPrefix>& prefixes = config.control.group_prefixes;
   for (const Table& table : root.get_tables("groups")) {
-    const api::GroupDescription group{GroupId{table.get_integer<std::uint16_t>("id", kRequired)},
-                                      table.get_parsed_list("sbc_prefixes", parse_network),
-                                      table.get_parsed_list("api_urls", parse_api_url)};
+    const GroupId id{table.get_integer<std::uint16_t>("id", kRequired)};
+    const api::GroupDescription group{id, table.get_parsed_list("sbc_prefixes", parse_network),
+                                      table.get_parsed_list("api_urls", parse_api_url),
+                                      read_group_address(table, id, config)};
     if (std::ranges::count(config.api.groups, group.id, &api::GroupDescription::id) != 0) {
       table.report_error("id", fmt::format("group {} is listed twice", to_underlying(group.id)));
     }

@@ -53,6 +53,8 @@ struct Leg : LegDescription {
   bool is_rtcp_detached = false;
   // Its endpoint may belong to another call by now, so it sends nothing until a packet arrives from there.
   bool is_unconfirmed = false;
+  // See LegState.is_claim_pending.
+  bool is_claim_pending = false;
   // See CallDescription::has_candidate. Few legs have one, so it is parsed from Rule::call when it is needed.
   bool has_candidate = false;
   LegSlot slot{};
@@ -62,6 +64,8 @@ struct Leg : LegDescription {
   bool holds_endpoint() const { return remote.is_specified() && !is_detached; }
   bool holds_rtcp_endpoint() const { return holds_endpoint() && !is_rtcp_detached; }
   LegEndpoints list_held_endpoints() const;
+  // Returns those that no leg of another group may have.
+  LegEndpoints list_exclusive_endpoints() const { return shares_endpoint ? LegEndpoints{} : list_held_endpoints(); }
 };
 
 struct Rule {

@@ -132,9 +132,13 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kRestoreTombstones:
       return tombstones_.restore_keys(command.restore_tombstones());
     case proto::Command::kSetClaim:
+      return claims_.set_claim(command.set_claim());
     case proto::Command::kSetFleetState:
+      return claims_.set_fleet(command.set_fleet_state());
     case proto::Command::kGrantLeg:
+      return set_claim_pending(LegSlot{command.grant_leg()}, false, observer);
     case proto::Command::kVoidClaims:
+      return void_claims(observer);
     case proto::Command::BODY_NOT_SET:
       // A relay that skipped a command of a later release would confirm a table that it does not have.
       return check_invariant(command.ByteSizeLong() == 0, "the log has only commands that this release knows");
@@ -291,6 +295,28 @@ void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver
   observer.handle_rule_change(rule, rule.pin);
 }
 
+void RuleTable::set_claim_pending(LegSlot slot, bool is_pending, TableObserver& observer) {
+  Rule& rule = modify_rule(slot);
+  rule.get_leg(slot).is_claim_pending = is_pending;
+  if (is_pending) {
+    pending_legs_.insert(slot);
+  } else {
+    pending_legs_.erase(slot);
+  }
+  observer.handle_rule_change(rule, rule.pin);
+}
+
+void RuleTable::void_claims(TableObserver& observer) {
+  claims_.erase_own_claims();
+  for (std::uint32_t index = 0; index < slots_.first_unused_slot; ++index) {
+    const LegSlot slot{index};
+    const Rule* rule = find_rule(slot);
+    if (rule != nullptr && !rule->get_leg(slot).list_exclusive_endpoints().empty()) {
+      set_claim_pending(slot, true, observer);
+    }
+  }
+}
+
 void RuleTable::mark_tentative(const proto::UndoRecord& undo) {
   const LegSlot first_slot = modify_rule(LegSlot{undo.slot()}).get_first_slot();
   check_invariant(undo_records_.emplace(first_slot, undo).second, "a rule has one undo record");
@@ -345,6 +371,7 @@ void RuleTable::add_to_indexes(Rule& rule) {
   packet_rate_ += compute_packet_rate(rule.legs);
   get_call_set(rule.pin).add_rule(rule);
   for (const Leg& leg : rule.legs) {
+    if (leg.is_claim_pending) pending_legs_.insert(leg.slot);
     for (const Endpoint endpoint : leg.list_held_endpoints()) {
       endpoint_holders_.add_holder(endpoint, leg.slot);
     }
@@ -356,6 +383,7 @@ void RuleTable::remove_from_indexes(const Rule& rule) {
   packet_rate_ -= compute_packet_rate(rule.legs);
   get_call_set(rule.pin).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
+    if (leg.is_claim_pending) pending_legs_.erase(leg.slot);
     for (const Endpoint endpoint : leg.list_held_endpoints()) endpoint_holders_.remove_holder(endpoint, leg.slot);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "common/prefetch.hpp"
+#include "rules/claim_table.hpp"
 #include "rules/endpoint_index.hpp"
 #include "rules/id_index.hpp"
 #include "rules/rule.hpp"
@@ -104,6 +106,9 @@ class RuleTable {
   const TimedQueue<std::uint64_t>& get_tombstones() const { return tombstones_.get_queue(); }
   // Changes whenever an engine's record changes or calls are re-pinned. It is local to this replica.
   std::uint64_t get_placement_version() const { return placement_version_; }
+  const ClaimTable& get_claims() const { return claims_; }
+  // Returns the legs with is_claim_pending.
+  const absl::btree_set<LegSlot>& get_pending_legs() const { return pending_legs_; }
   const SlotAllocator& get_slots() const { return slots_; }
   const CallSet& get_unpinned_calls() const { return unpinned_calls_; }
   // Indexed by EngineIndex. Includes entries that are not present.
@@ -127,6 +132,8 @@ class RuleTable {
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
   void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer);
+  void set_claim_pending(LegSlot slot, bool is_pending, TableObserver& observer);
+  void void_claims(TableObserver& observer);
   void mark_tentative(const proto::UndoRecord& undo);
   void finalize_rules(const proto::SlotList& first_slots);
   void rebuild_free_slots();
@@ -149,6 +156,8 @@ class RuleTable {
   absl::flat_hash_map<LegSlot, proto::UndoRecord> undo_records_;
   IdIndex rules_by_id_;
   EndpointIndex endpoint_holders_;
+  ClaimTable claims_;
+  absl::btree_set<LegSlot> pending_legs_;
   std::size_t call_count_ = 0;
   std::uint64_t packet_rate_ = 0;
   SlotAllocator slots_;

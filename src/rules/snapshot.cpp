@@ -8,6 +8,7 @@ namespace {
 // Each bounds the time that one chunk takes from the control thread to well under a millisecond.
 constexpr std::size_t kChunkSize = 64 * 1024;
 constexpr std::size_t kValuesPerChunk = 4096;
+constexpr std::size_t kClaimsPerChunk = 2048;
 
 }  // namespace
 
@@ -15,11 +16,15 @@ Snapshot::Snapshot(RuleTable& table)
     : table_(table),
       released_slots_(table.slots_.released_slots),
       tombstones_(table.tombstones_.get_queue()),
+      claim_shards_(table.claims_.share_shards()),
       is_slot_saved_(table.slots_.first_unused_slot) {
   proto::CommandBatch batch;
   batch.add_commands()->set_restore_first_unused_slot(table.slots_.first_unused_slot);
   for (const Engine& engine : table.engines_) *batch.add_commands()->mutable_put_engine() = engine.record;
   batch.add_commands()->mutable_set_clock_state()->set_offset_us(table.clock_offset_.count());
+  if (const proto::FleetState& fleet = table.claims_.get_fleet(); !fleet.members().empty()) {
+    *batch.add_commands()->mutable_set_fleet_state() = fleet;
+  }
   header_chunk_ = batch.SerializeAsString();
   batch.Clear();
   batch.add_commands()->set_set_revision(table.revision_);
@@ -39,6 +44,8 @@ std::optional<std::string> Snapshot::read_chunk() {
     tombstones_.extract_values(kValuesPerChunk, *batch.add_commands()->mutable_restore_tombstones());
     return batch.SerializeAsString();
   }
+
+  if (std::string chunk = extract_claims(claim_shards_, kClaimsPerChunk); !chunk.empty()) return chunk;
 
   while (rule_chunks_.size() < 2 && next_slot_ < is_slot_saved_.size()) {
     if (const std::uint32_t slot = next_slot_ + kPrefetchDistance; slot < is_slot_saved_.size()) {

@@ -33,6 +33,7 @@ class Snapshot final : public replication::SnapshotSource {
   std::optional<std::string> trailer_chunk_;
   TimedQueue<LegSlot> released_slots_;
   TimedQueue<std::uint64_t> tombstones_;
+  std::vector<std::shared_ptr<const ClaimTable::Shard>> claim_shards_;
   std::vector<bool> is_slot_saved_;
   std::uint32_t next_slot_ = 0;
   std::deque<std::string> rule_chunks_;

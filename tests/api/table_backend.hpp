@@ -60,9 +60,9 @@ class TableBackend : public api::Backend, private control::Effects {
     const rules::Leg leg = get_rule_legs(id).at(leg_index);
     const std::lock_guard lock(mutex_);
     dataplane::CandidateHeard report{leg.slot, leg.ssrc, {*parse_ipv4_address("198.18.0.10"), port}};
-    if (const auto check = select_candidate(report, config_, state_); check && !is_holder_heard) {
+    if (const auto check = select_candidate(report, config_, state_, claims_); check && !is_holder_heard) {
       report.silent_holder = check->slot;
-      select_candidate(report, config_, state_);
+      select_candidate(report, config_, state_, claims_);
     }
   }
 
@@ -273,7 +273,8 @@ class TableBackend : public api::Backend, private control::Effects {
   control::Counters counters_;
   control::EngineOutbox outbox_{*this};
   control::EngineLinks links_{config_, state_, outbox_, *this};
-  control::CallService calls_{config_, state_, responses_, links_, tokens_, counters_};
+  control::ClaimService claims_{config_, state_, responses_, *this, Epoch{1}};
+  control::CallService calls_{config_, state_, responses_, links_, tokens_, claims_, counters_};
   api::RelayStatus status_{"relay-0",     GroupId{0}, api::Role::active,      Epoch{3},
                            kFeatureLevel, "relay-0",  {"relay-2", "relay-1"}, {}};
   std::map<std::string, std::vector<std::string>> records_;

@@ -116,7 +116,7 @@ TEST_F(CandidateTest, SwapTakesNoRtcpEndpointFromAThirdCall) {
 TEST_F(CandidateTest, CandidateOfAnotherGroupIsNotSelected) {
   const Endpoint candidate{kSbcAddress + 1, 1000};
   create_call(describe_choice("a", 1000, candidate), 0);
-  get_active().controller.set_group_prefixes({{}, {{candidate.address, 32}, GroupId{1}}});
+  get_active().controller.set_groups({{}, {{candidate.address, 32}, GroupId{1}}});
   send_media("a", candidate);
   EXPECT_EQ(get_leg("a").remote.address, kSbcAddress);
 }

@@ -61,7 +61,6 @@ class ClusterTest : public testing::Test {
   Border& border = cluster.get_border();
   FaultInjector faults{cluster};
 
- private:
   Response wait_for_response(const std::function<void(const ResponseHandler&)>& send_request) {
     std::optional<Response> result;
     send_request([&](const Response& response) { result = response; });

@@ -14,7 +14,7 @@ CONTROL_INTERFACE = {
     "src/control/requests.hpp",
     "src/control/status.hpp",
 }
-STATE_MACHINES = ["control", "replication", "failover", "placement", "rules", "continuity", "packet", "sdp"]
+STATE_MACHINES = ["control", "replication", "failover", "placement", "fleet", "rules", "continuity", "packet", "sdp"]
 
 
 def list_sources(directory):

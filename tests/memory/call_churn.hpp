@@ -15,17 +15,28 @@ class ChurnRelay final : private control::Effects {
   static constexpr std::uint32_t kEngineCount = 20;
   static constexpr Epoch kEpoch{1};
 
-  ChurnRelay(std::uint8_t index, std::uint32_t call_count)
-      : member{RelayId{index}, Incarnation{index + 1U}},
-        controller({.replication = {.self = member},
-                    .virtual_endpoints = {.first_address = Ipv4Address{1}, .address_count = call_count / 7500 + 12},
-                    .group_prefixes = {{}}},
-                   *this) {}
+  // Sets the replication's `self` in `config`.
+  ChurnRelay(std::uint8_t index, control::Config config)
+      : member(config.replication.self = {RelayId{index}, Incarnation{index + 1U}}),
+        controller(config, *this),
+        group_(config.replication.group),
+        authenticator_(config.secret) {}
+
+  // Makes this relay the active, with `standby`.
+  void assign_roles(ChurnRelay& standby, std::uint64_t version, TimePoint now) {
+    failover::Assignment assignment{version, failover::Role::standby, kEpoch, member};
+    assignment.feature_level = kFeatureLevel;
+    standby.controller.handle_assignment(assignment, now);
+    assignment.role = failover::Role::active;
+    assignment.followers = {{standby.member, failover::FollowerStage::listed}};
+    controller.handle_assignment(assignment, now);
+  }
 
   void register_engines(std::uint32_t capacity, TimePoint now) {
     for (std::uint32_t index = 0; index < kEngineCount; ++index) {
       proto::EngineMessage message;
       *message.mutable_registration() = make_registration(index, capacity);
+      message.mutable_registration()->set_group_id(to_underlying(group_));
       receive_from_engine(index, message, now);
       message.mutable_quota_offer()->set_quota(capacity);
       receive_from_engine(index, message, now);
@@ -45,6 +56,11 @@ class ChurnRelay final : private control::Effects {
     for (const std::string& message : std::exchange(peer.peer_messages_, {})) {
       check_invariant(controller.handle_peer_message(message, now).has_value(), "a peer's message is valid");
     }
+    for (const std::string& payload : received_payloads) {
+      const Bytes body = authenticator_.verify_payload(kClaimPort, to_bytes(payload)).value();
+      get_value_or_throw(controller.handle_claim_datagram(body, now));
+    }
+    received_payloads.clear();
     control::prefetch_events(controller.get_table(), events_);
     for (const dataplane::Event& event : events_) controller.handle_dataplane_event(event, now);
     events_.clear();
@@ -57,6 +73,9 @@ class ChurnRelay final : private control::Effects {
   const failover::Member member;
   control::Controller controller;
   std::vector<std::pair<control::RequestId, control::Request>> requests;
+  // To and from other groups.
+  std::vector<dataplane::ControlDatagram> sent_datagrams;
+  std::vector<std::string> received_payloads;
   std::uint64_t response_count = 0;
   Duration busy_time{};
 
@@ -84,6 +103,8 @@ class ChurnRelay final : private control::Effects {
           dataplane::MappingProposal{kEpoch, leg->slot, leg->ssrc, leg->pin_token, EncodedMapping(64), false});
     } else if (const auto* role = std::get_if<dataplane::SetRole>(&command)) {
       is_active_ = role->is_active;
+    } else if (auto* datagram = std::get_if<dataplane::ControlDatagram>(&command)) {
+      sent_datagrams.push_back(std::move(*datagram));
     } else if (const auto* barrier = std::get_if<dataplane::Barrier>(&command)) {
       events_.emplace_back(dataplane::BarrierReached{barrier->sequence_number});
     } else if (const auto* probes = std::get_if<dataplane::SendProbes>(&command)) {
@@ -113,6 +134,8 @@ class ChurnRelay final : private control::Effects {
   void report_progress(failover::Progress /*progress*/) override {}
   void report_event(control::Event /*event*/) override {}
 
+  GroupId group_;
+  ClaimAuthenticator authenticator_;
   std::vector<std::string> peer_messages_;
   std::vector<std::pair<control::ConnectionId, std::string>> engine_messages_;
   std::vector<dataplane::Event> events_;
@@ -126,7 +149,9 @@ class CallChurn {
   static constexpr std::size_t kBatchSize = 25;
 
   CallChurn(std::uint32_t call_count, int setups_per_s)
-      : active(0, call_count), call_count_(call_count), batch_interval_(Duration(1s) * kBatchSize / setups_per_s) {
+      : active(0, make_config(call_count)),
+        call_count_(call_count),
+        batch_interval_(Duration(1s) * kBatchSize / setups_per_s) {
     replace_standby();
     active.register_engines(call_count, now_);
     run_idle(1s);
@@ -147,13 +172,8 @@ class CallChurn {
 
   // Starts a standby with an empty table, and returns once it has all calls.
   void replace_standby() {
-    standby.emplace(++assignment_count_, call_count_);
-    failover::Assignment assignment{assignment_count_, failover::Role::standby, ChurnRelay::kEpoch, active.member};
-    assignment.feature_level = kFeatureLevel;
-    standby->controller.handle_assignment(assignment, now_);
-    assignment.role = failover::Role::active;
-    assignment.followers = {{standby->member, failover::FollowerStage::listed}};
-    active.controller.handle_assignment(assignment, now_);
+    standby.emplace(++assignment_count_, make_config(call_count_));
+    active.assign_roles(*standby, assignment_count_, now_);
     while (standby->controller.get_table().get_call_count() < live_calls_.size()) run_iteration(100us);
   }
 
@@ -161,6 +181,11 @@ class CallChurn {
   std::optional<ChurnRelay> standby;
 
  private:
+  static control::Config make_config(std::uint32_t call_count) {
+    return {.virtual_endpoints = {.first_address = Ipv4Address{1}, .address_count = call_count / 7500 + 12},
+            .group_prefixes = {{}}};
+  }
+
   void queue_setup(std::size_t id_size) {
     const std::uint64_t number = ++request_count_;
     proto::Call call;

@@ -9,6 +9,11 @@ foreach(first_seed RANGE 1 200 25)
     COMMAND pomona-simulation --basic-faults --http-only --seed ${first_seed} --count 25 --jobs 1)
 endforeach()
 
+foreach(group_count 2 3 4)
+  add_test(NAME simulation_of_${group_count}_groups
+    COMMAND pomona-simulation --groups ${group_count} --count 12 --jobs 1)
+endforeach()
+
 foreach(episode crash_after_loss crash_after_control_outage crash_after_standby_pause crash_after_standby_restart
     all_relay_restart power_loss operator_recovery disk_loss journal_damage full_runtime_directory voter_change)
   add_test(NAME simulation_${episode} COMMAND pomona-simulation --episode ${episode} --count 25 --jobs 1)

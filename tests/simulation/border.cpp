@@ -47,14 +47,12 @@ Border::Border(Environment& environment, const RelayProcess::RelayTable& relays,
 
 proto::Call Border::describe_call(std::size_t leg_count) {
   proto::Call call;
-  call.set_request_order(next_call_number_);
+  call.set_request_order(environment_.sbcs.generate_request_order());
   call.set_id(std::to_string(next_call_number_++));
   call.set_cost(1);
-  for (; leg_count > 0; --leg_count, free_ports_.pop_back()) {
-    if (free_ports_.empty()) free_ports_.push_back(next_port_ += 2);
+  for (; leg_count > 0; --leg_count) {
     proto::Leg& leg = *call.add_legs();
-    leg.mutable_remote()->set_address(to_underlying(get_host_address(host_)));
-    leg.mutable_remote()->set_port(free_ports_.back());
+    set_endpoint(*leg.mutable_remote(), environment_.sbcs.take_endpoint(group_));
     *leg.mutable_codec() = make_codec("PCMU", {0, kMinClockRate});
     leg.set_ptime_ms(kPtime / 1ms);
     leg.set_dtmf_payload_type(kEventPayloadType);
@@ -154,7 +152,7 @@ void Border::finish_setup(CallNumber number, const Response& response) {
   call.record = response.calls.at(0);
   call.acknowledgment_time = scheduler_.get_time();
   call.sends_media = true;
-  scheduler_.add_trace("call {} starts on port {} with {}", number, call.remotes[0].port,
+  scheduler_.add_trace("call {} starts on {} with {}", number, to_string(call.remotes[0]),
                        call.signaling == Signaling::ng ? "ng" : call.record.engine_name);
   environment_.checker.record_acknowledgment(number, call.remotes, call.record,
                                              /*has_ssrcs=*/call.signaling == Signaling::http);
@@ -198,7 +196,7 @@ void Border::delete_call(CallNumber number) {
 }
 
 void Border::release_ports(const Call& call) {
-  for (const Endpoint remote : call.remotes) free_ports_.push_back(remote.port);
+  for (const Endpoint remote : call.remotes) environment_.sbcs.release_endpoint(remote);
 }
 
 void Border::send_media(CallNumber number) {

@@ -8,8 +8,8 @@ namespace pomona::simulation {
 
 enum class Signaling : std::uint8_t { http, ng };
 
-// The SBC of one group: its calls, an ARP cache that knows nothing of epochs, and tagged media. It reuses a port as
-// soon as its call's teardown is acknowledged or lost.
+// The SBC side of one group: its calls, an ARP cache that knows nothing of epochs, and tagged media. It reuses a port
+// as soon as its call's teardown is acknowledged or lost.
 class Border {
  public:
   Border(Environment& environment, const RelayProcess::RelayTable& relays, std::size_t group);
@@ -88,8 +88,6 @@ class Border {
   CallNumber next_call_number_;
   std::map<CallNumber, Call> calls_;
   std::set<CallNumber> live_calls_;
-  std::uint16_t next_port_ = 2000;
-  std::vector<std::uint16_t> free_ports_;
 };
 
 }  // namespace pomona::simulation

@@ -114,6 +114,8 @@ void Cluster::trace_status() const {
     const control::Status status = get_relay(get_active_host(group)).get_status();
     environment.scheduler.add_trace("group {}: is_serving={} call_count={} unpinned_call_count={}", group,
                                     status.is_serving, status.call_count, status.unpinned_call_count);
+    environment.scheduler.add_trace("  is_synchronized={} pending_leg_count={}", status.fleet.is_synchronized,
+                                    status.fleet.pending_leg_count);
     for (const control::EngineStatus& engine : status.engines) {
       environment.scheduler.add_trace("  {}: is_up={} is_connected={} is_draining={} quota={} load={}", engine.name,
                                       engine.is_up, engine.is_connected, engine.is_draining, engine.quota, engine.load);
@@ -136,6 +138,13 @@ bool Cluster::is_group_settled(std::size_t group) const {
       return false;
   }
   control::Status status = active.get_status();
+  const auto is_in_agreement = [](const control::GroupStatus& other) {
+    return other.state == control::GroupStatus::State::up && other.has_same_configuration;
+  };
+  if (!status.fleet.is_synchronized || status.fleet.pending_leg_count > 0 ||
+      !std::ranges::all_of(status.fleet.groups, is_in_agreement)) {
+    return false;
+  }
   // An engine that chooses other groups after a restart is listed as down until its next visit.
   if (environment.topology.group_count > environment.topology.max_served_group_count) {
     std::erase_if(status.engines,

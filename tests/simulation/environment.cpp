@@ -14,9 +14,13 @@ std::vector<guard::GuardedGroup> list_guarded_groups(const Topology& topology) {
   return groups;
 }
 
-bool is_media_for_border(const Topology& topology, std::size_t group, const packet::UdpFrame& udp) {
-  return udp.header.source.port != kNgPort &&
-         udp.header.destination.address == get_host_address(topology.get_border_host(group));
+bool is_border_address(const Topology& topology, Ipv4Address address) {
+  return AddressRange{get_host_address(topology.get_border_host(0)), static_cast<std::uint32_t>(topology.group_count)}
+      .contains(address);
+}
+
+bool is_media_for_border(const Topology& topology, const packet::UdpFrame& udp) {
+  return udp.header.source.port != kNgPort && is_border_address(topology, udp.header.destination.address);
 }
 
 bool is_link_datagram(const Frame& frame) {
@@ -52,7 +56,7 @@ void Environment::reboot_clocks(HostIndex host) {
 void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_delay) {
   if (!network.is_reachable(Plane::media, source, Network::kAnyHost)) {
     const auto udp = packet::parse_udp_frame(frame);
-    if (topology.is_relay(source) && udp && is_media_for_border(topology, source / topology.relay_count, *udp)) {
+    if (topology.is_relay(source) && udp && is_media_for_border(topology, *udp)) {
       checker.record_lost_packet(udp->payload);
     }
     return;
@@ -72,8 +76,7 @@ void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_de
 
 void Environment::record_relay_arrival(HostIndex relay, const Frame& frame) {
   const auto udp = packet::parse_udp_frame(frame);
-  const Ipv4Address border_address = get_host_address(topology.get_border_host(relay / topology.relay_count));
-  if (!udp || udp->header.source.address != border_address || udp->header.source.port == kNgPort) return;
+  if (!udp || !is_border_address(topology, udp->header.source.address) || udp->header.source.port == kNgPort) return;
   last_border_packet_times[{relay, read_tag(udp->payload).value().call}] = scheduler.get_time();
 }
 
@@ -122,7 +125,7 @@ void Environment::schedule_duplicate(std::size_t group, const Task& send_request
 
 bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay) {
   const auto udp = packet::parse_udp_frame(frame);
-  const bool is_toward_border = udp && is_media_for_border(topology, group, *udp);
+  const bool is_toward_border = udp && is_media_for_border(topology, *udp);
   if (topology.has_guard && !guard_.filter_frame(frame)) {
     fenced_packet_count += is_toward_border ? 1 : 0;
     if (is_toward_border) checker.record_lost_packet(udp->payload);

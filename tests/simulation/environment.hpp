@@ -7,6 +7,7 @@
 #include "tests/simulation/checker.hpp"
 #include "tests/simulation/digit_source.hpp"
 #include "tests/simulation/network.hpp"
+#include "tests/simulation/sbc_pool.hpp"
 #include "tests/simulation/topology.hpp"
 #include "tests/simulation/voter_files.hpp"
 
@@ -50,6 +51,7 @@ class Environment {
   const Topology topology;
   Network network{scheduler};
   Checker checker{scheduler};
+  SbcPool sbcs{topology, scheduler.derive_stream("sbcs")};
   // By host.
   std::vector<std::function<void(const Frame&)>> frame_receivers;
   std::map<Endpoint, std::function<void(Endpoint source, std::string payload)>> heartbeat_receivers;

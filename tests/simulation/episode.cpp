@@ -42,6 +42,9 @@ std::span<const Episode::Kind> Episode::list_kinds() {
       {"all_voter_reboot", &Episode::reboot_all_voters, false, false},
       {"power_loss", &Episode::cut_power, false, false},
       {"operator_recovery", &Episode::recover_group, false, false},
+      {"prefix_move", &Episode::move_prefix, true, false, true},
+      {"chaotic_fleet", &Episode::inject_random_fleet_faults, false, false, true},
+      {"group_gone", &Episode::declare_group_gone, false, false, true},
   });
   return kKinds;
 }

@@ -16,9 +16,10 @@ class Episode {
     // Its deadline holds only if the other engines have room for one engine's calls.
     bool needs_capacity = false;
     bool needs_standby = true;
+    bool needs_claims = false;
   };
 
-  // The first is the chaotic one.
+  // The first is the chaotic one. Those with needs_claims are last.
   static std::span<const Kind> list_kinds();
 
   Episode(Cluster& cluster, FaultInjector& faults);
@@ -54,6 +55,10 @@ class Episode {
   void reboot_all_voters();
   void cut_power();
   void recover_group();
+  // These are in fleet_faults.cpp.
+  void move_prefix();
+  void inject_random_fleet_faults();
+  void declare_group_gone();
 
   // Draws the voter of a single fault, and sets the deadline for its crash.
   HostIndex draw_failing_voter();

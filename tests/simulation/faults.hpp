@@ -43,6 +43,10 @@ class FaultInjector {
   void fill_disk(HostIndex host, Duration duration);
   // The relays of `group` omit a witness from their configuration, each from a time of its own.
   void omit_witness(std::size_t group, HostIndex witness, Duration duration);
+  // Makes `group` the home of the address of `border`. Each relay reloads at a time of its own within `duration`.
+  void move_prefix(std::size_t border, std::size_t group, Duration duration);
+  // Moves a prefix, or cuts the path from one group to another.
+  void inject_fleet_fault();
 
   // Makes a relay or engine fail in one of the ways that count as a crash.
   void crash_host(HostIndex host, Duration duration);

@@ -24,6 +24,8 @@ int main(int argument_count, char** arguments) {
   RunOptions options;
   app.add_flag("--http-only", options.is_http_only, "Make no ng calls");
   app.add_flag("--basic-faults", options.has_only_basic_faults, "Draw only basic faults, and a guard in most seeds");
+  app.add_flag("--no-claims", options.omits_claims, "Let each group take only the calls of its own SBC");
+  app.add_option("--groups", options.group_count, "Number of groups; default: drawn")->check(CLI::Range(1, 32));
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::off);
   config.cpu_timeout = std::chrono::seconds(cpu_timeout_s);

@@ -38,6 +38,7 @@ Response to_response(const json::object& reply) {
   if (get_text(reply, "result") == "load limit") return {Outcome::no_capacity, get_text(reply, "message")};
   // Within a dialog, only its text tells a refusal from other errors.
   const std::string reason = get_text(reply, "error-reason");
+  if (reason.find("cannot be claimed") != std::string::npos) return {Outcome::claim_unavailable, reason};
   const bool is_refusal = reason.ends_with("was refused before") || find_outage(reason).has_value();
   return {is_refusal ? Outcome::overloaded : Outcome::invalid, reason};
 }

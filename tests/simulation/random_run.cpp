@@ -28,6 +28,9 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions 
     topology.relay_count = 1;
     if (scheduler.draw_event(0.5)) topology.witness_count = 0;
   }
+  if (options.group_count != 0) topology.group_count = options.group_count;
+  topology.has_claims = topology.group_count > 1 && !options.omits_claims &&
+                        (options.group_count != 0 || scheduler.derive_stream("claims").draw_event(0.8));
   topology.shares_machines = topology.group_count == 1 && topology.relay_count == 3 && scheduler.draw_event(0.4);
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
@@ -49,10 +52,11 @@ class RandomRun {
         options_(options),
         is_capacity_short_(scheduler.draw_event(0.25)),
         cluster_(scheduler, draw_topology(scheduler, is_capacity_short_, options)) {
-    scheduler.add_trace("groups={} relays={} witnesses={} shares_machines={} workers={} guard={} capacities={}",
-                        topology_.group_count, topology_.relay_count, topology_.witness_count,
-                        topology_.shares_machines, topology_.worker_count, topology_.has_guard,
-                        fmt::join(topology_.engine_capacities, ","));
+    scheduler.add_trace(
+        "groups={} claims={} relays={} witnesses={} shares_machines={} workers={} guard={} capacities={}",
+        topology_.group_count, topology_.has_claims, topology_.relay_count, topology_.witness_count,
+        topology_.shares_machines, topology_.worker_count, topology_.has_guard,
+        fmt::join(topology_.engine_capacities, ","));
     if (scheduler.draw_event(0.5)) cluster_.environment.max_sync_duration = 4ms;
     cluster_.environment.check_refusal = [this](std::size_t group, const control::Response& response,
                                                 TimePoint request_time) {
@@ -98,12 +102,16 @@ class RandomRun {
     }
     if (options_.has_only_basic_faults) return scheduler_.draw_event(0.5) ? kinds.front() : draw_basic_timed_kind();
     if (scheduler_.draw_event(0.45)) return kinds.front();
-    const Episode::Kind& kind = kinds[scheduler_.draw_index(kinds.size())];
+    const std::size_t fleet_kind_count = std::ranges::count(kinds, true, &Episode::Kind::needs_claims);
+    const Episode::Kind& kind = topology_.has_claims && scheduler_.draw_event(0.5)
+                                    ? kinds.last(fleet_kind_count)[scheduler_.draw_index(fleet_kind_count)]
+                                    : kinds[scheduler_.draw_index(kinds.size() - fleet_kind_count)];
     return is_applicable(kind) ? kind : kinds.front();
   }
 
   bool is_applicable(const Episode::Kind& kind) const {
-    return !(kind.needs_capacity && is_capacity_short_) && !(kind.needs_standby && topology_.relay_count == 1);
+    return !(kind.needs_capacity && is_capacity_short_) && !(kind.needs_standby && topology_.relay_count == 1) &&
+           !(kind.needs_claims && !topology_.has_claims);
   }
 
   const Episode::Kind& draw_basic_timed_kind() {

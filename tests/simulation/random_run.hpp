@@ -11,6 +11,10 @@ struct RunOptions {
   bool is_http_only = false;
   // Draws only the basic episodes and random faults, and a guard in most runs, so that the others do not dilute them.
   bool has_only_basic_faults = false;
+  // Each group takes only the calls of its own border.
+  bool omits_claims = false;
+  // 0: each seed draws it.
+  std::size_t group_count = 0;
   bool prints_trace = false;
 };
 

@@ -67,10 +67,8 @@ control::Config make_control_config(Environment& environment, std::size_t group,
     return environment.get_clocks(host).get_wall_clock_offset();
   };
   config.replication = reduce_log_sizes(config.replication, environment.disk_random);
-  for (std::size_t other = 0; other < topology.group_count; ++other) {
-    config.group_prefixes.push_back(
-        {{get_host_address(topology.get_border_host(other)), 32}, static_cast<GroupId>(other)});
-  }
+  config.group_prefixes = environment.sbcs.list_prefixes(host);
+  config.group_addresses = environment.sbcs.list_group_addresses();
   return config;
 }
 
@@ -158,6 +156,13 @@ bool RelayProcess::needs_witness(HostIndex witness) const {
 void RelayProcess::reload_voters() {
   heartbeat_thread_.post_task(
       [this] { check_accepted(coordinator_.set_voters(list_voters(environment_, group_, host))); });
+}
+
+void RelayProcess::reload_groups() {
+  control_thread_.post_task([this] {
+    const SbcPool& sbcs = environment_.sbcs;
+    control_thread_.get_controller().set_groups(sbcs.list_prefixes(host), sbcs.list_group_addresses());
+  });
 }
 
 void RelayProcess::leave_group() {

@@ -40,6 +40,8 @@ class RelayProcess final : public Process, private relay::HeartbeatCore::Host {
   bool needs_witness(HostIndex witness) const;
   // Applies Environment::omitted_witnesses.
   void reload_voters();
+  // Applies the prefixes of Environment::sbcs.
+  void reload_groups();
   // As SIGTERM does, but the process does not exit.
   void leave_group();
 

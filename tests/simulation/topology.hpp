@@ -28,6 +28,8 @@ struct Topology {
   std::uint64_t max_packet_rate = 0;
   // With more groups than this, each engine chooses which to serve.
   std::uint32_t max_served_group_count = 3;
+  // The groups exchange claims, and each takes calls of every border.
+  bool has_claims = false;
   // Streams carry DTMF and RTCP besides audio.
   bool has_mixed_media = false;
   // Engines and witnesses run on the machines of the relays, in turn.

@@ -1,0 +1,1 @@
+pomona_add_program(claims_benchmark pomona_allocator pomona_control benchmark::benchmark_main)

@@ -1,0 +1,1 @@
+pomona_add_library(pomona_fleet pomona_rules pomona_claims_proto)

@@ -1,0 +1,158 @@
+#include "fleet/membership.hpp"
+
+#include <algorithm>
+
+namespace pomona::fleet {
+namespace {
+
+constexpr GroupTime kPingInterval = 100ms;
+
+GroupId get_group(const proto::FleetState::Member& member) { return static_cast<GroupId>(member.group()); }
+
+}  // namespace
+
+void Membership::apply_configuration(Configuration configuration) {
+  if (configuration == configuration_) return;
+  configuration_ = std::move(configuration);
+  store_members(list_members());
+}
+
+void Membership::void_claims() { store_members(list_members(), /*voids_claims=*/true); }
+
+void Membership::finish_synchronization() {
+  proto::FleetState fleet = context_.claims.get_fleet();
+  open_own_ranges(fleet);
+  fleet.set_is_synchronized(true);
+  store_fleet(fleet);
+}
+
+Result<> Membership::declare_gone(GroupId group) {
+  const proto::FleetState::Member* member = context_.claims.find_member(group);
+  check_invariant(member != nullptr, "only a member is declared gone");
+  if (rules::is_gone(*member)) return {};
+  if (!is_silent(group)) {
+    return make_error("group {} has answered within the last {} ms, so its hosts are not stopped", to_underlying(group),
+                      context_.settings.timeout / 1ms);
+  }
+  Members members = list_members();
+  if (members.contains(group)) members[group].set_generation(member->generation() + 1);
+  store_members(members);
+  return {};
+}
+
+bool Membership::handle_header(const proto::ClaimDatagram& datagram) {
+  const auto sender = static_cast<GroupId>(datagram.sender_group());
+  if (sender == context_.settings.group || context_.claims.find_member(sender) == nullptr) return false;
+  // A group that returns then learns at once whether it was declared gone.
+  if (is_silent(sender)) context_.outbox.get_writer().add_ping(sender);
+  peers_[sender] = {.digest = datagram.digest()};
+  merge_generations(datagram);
+  return !rules::is_gone(*context_.claims.find_member(sender));
+}
+
+void Membership::send_due_pings() {
+  const GroupTime now = context_.host.get_time();
+  if (now < next_ping_time_) return;
+  next_ping_time_ = now + kPingInterval;
+  const Members members = list_members();
+  if (std::ssize(members) != context_.claims.get_fleet().members_size()) store_members(members);
+  for (const auto& [group, member] : members) {
+    if (group == context_.settings.group) continue;
+    context_.outbox.get_writer().add_ping(group);
+    ++peers_[group].unanswered_ping_count;
+  }
+}
+
+std::vector<GroupId> Membership::list_peers() const {
+  std::vector<GroupId> peers;
+  for (const auto& member : context_.claims.get_fleet().members()) {
+    if (get_group(member) != context_.settings.group && !rules::is_gone(member)) peers.push_back(get_group(member));
+  }
+  return peers;
+}
+
+bool Membership::is_silent(GroupId group) const {
+  const auto peer = peers_.find(group);
+  return peer != peers_.end() && peer->second.unanswered_ping_count * kPingInterval > context_.settings.timeout;
+}
+
+std::vector<control::GroupStatus> Membership::list_group_states() const {
+  using State = control::GroupStatus::State;
+  std::vector<control::GroupStatus> states;
+  for (const auto& member : context_.claims.get_fleet().members()) {
+    const GroupId group = get_group(member);
+    if (group == context_.settings.group) continue;
+    const auto peer = peers_.find(group);
+    const State state = is_silent(group) ? State::silent : State::up;
+    states.push_back({.id = group,
+                      .state = rules::is_gone(member) ? State::gone : state,
+                      .has_same_configuration = peer != peers_.end() && peer->second.digest == digest_});
+  }
+  return states;
+}
+
+Members Membership::list_members() const {
+  Members members;
+  for (const auto& member : context_.claims.get_fleet().members()) {
+    const GroupId group = get_group(member);
+    if (configuration_->addresses.contains(group) || !is_silent(group)) members[group] = member;
+  }
+  members[context_.settings.group].set_group(to_underlying(context_.settings.group));
+  for (const auto& [group, address] : configuration_->addresses) {
+    members[group].set_group(to_underlying(group));
+    members[group].set_address(to_underlying(address));
+  }
+  return members;
+}
+
+void Membership::store_members(const Members& members, bool voids_claims) {
+  const proto::FleetState& previous = context_.claims.get_fleet();
+  proto::FleetState fleet = build_fleet_state(context_.settings.group, members, configuration_->prefixes,
+                                              voids_claims ? proto::FleetState{} : previous);
+  digest_ = compute_digest(fleet);
+  const bool is_changed = voids_claims || digest_ != compute_digest(previous);
+  const bool is_alone = std::ranges::count_if(fleet.members(), std::not_fn(rules::is_gone)) == 1;
+  // Release 0.2.0 has served this table's calls, and no other group has had claims on its prefixes.
+  const bool is_upgraded =
+      !voids_claims && previous.members().empty() && context_.table.get_slots().first_unused_slot > 0;
+  if (is_alone || is_upgraded) open_own_ranges(fleet);
+  fleet.set_is_synchronized(is_alone || (previous.is_synchronized() && !is_changed));
+  store_fleet(fleet);
+  if (voids_claims && context_.claims.has_other_groups()) {
+    context_.host.execute_command([](proto::Command& command) { command.set_void_claims(true); });
+  }
+  if (is_changed) {
+    ++version_;
+    context_.start_session();
+    next_ping_time_ = GroupTime::min();
+  }
+
+  proto::ClaimDatagram header;
+  header.set_sender_group(fleet.group());
+  header.set_digest(digest_);
+  for (const auto& [group, member] : members) {
+    if (member.generation() != 0) header.add_generations(pack_generation(group, member.generation()));
+  }
+  context_.outbox.get_writer().set_header(header);
+  absl::erase_if(peers_, [&](const auto& peer) { return !members.contains(peer.first); });
+}
+
+void Membership::store_fleet(const proto::FleetState& fleet) {
+  if (fleet.SerializeAsString() == context_.claims.get_fleet().SerializeAsString()) return;
+  context_.host.execute_command([&](proto::Command& command) { *command.mutable_set_fleet_state() = fleet; });
+}
+
+void Membership::merge_generations(const proto::ClaimDatagram& datagram) {
+  for (const std::uint64_t entry : datagram.generations()) {
+    const auto [group, generation] = unpack_generation(entry);
+    const proto::FleetState::Member* member = context_.claims.find_member(group);
+    if (member == nullptr || generation <= member->generation()) continue;
+    Members members = list_members();
+    if (!members.contains(group)) continue;
+    const bool is_own = group == context_.settings.group;
+    members[group].set_generation(is_own ? generation + generation % 2 : generation);
+    store_members(members, /*voids_claims=*/is_own);
+  }
+}
+
+}  // namespace pomona::fleet

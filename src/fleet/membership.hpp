@@ -1,0 +1,66 @@
+#pragma once
+
+#include "control/status.hpp"
+#include "fleet/context.hpp"
+#include "fleet/fleet_state.hpp"
+
+namespace pomona::fleet {
+
+struct Configuration {
+  std::vector<control::GroupPrefix> prefixes;
+  // The first virtual IP of each group that exchanges claims.
+  std::map<GroupId, Ipv4Address> addresses;
+
+  bool operator==(const Configuration&) const = default;
+};
+
+// Keeps the table's FleetState current, and knows which of the other groups answer.
+//
+// A declaration makes a group's generation odd, and every datagram spreads the generations. A group that learns of
+// its own declaration voids its claims, and rejoins with the next generation. A group that has left the configuration
+// stays a member for as long as it answers, because it may still have calls.
+class Membership {
+ public:
+  explicit Membership(Context& context) : context_(context) {}
+
+  void apply_configuration(Configuration configuration);
+  // For a table that may have lost changes: it may record claims that were revoked, and lack some that it granted.
+  void void_claims();
+  // Opens all addresses of this group, once the others have repeated their claims.
+  void finish_synchronization();
+  Result<> declare_gone(GroupId group);
+
+  // Returns false if the datagram's messages do not count.
+  bool handle_header(const proto::ClaimDatagram& datagram);
+  // Call it only while the relay can send and receive.
+  void send_due_pings();
+
+  std::uint64_t get_digest() const { return digest_; }
+  // Changes whenever a synchronization has to start anew.
+  std::uint64_t get_version() const { return version_; }
+  // Returns the other members that are not gone.
+  std::vector<GroupId> list_peers() const;
+  bool is_silent(GroupId group) const;
+  std::vector<control::GroupStatus> list_group_states() const;
+
+ private:
+  struct Peer {
+    // Counting pings, and not time, keeps a stall of this relay from making the others silent.
+    std::uint32_t unanswered_ping_count = 0;
+    std::uint64_t digest = 0;
+  };
+
+  Members list_members() const;
+  void store_members(const Members& members, bool voids_claims = false);
+  void store_fleet(const proto::FleetState& fleet);
+  void merge_generations(const proto::ClaimDatagram& datagram);
+
+  Context& context_;
+  std::optional<Configuration> configuration_;
+  std::uint64_t digest_ = 0;
+  std::uint64_t version_ = 0;
+  absl::flat_hash_map<GroupId, Peer> peers_;
+  GroupTime next_ping_time_ = GroupTime::min();
+};
+
+}  // namespace pomona::fleet

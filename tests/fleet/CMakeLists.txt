@@ -1,0 +1,2 @@
+pomona_add_test(fleet_test pomona_fleet)
+pomona_add_fuzzer(claim_datagram_fuzzer pomona_fleet)
