@@ -4,6 +4,7 @@ import asyncio
 import signal
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -42,7 +43,7 @@ class CompoundIncidentGenerator:
             # With two_relays, these are all pairs of voters.
             (Fault("two_witnesses"), [draw_crash(WITNESSES)], 1),
             (Fault("standby_and_witness"), [draw_crash(["standby", witness])], 1),
-            (Fault("two_standbys", allowed_refusals="all"), [draw_crash(RELAYS[1:])], 1),
+            (Fault("two_standbys"), [draw_crash(RELAYS[1:])], 1),
             (make_relay_fault("active_and_witness"), [draw_crash(["active", witness])], 1),
             (make_relay_fault("active_and_witness_disks"),
              [partial(self._crash_nodes, ["active", witness], 1, True, True)], 1),
@@ -100,7 +101,8 @@ class CompoundIncidentGenerator:
         return [
             (make_outage("all_relays_restart", RECOVERY_TIMEOUT_S), [make_restart(RELAY_NODES)], 0),
             (make_outage("all_relays_reboot", RECOVERY_TIMEOUT_S), [make_restart(RELAY_NODES, reboots=True)], 0),
-            (make_outage("all_voters_reboot", RECOVERY_TIMEOUT_S), [make_restart(VOTERS, reboots=True)], 0),
+            (replace(make_outage("all_voters_reboot", RECOVERY_TIMEOUT_S), is_power_loss=True),
+             [make_restart(VOTERS, reboots=True)], 0),
             (make_relay_fault("stale_standbys", 0, "all"),
              [partial(self._crash_during_pause, random.uniform(0.03, 0.4))], 1),
             (make_outage("all_relays_sigterm", RECOVERY_TIMEOUT_S), [partial(self._terminate_relays, downtime_s)], 0),

@@ -43,6 +43,13 @@ def poll_until(predicate, timeout_s):
     return result
 
 
+def fill_directory(path):
+    """Takes all free space of a directory that limit_directory has made, and returns the file that holds it."""
+    with contextlib.suppress(OSError):
+        (path / "filler").write_bytes(bytes(2 << 20))
+    return path / "filler"
+
+
 class NamespaceCluster(contextlib.ExitStack):
     """HTTP access to one relay group. POMONA_LOG_DIRECTORY, if set, receives a copy of the logs."""
 
@@ -200,6 +207,12 @@ class Deployment(NamespaceCluster):
         path = self.directory / f"state-{index}"
         path.mkdir(exist_ok=True)
         return path
+
+    def limit_directory(self, path):
+        """Makes `path` a file system of 1 MiB."""
+        path.mkdir(exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", path], check=True)
+        self.callback(subprocess.run, ["umount", path], check=True)
 
     def write_configuration(self, index):
         peers = "".join(
