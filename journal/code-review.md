@@ -37,7 +37,7 @@ groups and machines passed, as did `pocatel.toml` at scale 0.2, `herd.toml` at 0
 | Random identifiers and seeds (7) | `generate_random_integer` |
 | Building an ARP reply (3), comparing codec encodings (3) | `make_arp_reply`, `has_same_encoding` |
 | The engine protocol's version, TLS purpose and name limit, once at each end | `common/engine_protocol.hpp` |
-| Longest-prefix owner, once for admission and once for `GET /v1/groups` | `control/group_prefix.hpp` |
+| Longest-prefix owner, once for admission and once for `GET /v1/groups` | `common/group_prefix.hpp` |
 | Child processes, in the lab and the tests | `lab/process` |
 | Protobuf endpoints, signal masks, the descriptor limit, seconds, atomic maximum, the tunnel port range, address ranges, allow-lists, the page size, test packet builders | One definition each |
 

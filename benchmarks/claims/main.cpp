@@ -9,8 +9,8 @@ namespace pomona::test {
 namespace {
 
 // Per group.
-constexpr std::uint32_t kCallCount = 10'000;
-constexpr std::size_t kSetupCount = 20'000;
+constexpr std::uint32_t kCallCount = 2'000;
+constexpr std::size_t kSetupCount = 5'000;
 // Each group's share of the bursts of a national site.
 constexpr Duration kSetupInterval = 200us;
 

@@ -5,7 +5,7 @@
 #include "api/status_json.hpp"
 #include "api/status_page.hpp"
 
-#include "control/group_prefix.hpp"
+#include "common/group_prefix.hpp"
 
 namespace pomona::api {
 namespace {
@@ -20,11 +20,11 @@ std::optional<std::string> find_query_parameter(const Exchange& exchange, std::s
 
 // Returns the group with the longest prefix that contains `address`, or no group.
 std::vector<GroupDescription> select_owner(const std::vector<GroupDescription>& groups, Ipv4Address address) {
-  std::vector<control::GroupPrefix> prefixes;
+  std::vector<GroupPrefix> prefixes;
   for (const GroupDescription& group : groups) {
     for (const Ipv4Prefix& prefix : group.prefixes) prefixes.push_back({prefix, group.id});
   }
-  const std::optional<GroupId> owner = control::find_owner_group(prefixes, address);
+  const std::optional<GroupId> owner = find_owner_group(prefixes, address);
   if (!owner) return {};
   return {*std::ranges::find(groups, *owner, &GroupDescription::id)};
 }

@@ -117,6 +117,20 @@ bool ClaimService::handle_silent_leg(const dataplane::CandidateHeard& report) {
   return true;
 }
 
+std::vector<GroupStatus> ClaimService::list_group_states() const {
+  const fleet::Membership& membership = node_.get_membership();
+  std::vector<GroupStatus> states;
+  for (const proto::FleetState::Member& member : get_table().get_claims().get_fleet().members()) {
+    const auto group = static_cast<GroupId>(member.group());
+    if (group == config_.replication.group) continue;
+    const GroupStatus::State state = membership.is_silent(group) ? GroupStatus::State::silent : GroupStatus::State::up;
+    states.push_back({.id = group,
+                      .state = rules::is_gone(member) ? GroupStatus::State::gone : state,
+                      .has_same_configuration = membership.has_same_configuration(group)});
+  }
+  return states;
+}
+
 void ClaimService::execute_command(absl::FunctionRef<void(proto::Command&)> fill_command) {
   state_.execute_command(fill_command);
 }

@@ -40,7 +40,7 @@ class ClaimService final : private fleet::Host {
   // Returns false unless `report` is the answer to a check that this object has started.
   bool handle_silent_leg(const dataplane::CandidateHeard& report);
   fleet::Node& get_node() { return node_; }
-  std::vector<GroupStatus> list_group_states() const { return node_.get_membership().list_group_states(); }
+  std::vector<GroupStatus> list_group_states() const;
 
  private:
   const rules::RuleTable& get_table() const override { return state_.get_table(); }

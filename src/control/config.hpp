@@ -10,7 +10,7 @@
 #include "replication/config.hpp"
 
 #include "common/cluster_secret.hpp"
-#include "control/group_prefix.hpp"
+#include "common/group_prefix.hpp"
 
 namespace pomona::control {
 

@@ -30,8 +30,8 @@ std::int64_t get_home(const Range& range) { return range.has_home_group() ? std:
 
 }  // namespace
 
-proto::FleetState build_fleet_state(GroupId group, const Members& members,
-                                    std::span<const control::GroupPrefix> prefixes, const proto::FleetState& previous) {
+proto::FleetState build_fleet_state(GroupId group, const Members& members, std::span<const GroupPrefix> prefixes,
+                                    const proto::FleetState& previous) {
   proto::FleetState fleet;
   fleet.set_group(to_underlying(group));
   for (const auto& [id, member] : members) *fleet.add_members() = member;
@@ -46,7 +46,7 @@ proto::FleetState build_fleet_state(GroupId group, const Members& members,
   for (const std::uint32_t address : boundaries) {
     Range range;
     range.set_first_address(address);
-    if (const std::optional<GroupId> owner = control::find_owner_group(prefixes, Ipv4Address{address})) {
+    if (const std::optional<GroupId> owner = find_owner_group(prefixes, Ipv4Address{address})) {
       range.set_home_group(to_underlying(find_successor(members, *owner)));
     }
     range.set_is_open(get_home(range) == fleet.group() && is_open(previous, address));

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "control/group_prefix.hpp"
+#include "common/group_prefix.hpp"
 #include "rules/claim_table.hpp"
 
 namespace pomona::fleet {
@@ -12,8 +12,8 @@ using Members = std::map<GroupId, proto::FleetState::Member>;
 
 // Returns a state that is not synchronized. The prefixes of a group that is gone belong to the next member, in cyclic
 // order. An address is open if `group` is its home, and it is open in `previous`.
-proto::FleetState build_fleet_state(GroupId group, const Members& members,
-                                    std::span<const control::GroupPrefix> prefixes, const proto::FleetState& previous);
+proto::FleetState build_fleet_state(GroupId group, const Members& members, std::span<const GroupPrefix> prefixes,
+                                    const proto::FleetState& previous);
 
 void open_own_ranges(proto::FleetState& fleet);
 

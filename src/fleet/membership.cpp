@@ -76,19 +76,9 @@ bool Membership::is_silent(GroupId group) const {
   return peer != peers_.end() && peer->second.unanswered_ping_count * kPingInterval > context_.settings.timeout;
 }
 
-std::vector<control::GroupStatus> Membership::list_group_states() const {
-  using State = control::GroupStatus::State;
-  std::vector<control::GroupStatus> states;
-  for (const auto& member : context_.claims.get_fleet().members()) {
-    const GroupId group = get_group(member);
-    if (group == context_.settings.group) continue;
-    const auto peer = peers_.find(group);
-    const State state = is_silent(group) ? State::silent : State::up;
-    states.push_back({.id = group,
-                      .state = rules::is_gone(member) ? State::gone : state,
-                      .has_same_configuration = peer != peers_.end() && peer->second.digest == digest_});
-  }
-  return states;
+bool Membership::has_same_configuration(GroupId group) const {
+  const auto peer = peers_.find(group);
+  return peer != peers_.end() && peer->second.digest == digest_;
 }
 
 Members Membership::list_members() const {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include "control/status.hpp"
 #include "fleet/context.hpp"
 #include "fleet/fleet_state.hpp"
 
 namespace pomona::fleet {
 
 struct Configuration {
-  std::vector<control::GroupPrefix> prefixes;
+  std::vector<GroupPrefix> prefixes;
   // The first virtual IP of each group that exchanges claims.
   std::map<GroupId, Ipv4Address> addresses;
 
@@ -41,7 +40,7 @@ class Membership {
   // Returns the other members that are not gone.
   std::vector<GroupId> list_peers() const;
   bool is_silent(GroupId group) const;
-  std::vector<control::GroupStatus> list_group_states() const;
+  bool has_same_configuration(GroupId group) const;
 
  private:
   struct Peer {

@@ -234,7 +234,7 @@ std::optional<Ipv4Address> read_group_address(const Table& table, GroupId id, Re
 }
 
 void read_groups(const Table& root, RelayConfig& config) {
-  std::vector<control::GroupPrefix>& prefixes = config.control.group_prefixes;
+  std::vector<GroupPrefix>& prefixes = config.control.group_prefixes;
   for (const Table& table : root.get_tables("groups")) {
     const GroupId id{table.get_integer<std::uint16_t>("id", kRequired)};
     const api::GroupDescription group{id, table.get_parsed_list("sbc_prefixes", parse_network),
@@ -244,7 +244,7 @@ void read_groups(const Table& root, RelayConfig& config) {
       table.report_error("id", fmt::format("group {} is listed twice", to_underlying(group.id)));
     }
     for (const Ipv4Prefix& prefix : group.prefixes) {
-      if (std::ranges::count(prefixes, prefix, &control::GroupPrefix::prefix) != 0) {
+      if (std::ranges::count(prefixes, prefix, &GroupPrefix::prefix) != 0) {
         table.report_error("sbc_prefixes", fmt::format("{} is listed twice", to_string(prefix)));
       }
       prefixes.push_back({prefix, group.id});

@@ -321,9 +321,9 @@ TEST(SingleGroupTest, SendsAndRecordsNoClaim) {
 
 TEST(FleetStateTest, LongestPrefixNamesTheHome) {
   const auto parse_prefix = [](std::string_view text) { return parse_ipv4_prefix(text).value(); };
-  const std::vector<control::GroupPrefix> prefixes{{parse_prefix("10.0.0.0/8"), GroupId{0}},
-                                                   {parse_prefix("10.1.0.0/16"), GroupId{1}},
-                                                   {parse_prefix("255.0.0.0/8"), GroupId{2}}};
+  const std::vector<GroupPrefix> prefixes{{parse_prefix("10.0.0.0/8"), GroupId{0}},
+                                          {parse_prefix("10.1.0.0/16"), GroupId{1}},
+                                          {parse_prefix("255.0.0.0/8"), GroupId{2}}};
   Members members;
   for (const std::uint16_t group : {0, 1, 2}) members[GroupId{group}].set_group(group);
   members[GroupId{2}].set_generation(1);

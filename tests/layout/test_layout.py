@@ -9,7 +9,6 @@ ROOT = Path(__file__).resolve().parents[2]
 CONTROL_INTERFACE = {
     "src/control/dataplane_messages.hpp",
     "src/control/ended_call.hpp",
-    "src/control/group_prefix.hpp",
     "src/control/packet_filter.hpp",
     "src/control/requests.hpp",
     "src/control/status.hpp",

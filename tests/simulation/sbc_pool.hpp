@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "control/group_prefix.hpp"
+#include "common/group_prefix.hpp"
 #include "tests/simulation/topology.hpp"
 
 namespace pomona::simulation {
@@ -32,9 +32,9 @@ class SbcPool {
   std::uint64_t generate_request_order() { return ++last_request_order_; }
 
   // The next two return the configuration of `relay`.
-  std::vector<control::GroupPrefix> list_prefixes(HostIndex relay) const {
+  std::vector<GroupPrefix> list_prefixes(HostIndex relay) const {
     const Homes& relay_homes = outdated_homes.contains(relay) ? outdated_homes.at(relay) : homes;
-    std::vector<control::GroupPrefix> prefixes;
+    std::vector<GroupPrefix> prefixes;
     for (std::size_t border = 0; const std::size_t home : relay_homes) {
       prefixes.push_back({{get_host_address(topology_.get_border_host(border++)), 32}, static_cast<GroupId>(home)});
     }

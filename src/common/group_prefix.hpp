@@ -5,7 +5,7 @@
 
 #include "common/address.hpp"
 
-namespace pomona::control {
+namespace pomona {
 
 // SBC media addresses of one group.
 struct GroupPrefix {
@@ -25,4 +25,4 @@ inline std::optional<GroupId> find_owner_group(std::span<const GroupPrefix> pref
   return best->group;
 }
 
-}  // namespace pomona::control
+}  // namespace pomona
