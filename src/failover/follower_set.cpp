@@ -34,6 +34,12 @@ std::size_t FollowerSet::update_followers() {
     const auto entry = view.journals.find(voter.id);
     return entry != view.journals.end() && detect_fault(voter.id, entry->second).severity < Fault::Severity::lagging;
   });
+  if (!needs_journal_) quorum_time_ = state_.get_running_time();
+  const bool is_blocked = needs_journal_ && state_.check_timeout(quorum_time_, kAbsenceTimeout);
+  if (!std::exchange(is_blocked_, is_blocked) && is_blocked) {
+    state_.add_notice(Notice::Severity::error,
+                      "event=commits_blocked reason=\"fewer than a majority of the voters confirm the log\"");
+  }
   for (auto& [id, follower] : followers_) {
     const bool was_in_view = std::exchange(follower.is_in_view, is_named(follower, view));
     if (follower.is_in_view || (proposal && is_named(follower, *proposal))) {

@@ -68,6 +68,9 @@ class FollowerSet {
   std::map<VoterId, FollowerState> followers_;
   // The listed journals that keep up are no quorum, so commits wait until another is listed.
   bool needs_journal_ = false;
+  // When that was last false, and whether it has been reported since.
+  RunningTime quorum_time_ = state_.get_running_time();
+  bool is_blocked_ = false;
   RunningTime common_lag_end_time_;
   Duration lag_timeout_{};
 };

@@ -253,7 +253,8 @@ TEST_F(ThreeJournalsTest, DeadVoterStaysListedUntilAnotherHasCaughtUp) {
   ASSERT_FALSE(has_listed_journal(2));
   kill_node(1);
   advance_time(1ms);
-  EXPECT_EQ(measure_commit_stall(200ms), 200ms);
+  EXPECT_EQ(measure_commit_stall(1100ms), 1100ms);
+  EXPECT_THAT(trace, HasSubstr("event=commits_blocked"));
   EXPECT_TRUE(has_listed_journal(1));
   EXPECT_TRUE(chosen_view.standbys.empty());
   set_stream_stalled(2, false);
