@@ -65,5 +65,14 @@ So a standby pays 16 to 26% more. It writes each entry's bytes as they arrived, 
 
 In virtual time and without the syncs, a dead standby or witness stalls commits for under 26 ms. A relay that was evicted serves 18 ms after the active's crash, with a fetch of the missing entries and a second view.
 
+A witness and an engine that crash together, as on one host, cost no more audio than before, because the two timeouts run side by side. The worst gaps of three alternating lab runs, with 400 calls on the
+shared-memory segment and a busy machine:
+
+| Crash | Worst gap, ms |
+|---|---|
+| Witness and engine, with journals | 40, 41, 42 |
+| Witness and engine, release 0.2.0 | 42, 41, 41 |
+| Engine alone, with journals | 81, 41, 40. The first was not investigated |
+
 `models/journal.pml` has 0.5 M states with three voters, two faults and two changes of the list, and a counterexample without each of twelve rules. With three faults and three changes it has 2.8 M. With five voters
 the search was stopped after 34 M states without an error, so it proves nothing for them.
